@@ -1146,7 +1146,12 @@ components:
             properties: {}
         ResumePricingRequest:
             type: object
-            properties: {}
+            properties:
+                latest_disks:
+                    type: boolean
+                    description: |-
+                        Also the word that the region restarted on its latest disks, so that scans and its own watermark need not wait for the twin.
+                         It holds until the whole region restarts again. A log that has reason to think otherwise refuses it.
         ResumePricingResponse:
             type: object
             properties: {}

@@ -1702,7 +1702,10 @@ func (x *TakeOverResponse) GetTerm() uint32 {
 }
 
 type ResumePricingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also the word that the region restarted on its latest disks, so that scans and its own watermark need not wait for the twin.
+	// It holds until the whole region restarts again. A log that has reason to think otherwise refuses it.
+	LatestDisks   bool `protobuf:"varint,1,opt,name=latest_disks,json=latestDisks,proto3" json:"latest_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1735,6 +1738,13 @@ func (x *ResumePricingRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ResumePricingRequest.ProtoReflect.Descriptor instead.
 func (*ResumePricingRequest) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ResumePricingRequest) GetLatestDisks() bool {
+	if x != nil {
+		return x.LatestDisks
+	}
+	return false
 }
 
 type ResumePricingResponse struct {
@@ -2379,8 +2389,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"after_term\x18\x01 \x01(\rR\tafterTerm\"&\n" +
 	"\x10TakeOverResponse\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\rR\x04term\"\x16\n" +
-	"\x14ResumePricingRequest\"\x17\n" +
+	"\x04term\x18\x01 \x01(\rR\x04term\"9\n" +
+	"\x14ResumePricingRequest\x12!\n" +
+	"\flatest_disks\x18\x01 \x01(\bR\vlatestDisks\"\x17\n" +
 	"\x15ResumePricingResponse\"\x12\n" +
 	"\x10StartOverRequest\"\x13\n" +
 	"\x11StartOverResponse\"\x14\n" +

@@ -84,25 +84,39 @@ If it did, both regions will publish multipliers for those cells until they are 
 touch again, and a client without the client library can see one go back.
 `
 
+const latestDisksRisk = `
+Scans of its history, its Kafka sink and its own watermark wait for the twin too, as
+the region can't tell its disks from an old copy. --latest-disks ends that wait. It is
+your word that every node started on the disk that it last ran on, and none was put back.
+
+If that is false, watermarks will vouch for events that are missing, and scans and the
+sink will pass over prices for good. The regions still find the loss once they meet.
+`
+
 func newResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:       "resume REGION",
 		Short:     "Let a restarted region price its zones though it can't reach its twin",
-		Long:      resumeRisk,
+		Long:      resumeRisk + latestDisksRisk,
 		Example:   "  twinsurge region resume east --addr https://east-1.example.com:7600",
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: regionNames,
 	}
+	latestDisks := cmd.Flags().Bool("latest-disks", false, "also state that the region restarted on its latest disks, so that scans and the Kafka sink go on")
 	consent := consentFlag(cmd)
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, args []string) error {
 		region, err := event.ParseRegion(args[0])
 		if err != nil {
 			return err
 		}
-		if err := consent(ctx, resumeRisk); err != nil {
+		risk := resumeRisk
+		if *latestDisks {
+			risk += latestDisksRisk
+		}
+		if err := consent(ctx, risk); err != nil {
 			return err
 		}
-		return confirmed(cmd, cluster[region].ResumePricing(ctx, progressTo(cmd)), "%s prices its zones again.", region)
+		return confirmed(cmd, cluster[region].ResumePricing(ctx, *latestDisks, progressTo(cmd)), "%s prices its zones again.", region)
 	})
 }
 

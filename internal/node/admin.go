@@ -58,8 +58,8 @@ func (a admin) TakeOver(_ context.Context, r *connect.Request[apiv1.TakeOverRequ
 	return connect.NewResponse(&apiv1.TakeOverResponse{Term: command.Term}), nil
 }
 
-func (a admin) ResumePricing(context.Context, *connect.Request[apiv1.ResumePricingRequest]) (*connect.Response[apiv1.ResumePricingResponse], error) {
-	return respond(&apiv1.ResumePricingResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}}))
+func (a admin) ResumePricing(_ context.Context, r *connect.Request[apiv1.ResumePricingRequest]) (*connect.Response[apiv1.ResumePricingResponse], error) {
+	return respond(&apiv1.ResumePricingResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}, LatestDisks: r.Msg.LatestDisks}))
 }
 
 func (a admin) StartOver(ctx context.Context, _ *connect.Request[apiv1.StartOverRequest]) (*connect.Response[apiv1.StartOverResponse], error) {

@@ -29,9 +29,9 @@ func (r Region) TakeOver(ctx context.Context, after uint32, progress Progress) (
 }
 
 // ResumePricing has a region that was wholly down price its zones again, on
-// the word that its twin took nothing over meanwhile.
-func (r Region) ResumePricing(ctx context.Context, progress Progress) error {
-	_, err := insist(ctx, r, progress, node.ResumePricing, &apiv1.ResumePricingRequest{})
+// the word that its twin took nothing over meanwhile, and perhaps that its disks are the latest.
+func (r Region) ResumePricing(ctx context.Context, latestDisks bool, progress Progress) error {
+	_, err := insist(ctx, r, progress, node.ResumePricing, &apiv1.ResumePricingRequest{LatestDisks: latestDisks})
 	return err
 }
 

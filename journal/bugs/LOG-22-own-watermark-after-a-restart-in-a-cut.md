@@ -20,7 +20,9 @@ A second look found that this stands. These ways round it fail:
 - **No life takes events until the witness has heard it.** Then it could vouch. But a region that restarts would take none while the link and the witness are both away, and there need be no witness.
   A wait of some seconds in place of that would vouch only for a restart that is quicker still.
 - **Commit times that stay below any other life's.** Each life starts from the same disks and follows the same rule, so theirs would be the same times.
-- **Let `region resume` release it.** That order says only that the twin has not taken over, which is true in both pasts. It would take an order of its own, by which an operator vouches for the disks, and until it was given the entry would stand still as now.
+- **Let `region resume` release it.** That order says only that the twin has not taken over, which is true in both pasts.
+
+**The operator's word.** `region resume --latest-disks` says which past it is, and the entry then moves: see [LOG-27](LOG-27-scans-wait-after-a-restart-in-a-cut.md). What stays open is the time before it is given.
 
 The wait of `min_watermark_ms` is no worse than at 03d6772: it goes by `watermark_ms`, which a cut holds anyway.
 

@@ -14,6 +14,12 @@ The sink then writes what is still kept. What has expired by then is missed, as 
 **Why the rest has no fix that keeps LOG-23's.** Take LOG-22's two pasts, and let the other life have published a price which reached the twin. The region can't tell which it has.
 In the first, P9 wants the scan answered. In the second, a cursor that is given a new publication has passed that price, and the sink can't write it later without the cell's `(epoch, version)` falling (P34, P65).
 
-A takeover doesn't tell them apart: it says that the twin is dead, and nothing of the region's own disks. An order by which an operator vouches for those would end the wait, here as in LOG-22.
+A takeover doesn't tell them apart: it says that the twin is dead, and nothing of the region's own disks.
 
-**Shown by** `TestARegionThatRestartsInACutLetsItsHistoryBeScanned` in internal/log/shard. The limit is tested by `TestScansWaitForASilentTwinOnlyAsLongAsPricesAreKept` in internal/harness/sim, and by `survivor_restarts` of test/promises.
+**The operator's word.** `region resume --latest-disks` vouches for those, and ends the wait, here as in LOG-22. Status names it. What stays open is the time before it is given.
+The log records it as `attested`, and stays `unheard`. So terms are passed over as before, and if the word was false the twin finds the same hole, from the same commit time, and status asks for the same rebuild.
+What a false word costs is the watermarks and cursors that were given meanwhile. The next restart of the whole log forgets it, as those disks may be a copy.
+A log refuses it after an override that the twin has not confirmed, or if the twin or the witness has shown it a loss. See `doubtsDisks`. It adds one field each to `Order`, `Pairing` and the feed's `Integrity`, from cluster version 3.
+
+**Shown by** `TestARegionThatRestartsInACutLetsItsHistoryBeScanned` in internal/log/shard. The limit is tested by `TestScansWaitForASilentTwinOnlyAsLongAsPricesAreKept` in internal/harness/sim, and by `scans_after_survivor_restarts` of test/promises.
+The word is tested in internal/log/shard/integrity_test.go, by `TestScansAndWatermarksGoOnOnceDisksAreCalledTheLatest` in the simulator, and by `survivor_on_latest_disks` of test/promises.

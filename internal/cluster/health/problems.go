@@ -207,7 +207,8 @@ func (a *assessment) checkPairing() {
 		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as %s or the witness knows of entries that this region lacks, as on an old copy of its disks", named, twin),
 			fmt.Sprintf("restore the link if it is cut, since %s can tell what was lost, and rebuild if status then asks for it; don't resume, as prices would go on from old ones", twin))
 	} else if muted, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.PricingMuted }); muted != nil {
-		advice := fmt.Sprintf("that takes the link, and a running log in %s: see its status; or, if %[1]s took nothing over meanwhile, `twinsurge region resume`", twin)
+		advice := fmt.Sprintf("that takes the link, and a running log in %s: see its status; or, if %[1]s took nothing over meanwhile, `twinsurge region resume`, "+
+			"with --latest-disks if no disk is an old copy, or scans and the Kafka sink still wait", twin)
 		if slices.ContainsFunc(muted, func(s *apiv1.ShardStatus) bool { return s.OverriddenMs != 0 && s.Witness != "" }) {
 			advice += "; but check the clocks first: after an abandon, the witness's word counts only once this region's time is past the witness's"
 		}
@@ -219,7 +220,8 @@ func (a *assessment) checkPairing() {
 func (a *assessment) checkConfirmed() {
 	if held, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.Unconfirmed && !s.PricingMuted }); held != nil {
 		a.add(degraded, fmt.Sprintf("%s: scans of the history wait, and so does the Kafka sink, as only %s can tell whether this region came back with all its prices", named, a.Region.Twin()),
-			fmt.Sprintf("that ends once %s is heard or rebuilt, or --price-history after a plain restart; reads and streams have the prices meanwhile", a.Region.Twin()))
+			fmt.Sprintf("that ends once %s is heard or rebuilt; if every node restarted on its latest disk and none was abandoned, `twinsurge region resume %s --latest-disks` ends it now, "+
+				"or else it lasts for --price-history; reads and streams have the prices meanwhile", a.Region.Twin(), a.Region))
 	}
 }
 

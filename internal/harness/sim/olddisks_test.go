@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -239,6 +240,32 @@ func TestScansWaitForASilentTwinOnlyAsLongAsPricesAreKept(t *testing.T) {
 			if _, marks, _ := east.holderOf(cells[0]).Prices.PriceHistory(east.rangeOf(cells[0])); marks[event.East] > restarted {
 				r.fail(fmt.Errorf("the history's watermarks are %v, after a restart at %d", marks, restarted))
 			}
+		}
+	})
+}
+
+func TestScansAndWatermarksGoOnOnceDisksAreCalledTheLatest(t *testing.T) {
+	scenario(t, 1, slowClimbsUnwitnessed, func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		release()
+		defer losePowerEverywhere(west, 0)()
+		sink := &follower{cell: cells[0]}
+		east.restartWithClocksMoved(0)
+		r.pass(3 * time.Second)
+		east.takeOverAfter(0)
+		r.crowd(east, cells[0], event.RideRequest)
+		r.pass(2 * time.Second)
+		given, priced := east.awaitPrice(cells[0]), r.Now()
+		if advice := fmt.Sprint(east.status().Problems); !strings.Contains(advice, "region resume east --latest-disks") {
+			r.fail(fmt.Errorf("status says %s", advice))
+		}
+		east.insist(&shardpb.Order{What: resumeOrder.What, LatestDisks: true}, func() {})
+		sink.follow(east, 3*time.Second)
+		if !slices.ContainsFunc(sink.records, func(got history.Record) bool { return sameQuote(&got.Quote, &given.Quote) }) {
+			r.fail(fmt.Errorf("no scan has given %+v", given))
+		}
+		if _, marks, _ := east.holderOf(cells[0]).Prices.PriceHistory(east.rangeOf(cells[0])); marks[event.East] < priced {
+			r.fail(fmt.Errorf("the history's watermarks are %v, after a price by %d", marks, priced))
 		}
 	})
 }

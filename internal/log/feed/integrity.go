@@ -19,6 +19,8 @@ type Integrity struct {
 	Unheard bool
 	// Outlived says that this restart was longer ago than prices are kept.
 	Outlived bool
+	// Attested is an operator's word that it was on the latest disks.
+	Attested bool
 	// The twin has events, or prices, that the log has lost. Only a rebuild ends that.
 	LacksEvents, LacksPrices bool
 	// MendedAt is the commit time by which the twin had handed lost prices back. It stays with the Server: see forReaderAt.
@@ -45,15 +47,18 @@ func (i Integrity) TwinWatermark(read event.Millis) event.Millis {
 // unknownIntegrity is for a range that is past the replica which answers. The log may have had a hole anywhere, for all that one knows.
 var unknownIntegrity = Integrity{Unconfirmed: true, Unheard: true}
 
+// mayBeOnOldDisks holds until the twin or an operator says otherwise.
+func (i Integrity) mayBeOnOldDisks() bool { return i.Unheard && !i.Attested }
+
 // MayLackEvents reports whether acknowledged events may be missing after IntactThrough.
-func (i Integrity) MayLackEvents() bool { return i.Unconfirmed || i.Unheard || i.LacksEvents }
+func (i Integrity) MayLackEvents() bool { return i.Unconfirmed || i.mayBeOnOldDisks() || i.LacksEvents }
 
 // MayLackPrices is the same for publications.
-func (i Integrity) MayLackPrices() bool { return i.Unconfirmed || i.Unheard || i.LacksPrices }
+func (i Integrity) MayLackPrices() bool { return i.Unconfirmed || i.mayBeOnOldDisks() || i.LacksPrices }
 
 // MayLackKeptPrices leaves out those that have expired, which no scan need wait for.
 func (i Integrity) MayLackKeptPrices() bool {
-	return i.Unconfirmed || i.Unheard && !i.Outlived || i.LacksPrices
+	return i.Unconfirmed || i.mayBeOnOldDisks() && !i.Outlived || i.LacksPrices
 }
 
 // forReaderAt keeps the hole open for a range that has yet to read the entries that fill it.
@@ -64,13 +69,13 @@ func (i Integrity) forReaderAt(at event.Millis) Integrity {
 
 func (i Integrity) proto() *feedpb.Integrity {
 	return &feedpb.Integrity{IntactThrough: int64(i.IntactThrough), TwinIntactThrough: int64(i.TwinIntactThrough), Unconfirmed: i.Unconfirmed,
-		Unheard: i.Unheard, Outlived: i.Outlived, OwedAfter: int64(i.OwedAfter), OwedUntil: int64(i.OwedUntil),
+		Unheard: i.Unheard, Outlived: i.Outlived, Attested: i.Attested, OwedAfter: int64(i.OwedAfter), OwedUntil: int64(i.OwedUntil),
 		LacksEvents: i.LacksEvents, LacksPrices: i.LacksPrices, Abstains: i.Abstains, Agreed: int64(i.Agreed), Vouched: int64(i.Vouched)}
 }
 
 func integrityOf(pb *feedpb.Integrity) Integrity {
 	return Integrity{IntactThrough: event.Millis(pb.GetIntactThrough()), TwinIntactThrough: event.Millis(pb.GetTwinIntactThrough()), Unconfirmed: pb.GetUnconfirmed(),
-		Unheard: pb.GetUnheard(), Outlived: pb.GetOutlived(),
+		Unheard: pb.GetUnheard(), Outlived: pb.GetOutlived(), Attested: pb.GetAttested(),
 		LacksEvents: pb.GetLacksEvents(), LacksPrices: pb.GetLacksPrices(), Abstains: pb.GetAbstains(), Agreed: event.Millis(pb.GetAgreed()),
 		Vouched: event.Millis(pb.GetVouched()), OwedAfter: event.Millis(pb.GetOwedAfter()), OwedUntil: event.Millis(pb.GetOwedUntil())}
 }

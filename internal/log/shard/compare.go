@@ -86,7 +86,7 @@ func (l *ledger) describeFindings(status *apiv1.ShardStatus) {
 	status.ComparedMs, status.DifferingRanges = l.verdict.GetComparedMs(), l.verdict.GetDiffering()
 	status.OverriddenMs, status.TwinOverriddenMs = l.pairing.GetOverriddenAt(), l.pairing.GetTwinOverriddenAt()
 	status.EventsLeftOut = l.pairing.GetLeftOut()
-	status.Unconfirmed = l.pairing.GetUnconfirmed() || l.pairing.GetUnheard() && !l.pairing.GetOutlived()
+	status.Unconfirmed = l.pairing.GetUnconfirmed() || l.pairing.GetUnheard() && !l.pairing.GetOutlived() && !l.pairing.GetAttested()
 	differs := [2]bool{l.verdict.GetInEast(), l.verdict.GetInWest()}
 	var forgot [2]shardpb.Loss
 	forgot[l.region], forgot[l.region.Twin()] = l.pairing.GetForgot(), l.pairing.GetTwinForgot()

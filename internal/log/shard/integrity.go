@@ -18,6 +18,7 @@ import (
 //
 // No disk need remember the override: to those from before it, or from before a rebuild, coming back is a plain restart.
 // So counts and prices are held in the same way after a unanimous election, unless a replica has been running throughout.
+// An operator who knows the disks to be the latest can release them. The log stays unheard, so the twin still finds any hole.
 
 // integrityVersion is the cluster version from which a Pairing says where a hole may be.
 const integrityVersion = 3
@@ -31,15 +32,18 @@ func (l *leader) recordIntegrity(p *proposal) {
 	overridden := is.OverriddenAt != was.OverriddenAt
 	// A receipt counts only once any loss that it shows is committed. A twin that was adopted has nothing to show.
 	silent := !l.confirmed && is.TwinIncarnation == was.TwinIncarnation
-	unconfirmed, unheard := (overridden || is.Unconfirmed) && silent, (was.Era != l.group.Era() && !l.unmuted || is.Unheard) && silent
+	restarted := was.Era != l.group.Era() && !l.unmuted
+	unconfirmed, unheard := (overridden || is.Unconfirmed) && silent, (restarted || is.Unheard) && silent
+	attested := unheard && (p.attests || is.Attested && !restarted) && !l.doubtsDisks(is)
 	abstains := (is.Forgot == shardpb.Loss_LOSS_EVENTS || l.stranded) && l.twinIsThere(is.Abstains)
 	// No clock says how long ago a restart was, as the first commit times after it may be those of the disks.
 	outlived := unheard && was.Era == l.group.Era() && (is.Outlived || l.env.Uptime()-l.ledAt > l.Cluster.PriceHistory)
-	if !overridden && unconfirmed == is.Unconfirmed && unheard == is.Unheard && outlived == is.Outlived && abstains == is.Abstains {
+	if !overridden && unconfirmed == is.Unconfirmed && unheard == is.Unheard && outlived == is.Outlived && attested == is.Attested && abstains == is.Abstains {
 		return
 	}
 	p.Pairing = proto.CloneOf(is)
 	p.Pairing.Unconfirmed, p.Pairing.Unheard, p.Pairing.Outlived, p.Pairing.Abstains = unconfirmed, unheard, outlived, abstains
+	p.Pairing.Attested = attested
 	if overridden {
 		p.Pairing.WentOnFrom = int64(l.tip.closed)
 	}
@@ -47,6 +51,11 @@ func (l *leader) recordIntegrity(p *proposal) {
 		// Our entries after those that the twin had merged may be of another history than it has.
 		p.Pairing.IntactThrough, p.Pairing.TwinIntactThrough = int64(l.tip.twinSaw), int64(l.tip.twinClosed)
 	}
+}
+
+// doubtsDisks reports whether the log has given entries up or been shown to lack some, which no operator's word outweighs.
+func (l *leader) doubtsDisks(p *shardpb.Pairing) bool {
+	return p.Unconfirmed || l.newlyOverridden() || max(l.forgot, p.Forgot) != shardpb.Loss_LOSS_NONE || l.behindWitness || l.discord == disowned
 }
 
 // checkKept notes the loss of a step that a range has in its history. The twin may never have had it, and so can't show that.
@@ -82,7 +91,7 @@ func (f *frontier) integrity() feed.Integrity {
 	}
 	i := feed.Integrity{IntactThrough: event.Millis(p.GetIntactThrough()), TwinIntactThrough: event.Millis(p.GetTwinIntactThrough()),
 		Unconfirmed: p.GetUnconfirmed(), Unheard: p.GetUnheard(), Abstains: p.GetAbstains(), LacksEvents: loss >= shardpb.Loss_LOSS_EVENTS, LacksPrices: loss >= shardpb.Loss_LOSS_PRICES}
-	i.MendedAt, i.Outlived = event.Millis(p.GetMendedAt()), p.GetOutlived()
+	i.MendedAt, i.Outlived, i.Attested = event.Millis(p.GetMendedAt()), p.GetOutlived(), p.GetAttested()
 	i.OwedAfter, i.OwedUntil = event.Millis(p.GetTwinOwes().GetFrom()), event.Millis(p.GetTwinOwes().GetThrough())
 	if f.unvouched > 0 {
 		i.Vouched = max(f.vouched(), 1)

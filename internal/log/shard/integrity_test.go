@@ -34,3 +34,69 @@ func TestAReceiptFromBeforeTheHoleDoesNotConfirmAnOverride(t *testing.T) {
 		t.Errorf("the twin has answered, and the log says %+v", got)
 	}
 }
+
+// attest gives the east an operator's word that its disks are the latest.
+func (w *twins) attest() {
+	w.Tell(w.leader(east).env.Self(), &shardpb.Order{Id: uint64(w.Uptime()), What: &shardpb.Order_ResumePricing{ResumePricing: true}, LatestDisks: true})
+	w.Run(time.Second)
+}
+
+func TestTheWordThatDisksAreTheLatestHoldsUntilTheRegionRestarts(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	want := func(held bool, when string) {
+		t.Helper()
+		w.Run(3 * time.Second)
+		l := w.leader(east)
+		if log := l.history.Extent().Integrity; log.MayLackEvents() != held || log.MayLackPrices() != held || log.MayLackKeptPrices() != held || l.Status().Unconfirmed != held {
+			t.Fatalf("%s, the log says %+v", when, log)
+		}
+	}
+	w.cut = true
+	for range 2 {
+		w.restartEast(nil)
+		want(true, "after a restart")
+		for range 2 {
+			w.attest()
+			want(false, "after the word")
+		}
+		for _, n := range w.nodes[east] {
+			w.swap(n, n.disk)
+			want(false, "after a restart of one node")
+		}
+	}
+}
+
+func TestALossIsFoundThoughTheDisksWereCalledTheLatest(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	backup := w.restartEast(nil)
+	w.send(east, []event.Span{span("s", 0, 10)})
+	acked := w.leader(east).ledger.closed
+	w.settle()
+	w.cut = true
+	w.restartEast(backup)
+	w.attest()
+	w.send(east, []event.Span{span("s", 10, 20)})
+	w.cut = false
+	w.wantInWest(20)
+	w.cut = true
+	w.attest()
+	if l := w.leader(east); !l.history.Extent().Integrity.LacksEvents || l.history.Extent().Integrity.IntactThrough >= acked || len(l.Status().Forgetful) == 0 {
+		t.Errorf("events that were acknowledged by %d are lost, and the log says %+v", acked, l.history.Extent().Integrity)
+	}
+}
+
+func TestDisksThatWentOnAloneAreNotTakenForTheLatest(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	w.cut = true
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+	}
+	w.goOnAlone(w.nodes[east][2])
+	w.attest()
+	if l := w.leader(east); l.unmuted || l.ledger.pairing.Attested || !l.history.Extent().Integrity.MayLackEvents() {
+		t.Errorf("the order was taken: %v", l.ledger.pairing)
+	}
+}

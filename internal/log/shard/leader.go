@@ -100,6 +100,7 @@ type proposal struct {
 	after []func()
 
 	byOperator bool   // it carries an order that lets the region publish without support
+	attests    bool   // it carries an operator's word that the disks are the latest
 	salvaged   bool   // it has events of a superseded log, which the recorded twin lacks
 	decided    func() // called at the commit, before any grant
 }

@@ -57,6 +57,10 @@ func (l *leader) objection(msg *shardpb.Order) string {
 		if l.discord == disowned {
 			return "the other region knows a later life of this one; ask there, and see 'twinsurge status'"
 		}
+	case *shardpb.Order_ResumePricing:
+		if msg.LatestDisks && l.doubtsDisks(l.tip.pairing) {
+			return "it has lost entries, or has gone on without a replica, so its disks can't be taken for the latest; see 'twinsurge status'"
+		}
 	case *shardpb.Order_HandOver:
 		if !l.linked() && l.env.Uptime()-l.heardAt > 3*timing.LinkSilence && l.heardAt > 0 {
 			return "the other region can't be reached, so nobody would price the zone; try again once the link is back"
@@ -127,7 +131,7 @@ func (l *leader) carryOut(p *proposal) {
 				l.ownership.Learned = lease.MergeZones(l.ownership.Learned, lease.EncodeZones(zone.Past(zone.Term(o.AfterTerm))))
 			}
 		case *shardpb.Order_ResumePricing:
-			p.Pricing, p.byOperator = true, true
+			p.Pricing, p.byOperator, p.attests = true, true, p.attests || o.LatestDisks
 		case *shardpb.Order_RebuildTwin:
 			if l.twinStartedOver() {
 				l.adopt(p)
@@ -207,6 +211,10 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 			msg.Done(refusal.New(refusal.Invalid, "no term can be given until every node of both regions is upgraded"))
 			return
 		}
+		if msg.Order.LatestDisks && !h.view.Allows(3) {
+			msg.Done(refusal.New(refusal.Invalid, "no disks can be vouched for until every node of both regions is upgraded, and nothing waits for that"))
+			return
+		}
 		msg.Order.Id = h.env.Rand().Uint64()
 		done := make([]bool, len(h.view.Local.Shards))
 		for s := range done {
@@ -242,7 +250,7 @@ func (h *Dispatcher) repeat(id uint64, deadline time.Duration) {
 		if done {
 			continue
 		}
-		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, Planned: h.view.Local.LogNodes(event.Shard(s))}
+		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, LatestDisks: e.Order.LatestDisks, Planned: h.view.Local.LogNodes(event.Shard(s))}
 		for _, node := range order.Planned {
 			h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), order)
 		}

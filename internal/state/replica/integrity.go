@@ -29,7 +29,7 @@ func (r *running) follow(frame *feed.Frame, astray bool) {
 	first := r.unheard != nil && r.unheard[frame.Shard]
 	r.tentative[frame.Shard] = frame.Dated && (r.tentative[frame.Shard] || first || frame.Through.Closed != was.Closed)
 	*at, r.integrity[frame.Shard] = was.Then(frame.Through), frame.Integrity
-	at.PastHole = frame.Integrity.MayLackPrices()
+	at.PastHole = frame.Integrity.MayLackPrices() || frame.Integrity.Unheard // an operator's word may be false
 	// A region that is rebuilt from this copy can't mend it, and would ask for rebuilds without end.
 	at.Missed = was.Missed && was.Incarnation == at.Incarnation || astray && was.PastHole && frame.Shard == r.leaseShard()
 	if strayed != 0 && !r.agreedAfter(strayed) {

@@ -411,6 +411,7 @@ type Integrity struct {
 	Abstains          bool                   `protobuf:"varint,5,opt,name=abstains,proto3" json:"abstains,omitempty"`
 	Unheard           bool                   `protobuf:"varint,30,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	Outlived          bool                   `protobuf:"varint,150,opt,name=outlived,proto3" json:"outlived,omitempty"`
+	Attested          bool                   `protobuf:"varint,151,opt,name=attested,proto3" json:"attested,omitempty"`
 	Agreed            int64                  `protobuf:"varint,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	TwinIntactThrough int64                  `protobuf:"varint,7,opt,name=twin_intact_through,json=twinIntactThrough,proto3" json:"twin_intact_through,omitempty"`
 	Vouched           int64                  `protobuf:"varint,20,opt,name=vouched,proto3" json:"vouched,omitempty"`
@@ -495,6 +496,13 @@ func (x *Integrity) GetUnheard() bool {
 func (x *Integrity) GetOutlived() bool {
 	if x != nil {
 		return x.Outlived
+	}
+	return false
+}
+
+func (x *Integrity) GetAttested() bool {
+	if x != nil {
+		return x.Attested
 	}
 	return false
 }
@@ -1010,7 +1018,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\arepeats\x18\f \x03(\v2\x17.twinsurge.feed.RepeatsR\arepeats\x127\n" +
 	"\tintegrity\x18\x15 \x01(\v2\x19.twinsurge.feed.IntegrityR\tintegrity\x12\x16\n" +
 	"\x06astray\x18\x16 \x03(\rR\x06astray\x12\x14\n" +
-	"\x05dated\x18\x17 \x01(\bR\x05dated\"\x8d\x03\n" +
+	"\x05dated\x18\x17 \x01(\bR\x05dated\"\xaa\x03\n" +
 	"\tIntegrity\x12%\n" +
 	"\x0eintact_through\x18\x01 \x01(\x03R\rintactThrough\x12 \n" +
 	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\x12!\n" +
@@ -1018,7 +1026,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\flacks_prices\x18\x04 \x01(\bR\vlacksPrices\x12\x1a\n" +
 	"\babstains\x18\x05 \x01(\bR\babstains\x12\x18\n" +
 	"\aunheard\x18\x1e \x01(\bR\aunheard\x12\x1b\n" +
-	"\boutlived\x18\x96\x01 \x01(\bR\boutlived\x12\x16\n" +
+	"\boutlived\x18\x96\x01 \x01(\bR\boutlived\x12\x1b\n" +
+	"\battested\x18\x97\x01 \x01(\bR\battested\x12\x16\n" +
 	"\x06agreed\x18\x06 \x01(\x03R\x06agreed\x12.\n" +
 	"\x13twin_intact_through\x18\a \x01(\x03R\x11twinIntactThrough\x12\x18\n" +
 	"\avouched\x18\x14 \x01(\x03R\avouched\x12\x1d\n" +

@@ -851,6 +851,8 @@ type Pairing struct {
 	Unheard bool `protobuf:"varint,50,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// With unheard: the log has run for as long as prices are kept, so any that it had lost have expired.
 	Outlived bool `protobuf:"varint,150,opt,name=outlived,proto3" json:"outlived,omitempty"`
+	// With unheard: an operator has stated since the last restart that the disks are the latest.
+	Attested bool `protobuf:"varint,151,opt,name=attested,proto3" json:"attested,omitempty"`
 	// The rest is from cluster version 3; see shard/doubt.go.
 	// The era of the latest unanimous election. Only at one of those can a log's history change.
 	Era uint64 `protobuf:"varint,30,opt,name=era,proto3" json:"era,omitempty"`
@@ -1046,6 +1048,13 @@ func (x *Pairing) GetUnheard() bool {
 func (x *Pairing) GetOutlived() bool {
 	if x != nil {
 		return x.Outlived
+	}
+	return false
+}
+
+func (x *Pairing) GetAttested() bool {
+	if x != nil {
+		return x.Attested
 	}
 	return false
 }
@@ -2477,7 +2486,9 @@ type Order struct {
 	// Where the sender's plan has the receiving shard's log. The receiver's own may be as old as its disk.
 	Planned []string `protobuf:"bytes,7,rep,name=planned,proto3" json:"planned,omitempty"`
 	// A zone term that a takeover must go beyond, or a range term that an abandonment must. From cluster version 3.
-	AfterTerm     uint32 `protobuf:"varint,10,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	AfterTerm uint32 `protobuf:"varint,10,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	// With resume_pricing: see Pairing.attested. From cluster version 3.
+	LatestDisks   bool `protobuf:"varint,11,opt,name=latest_disks,json=latestDisks,proto3" json:"latest_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2610,6 +2621,13 @@ func (x *Order) GetAfterTerm() uint32 {
 		return x.AfterTerm
 	}
 	return 0
+}
+
+func (x *Order) GetLatestDisks() bool {
+	if x != nil {
+		return x.LatestDisks
+	}
+	return false
 }
 
 type isOrder_What interface {
@@ -2858,7 +2876,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xf7\v\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\x94\f\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2881,7 +2899,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x12\x1a\n" +
 	"\babstains\x18\x16 \x01(\bR\babstains\x12\x18\n" +
 	"\aunheard\x182 \x01(\bR\aunheard\x12\x1b\n" +
-	"\boutlived\x18\x96\x01 \x01(\bR\boutlived\x12\x10\n" +
+	"\boutlived\x18\x96\x01 \x01(\bR\boutlived\x12\x1b\n" +
+	"\battested\x18\x97\x01 \x01(\bR\battested\x12\x10\n" +
 	"\x03era\x18\x1e \x01(\x04R\x03era\x12\x1f\n" +
 	"\vdoubt_after\x18\x1f \x01(\x03R\n" +
 	"doubtAfter\x12\x1f\n" +
@@ -3032,7 +3051,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\x129\n" +
 	"\n" +
 	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12.\n" +
-	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\"\x92\x03\n" +
+	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\"\xb5\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -3047,7 +3066,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aplanned\x18\a \x03(\tR\aplanned\x12\x1d\n" +
 	"\n" +
 	"after_term\x18\n" +
-	" \x01(\rR\tafterTermB\x06\n" +
+	" \x01(\rR\tafterTerm\x12!\n" +
+	"\flatest_disks\x18\v \x01(\bR\vlatestDisksB\x06\n" +
 	"\x04what\"F\n" +
 	"\vAbandonment\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
