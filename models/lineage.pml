@@ -6,7 +6,6 @@
  * at any restart. So a region may boot on empty mount points, and found a log that even finds a twin.
  * It is assumed that once an operator has given a word, only one node changes disks, and
  * that nodes are abandoned only while no log runs. restart.pml has the elections themselves.
- * What a sole voter acknowledged is lost with its disk, once the log has been elected without that.
  *
  * Lineages are numbered in the order of their terms. A log is the set of its acknowledged entries.
  *
@@ -16,7 +15,7 @@
  *   ANY_PAIRED   it is enough that it has a twin
  *   REFOUNDED    a founding counts as an override if empty replicas had heard of one
  *   ANY_EARLIER  any log gives way to an earlier one that is in force, and not only a blank one
- *   NO_LEADER    an override is outlived by a log that a majority holds, though that has not been elected since
+ *   OUTLIVED     an override that never got back to three disks gives way to the log that it replaced, if that has a leader
  */
 
 #ifndef LINEAGES
@@ -87,10 +86,10 @@ byte i, t;
 #else
 #define mayGoBack(n) blank(n)
 #endif
-#ifdef NO_LEADER
-#define outlived(n, p) (disk[n].few && ours(n).parent == disk[p].kin && inForce(p))
-#else
+#ifdef OUTLIVED
 #define outlived(n, p) (disk[n].few && ours(n).parent == disk[p].kin && leads(p))
+#else
+#define outlived(n, p) false
 #endif
 #define astray(n, p) (disk[n].standing != NONE && (ours(p).parent != disk[n].kin || !within(disk[n].log, ours(p).fork)))
 
@@ -141,7 +140,6 @@ inline copy(n, l) { disk[n].log = disk[l].log; disk[n].standing = disk[l].standi
 
 #define exchange(field) t = disk[me].field; disk[me].field = shelf[me].field; shelf[me].field = t; t = 0
 #define backs(n, c)     (disk[n].kin == disk[c].kin && within(disk[n].log, disk[c].log) && disk[n].standing <= disk[c].standing && !leads(n))
-#define onShelf(n)      (shelf[n].few -> shelf[n].log & ~(disk[0].log | disk[1].log | disk[2].log) : 0)
 #define unanimous(c)    (backs(0, c) && backs(1, c) && backs(2, c))
 
 proctype pair(byte me, peer) {
@@ -162,7 +160,7 @@ proctype node(byte me) {
 		stop(me);
 		swaps++; bad = (spoken -> me : NOBODY);
 		exchange(kin); exchange(log); exchange(standing); exchange(current); exchange(few) }
-	:: d_step { unanimous(me) && disk[me].standing != NONE -> forfeit = forfeit | onShelf(0) | onShelf(1) | onShelf(2); lead(me) }
+	:: d_step { unanimous(me) && disk[me].standing != NONE -> lead(me) }
 	:: d_step { unanimous(me) && disk[me].standing == NONE && lineages < LINEAGES -> branch(me, 0) }
 	:: d_step { noneRuns && lineages < LINEAGES -> choose(me); branch(me, 1); alone = me; disk[me].few = 1 }
 	:: d_step { leads(me) && disk[me].standing == FOUNDED -> disk[me].standing = PAIRED }

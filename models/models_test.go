@@ -84,7 +84,7 @@ var broken = []check{
 	{"lineage", "ANY_PAIRED LINEAGES=2"},
 	{"lineage", "REFOUNDED"},
 	{"lineage", "ANY_EARLIER LINEAGES=2"},
-	{"lineage", "NO_LEADER LINEAGES=2"},
+	{"lineage", "OUTLIVED LINEAGES=2"},
 	{"ownership", "NO_FENCE NODES=3 GRANTS=3 MOVES=0 OUTAGES=1"},
 	{"ownership", "FROM_GRANT NODES=3 GRANTS=3 MOVES=0 OUTAGES=1"},
 	{"ownership", "BLIND_EXPIRY NODES=3 GRANTS=3 MOVES=0 OUTAGES=1"},

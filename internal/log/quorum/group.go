@@ -345,6 +345,7 @@ type Status struct {
 	LostEntries      bool     // nor without entries that no replica holds any more
 	AheadAlone       bool     // nor until its readers are known to be able to follow this one: see lone.go
 	LaterHistories   []string // nodes with another history of the log, to which this replica doesn't give way
+	EarlierHistories []string // nodes that lead the log without this replica, which is left over from a later history
 	Retired          bool     // it holds nothing, and isn't wanted
 }
 
@@ -353,7 +354,7 @@ func (g *Group) Status() Status {
 	dirty, _ := g.log.Unflushed()
 	return Status{Leader: g.Leader(), Voter: g.roster.votes(g.id), Voters: g.roster.nodes(true), Learners: g.roster.nodes(false),
 		WaitingFor: g.waitingFor, LostEntries: g.lost, AheadAlone: g.alone, LaterHistories: g.laterHistories(),
-		Retired: !g.wanted() && g.log.Last() == wal.ID{} && !dirty && !g.flushing}
+		EarlierHistories: g.earlierHistories(), Retired: !g.wanted() && g.log.Last() == wal.ID{} && !dirty && !g.flushing}
 }
 
 // VoterNodes counts the nodes that have a vote, by the entries applied.

@@ -3,7 +3,6 @@ package quorum
 import (
 	"fmt"
 	"io"
-	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -172,30 +170,30 @@ func TestAnAbandonedReplicaReturnsWithoutWhatOnlyItHad(t *testing.T) {
 	})
 }
 
-// Two overrides on, the stray's log is no child of the one that runs. While the plan gives it the log, that is for an operator to settle.
-func TestAnOverrideThatThePlanHasDoneWithoutRetires(t *testing.T) {
+// The stray has the only copy of an acknowledged entry. No leader needs it, so it must speak for itself.
+func TestWhatOnlyALeftOverOverrideHoldsIsNotGivenUpUnasked(t *testing.T) {
 	eachSeed(t, func(w *trio) {
 		stray := w.leaveAnOverrideOver()
 		stray.SetWish(plan.Shard{Nodes: []string{"a", "b", "c"}})
-		if !w.RunUntil(time.Minute, func() bool { return stray.Status().Retired }) {
-			w.t.Fatalf("the stray still waits: %+v", stray.Status())
+		if w.Run(time.Minute); !slices.Contains(stray.entries, "alone again") {
+			w.t.Fatal("the entry is in no log, and no operator gave it up")
 		}
-		if files, _ := stray.disk.List("/log/0"); !slices.ContainsFunc(files, func(name string) bool { return path.Ext(name) == ".astray" }) {
-			w.t.Errorf("it has kept only %q", files)
+		if got := stray.Status().EarlierHistories; !slices.Equal(got, []string{w.leader().name}) {
+			w.t.Fatalf("the stray says that %v lead the log without it", got)
 		}
-		w.wantEverywhere("first", "after")
 	})
 }
 
-// The stray has the only copy of an acknowledged entry.
-func TestWhatOnlyALeftOverOverrideHoldsIsNotGivenUpUnasked(t *testing.T) {
-	bug := known.Bug(t, "LOG-21")
+func TestALeftOverOverrideRetiresOnAnEmptyDisk(t *testing.T) {
 	eachSeed(t, func(w *trio) {
 		stray := w.leaveAnOverrideOver()
-		stray.SetWish(plan.Shard{Nodes: []string{"a", "b", "c"}})
-		if w.RunUntil(time.Minute, func() bool { return stray.Status().Retired }) && !slices.Contains(w.leader().entries, "alone again") {
-			bug.Errorf("the entry is in no log, and no operator gave it up")
+		w.cutPower(stray)
+		stray.disk = vfs.NewCrashableMem()
+		w.start(stray)
+		if !w.RunUntil(time.Minute, func() bool { return stray.Status().Retired }) {
+			w.t.Fatalf("the stray still waits: %+v", stray.Status())
 		}
+		w.wantEverywhere("first", "after")
 	})
 }
 

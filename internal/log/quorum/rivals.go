@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -17,8 +16,8 @@ import (
 // an override that the region has since done without, or belong to another cluster. So a replica gives
 // up its log only to one that is in force, as its leader or a majority says, and that an operator has
 // chosen, by an override or a rebuild. Until then the two are deaf to each other, as in a partition,
-// and status names both. A log that has acknowledged nothing gives way to any that is in force and has,
-// and so does an override that the region has done without. See models/lineage.pml.
+// and status names both. A log that has acknowledged nothing gives way to any that is in force and has.
+// An override that the region has done without doesn't: it may have the only copy of what it acknowledged. See models/lineage.pml.
 
 // rival is the last that a replica of another lineage said.
 type rival struct {
@@ -71,7 +70,7 @@ func (g *Group) meet(theirs rival) {
 	switch {
 	case g.running(): // no stranger's word ends a log that is running
 	case theirs.Term < state.Lineage.Term:
-		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && (blank && g.inForce(theirs) || g.outlivedBy(theirs) || g.leftOverBeside(theirs)) {
+		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && blank && g.inForce(theirs) {
 			g.giveWay(wal.State{Lineage: theirs.Lineage})
 		}
 	case !g.astrayOf(theirs.Lineage):
@@ -95,22 +94,6 @@ func (g *Group) astrayOf(later wal.Lineage) bool {
 	}
 	torn := last.Term/eraTerms == later.Term/eraTerms // it has that lineage's entries, and lost the record that followed them
 	return !torn && (later.Fork.Before(last) || later.Parent != state.Lineage.Term)
-}
-
-// outlivedBy reports whether this log is an override that never got back to its full number of disks, while the
-// log that it replaced has been elected again since, and runs. That took this node's pledge, on another disk.
-func (g *Group) outlivedBy(earlier rival) bool {
-	ours := g.log.State().Lineage
-	short := ours.Overrides > earlier.Overrides && g.VoterNodes() < plan.Copies
-	return short && ours.Parent == earlier.Term && earlier.leads/eraTerms > ours.Fork.Term/eraTerms
-}
-
-// leftOverBeside reports whether this log is such an override, however descended, on a node that the plan has taken
-// the log from, while another runs. No election will ask for it, and no leader of its own is left to dismiss it.
-func (g *Group) leftOverBeside(earlier rival) bool {
-	ours := g.log.State().Lineage
-	short := ours.Overrides > 0 && ours.Fork.Index != 0 && g.VoterNodes() < plan.Copies
-	return short && !g.wanted() && earlier.leads != 0
 }
 
 // inForce reports whether a rival leads its log, or a majority holds that log.
@@ -167,5 +150,13 @@ func (g *Group) latestLineage() uint64 {
 func (g *Group) laterHistories() []string {
 	return slices.DeleteFunc(g.others(g.wish.Nodes, g.waitingFor), func(node string) bool {
 		return g.rivals[node].Term <= g.log.State().Lineage.Term && !g.strays[node].later
+	})
+}
+
+// earlierHistories returns the nodes that lead an earlier history than this replica's. They name
+// it only if they need it, which they don't once the plan has taken the log from this node.
+func (g *Group) earlierHistories() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.rivals)), func(node string) bool {
+		return g.wanted() || g.rivals[node].leads == 0 || g.rivals[node].Term >= g.log.State().Lineage.Term
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -263,12 +264,46 @@ func TestAnOldDiskFromAnOverrideDoesNotWipeTheLog(t *testing.T) {
 			continue
 		}
 		w.swap(c, old)
+		w.Run(10 * time.Second)
+		if w.wantLaterHistory(b, "c"); len(c.astrayFiles()) > 0 {
+			t.Fatal("the override has given way, with no word from an operator")
+		}
+		w.swap(c, vfs.NewMem())
 		w.awaitVote(c)
 		w.swap(a, a.disk)
 		w.cut = false
 		w.settle()
 		w.wantEachOnce(10)
 	}
+}
+
+// The plan has taken the log from its node, so the leader has no cause to name it.
+func TestStatusNamesAnOverrideThatIsLeftOver(t *testing.T) {
+	w := newTwins(t, 1)
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.Run(time.Second)
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+	}
+	w.cut = true
+	w.goOnAlone(c)
+	acked := span("s", 0, 10)
+	w.send(east, []event.Span{acked})
+	w.Run(time.Second)
+	old := w.swap(c, vfs.NewMem())
+	w.start(a)
+	w.start(b)
+	w.awaitVote(c)
+
+	w.swap(c, old)
+	moved := &plan.Plan{Version: 1, Raised: w.version, Shards: []plan.Shard{{Nodes: []string{"a", "b", "d"}}}}
+	for _, n := range w.nodes[east] {
+		w.Tell(n.addr, &plan.View{Local: moved, Twin: moved})
+	}
+	if w.Run(time.Minute); c.replica == nil || !c.holds(acked) {
+		t.Fatal("acknowledged events were given up, with no word from an operator")
+	}
+	w.wantLaterHistory(c, "c")
 }
 
 // wantBothKept gives the east's last node a disk of a later lineage as another restarts, and then does as status says.

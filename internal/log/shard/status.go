@@ -26,6 +26,8 @@ func (s *Shard) publishStatus() {
 	}
 	if status.LaterHistoryOn = group.LaterHistories; len(group.LaterHistories) > 0 {
 		status.EarlierHistoryOn = []string{self.Node}
+	} else if len(group.EarlierHistories) > 0 {
+		status.EarlierHistoryOn, status.LaterHistoryOn = group.EarlierHistories, []string{self.Node}
 	}
 	status.ClosedMs, status.TwinClosedMs, status.TrimmedMs = int64(l.closed), int64(l.twinClosed), int64(s.history.Extent().Trimmed)
 	status.LogBytes, status.DedupeBytes = uint64(logBytes+snapshotBytes), uint64(l.dedupe.Bytes())
