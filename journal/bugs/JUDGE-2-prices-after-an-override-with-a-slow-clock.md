@@ -36,9 +36,21 @@ If any step was passed over, the steps of that cut are in the log twice, and no 
 Such prices can also still be lost:
 
 - A late shipment moves the twin past the copies if the twin has changed leader since it answered, as only that leader knew of the answer. `TestLateShipmentsHideNoPricesThoughTheTwinChangesLeader` shows it, with a shipment that is held up for over 20 s and then reaches the new leader.
-  The patch beside this file has a new leader ignore a history from before the twin's override until that probes. That script then passes, and nothing else has been run with it. It still misses a leader that dies before it has recorded the override, and a late probe.
+- So does one that follows a late probe of its history (`TestLateShipmentsHideNoPricesBehindALateProbe`), or a receipt that the survivor got unasked (`TestLateShipmentsHideNoPricesBehindAnUnaskedReceipt`).
 - By reasoning, so does one from a history that settled the same doubt. No script has shown that.
-- An era that the lists have no room for counts as shipped. That takes 128 starts of the whole region in one doubt, or since the survivor's disk last ran. Lists without a bound would grow in every message for as long as a region restarts in a loop.
+- An era that the lists have no room for counts as shipped. That takes 128 starts of the whole region in one doubt, or since the survivor's disk last ran. Lists without a bound would grow in every message for as long as a region restarts in a loop. `TestPricesOutlastAnyNumberOfRestartsInOneDoubt` shows it.
+
+**The patch** beside this file ends the late shipments by one rule, in place of what the twin's leader remembers. A shipment bears the ticket of the last receipt, and is refused unless that is the current one.
+The ticket changes with the twin's leader, and whenever another leader probes. A log in doubt goes only by a ticket that was made since its own probe.
+A history that is gone can't learn a new ticket, and a living one gets it with the refusal. So nothing is stored, and no two histories have to be ordered, which eras can't do: an older one may return.
+It costs a field in a shipment and two in a receipt, from cluster version 3, and what is on its way is sent again when a new leader probes.
+
+With it the three scripts above pass, and so do the shard's and the simulator's tests, and seeds 1 to 1000 but one. It is held back for two things:
+
+- Seed 770 fails by [LOG-31](LOG-31-abandoned-nodes-elect-a-second-leader.md), which is there without the patch too.
+- `abandon_with_slow_clocks` held in one of two runs. In the other, on a machine that was heavily overloaded, 37 reads at the twin lacked events for 0.1 s, 1.3 s after the heal, just past the time that the judge excuses. Whether the patch caused that is not known. It held in one run without the patch, and without that load.
+
+It leaves the full lists. By reasoning, a leader of the twin that was paused and deposed could also answer with a position that its successor has passed.
 
 **The simulator** excused a publication that was dated before its region gave up data. It now goes by the true time at which that was first proposed, too.
 

@@ -29,6 +29,42 @@ func TestLateShipmentsHideNoPricesThoughTheTwinChangesLeader(t *testing.T) {
 	})
 }
 
+// The twin hears a late probe of the history that was given up, and then its shipments.
+func TestLateShipmentsHideNoPricesBehindALateProbe(t *testing.T) {
+	showBug(t, "JUDGE-2", " 0 times", calmRegions(3, 1), func(r *run, _, _ *region) {
+		w := r.watchTwinsHistory()
+		deliver, end := w.priceBehindLateShipments()
+		w.failAfterTheAnswer(deliver, func() {
+			n := w.home.twin().leader()
+			n.do(func() { n.Shards[0].Receive(w.heldFrom, &shardpb.Shipment{Greeting: w.held[0].Greeting, Probe: true}) })
+		})
+		end()
+		w.wantEachOnce()
+	})
+}
+
+// The first late shipment came from the survivor's node, which so hears where the twin stands before any probe has crossed. The rest follow.
+func TestLateShipmentsHideNoPricesBehindAnUnaskedReceipt(t *testing.T) {
+	showBug(t, "JUDGE-2", " 0 times", calmRegions(3, 1), func(r *run, _, _ *region) {
+		w := r.watchTwinsHistory()
+		deliver, end := w.priceBehindLateShipments()
+		r.Network.Lose = func(msg any) bool {
+			s, ships := msg.(*shardpb.Shipment)
+			return ships && s.Greeting.Pairing.OverriddenAt != 0
+		}
+		n := w.home.twin().leader()
+		n.do(func() { n.Shards[0].Receive(w.heldFrom.At(w.survivor.Name), w.held[0]) })
+		r.After(2*time.Second, func() { deliver(); r.Network.Lose = nil })
+		end()
+		w.wantEachOnce()
+	})
+}
+
+// The lists of eras are full.
+func TestPricesOutlastAnyNumberOfRestartsInOneDoubt(t *testing.T) {
+	showBug(t, "JUDGE-2", " 0 times", calmRegions(3, 1), overrideAfterRestarts(130))
+}
+
 // Each start is on the same snapshot, and the second reads the same time as the first.
 func TestARegionOnAnOldSnapshotGivesNoOldEpochThoughItsClocksAreBehind(t *testing.T) {
 	showBug(t, "ROW-6", "old epoch", calmWithWitness, func(r *run, east, _ *region) {

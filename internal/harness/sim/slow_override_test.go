@@ -124,10 +124,14 @@ func TestPricesThatAnotherHistoryHasNotShippedOutlastARestart(t *testing.T) {
 
 // As above, but each start in the earlier cut has begun an era.
 func TestPricesOutlastManyRestartsInOneDoubt(t *testing.T) {
-	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
+	scenario(t, 1, calmRegions(3, 1), overrideAfterRestarts(8))
+}
+
+func overrideAfterRestarts(restarts int) func(r *run, _, _ *region) {
+	return func(r *run, _, _ *region) {
 		w := r.watchTwinsHistory()
 		heal := cutRegions(w.home, 0)
-		for range 8 {
+		for range restarts {
 			w.home.restartWithClocksMoved(0)
 			r.pass(5 * time.Second)
 		}
@@ -141,7 +145,7 @@ func TestPricesOutlastManyRestartsInOneDoubt(t *testing.T) {
 		r.pass(4 * time.Second)
 		end()
 		w.wantEachOnce()
-	})
+	}
 }
 
 // dieInAnEarlierCut has the region restart and price in a cut, which heals without the survivor.
@@ -244,13 +248,12 @@ func (w *historyWatch) priceBehindLateShipments() (deliver, end func()) {
 
 // holdShipmentsFor keeps those of the cell's region from the twin, until deliver is called.
 func (w *historyWatch) holdShipmentsFor(d time.Duration) (deliver func()) {
-	var held []*shardpb.Shipment
-	from := actor.Addr{Region: w.home.id, Node: w.home.leader().Name, Service: actor.Log}
+	w.heldFrom = actor.Addr{Region: w.home.id, Node: w.home.leader().Name, Service: actor.Log}
 	incarnation := w.home.leader().Shards[0].History().Extent().Head.Incarnation
 	w.Network.Lose = func(msg any) bool {
 		s, ships := msg.(*shardpb.Shipment)
 		if ships = ships && !s.Probe && s.Greeting.Pairing.Incarnation == incarnation; ships {
-			held = append(held, proto.CloneOf(s))
+			w.held = append(w.held, proto.CloneOf(s))
 		}
 		return ships
 	}
@@ -259,8 +262,8 @@ func (w *historyWatch) holdShipmentsFor(d time.Duration) (deliver func()) {
 	return func() {
 		n := w.home.twin().leader()
 		n.do(func() {
-			for _, s := range held {
-				n.Shards[0].Receive(from, s)
+			for _, s := range w.held {
+				n.Shards[0].Receive(w.heldFrom, s)
 			}
 		})
 	}
@@ -275,6 +278,8 @@ type historyWatch struct {
 	given    []board.Publication
 	cursor   history.Cursor
 	scanned  []history.Record
+	held     []*shardpb.Shipment
+	heldFrom actor.Addr
 }
 
 func (r *run) watchTwinsHistory() *historyWatch {

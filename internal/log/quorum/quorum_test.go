@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -194,6 +196,35 @@ func TestALeftOverOverrideRetiresOnAnEmptyDisk(t *testing.T) {
 			w.t.Fatalf("the stray still waits: %+v", stray.Status())
 		}
 		w.wantEverywhere("first", "after")
+	})
+}
+
+// The others had taken c out of the log while it was down, so they elect a leader before they hear of it.
+func TestAbandonedNodesFoundNoSecondLogBesideOneThatTheyHadDropped(t *testing.T) {
+	bug := known.Bug(t, "LOG-31")
+	eachSeed(t, func(w *trio) {
+		w.cutPower(w.c)
+		d := &diary{name: "d", disk: vfs.NewCrashableMem()}
+		w.start(d)
+		others := []*diary{w.a, w.b, d}
+		for _, d := range others {
+			d.SetWish(plan.Shard{Nodes: []string{"a", "b", "d"}})
+		}
+		w.Run(10 * time.Second)
+		w.cutPower(others...)
+		w.start(w.c)
+		w.c.Abandon([]string{"a", "b", "d"}, nil)
+		w.write("alone")
+		w.Lose = func(from, to actor.Addr, _ proto.Message) bool { return from.Node == "c" || to.Node == "c" }
+		w.start(others...)
+		w.Run(3 * time.Second)
+		w.Lose = nil
+		for _, d := range append(others, w.c) {
+			d.SetWish(plan.Shard{Nodes: []string{"a", "b", "c", "d"}})
+		}
+		if w.Run(time.Minute); w.a.Leader() != w.c.Leader() {
+			bug.Errorf("%q and %q both lead", w.a.Leader(), w.c.Leader())
+		}
 	})
 }
 
