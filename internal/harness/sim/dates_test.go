@@ -85,6 +85,23 @@ func TestNoPriceIsDatedByATwinsTimeFromBeforeTheLeaderWasPaused(t *testing.T) {
 	})
 }
 
+// The one node that still answers is outvoted by what the other two said before the pause.
+func TestNoPriceIsDatedByDeadNodesTimeFromBeforeTheLeaderWasPaused(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
+		leader, dead := east.leaderOf(0), east.twin().nodes[:2]
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return east.holderOf(c) == leader })]
+		for _, n := range dead {
+			n.Kill()
+		}
+		leader.pauseAndLeadOn()
+		r.expectNoEarlyDate(east, cell, func() {
+			for _, n := range dead {
+				n.start()
+			}
+		})
+	})
+}
+
 // The west may have taken over meanwhile, unheard, under a term of that time.
 func TestNoTakeoverGoesByATwinsTimeFromBeforeTheLeaderWasPaused(t *testing.T) {
 	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
@@ -98,10 +115,15 @@ func TestNoTakeoverGoesByATwinsTimeFromBeforeTheLeaderWasPaused(t *testing.T) {
 	})
 }
 
-// pauseInCutAndLeadOn pauses a leader with its clocks, so that the twin's last word on the time still counts as it wakes. No other node can be elected meanwhile.
 func (n *server) pauseInCutAndLeadOn() (heal func()) {
+	heal = cutRegions(n.region, 0)
+	n.pauseAndLeadOn()
+	return heal
+}
+
+// pauseAndLeadOn pauses a leader with its clocks, so that the twin's last word on the time still counts as it wakes. No other node can be elected meanwhile.
+func (n *server) pauseAndLeadOn() {
 	g, r := n.region, n.region.run
-	heal = cutRegions(g, 0)
 	n.pauseWithClocks(8 * time.Second)
 	for _, other := range g.nodes {
 		if other != n {
@@ -113,7 +135,6 @@ func (n *server) pauseInCutAndLeadOn() (heal func()) {
 	if r.await(g.leaderless); g.leader() != n {
 		r.fail(fmt.Errorf("%s no longer leads", n.Name))
 	}
-	return heal
 }
 
 // expectNoEarlyDate has a crowd come, and wants its price not to be dated before clients last had 1.0. That price is owed once the clocks are mended.

@@ -100,3 +100,42 @@ func TestDisksThatWentOnAloneAreNotTakenForTheLatest(t *testing.T) {
 		t.Errorf("the order was taken: %v", l.ledger.pairing)
 	}
 }
+
+func TestTheWordThatDisksAreTheLatestIsNotRestoredWithThem(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	w.cut = true
+	w.restartEast(nil)
+	w.attest()
+	backup := w.restartEast(nil)
+	w.attest()
+	w.send(east, []event.Span{span("s", 0, 10)})
+	acked := w.leader(east).ledger.closed
+	w.restartEast(backup)
+	w.RunUntil(5*time.Second, func() bool {
+		for _, n := range w.nodes[east] {
+			if log := n.history.Extent().Integrity; n.replica != nil && n.ledger.closed >= acked && !(log.MayLackEvents() && log.MayLackKeptPrices()) {
+				t.Fatalf("%s is past events that it lacks, and says %+v", n.addr.Node, log)
+			}
+		}
+		return false
+	})
+	if w.leader(east).ledger.closed < acked {
+		t.Error("the log has not gone on")
+	}
+}
+
+func TestDisksFromBeforeARebuildAreNotTakenForTheLatest(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	backup := w.restartEast(nil)
+	w.settle()
+	w.wipe(east)
+	w.refill(east)
+	w.restartEast(backup)
+	w.Run(5 * time.Second)
+	w.attest()
+	if l := w.leader(east); l.discord != disowned || l.unmuted || l.ledger.pairing.Attested {
+		t.Errorf("the log is %q, and has %v", l.discord, l.ledger.pairing)
+	}
+}

@@ -24,6 +24,9 @@ import (
 // clockSlack is how far past the twin's clocks ours may be. It covers timing.Skew and the age of an answer.
 const clockSlack = timing.Partial
 
+// agreementLasts is until the next answer is overdue.
+const agreementLasts = timing.Housekeeping + timing.Failover
+
 // twinClock is what a replica knows of the time of day in the other region. Its times are less Uptime.
 type twinClock struct {
 	readings            map[string]clockReading // by node
@@ -46,7 +49,7 @@ func (c *twinClock) lasts() time.Duration {
 	if c.objects() {
 		return timing.Lately
 	}
-	return timing.Housekeeping + timing.Failover
+	return agreementLasts
 }
 
 func (c *twinClock) objects() bool {
@@ -57,6 +60,19 @@ func (c *twinClock) objects() bool {
 		}
 	}
 	return 2*objections >= len(c.readings)
+}
+
+// silent reports whether the twin's time rests on nodes that have stopped answering, and none that still answers objects.
+func (c *twinClock) silent(now time.Duration) bool {
+	old := 0
+	for _, r := range c.readings {
+		if now-r.at > timing.Silence {
+			old++
+		} else if r.objects {
+			return false
+		}
+	}
+	return 2*old >= len(c.readings)
 }
 
 // twinTime returns a time that most of the twin's clocks have reached.
@@ -104,7 +120,7 @@ func (s *Shard) heldByTwin(own event.Millis) event.Millis {
 // at which a twin that is now silent last agreed. That reading is older than it seems if this machine has been paused since.
 func (s *Shard) timeHeldBack() bool {
 	c, own := &s.twinClock, s.ownTime()
-	return s.group.TimeHeldBack() || s.heldByTwin(own) < own && !c.objects() && s.env.Uptime()-c.heardAt > timing.Silence
+	return s.group.TimeHeldBack() || s.heldByTwin(own) < own && !c.objects() && c.silent(s.env.Uptime())
 }
 
 // awaitsTwinTime reports whether the next entry would leap, and the twin has not had its time to object.
@@ -184,7 +200,9 @@ func (s *Shard) hearTime(from actor.Addr, answer *shardpb.Knock) {
 	readings := s.twinClock.readings
 	s.twinClock.heardAt, s.twinClock.congestedUntil = now, 0
 	readings[from.Node] = clockReading{event.Millis(answer.ClockMs) - millis(now), now, event.Millis(answer.AskedMs-answer.ClockMs) > clockSlack}
-	maps.DeleteFunc(readings, func(_ string, r clockReading) bool { return now-r.at > timing.Gone })
+	maps.DeleteFunc(readings, func(_ string, r clockReading) bool {
+		return now-r.at > timing.Gone || !r.objects && now-r.at > agreementLasts
+	})
 }
 
 func (s *Shard) describeTime(status *apiv1.ShardStatus) {
