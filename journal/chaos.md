@@ -179,3 +179,6 @@ range wrote checkpoints that passed for sound and could never be loaded (d1e8286
 | dc54235, `TestAnOverrideThatLosesNothingNeedsNoRebuild` lets its price rest first | The old test was wrong: its own events could move prices while C was down, so it did lose something. The assertions and limits are the same. The workload is narrower: the events that the west must send again are all trips, with no riders or drivers. |
 
 The same reading found that a price which waits for its neighbours could still be vouched for too far, if its range was loaded a moment before. [That wait has been replaced](smoothing.md#turning-it-on).
+
+The planted bug "a cut after a dead witness stops the prices" went uncaught at 5664e268, in three runs of three. Its seed's cuts stop the prices for about the 5 s that are allowed: at cd4a5653 a single read, of 5.02 s, caught it.
+It now has `long_cut` in place of `cut`, which caught it in the first such round of both runs. The bug, the rule and its limit are the same.

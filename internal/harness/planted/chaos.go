@@ -49,7 +49,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"the witness is slow to fence", "ownership/witness/witness.go",
 		"time.Duration(ask.PeriodMs)*", "4*time.Duration(ask.PeriodMs)*", "slow_takeover"}, "region_death"},
 	{Bug{"a cut after a dead witness stops the prices", "ownership/witness/support.go",
-		"s.lacks(s.twin, now) || s.lacks(s.witness, now)", "false", "paused"}, "cut kill_witness"},
+		"s.lacks(s.twin, now) || s.lacks(s.witness, now)", "false", "paused"}, "long_cut kill_witness"}, // a plain cut may end before the pause is too long
 
 	{Bug{"a node keeps the first rules that it heard", "settings/register/copy.go",
 		"r.digest != u.Digest || at >= r.expires", "at >= r.expires", "policy_broken"}, "cut"},
