@@ -180,5 +180,5 @@ range wrote checkpoints that passed for sound and could never be loaded (d1e8286
 
 The same reading found that a price which waits for its neighbours could still be vouched for too far, if its range was loaded a moment before. [That wait has been replaced](smoothing.md#turning-it-on).
 
-The planted bug "a cut after a dead witness stops the prices" went uncaught at 5664e268, in three runs of three. Its seed's cuts stop the prices for about the 5 s that are allowed: at cd4a5653 a single read, of 5.02 s, caught it.
-It now has `long_cut` in place of `cut`, which caught it in the first such round of both runs. The bug, the rule and its limit are the same.
+The planted bug "a cut after a dead witness stops the prices" went uncaught at 5664e268, in three runs of three. Its seed's cuts stop the prices for about the 5 s that are allowed: at cd4a5653 it was caught by a few reads, of 5.02 to 5.04 s.
+It now has `long_cut` in place of `cut`, which caught it in the first such round of both runs. The bug, the rule and its limit are the same. A second reader agreed, and found no violation in that run without the bug.
