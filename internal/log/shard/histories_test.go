@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -274,6 +275,32 @@ func TestAnOldDiskFromAnOverrideDoesNotWipeTheLog(t *testing.T) {
 		w.cut = false
 		w.settle()
 		w.wantEachOnce(10)
+	}
+}
+
+// As above, but no operator empties that disk before another replica restarts.
+func TestALogOutlastsARestartBesideAnOldDiskFromAnOverride(t *testing.T) {
+	bug, w := known.Bug(t, "LOG-32"), newTwins(t, 1)
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.Run(time.Second)
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+	}
+	w.goOnAlone(c)
+	old := w.swap(c, vfs.NewMem())
+	w.start(a)
+	w.start(b)
+	w.settle()
+	w.Run(time.Minute)
+
+	w.swap(c, old)
+	w.Run(10 * time.Second)
+	w.swap(a, a.disk)
+	leads := func(n *testNode) bool {
+		return n.Shard != nil && n.replica != nil && n.leader != nil && n.leader.open()
+	}
+	if w.Run(30 * time.Second); !slices.ContainsFunc(w.nodes[east], leads) {
+		bug.Errorf("the log has no leader")
 	}
 }
 
