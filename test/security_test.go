@@ -311,10 +311,20 @@ func TestSecuredCluster(t *testing.T) {
 
 	t.Run("the dashboard and alerts use metrics that exist", func(t *testing.T) {
 		var exported string
-		eventually(t, "there is a checkpoint", func() error {
+		eventually(t, "there is a checkpoint, and a comparison", func() error {
 			exported = expect(t, 200, "east-1", reader, "/metrics", "")
-			return unless(strings.Contains(exported, "twinsurge_checkpoint_age_seconds"), "there isn't")
+			return unless(strings.Contains(exported, "twinsurge_checkpoint_age_seconds") && strings.Contains(exported, "twinsurge_shard_compared_age_seconds"), "there isn't")
 		})
+		// Only a log's leader has these, and east-1 may lead none: the bodies above can stall it for an election's time.
+		var budgets string
+		eventually(t, "a leader names who holds a store", func() error {
+			budgets = ""
+			for _, node := range c.names(east) {
+				budgets += strings.Join(regexp.MustCompile(`\ntwinsurge_budget_.*`).FindAllString(expect(t, 200, node, reader, "/metrics", ""), -1), "")
+			}
+			return unless(strings.Contains(budgets, "twinsurge_budget_held"), "none does")
+		})
+		exported += budgets
 		for _, file := range []string{"../deploy/grafana/dashboard.json", "../deploy/prometheus/alerts.yml"} {
 			text, err := os.ReadFile(file)
 			must(t, err)
