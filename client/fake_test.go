@@ -157,7 +157,7 @@ func (n *fakeNode) serveExpress(ctx context.Context, call *express.Call) {
 	n.requests.Add(1)
 	n.expressCalls.Add(1)
 	body, _ := io.ReadAll(call)
-	if n.frozen.Load() {
+	if n.frozen.Load() || n.life.Err() != nil { // a killed node's connections close a moment later
 		<-ctx.Done()
 		return
 	}
