@@ -99,3 +99,15 @@ func TestANamedClusterWithNoDataIsRefusedAtOnce(t *testing.T) {
 	_, err = Config{Dir: l.dir}.layout()
 	check(t, err)
 }
+
+func TestANewClusterLeavesThePortsOfOneThatIsDown(t *testing.T) {
+	given := map[portBlock]bool{}
+	for range 200 {
+		b, wan, err := claimFreeBlock()
+		check(t, err)
+		if wan.Close(); given[b] {
+			t.Fatalf("port %d was given twice", b)
+		}
+		given[b] = true
+	}
+}

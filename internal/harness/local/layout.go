@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -158,6 +159,7 @@ const (
 	// Below the ephemeral ports of Linux and macOS, also where those are set to begin
 	// at 16384, so that no outgoing connection can take a dead node's port.
 	lowestPort, highestPort = 10_000, 16_384
+	blocks                  = (highestPort - lowestPort) / blockSize
 )
 
 func (b portBlock) address(i int) string { return fmt.Sprintf("127.0.0.1:%d", int(b)+i) }
@@ -192,9 +194,16 @@ func (b portBlock) reclaim() (net.Listener, error) {
 	}
 }
 
+var (
+	firstBlock  = rand.IntN(blocks)
+	blocksTried atomic.Int64
+)
+
+// claimFreeBlock takes the blocks in turn, since nothing keeps those of a cluster
+// that this process has taken down, and may launch again.
 func claimFreeBlock() (b portBlock, wan net.Listener, err error) {
-	for range 100 {
-		b = portBlock(lowestPort + blockSize*rand.IntN((highestPort-lowestPort)/blockSize))
+	for range blocks {
+		b = portBlock(lowestPort + blockSize*((firstBlock+int(blocksTried.Add(1)))%blocks))
 		if wan, err = b.claim(); err == nil {
 			return b, wan, nil
 		}
