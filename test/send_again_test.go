@@ -122,8 +122,8 @@ func TestAFileCountsOnceIfAnEarlierReleaseSendsItLater(t *testing.T) {
 	s := newEarlierSending(cells[0])
 	must(t, s.again(c, "--region="+east).err)
 	for _, region := range []string{east, west} {
-		c.totalsSoFar(cells[0])
-		if err := post(c.any(region)+"/v1/events", map[string]any{"batches": []batch{s.slice(0, 1)}}, new(ack)); err == nil || !strings.Contains(err.Error(), "reserved") {
+		c.readAll(c.any(region), time.Now().UnixMilli(), 0)
+		if _, err := c.deliver(region, s.slice(0, 1)); err == nil || !strings.Contains(err.Error(), "reserved") {
 			t.Errorf("%s answers the earlier release with %v", region, err)
 		}
 	}
@@ -142,7 +142,7 @@ func TestAFileThatAddsNothingLeavesItsSourceToItsSender(t *testing.T) {
 		live := batch{Source: s.Source, Events: slices.Repeat([]event{{TimeMs: s.Events[0].TimeMs - 5000, Cell: cells[i], Kind: "DRIVER_BUSY"}}, 20)}
 		c.send(new(ledger), east, live.slice(0, used))
 		again := s.again(c, "--region="+east)
-		if err := post(c.any(east)+"/v1/events", map[string]any{"batches": []batch{live.slice(used, 20)}}, new(ack)); err != nil || again.err == nil {
+		if _, err := c.deliver(east, live.slice(used, 20)); err != nil || again.err == nil {
 			t.Errorf("after %d events the sender gets %v; the file gave\n%s", used, err, again)
 		}
 	}
