@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -171,15 +170,14 @@ func tooOld(field string, start event.Millis) *refusal.Error {
 	return refusal.New(refusal.TooOld, "%s: the history of prices goes back only to %d; see --price-history", field, start)
 }
 
-const cursorForm = "%d-%d"
-
 func (g *Gateway) parseScan(req *apiv1.ScanHistoryRequest, q *recollection) *refusal.Error {
 	if int64(req.GetRange()) >= int64(g.Cluster.Ranges) {
 		return invalid("range", "this cluster has the ranges 0 to %d", g.Cluster.Ranges-1)
 	}
 	q.id, q.From, q.To = event.Range(req.GetRange()), event.Millis(req.GetFromMs()), event.Millis(req.GetToMs())
 	q.Limit = int(min(cmp.Or(req.GetLimit(), maxScanned), maxScanned))
-	if _, err := fmt.Sscanf(req.GetCursor(), cursorForm, &q.After[0], &q.After[1]); err != nil && req.GetCursor() != "" {
+	var ok bool
+	if q.After, q.Trail, ok = history.ParseCursor(req.GetCursor()); !ok {
 		return invalid("cursor", "give that of an earlier page, or none")
 	}
 	zone, err := parseZone(req.GetZone())
@@ -308,7 +306,11 @@ func (g *Gateway) listed(view history.View, q *recollection, incomplete bool) (*
 
 func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Millis) (*apiv1.ScanHistoryResponse, error) {
 	page, err := view.Next(q.Query)
-	res := &apiv1.ScanHistoryResponse{Cursor: fmt.Sprintf(cursorForm, page.Next[0], page.Next[1]), More: page.More, Skipped: page.Skipped,
+	if errors.Is(err, history.ErrAstray) {
+		return nil, invalid("cursor", "it was given before a rebuild or a restore that took its time back, and would pass over later publications: "+
+			"start again without one; see Wrong clocks in docs/guides/runbook.md")
+	}
+	res := &apiv1.ScanHistoryResponse{Cursor: history.FormatCursor(page.Next, page.Trail), More: page.More, Skipped: page.Skipped,
 		WatermarkMs: int64(watermark), FinalMs: int64(watermark - lease.CommitWithin(g.Cluster.Lease)), FromMs: int64(view.Start())}
 	for i := range page.Records {
 		r := &page.Records[i]

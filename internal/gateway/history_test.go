@@ -13,6 +13,8 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -67,6 +69,27 @@ func TestACursorFromTheFutureIsRefused(t *testing.T) {
 	inACut := replica.Watermarks{testNow, testNow - 60_000}
 	if refused := n.checkCursor(t.Context(), history.Cursor{testNow, testNow + 600_000}, inACut); refused.Reason != refusal.Unavailable {
 		t.Errorf("a region that may itself be behind answers %v", refused)
+	}
+}
+
+// rebuilt has one publication, under the term that a rebuild gave a minute ago.
+type rebuilt struct{ Prices }
+
+func (rebuilt) PriceHistory(event.Range) (history.View, replica.Watermarks, error) {
+	step := &board.Step{Commit: testNow - 60_000, Published: []board.Dated{{ZoneTerm: 101}}}
+	step.Published[0].Cell, step.Published[0].Published = testCell, step.Commit
+	h, err := history.Load(nil, nil, 0, nil)
+	h.Add(&leasepb.Step{CommitMs: int64(step.Commit), Body: step.Body()}, step)
+	return h.View(), replica.Watermarks{testNow, testNow}, err
+}
+
+func TestACursorFromBeforeARebuildIsRefusedThoughItsTimeHasCome(t *testing.T) {
+	n := newWorld(t, func(c *Config) { c.Prices = rebuilt{c.Prices} }).nodes[0][1]
+	for rest, want := range map[string]int{"-1-1": http.StatusBadRequest, "-1-1-101": http.StatusOK, "": http.StatusOK} {
+		res, body := n.curl(t, fmt.Sprintf("/v1/ranges/0/multipliers?cursor=%d-0%s", testNow-1000, rest), "")
+		if res.StatusCode != want || want == http.StatusOK && !strings.Contains(body, `-101"`) {
+			t.Errorf("a cursor that ends in %q gets %s %s", rest, res.Status, body)
+		}
 	}
 }
 

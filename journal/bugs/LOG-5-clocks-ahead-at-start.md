@@ -40,6 +40,11 @@ The evidence can mislead, as any outage counts as a leap for as long as the node
 **A cursor from the future is refused.** After a restore it passed over all that was published until its time. The refusal is final only if both regions' logs are fresh, and nothing says that this region's clocks are behind.
 A region that had returned with its clocks 25 s behind seemed fresh to itself, and at first refused its twin's sound cursors for good.
 
+**So is one whose time has come** (`pricing/history/trail.go`). It used to look like any other. Every rebuild, and so every restore, gives the zones terms beyond all that are left.
+A cursor now lists the terms that it has passed, and a history that has another behind it refuses it with 400. The Kafka sink stops there, and an empty topic gets everything. It can't go on in its old topic, which may have epochs of the wrong time.
+The logs' incarnations would not do: a restore keeps one, and a rebuild with right clocks changes one though no cursor skips anything. Such cursors still go on.
+It adds up to 17 numbers to a cursor, which an earlier release passes over, and nothing on disk. A range's first scan after a load reads each segment's index, and the steps that have not been rewritten.
+
 **Still open.**
 
 - A leap is followed if it is of up to 6 minutes, stands for 2.5, or is confirmed by a sender or a time service with the same error, and no twin objects. A twin doesn't if it is cut off, is as wrong, or has clocks that are behind its own log. Prices then go by the wrong time until the clocks are right. No node can tell that from an outage.
@@ -47,8 +52,9 @@ A region that had returned with its clocks 25 s behind seemed fresh to itself, a
 - The evidence of a leap is not stored. A node that was restarted after its logs had leapt, or holds no log, has only the senders' word. If it hears none, it still takes 10 minutes to follow a correction.
 - One sender that keeps the wrong time holds a correction up for 10 minutes, in which prices go by that time. `TestACorrectionIsFollowedThoughOneSenderKeepsTheWrongTime` shows it.
   The nodes see the same when every machine has wrongly stepped back and one live sender is right, among others that stepped too or are late. There they must keep the old time (P23). To follow one event of the new time was the first rule, and failed in just that way: see above.
-- A cursor from the wrong time that is first used after that time looks like any other, and passes over what was published until then. `TestACursorFromAWrongTimePassesOverNothing` shows it.
-  A cursor is two commit times, and the rebuilt region gives the same two to a reader that has had everything before them. So no fix keeps its format. One that named the logs' incarnations could be refused after a rebuild, though not after a restore. That has not been tried.
+- A cursor of an earlier release is only two commit times, and the rebuilt region gives the same two to a reader that has had everything before them. So nothing can tell it from a sound one once its time has come. That goes too for one whose last page came from a node of that release.
+- A restored region that is resumed before its twin's rebuild publishes under its old terms. If the wrong time comes before that rebuild, a cursor of that time that is first used afterwards skips those publications.
+  Nor is a cursor refused whose reader began when some of the wrong time had already expired, or had passed more than eight of a region's terms in it.
 - Events that were acknowledged by the wrong time reach the twin only when it comes. A twin that merged a future time under an earlier release still hands it back to a rebuilt region.
 
 **The runbook's restore** is tried on real processes by `both_boot_ahead` in test/promises. Its backup is a minute old. One that is older than `--max-age` loses acknowledged events.
@@ -71,5 +77,6 @@ It stops service until it is undone, and at most for its length. One that stood 
 
 **Tests.** In the simulator, `TestALogDoesNotFollowClocksThatItsTwinContradicts`, `TestARegionThatRanAheadRefusesAndIsCuredByARebuild` and their neighbours; `TestBothRegionsThatRunAheadGiveNoWrongPrice`, `TestBothRegionsThatStartedAheadServeAgain` and three of a long outage. `TestBothRegionsThatRanAheadServeAgain` and `TestBothRegionsUnderAWrongTimeServiceGiveNoWrongPrice` show what is open.
 `TestAStepBackIsFollowedAtOnceIfItLooksLikeACorrection` and its neighbours in platform/clock, which the simulator doesn't run; `TestACursorFromTheFutureIsRefused` and `TestARegionWhoseClocksAreBehindRefusesNoCursorForGood` in the gateway.
+For cursors whose time has come, `TestACursorFromAWrongTimePassesOverNothing` and `TestACursorOfTheRightTimeOutlastsARebuild` in the simulator, and `TestACursorIsRefusedOnlyIfItIsPastATermThatItsReaderNeverHad` and its neighbours in pricing/history.
 On real processes, `both_are_held`, `both_restart_ahead`, `TestBothRegionsThatRanAheadRefuseOnceTheClocksAreRight`, `TestARegionThatStartsWithItsClocksAheadIsHeldByItsTwin` and `TestARegionThatRanAheadInACutIsRebuilt`.
 The simulator now judges recovery, agreement and prices after `many clocks jump`, unless a region that is far ahead has no sound twin. `chaos` has `wrong_clock_start` and `wrong_clock_cut`, and holds prices' dates to the clock after them.

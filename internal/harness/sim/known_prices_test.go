@@ -99,28 +99,6 @@ func TestACursorGetsThePricesOfDisksThatReturn(t *testing.T) {
 	})
 }
 
-// The reader pauses until the wrong time has come. Sooner, the gateway would refuse its cursor.
-func TestACursorFromAWrongTimePassesOverNothing(t *testing.T) {
-	showBug(t, "LOG-5", "the cursor passed over", withWildClocks, func(r *run, g, _ *region) {
-		cells, release := g.holdStill()
-		release()
-		heal := cutRegions(g, 0)
-		g.restartWithClocksMoved(2 * time.Minute)
-		r.pass(10 * time.Second)
-		g.insist(&shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}}, func() {})
-		for range 5 {
-			r.crowdOf(100, g, cells[0], event.RideRequest, g.closed())
-			r.pass(time.Second)
-		}
-		read, cursor := g.scanFrom(history.Cursor{}, cells[0])
-		g.loseWithClocksMoved(-2*time.Minute, heal)
-		r.await(r.unhealthy)
-		r.crowd(g, cells[0], event.RideRequest)
-		r.pass(max(time.Duration(cursor[g.id]-r.Now())*ms, 5*time.Second))
-		g.expectTheRest(read, cursor, cells[0])
-	})
-}
-
 // scanFrom returns a cell's records after a cursor, and the cursor to go on from.
 func (g *region) scanFrom(cursor history.Cursor, cell event.Cell) (records []history.Record, next history.Cursor) {
 	v, _, err := g.holderOf(cell).Prices.PriceHistory(g.rangeOf(cell))

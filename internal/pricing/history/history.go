@@ -62,6 +62,9 @@ type extent struct {
 	last     Cursor
 }
 
+// after reports whether any of them follows a Cursor.
+func (e extent) after(c Cursor) bool { return e.last[0] > c[0] || e.last[1] > c[1] }
+
 func (e *extent) join(o extent) {
 	if e.from == 0 || o.from != 0 && o.from < e.from {
 		e.from = o.from
@@ -130,7 +133,7 @@ type History struct {
 // Load returns the History that some pieces hold, of which there may be none. It
 // keeps publications for that long, or less if they don't fit in the range's part of the Share.
 func Load(pieces []window.Piece, disk window.Disk, keep event.Millis, share *Share) (*History, error) {
-	h := &History{view: View{disk: disk}, keep: keep, share: share}
+	h := &History{view: View{disk: disk, terms: newTermIndex()}, keep: keep, share: share}
 	for _, p := range pieces {
 		s, err := segmentOf(p)
 		if err != nil {

@@ -26,6 +26,7 @@ type View struct {
 	segments []segment
 	unsaved  []unsaved
 	returned []segment
+	terms    *termIndex
 }
 
 // Start returns the time from which nothing is missing, or zero if nothing has expired.
@@ -54,11 +55,10 @@ type part struct {
 
 // parts lists them in the order of their adding, but for the steps up to a Cursor.
 func (v View) parts(after Cursor) (parts []part) {
-	later := func(e *extent) bool { return e.last[0] > after[0] || e.last[1] > after[1] }
 	var before extent
 	for i := range v.segments {
 		s := &v.segments[i]
-		if later(&s.extent) {
+		if s.after(after) {
 			parts = append(parts, v.partOf(s, before.last))
 		}
 		before.join(s.extent)
@@ -66,7 +66,7 @@ func (v View) parts(after Cursor) (parts []part) {
 	var recent extent
 	var steps []*leasepb.Step
 	for i := range v.unsaved {
-		if u := &v.unsaved[i]; later(&u.extent) {
+		if u := &v.unsaved[i]; u.after(after) {
 			recent.join(u.extent)
 			steps = append(steps, u.Step)
 		}
@@ -173,13 +173,15 @@ func (v View) eachUpTo(t event.Millis, cell event.Cell, fn func(*Record)) error 
 type Page struct {
 	Records []Record // in order of commit
 	Next    Cursor
-	More    bool // there may be more already
-	Skipped bool // some after the Cursor had expired
+	Trail   Trail // goes with Next
+	More    bool  // there may be more already
+	Skipped bool  // some after the Cursor had expired
 }
 
 // Query picks out the records of a Page.
 type Query struct {
 	After    Cursor
+	Trail    Trail        // that came with it
 	From, To event.Millis // of Since, both included
 	Zone     event.Cell   // or zero for all
 	Limit    int          // exceeded only to finish a step
@@ -187,8 +189,23 @@ type Query struct {
 
 // Next returns the records that follow a Cursor, from at most one segment.
 func (v View) Next(q Query) (Page, error) {
-	expired := v.base().last
-	page := Page{Next: q.After, Skipped: q.After != Cursor{} && (q.After[0] < expired[0] || q.After[1] < expired[1])}
+	uses, err := v.firstUses()
+	if err != nil {
+		return Page{}, err
+	}
+	if uses.astray(q.After, q.Trail) {
+		return Page{}, ErrAstray
+	}
+	if base := v.base(); q.Trail.Since == 0 || base.after(q.After) { // another replica may still have the terms that have expired here
+		q.Trail.Since = max(q.Trail.Since, base.last[0], base.last[1], 1)
+	}
+	page, err := v.page(q)
+	page.Trail = uses.extend(q.Trail, page.Next)
+	return page, err
+}
+
+func (v View) page(q Query) (Page, error) {
+	page := Page{Next: q.After, Skipped: q.After != Cursor{} && v.base().after(q.After)}
 	parts := v.parts(q.After)
 	for i, p := range parts {
 		if p.to < q.From || p.from > q.To {

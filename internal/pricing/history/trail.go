@@ -1,0 +1,163 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+)
+
+// A rebuild or a restore takes back the commit times of logs that had run ahead, and then uses them again. A Cursor
+// from before would pass over all that is published until its time. But a rebuild also gives every zone a term beyond
+// any that is left. So a reader keeps the terms that it has passed, and a history that has another behind its Cursor refuses it.
+// If only later steps were lost, as with right clocks, the reader has had all that is left, and goes on.
+
+// ErrAstray means that a Cursor is past records that its reader was never given.
+var ErrAstray = errors.New("the cursor is of a history that was given up")
+
+// trailTerms is how many of each region's a Trail keeps.
+const trailTerms = 8
+
+// Trail is the zone terms that a reader has passed.
+type Trail struct {
+	Since event.Millis // it may lack those that were in use by then; zero if it says nothing
+	Terms []zone.Term  // in rising order
+}
+
+// FormatCursor gives a reader its place. An older program reads the first two numbers, and passes over the rest.
+func FormatCursor(c Cursor, t Trail) string {
+	text := fmt.Appendf(nil, "%d-%d-%d", c[0], c[1], t.Since)
+	for _, term := range t.Terms {
+		text = fmt.Appendf(text, "-%d", term)
+	}
+	return string(text)
+}
+
+// ParseCursor takes what FormatCursor gave, or an older program, or nothing.
+func ParseCursor(text string) (c Cursor, t Trail, ok bool) {
+	fields := strings.SplitN(text, "-", 4+2*trailTerms)
+	times := [...]*event.Millis{&c[0], &c[1], &t.Since}
+	for i, field := range fields {
+		n, err := strconv.ParseUint(field, 10, 63)
+		switch {
+		case err != nil:
+			return Cursor{}, Trail{}, text == ""
+		case i < len(times):
+			*times[i] = event.Millis(n)
+		default:
+			t.Terms = append(t.Terms, zone.Term(n))
+		}
+	}
+	return c, t, len(fields) >= len(c)
+}
+
+// firstUses has the commit time of each term's first record. Only a region's own log has its terms.
+type firstUses map[zone.Term]event.Millis
+
+func (f firstUses) note(term zone.Term, commit event.Millis) {
+	if first, known := f[term]; !known || commit < first {
+		f[term] = commit
+	}
+}
+
+// passed returns a region's terms that begin by a Cursor, in rising order.
+func (f firstUses) passed(c Cursor, region event.Region) []zone.Term {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f)), func(t zone.Term) bool { return t.Owner() != region || f[t] > c[region] })
+}
+
+// astray goes by each region's highest term. A lower one may have joined the history late, from disks that returned.
+func (f firstUses) astray(c Cursor, t Trail) bool {
+	for region := range event.Region(len(c)) {
+		if passed := f.passed(c, region); t.Since != 0 && len(passed) > 0 {
+			if top := slices.Max(passed); f[top] > t.Since && !slices.Contains(t.Terms, top) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// extend returns the Trail of a reader that has gone on to a Cursor. It keeps the terms that this replica has yet to see.
+func (f firstUses) extend(t Trail, c Cursor) Trail {
+	next := Trail{Since: t.Since}
+	for region := range event.Region(len(c)) {
+		theirs := slices.DeleteFunc(slices.Clone(t.Terms), func(term zone.Term) bool { return term.Owner() != region })
+		terms := slices.Compact(slices.Sorted(slices.Values(append(theirs, f.passed(c, region)...))))
+		for ; len(terms) > trailTerms; terms = terms[1:] {
+			next.Since = max(next.Since, f[terms[0]])
+		}
+		next.Terms = append(next.Terms, terms...)
+	}
+	slices.Sort(next.Terms)
+	return next
+}
+
+// termIndex is shared by a History's Views. Scans fill it, so that a step still costs nothing as it comes.
+type termIndex struct {
+	mu       sync.Mutex
+	uses     firstUses
+	read     extent
+	returned map[extent]bool
+}
+
+func newTermIndex() *termIndex { return &termIndex{uses: firstUses{}, returned: map[extent]bool{}} }
+
+// firstUses reads only what no View has read before.
+func (v View) firstUses() (firstUses, error) {
+	x := v.terms
+	if x == nil {
+		return nil, nil
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for i := range v.segments {
+		if s := &v.segments[i]; s.after(x.read.last) {
+			if err := v.noteTerms(s, x.uses); err != nil {
+				return nil, err
+			}
+			x.read.join(s.extent)
+		}
+	}
+	for i := range v.returned {
+		if s := &v.returned[i]; !x.returned[s.extent] {
+			if err := v.noteTerms(s, x.uses); err != nil {
+				return nil, err
+			}
+			x.returned[s.extent] = true
+		}
+	}
+	for _, u := range v.unsaved {
+		if u.after(x.read.last) {
+			if err := eachInSteps([]*leasepb.Step{u.Step}, anyCell, x.uses.noteRecord); err != nil {
+				return nil, err
+			}
+			x.read.join(u.extent)
+		}
+	}
+	return maps.Clone(x.uses), nil
+}
+
+func (f firstUses) noteRecord(r *Record) { f.note(r.Epoch.ZoneTerm(), r.Commit) }
+
+// noteTerms needs only the index of a segment that has been rewritten.
+func (v View) noteTerms(s *segment, uses firstUses) error {
+	if s.level == 0 || s.data != nil {
+		return s.each(v.disk, anyCell, uses.noteRecord)
+	}
+	index, _, err := s.readIndex(v.disk.Piece(s.ID))
+	if err != nil {
+		return err
+	}
+	origins, err := unpackOrigins(index)
+	for _, o := range origins {
+		uses.note(o.epoch.ZoneTerm(), o.commit)
+	}
+	return err
+}
