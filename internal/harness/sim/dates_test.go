@@ -102,6 +102,29 @@ func TestNoPriceIsDatedByDeadNodesTimeFromBeforeTheLeaderWasPaused(t *testing.T)
 	})
 }
 
+// The one node that still answers objects to right clocks, so the log stays by what the other two said before the pause.
+func TestNoPriceIsDatedByALogThatItsTwinHoldsBack(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
+		leader, slow, dead := east.leaderOf(0), east.twin().nodes[0], east.twin().nodes[1:]
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return east.holderOf(c) == leader })]
+		for range 25 {
+			slow.ClockError -= 100 * ms
+			r.pass(100 * ms)
+		}
+		r.pass(7 * time.Second)
+		for _, n := range dead {
+			n.Kill()
+		}
+		leader.pauseAndLeadOn()
+		r.expectNoEarlyDate(east, cell, func() {
+			slow.ClockError = 0
+			for _, n := range dead {
+				n.start()
+			}
+		})
+	})
+}
+
 // The west may have taken over meanwhile, unheard, under a term of that time.
 func TestNoTakeoverGoesByATwinsTimeFromBeforeTheLeaderWasPaused(t *testing.T) {
 	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {

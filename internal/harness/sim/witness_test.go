@@ -97,6 +97,24 @@ func TestASilentRegionIsTakenOverAndGetsItsZonesBack(t *testing.T) {
 	})
 }
 
+// The twin's objection to those clocks outlives it, and holds the log back.
+func TestASurvivorWithFastClocksTakesOverOnceTheyAreRight(t *testing.T) {
+	scenario(t, 1, withWitness, func(r *run, east, west *region) {
+		r.pass(15 * time.Second)
+		r.awaitWitness()
+		for _, n := range east.nodes {
+			n.ClockError += 4 * time.Second
+		}
+		r.pass(10 * time.Second)
+		defer isolate(west, 0)()
+		r.pass(15 * time.Second)
+		for _, n := range east.nodes {
+			n.ClockError -= 4 * time.Second
+		}
+		east.expectTakeover()
+	})
+}
+
 func TestZonesStayWithTheSurvivorWhileTheirHomeFlaps(t *testing.T) {
 	witnessScenario(t, func(r *run, east, west *region) {
 		heal := isolate(east, 0)

@@ -74,11 +74,12 @@ func (f *fence) acceptSteps(p *proposal, paused bool) {
 	}
 }
 
-// timeInDoubt reports whether a commit time may be seconds behind: the log has yet to believe a leap,
-// or it goes by the slower of two voters, and the twin sides with the other.
+// timeInDoubt reports whether a commit time may be seconds behind: the log has yet to believe a leap, or the twin holds
+// it far behind its own clocks, or it goes by the slower of two voters, and the twin sides with the other.
 func (f *fence) timeInDoubt(commit event.Millis) bool {
 	twin, known := f.twinTime()
-	return f.timeHeldBack() || known && min(twin, f.group.TimeOfHalf())-commit > timing.Partial
+	return f.timeHeldBack() || f.ownTime()-f.clocksTime() > timing.Partial ||
+		known && min(twin, f.group.TimeOfHalf())-commit > timing.Partial
 }
 
 // apply moves the fence by an entry's change of ownership.
