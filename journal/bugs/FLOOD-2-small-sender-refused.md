@@ -11,6 +11,7 @@
 
 **Cost.** While the ranges stand still, a shard takes up to 1 MiB more from small senders before it refuses them.
 
-**What is left.** The overdraft is still one for all modest clients. A client that has been silent passes for modest with its first request, which may be large.
+**A newcomer** passes for modest with its first request. One of over 1 MiB still used up the overdraft, and a small sender was refused for the rest of the lag. Now no request counts for more than half of it.
+So a shard whose ranges stand still takes two such requests, where it took one. Several clients together can still use it up, which breaks no promise: none of them has had more than one request, and the shard can't take without limit.
 
-**Test.** `TestASmallSenderIsNotRefusedForALagThatAnotherHasCaused` in internal/log/shard.
+**Tests.** `TestASmallSenderIsNotRefusedForALagThatAnotherHasCaused` and `TestANewcomersLargeRequestLeavesASmallSenderItsOverdraft` in internal/log/shard.

@@ -170,7 +170,12 @@ func (t *throttle) merge(bytes int) bool {
 func (t *throttle) earned() bool { return t.credit > 0 }
 
 // mayOverdraw leaves out what a flooder owes, or one large request would use up the overdraft of all the others.
-func (t *throttle) mayOverdraw() bool { return t.overdrawn < t.usual*overdraftSpan.Seconds() }
+func (t *throttle) mayOverdraw() bool { return t.overdrawn < t.overdraft() }
+
+func (t *throttle) overdraft() float64 { return t.usual * overdraftSpan.Seconds() }
+
+// overdraw lets no request use up more than half of the overdraft. A flooder's first may, as it is modest until then.
+func (t *throttle) overdraw(bytes int) { t.overdrawn += min(float64(bytes), t.overdraft()/2) }
 
 // load returns the bytes a second that have lately gone to the ranges, from both regions.
 func (t *throttle) load() float64 { return t.taken + t.twinUsual }

@@ -93,7 +93,7 @@ func (i *intake) modest(c admission.Client) bool {
 // charge counts the bytes that a client has stored, and what that took of its turn.
 func (i *intake) charge(c admission.Client, bytes, turn int) {
 	if !i.throttle.earned() && i.modest(c) {
-		i.throttle.overdrawn += float64(bytes)
+		i.throttle.overdraw(bytes)
 	}
 	i.throttle.spend(bytes)
 	i.waiting.clients.Charge(c, int64(turn), i.throttle.memory())

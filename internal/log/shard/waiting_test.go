@@ -160,3 +160,30 @@ func TestASmallSenderIsNotRefusedForALagThatAnotherHasCaused(t *testing.T) {
 		})
 	}
 }
+
+// A client that has been silent passes for modest. Its request of many sources weighs more than the whole overdraft.
+func TestANewcomersLargeRequestLeavesASmallSenderItsOverdraft(t *testing.T) {
+	const step, stall = 50 * time.Millisecond, 3 * time.Second
+	w := newTwins(t, 1)
+	w.Run(10 * time.Second)
+	l := w.leader(east)
+	small, counting := newSender("small", 300), &slowRange{at: l.ledger.closed}
+	large := &Append{Client: "newcomer", Done: func(Ack, error) {}}
+	for i := range 15_000 {
+		large.Spans = append(large.Spans, span(fmt.Sprint("source-", i), 0, 1))
+	}
+	for now := time.Duration(0); now < stall+4*time.Second; now += step {
+		if counting.perSecond = 500_000; now >= stall && now < stall+3*time.Second {
+			counting.perSecond = 0
+		}
+		if now == stall+1500*time.Millisecond {
+			w.Tell(l.env.Self(), large)
+		}
+		small.offer(w, l)
+		w.Run(step)
+		counting.follow(w, l, step)
+	}
+	if len(small.refused) > 0 || small.slowest > 300*time.Millisecond || counting.worstLag < 2000 {
+		t.Errorf("with a lag of %d ms, it waited up to %v, and was refused %d times", counting.worstLag, small.slowest, len(small.refused))
+	}
+}
