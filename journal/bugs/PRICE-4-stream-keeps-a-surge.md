@@ -8,7 +8,7 @@ The cell's list of publications, a scan and an export end on the surge, and so d
 **Cause.** A claim restates only the quotes that the taker has. `Board.Apply` wipes or ignores the others with no record for their cells, and streams and scans pass on only quotes.
 
 **The fix for streams.** A node notes the cells that its streams were last given above 1.0. When a claim replaces a zone's quotes and leaves out a cell that was surging, it gives them what a read would: 1.0 under the new epoch, as never published.
-For that a tail is now sent a claim's quotes of every zone, and a streamed publication costs one more look-up. A node notes every surging cell of the zones that its streams watch, in about 30 MB for a million. At first it stopped at a million, and missed the end of any more.
+For that a tail is now sent a claim's quotes of every zone, and a streamed publication costs one more look-up. A node notes every surging cell of the zones that its streams watch, in about 30 MB for a million. At first it stopped at a million, and missed the end of any more. Then it kept the room of every zone that had ever surged while a stream was open, and now gives that up as a range's last surge there ends.
 
 **The fix for the history.** A board notes a cell whose latest quote was overruled, and differs from the one in force. The holder's next step *reaffirms* the cell: it repeats what a read gives.
 That is a row of the list, the scan and the export, with a `reaffirmed_ms`. It changes no price, and streams and `at_ms` pass over it.
@@ -17,4 +17,4 @@ It is no publication, since one from the surge to 1.0 would break the limit on s
 **Cost.** A field each in a step, a board, a segment's index and a `Multiplier`, and a column in the export. Steps reaffirm from cluster version 3.
 The row is dated when the new owner has heard of the overruled publications, which keeps earlier answers final. So a span that ends before the heal has them without it, and `at_ms` says what was in force then.
 
-**Tests.** `TestTheHistoryEndsASurgeThatATakeoverEnded` in internal/harness/sim, and `TestAStreamEndsASurgeThatATakeoverEnded` in internal/gateway, with `TestEverySurgeIsNotedHoweverManyThereAre` in its watch. `TestAListAndAnExportEndASurgeThatATakeoverEnded` has real processes.
+**Tests.** `TestTheHistoryEndsASurgeThatATakeoverEnded` in internal/harness/sim, and `TestAStreamEndsASurgeThatATakeoverEnded` in internal/gateway, with `TestEverySurgeIsNotedHoweverManyThereAre` and `TestNothingIsKeptOfAZoneWhoseSurgesAreOver` in its watch. `TestAListAndAnExportEndASurgeThatATakeoverEnded` has real processes.

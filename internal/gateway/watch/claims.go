@@ -17,10 +17,15 @@ type surges struct {
 }
 
 func (s *surges) note(z event.Cell, r event.Range, q *board.Quote) {
-	if q.Value == rule.Par {
-		delete(s.cells[z][r], q.Cell)
-	} else {
+	if q.Value != rule.Par {
 		s.of(z, r)[q.Cell] = struct{}{}
+		return
+	}
+	if delete(s.cells[z][r], q.Cell); len(s.cells[z][r]) == 0 { // a map keeps the room of its largest size
+		delete(s.cells[z], r)
+	}
+	if len(s.cells[z]) == 0 {
+		delete(s.cells, z)
 	}
 }
 

@@ -21,3 +21,24 @@ func TestEverySurgeIsNotedHoweverManyThereAre(t *testing.T) {
 		t.Errorf("%d of %d surges are noted", got, cells)
 	}
 }
+
+// Or a stream of every zone would cost its node more for each place that has ever surged.
+func TestNothingIsKeptOfAZoneWhoseSurgesAreOver(t *testing.T) {
+	var s surges
+	note := func(r event.Range, cell event.Cell, value rule.Tenths) {
+		var q board.Quote
+		q.Cell, q.Value = cell, value
+		s.note(1, r, &q)
+	}
+	note(0, 1, rule.Par+1)
+	note(0, 2, rule.Par+1)
+	note(1, 3, rule.Par+1)
+	note(0, 1, rule.Par)
+	note(1, 3, rule.Par)
+	if len(s.cells[1]) != 1 || len(s.cells[1][0]) != 1 {
+		t.Errorf("one cell surges, and %v is kept", s.cells)
+	}
+	if note(0, 2, rule.Par); len(s.cells) > 0 {
+		t.Errorf("no cell surges, and %v is kept", s.cells)
+	}
+}
