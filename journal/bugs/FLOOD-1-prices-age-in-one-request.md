@@ -14,7 +14,7 @@ A calm request for 42 cells of both regions now takes 290 ms. Beside the greedy 
 
 **Cost.** A request that has nearly partial answers can exceed its `patience_ms` by that time. A node that is not the first choice for a cell looks its price up twice.
 
-**What is left.** An answer whose own holder can't be had in that second round stays as it was, and says that it is partial.
+**What is left.** An answer whose own holder can't be had in that second round stays as it was, and says that it is partial. That takes a holder that has failed, which may cost time, or a starved one, which is open as [ROW-29](ROW-29-start-of-a-flood.md).
 
 **Tests.** `TestARequestWaitsForOneConfirmationInEachRegion` and `TestACellThatUsesUpTheRequestsPatienceMakesNoOtherPartial` in internal/gateway.
 

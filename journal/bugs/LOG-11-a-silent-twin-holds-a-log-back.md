@@ -19,5 +19,6 @@ From 8 s into a cut only the nodes' own filter keeps a log from following clocks
 
 **Left as it is.** In 3 of 400 seeds with right clocks, a replica that woke from a long freeze said for under 2.5 s that a log was ahead, which also fails its `/readyz` if that log is its own.
 By the code, a single machine that is suspended in a cut is not ready until it follows its clock, which takes up to 10 minutes. It serves its ranges after 5 s: see [STATE-12](STATE-12-a-clock-behind-stops-prices.md).
+Neither breaks a promise: each keeps traffic from one node that has just had a fault, ends by itself, and gives no wrong answer.
 
 **Tests.** `TestWhatASilentTwinOnceAgreedWithHoldsNoLogBack`, `TestANodeThatWasPausedTellsItsMachinesTime` and `TestAReplicaAsksSeldomOverALinkThatAnswersSlowly`.

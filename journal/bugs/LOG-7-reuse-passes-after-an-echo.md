@@ -11,5 +11,6 @@ That is true of it, it is the answer that it got before the heal, and its events
 
 The records can't tell that request from a third version, which is owed the refusal and would otherwise be dropped in silence. Marking the records of a clash would not help, since both requests meet the same records.
 It would take digests of both versions, cut at each other's bounds, for senders that have already broken the one rule of identities.
+So no promise breaks: that every resend is acknowledged assumes one event to an identity, and this refusal loses nothing.
 
 **Tests.** `TestAReuseWithTheSameBoundsIsRefusedAfterAnEcho`, `TestAReuseAfterAnEchoIsRefusedThoughOtherEventsHaveClashed`, `TestAReuseOfABatchThatWasPartlyKnownIsRefusedAfterAClash` and `TestEitherSideOfAClashCanBeResentAndNoOtherContentPassesInItsBounds` in internal/log/shard.

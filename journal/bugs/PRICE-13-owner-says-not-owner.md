@@ -8,5 +8,6 @@
 To refuse everything until the first grant would have cost the twin's prices at a node whose own log has no leader.
 
 **Cost.** None. Between a takeover's entry and its claim, while the command has yet to return, such a node may still answer `not_owner`.
+That breaks no promise: it is a refusal and no price, and the zone is owed none there until the command has returned, or a witness's 10 s are over.
 
 **Test.** `TestAReplicaThatHasJustStartedDoesNotDisownAZone` in internal/harness/sim.

@@ -14,7 +14,7 @@ To hand the leadership over was rejected. It stalls both logs, the plan would ha
 
 **Cost.** A new message, from cluster version 3. In a cut a leader sends twice as many probes. A detour takes up to two more hops within the regions.
 A break is gone round after about a second, and one more for each 16 KiB of the heaviest message of the last 30 s, up to 30 s. Reads may be partial until then.
-It needs one pair of the log's replicas that can reach each other in both directions.
+It needs one pair of the log's replicas that can reach each other in both directions. Neither limit breaks a promise: without such a pair the log is cut off, and a broken path is a fault, which may cost time if the reads say that they are partial.
 
 **Two tests were replaced**, since the new probes gave their seeds another story, which showed a flaw in each.
 `TestABacklogDrainsOnMachinesThatOthersKeepBusy` read a steady 1.30 as 1.24 in one story of twelve, also without this fix, when its last sample fell just before a commit. It now measures eight seconds against the same limits.

@@ -1,6 +1,6 @@
 # Row 13: damage to the last writes of every replica looks like a crash
 
-This has no fix, and is outside what the promises assume: that a disk keeps what it has synced, and that a region loses one at a time.
+This has no fix, and breaks no promise, as it is outside what they assume: that a disk keeps what it has synced, and that a region loses one at a time.
 
 **How it shows.** An entry is acknowledged, all replicas stop, and the bytes of that write and all after it are then lost on every disk that had them. The log goes on without the entry, and nothing in the region says so.
 

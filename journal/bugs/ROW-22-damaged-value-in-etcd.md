@@ -11,5 +11,6 @@ If either fails, its member ends, and is replaced like any other.
 **Cost.** An invitation parses the few plans that etcd keeps.
 
 **Not covered.** Changed bytes inside a stored plan load well, and so keep nobody out. A member that has only lagged is still sent the database unchecked, and can end once; it then returns as a newcomer, by way of the check.
+Neither breaks a promise: a plan has a checksum of its own, and a damaged one is passed over, while events, reads and prices go on without etcd.
 
 **Test.** `TestALeaderWithADamagedDatabaseStopsInsteadOfInviting` in internal/cluster/registry.

@@ -13,9 +13,10 @@ Nothing else may keep a zone away. So it compares windows and not times, and a l
 Windows that give no prices don't count. Below cluster version 3, as beside a twin of the last release, nobody reports, and each log goes by its own backlog as before.
 
 **Cost.** Two fields in a bid and one in a greeting, with several shards. Zones stay away while a log at home is down, and `zone move` waits likewise.
-A log's own backlog may still be up to 3 s when it hands over, so an answer can be partial for the last moment of a drain.
+A log's own backlog may still be up to 3 s when it hands over, so an answer can be partial for the last moment of a drain. That breaks no promise, since it says so, and the 2 s are owed only once a backlog has drained.
 
 **The other half** of the row, 106 of 86,464 multipliers partial in calm, has no known cause. [PROM-10](PROM-10-partial-in-a-rescale.md) has since taken up to 0.3 s off a moving price's age.
 Whether that was enough takes those 360 machines, and it stays among [the known faults](../../docs/guarantees.md#known-faults).
+It did break the promise of freshness, so it is listed with [the older failures](recorded-earlier.md) that no test can show.
 
 **Tests.** `TestZonesGoHomeOnlyWhenEveryLogHasCaughtUp` and `TestNothingElseKeepsAZoneAway` in internal/harness/sim, and `home_with_a_log_down` in test/promises.

@@ -9,5 +9,6 @@
 **Cost.** The region is degraded for 10 s after such a refusal.
 
 **What it leaves.** A second process that is started again and again can still take the name in a stall. The first then exits, and the region goes on as after the loss of that disk.
+That breaks no promise: it is one node returning on another disk, which a region bears with no loss, and nothing can tell it from a node that was replaced on purpose.
 
 **Tests.** `TestASecondProcessWithARunningNodesNameExits` and `TestANamesakeDoesNotTakeTheNameOfANodeThatStalls`.
