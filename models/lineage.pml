@@ -6,6 +6,7 @@
  * at any restart. So a region may boot on empty mount points, and found a log that even finds a twin.
  * It is assumed that once an operator has given a word, only one node changes disks, and
  * that nodes are abandoned only while no log runs. restart.pml has the elections themselves.
+ * The twin keeps what it has confirmed. Only an override that is outlived may rely on that.
  *
  * Lineages are numbered in the order of their terms. A log is the set of its acknowledged entries.
  *
@@ -15,7 +16,7 @@
  *   ANY_PAIRED   it is enough that it has a twin
  *   REFOUNDED    a founding counts as an override if empty replicas had heard of one
  *   ANY_EARLIER  any log gives way to an earlier one that is in force, and not only a blank one
- *   OUTLIVED     an override that never got back to three disks gives way to the log that it replaced, if that has a leader
+ *   OUTLIVED     an override that never got back to three disks gives way to the log that it replaced, whatever the twin has confirmed
  */
 
 #ifndef LINEAGES
@@ -49,6 +50,7 @@ Disk disk[N], shelf[N];
 
 byte lineages = 1, entries, swaps;
 byte forfeit;		/* the entries that an operator has given up */
+byte crossed = 1;	/* the first, and those that the twin has confirmed to a sole voter */
 bit spoken;
 byte bad = NOBODY;	/* the node that has changed disks since */
 byte alone = NOBODY;	/* the node that leads as the only voter */
@@ -87,10 +89,11 @@ byte i, t;
 #define mayGoBack(n) blank(n)
 #endif
 #ifdef OUTLIVED
-#define outlived(n, p) (disk[n].few && ours(n).parent == disk[p].kin && leads(p))
+#define dispensable(n) true
 #else
-#define outlived(n, p) false
+#define dispensable(n) within(disk[n].log, crossed)
 #endif
+#define outlived(n, p) (disk[n].few && ours(n).parent == disk[p].kin && leads(p))
 #define astray(n, p) (disk[n].standing != NONE && (ours(p).parent != disk[n].kin || !within(disk[n].log, ours(p).fork)))
 
 inline stop(n) {
@@ -102,7 +105,7 @@ inline stop(n) {
 
 inline giveWay(n, p) {
 	printf("%d gives way to %d\n", n, p);
-	assert(within(disk[n].log, forfeit | disk[p].log | ours(p).fork));
+	assert(within(disk[n].log, forfeit | disk[p].log | ours(p).fork | (outlived(n, p) -> crossed : 0)));
 	disk[n].kin = disk[p].kin; disk[n].log = 0; disk[n].standing = NONE; disk[n].current = 0; disk[n].few = 0
 }
 
@@ -148,7 +151,7 @@ proctype pair(byte me, peer) {
 	:: d_step { mayAcknowledge(peer) && disk[me].kin == disk[peer].kin -> acknowledge(peer); copy(me, peer) }
 	:: d_step { !leads(me) && disk[peer].kin > disk[me].kin && !astray(me, peer) -> disk[me].kin = disk[peer].kin; disk[me].current = 0 }
 	:: d_step { !leads(me) && disk[peer].kin > disk[me].kin && astray(me, peer) && inForce(peer) && (blank(me) || chosen(peer, me)) -> giveWay(me, peer) }
-	:: d_step { !leads(me) && disk[peer].kin < disk[me].kin && shown(peer) >= PAIRED && (mayGoBack(me) && inForce(peer) || outlived(me, peer)) -> giveWay(me, peer) }
+	:: d_step { !leads(me) && disk[peer].kin < disk[me].kin && shown(peer) >= PAIRED && (mayGoBack(me) && inForce(peer) || outlived(me, peer) && dispensable(me)) -> giveWay(me, peer) }
 	od
 }
 
@@ -166,6 +169,7 @@ proctype node(byte me) {
 	:: d_step { leads(me) && disk[me].standing == FOUNDED -> disk[me].standing = PAIRED }
 	:: d_step { leads(me) && disk[me].standing == FOUNDED -> choose(me); disk[me].standing = REBUILT }
 	:: d_step { mayAcknowledge(me) && alone == me -> acknowledge(me) }
+	:: d_step { alone == me -> crossed = crossed | disk[me].log }
 	od
 }
 

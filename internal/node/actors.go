@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/pricing/publisher"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -79,7 +80,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 			dir := c.FS.PathJoin(c.Dir, logDir, fmt.Sprint(s))
 			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Busy: c.Busy, Tuning: c.Log,
 				HasWitness: c.Witness != "", Wall: c.Wall, Synchronised: c.Synchronised, Timekeeper: c.Timekeeper, ThirdCopyLag: c.thirdCopyLag(),
-				CheckpointEvery: c.CheckpointEvery, Awaited: func() int64 { return a.Checkpoints.Awaited() }})
+				CheckpointEvery: c.CheckpointEvery, Awaited: func() int64 { return a.Checkpoints.Awaited() }, Quoteless: board.Quoteless})
 			return a.Shards[s]
 		})
 		spawn(c.Addr(actor.Feed, s), func(env actor.Env) actor.Actor {

@@ -7,13 +7,13 @@ The plan took the log from the newcomer, but its replica stayed, asked for an el
 
 **The first fix** had such a replica give way by itself, as one already did to the log that its override had replaced. Both rules set aside events that were acknowledged and may never have crossed, with no operator asked and nothing in status (P43).
 
-**Fix.** Both rules are gone: a log that has acknowledged anything gives way only to one that an operator chose. A replica that the plan has taken the log from, and that hears the leader of an earlier history, names both sides itself (`earlierHistories`).
+**Fix.** Both rules are gone: a log that has acknowledged anything gives way only to one that an operator chose, unless the twin has confirmed all of it ([LOG-32](LOG-32-an-old-override-stops-the-log.md)). A replica that the plan has taken the log from, and that hears the leader of an earlier history, names both sides itself (`earlierHistories`).
 So status says `the disks hold two histories of the log`, with the next step. Once its node starts on an empty directory, the replica retires. No format or message changes.
 `models/lineage.pml` no longer excuses what a sole voter acknowledged, and fails with the old rule (`OUTLIVED`). It has no plan, and so doesn't cover the naming.
 
-**Cost.** The disk of an override that the region has done without now always needs an operator, even if the twin has all its events. Until then status is degraded, and a node with such a replica can't be removed while it runs.
+**Cost.** The disk of an override that the region has done without now needs an operator, but for that case. Until then status is degraded, and a node with such a replica can't be removed while it runs.
 If the plan gives that node the log, the log runs on one replica fewer, and waits if another restarts.
 
 **Not done.** The two histories are not merged: what only the later one holds doesn't count unless it is resent, and the operator who empties that node gives it up. The replica would have to hand it to the twin, as a superseded log does in `internal/log/shard/salvage.go`. Only a leader does that, and this replica can't be elected.
 
-**Tests.** `TestWhatOnlyALeftOverOverrideHoldsIsNotGivenUpUnasked` and `TestALeftOverOverrideRetiresOnAnEmptyDisk` in internal/log/quorum. `TestStatusNamesAnOverrideThatIsLeftOver` and `TestAnOldDiskFromAnOverrideDoesNotWipeTheLog` in internal/log/shard.
+**Tests.** `TestWhatOnlyALeftOverOverrideHoldsIsNotGivenUpUnasked` and `TestALeftOverOverrideRetiresOnAnEmptyDisk` in internal/log/quorum. `TestStatusNamesAnOverrideThatIsLeftOver` and `TestAnOldDiskFromAnOverrideKeepsWhatNeverCrossed` in internal/log/shard.

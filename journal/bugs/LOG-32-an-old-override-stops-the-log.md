@@ -1,12 +1,18 @@
-# LOG-32: A disk from a forgotten override stops the log at the next restart
+# LOG-32: a disk from a forgotten override stopped the log at the next restart
 
-**Open.** It came with the last fix of [LOG-21](LOG-21-left-over-override-waits-for-ever.md), which lost acknowledged events in silence and so was the worse bug.
+**How it showed.** The first reproduction of LOG-9 passed at cd4a5653, and failed at 5664e268. The old disk returned, and another node restarted. No log was deleted, but the region then had no leader,
+and 10 events that it had acknowledged in a cut didn't reach the twin until that node was started on an empty directory.
 
-**How it shows.** The first reproduction of LOG-9 passed at cd4a5653, and fails at 5664e268. The old disk returns, and another node restarts. No log is deleted, but the region then has no leader,
-and 10 events that it acknowledged in a cut don't reach the twin. Status says that it is unavailable, and names both histories. With that node started on an empty directory, the region was healthy within 5 s and the twin counted all 10.
+**Cause.** Such a disk used to set its log aside and rejoin. The fix of [LOG-21](LOG-21-left-over-override-waits-for-ever.md) had it wait for an operator, as it may have the only copy of what it acknowledged.
+It did so even with nothing to lose, and the log had two voters of three. That fix also had `TestAnOldDiskFromAnOverrideDoesNotWipeTheLog` empty the disk, which hid this.
 
-**Cause.** Such a disk used to set its log aside and rejoin (`outlivedBy` in internal/log/quorum/rivals.go). It now waits for an operator, as it may have the only copy of what it acknowledged. So the log has two voters of three.
+**Fix.** It sets its log aside and rejoins as before (`outlivedBy` in internal/log/quorum/rivals.go), but only if its own log shows that the twin had confirmed every entry with events, prices, caps or a policy (`dispensable`).
+Entries that it has not applied count too, as a sole voter acknowledges before its disk records the commit. A step with no quote doesn't, as every range makes a claim after an override. A damaged log shows nothing, and stays. No format or message changes. `models/lineage.pml` has the rule, and fails without the condition (`OUTLIVED`).
 
-**To try.** Nothing has been tried. Let it give way if it has acknowledged nothing that the twin has not confirmed, as in that reproduction. Or let it hand those events to the twin first, as a superseded log does.
+**Cost.** None beyond LOG-21's, which stays for a disk with anything unconfirmed. That is usual if its node was killed under load. Status then names two histories from the moment that it returns,
+and the log waits if another replica restarts before an operator has chosen.
 
-**Shown by** `TestALogOutlastsARestartBesideAnOldDiskFromAnOverride` in internal/log/shard.
+The twin's confirmation is taken as final. If the twin then lost every disk before this region was rebuilt from it, the files that are set aside have the last copy, and status doesn't name them.
+
+**Tests.** In internal/log/shard, `TestALogOutlastsARestartBesideAnOldDiskFromAnOverride`, `TestAnOldDiskFromAnOverrideRejoinsIfAllThatItTookHasCrossed`, and `TestAnOldDiskFromAnOverrideDoesNotWipeTheLog` as it first was.
+`TestAnOldDiskFromAnOverrideKeepsWhatNeverCrossed` fails if either half of the condition is taken out.

@@ -4,6 +4,6 @@
 
 **Cause.** The override's lineage was the later one, and one replica's word for it was enough.
 
-**Fix and cost.** Those of [STATE-1](STATE-1-boot-without-volumes.md). That disk can't lead without the others, so its lineage is never in force. Both are kept, and status names them. The log then needs an operator: see [LOG-32](LOG-32-an-old-override-stops-the-log.md).
+**Fix and cost.** Those of [STATE-1](STATE-1-boot-without-volumes.md). That disk can't lead without the others, so its lineage is never in force. Both are kept, and status names them. If that disk has nothing that the twin lacks, it sets its log aside and rejoins: see [LOG-32](LOG-32-an-old-override-stops-the-log.md).
 
 **Test.** `TestAnOldDiskFromAnOverrideDoesNotWipeTheLog` in `internal/log/shard`. `TestAnotherClustersDiskDoesNotReplaceTheLog` is the same for the log's part in STATE-3.

@@ -73,6 +73,10 @@ type Machine interface {
 	Standing() quorumpb.Standing
 	// RebuiltAt returns the commit time at which an operator last had this log or its twin refilled, or zero.
 	RebuiltAt() int64
+	// MustCross reports whether an entry holds anything that a client is promised, and that the twin is to get.
+	MustCross(data []byte) bool
+	// Crossed reports whether the twin has confirmed every such entry that is applied.
+	Crossed() bool
 	// StrandsReaders reports whether some reader is not known to be where this replica's log can go on from.
 	StrandsReaders() bool
 	// Failed says that the Group has stopped and closed its log.

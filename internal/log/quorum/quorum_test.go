@@ -37,6 +37,8 @@ func (d *diary) Follow()        {}
 func (d *diary) Unbroken() bool { return false }
 func (d *diary) Failed(error)   {}
 
+func (d *diary) MustCross([]byte) bool       { return true }
+func (d *diary) Crossed() bool               { return false }
 func (d *diary) StrandsReaders() bool        { return d.strands }
 func (d *diary) RebuiltAt() int64            { return 0 }
 func (d *diary) Standing() quorumpb.Standing { return quorumpb.Standing_STANDING_PAIRED }

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -17,7 +18,7 @@ import (
 // up its log only to one that is in force, as its leader or a majority says, and that an operator has
 // chosen, by an override or a rebuild. Until then the two are deaf to each other, as in a partition,
 // and status names both. A log that has acknowledged nothing gives way to any that is in force and has.
-// An override that the region has done without doesn't: it may have the only copy of what it acknowledged. See models/lineage.pml.
+// So does an override that the region has done without, but only if the twin has confirmed all that it acknowledged. See models/lineage.pml.
 
 // rival is the last that a replica of another lineage said.
 type rival struct {
@@ -70,7 +71,7 @@ func (g *Group) meet(theirs rival) {
 	switch {
 	case g.running(): // no stranger's word ends a log that is running
 	case theirs.Term < state.Lineage.Term:
-		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && blank && g.inForce(theirs) {
+		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && (blank && g.inForce(theirs) || g.outlivedBy(theirs) && g.dispensable()) {
 			g.giveWay(wal.State{Lineage: theirs.Lineage})
 		}
 	case !g.astrayOf(theirs.Lineage):
@@ -94,6 +95,28 @@ func (g *Group) astrayOf(later wal.Lineage) bool {
 	}
 	torn := last.Term/eraTerms == later.Term/eraTerms // it has that lineage's entries, and lost the record that followed them
 	return !torn && (later.Fork.Before(last) || later.Parent != state.Lineage.Term)
+}
+
+// outlivedBy reports whether this log is an override that never got back to its full number of disks, while the
+// log that it replaced has been elected again since, and runs. That took this node's pledge, on another disk.
+func (g *Group) outlivedBy(earlier rival) bool {
+	ours := g.log.State().Lineage
+	short := ours.Overrides > earlier.Overrides && g.VoterNodes() < plan.Copies
+	return short && ours.Parent == earlier.Term && earlier.leads/eraTerms > ours.Fork.Term/eraTerms
+}
+
+// dispensable reports whether the twin has all that this log may have acknowledged. That takes
+// in the entries that are not applied, since the disk is the last to hear of a commit.
+func (g *Group) dispensable() bool {
+	if g.log.Damaged() || !g.machine.Crossed() {
+		return false
+	}
+	for index := g.applied + 1; index <= g.log.Last().Index; index++ {
+		if e, err := g.log.Entry(index); err != nil || !e.Roster && g.machine.MustCross(e.Data) {
+			return false
+		}
+	}
+	return true
 }
 
 // inForce reports whether a rival leads its log, or a majority holds that log.

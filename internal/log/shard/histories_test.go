@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,9 +11,9 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -265,11 +266,6 @@ func TestAnOldDiskFromAnOverrideDoesNotWipeTheLog(t *testing.T) {
 			continue
 		}
 		w.swap(c, old)
-		w.Run(10 * time.Second)
-		if w.wantLaterHistory(b, "c"); len(c.astrayFiles()) > 0 {
-			t.Fatal("the override has given way, with no word from an operator")
-		}
-		w.swap(c, vfs.NewMem())
 		w.awaitVote(c)
 		w.swap(a, a.disk)
 		w.cut = false
@@ -280,7 +276,7 @@ func TestAnOldDiskFromAnOverrideDoesNotWipeTheLog(t *testing.T) {
 
 // As above, but no operator empties that disk before another replica restarts.
 func TestALogOutlastsARestartBesideAnOldDiskFromAnOverride(t *testing.T) {
-	bug, w := known.Bug(t, "LOG-32"), newTwins(t, 1)
+	w := newTwins(t, 1)
 	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
 	w.Run(time.Second)
 	for _, n := range w.nodes[east] {
@@ -300,8 +296,77 @@ func TestALogOutlastsARestartBesideAnOldDiskFromAnOverride(t *testing.T) {
 		return n.Shard != nil && n.replica != nil && n.leader != nil && n.leader.open()
 	}
 	if w.Run(30 * time.Second); !slices.ContainsFunc(w.nodes[east], leads) {
-		bug.Errorf("the log has no leader")
+		t.Error("the log has no leader")
 	}
+}
+
+// If it stops at once, the disk has not yet recorded that the entry was committed.
+func TestAnOldDiskFromAnOverrideKeepsWhatNeverCrossed(t *testing.T) {
+	acts := map[string]func(*twins){
+		"events":  func(w *twins) { w.send(east, []event.Span{span("s", 0, 10)}) },
+		"a price": func(w *twins) { w.commitStep("quotes") },
+		"a cap": func(w *twins) {
+			caps := newCapSetter(w)
+			caps.set(east)
+			w.await("the cap", 10*time.Second, func() bool { return len(caps.acked) > 0 })
+		},
+	}
+	for name, act := range acts {
+		for _, lasts := range []time.Duration{0, time.Second} {
+			t.Run(fmt.Sprint(name, " ", lasts), func(t *testing.T) {
+				w := newTwins(t, 1)
+				w.cut = true
+				a, c := w.returnFromAnOverride(func() { act(w); w.Run(lasts) })
+				if w.wantLaterHistory(a, "c"); len(c.astrayFiles()) > 0 {
+					t.Fatal("the override has given way, with no word from an operator")
+				}
+			})
+		}
+	}
+}
+
+func TestAnOldDiskFromAnOverrideRejoinsIfAllThatItTookHasCrossed(t *testing.T) {
+	w := newTwins(t, 1)
+	_, c := w.returnFromAnOverride(func() {
+		w.send(east, []event.Span{span("s", 0, 10)})
+		w.Run(3 * time.Second)
+		w.cut = true
+		w.commitStep("")
+		w.Run(time.Second)
+	})
+	if w.awaitVote(c); len(c.astrayFiles()) == 0 {
+		t.Error("its log was not set aside")
+	}
+	w.cut = false
+	w.wantInWest(10)
+}
+
+// commitStep puts a step in the east's log, past the fence.
+func (w *twins) commitStep(body string) {
+	l := w.leader(east)
+	p := l.begin()
+	p.Closed = int64(l.tip.closed + 1)
+	p.Steps = []*leasepb.Step{{Body: []byte(body), CommitMs: p.Closed}}
+	l.propose(p)
+	w.await("the step", time.Second, func() bool { return int64(l.ledger.closed) >= p.Closed })
+}
+
+// returnFromAnOverride has c go on alone, and the east then do without that disk, which comes back.
+func (w *twins) returnFromAnOverride(alone func()) (a, c *testNode) {
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.Run(time.Second)
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+	}
+	w.goOnAlone(c)
+	alone()
+	old := w.swap(c, vfs.NewMem())
+	w.start(a)
+	w.start(b)
+	w.awaitVote(c)
+	w.swap(c, old)
+	w.Run(5 * time.Second)
+	return a, c
 }
 
 // The plan has taken the log from its node, so the leader has no cause to name it.

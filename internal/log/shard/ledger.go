@@ -94,7 +94,8 @@ type ledger struct {
 
 	twinIdentityBytes int64 // the limit of its table, as last heard; zero if it never was
 
-	released event.Millis // as the last entry says
+	released    event.Millis // as the last entry says
+	lastAmended event.Millis // the commit time of the last change to the register since the snapshot
 
 	pricing          bool   // as the last entry says
 	accepted, merged uint64 // events applied by this process
@@ -151,6 +152,9 @@ func (l *ledger) add(key dedupe.Key, s *event.Span, accepted event.Region, stamp
 func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, err error) {
 	if l.closed != 0 {
 		l.leapt = max(l.leapt, event.Millis(e.Closed)-l.closed)
+	}
+	if e.Register != nil { // one with no commit time goes with the next
+		l.lastAmended = max(event.Millis(e.Closed), l.closed+1)
 	}
 	over := l.startsOver(e)
 	if l.advance(e); over {
@@ -242,7 +246,7 @@ func (l *ledger) restoreHead(snapshot []byte) ([]byte, error) {
 		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Verdict, register.Of(at.Register),
 		latest{event.Millis(at.TwinLastEvents), event.Millis(at.TwinLastSteps)}, event.Millis(at.Unvouched)}
 	l.ownership = lease.NewTable(l.region, l.cluster, at.Ownership)
-	l.clashes, l.lastClash, l.released = at.Clashes, at.LastClash, 0
+	l.clashes, l.lastClash, l.released, l.lastAmended = at.Clashes, at.LastClash, 0, 0
 	l.forgetEvents()
 	l.recall(at.CellsSeen)
 	l.holdings, l.twinIdentityBytes = restoreHoldings(at.Holdings), at.TwinIdentityBytes

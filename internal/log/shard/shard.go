@@ -10,7 +10,7 @@
 // integrity.go tells the ranges what an override may have lost.
 // ship.go carries entries to the twin, over connections that warmup.go keeps ready, or round a broken one by detour.go.
 // doubt.go, stepsagain.go and spared.go see that the twin passes over none of them, and salvage.go that it gets those of a log that it has replaced.
-// leftout.go keeps what is too old for that.
+// leftout.go keeps what is too old for that, and crossed.go says whether the twin has it all.
 // space.go trims the log, and release.go does so in a drain that would not fit on the disk.
 // budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and twinlimit.go to what the twin can.
@@ -37,6 +37,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -83,6 +84,8 @@ type Config struct {
 	CheckpointEvery time.Duration
 	// Awaited returns the room that a copy of a checkpoint waits for on this disk. It may be nil.
 	Awaited func() int64
+	// Quoteless reports whether a step is known to hold no price. It may be nil.
+	Quoteless func(*leasepb.Step) bool
 	Tuning
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
@@ -61,7 +62,8 @@ func newTwins(t testing.TB, seed uint64, options ...func(*twins)) *twins {
 
 func (w *twins) start(n *testNode) {
 	w.Start(n.addr, func(env actor.Env) actor.Actor {
-		n.Shard = New(env, Config{Cluster: &w.cluster, FS: n.disk, Dir: "/log/0", Wall: env.Now, Memory: func() budget.Memory { return w.memory }, Tuning: w.tuning})
+		n.Shard = New(env, Config{Cluster: &w.cluster, FS: n.disk, Dir: "/log/0", Wall: env.Now, Memory: func() budget.Memory { return w.memory }, Tuning: w.tuning,
+			Quoteless: func(s *leasepb.Step) bool { return len(s.Body) == 0 }})
 		return n.Shard
 	})
 	p := &plan.Plan{Raised: w.version, Shards: slices.Repeat([]plan.Shard{{Nodes: names, Founders: names}}, w.cluster.Shards)}

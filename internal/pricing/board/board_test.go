@@ -179,6 +179,15 @@ func TestAForgottenCellsVersionDoesNotFall(t *testing.T) {
 }
 
 // FuzzStep applies any bytes that parse. The Board must then come back whole from a checkpoint.
+func TestOnlyABareClaimIsQuoteless(t *testing.T) {
+	one := []Dated{dated(0, 1, 1, 12)}
+	for i, s := range []Step{{Afresh: true}, {Published: one}, {Restated: one}, {Carried: one}, {Reaffirmed: one}} {
+		if got := Quoteless(&leasepb.Step{Body: s.Body()}); got != (i == 0) {
+			t.Errorf("%+v is quoteless: %v", s, got)
+		}
+	}
+}
+
 func FuzzStep(f *testing.F) {
 	f.Add((&Step{Published: []Dated{dated(0, 1, 1, 12), dated(5, 3, 2, 50)}, Claim: zone.Table{1: 3}, Restated: []Dated{dated(1, 3, 1, 12)}}).Body())
 	f.Fuzz(func(t *testing.T, body []byte) {

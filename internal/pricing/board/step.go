@@ -96,3 +96,9 @@ func (s *Step) Parse(in *leasepb.Step) error {
 		unpack(pb.Carried, func(q *Dated) { s.Carried = append(s.Carried, *q) }),
 		unpack(pb.Reaffirmed, func(q *Dated) { s.Reaffirmed = append(s.Reaffirmed, *q) }))
 }
+
+// Quoteless reports whether a step in the log is sound, and holds no quote of any kind.
+func Quoteless(in *leasepb.Step) bool {
+	var s Step
+	return s.Parse(in) == nil && len(s.Published)+len(s.Restated)+len(s.Carried)+len(s.Reaffirmed) == 0
+}

@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/wire"
+)
+
+// mustCross reports whether an entry has events or prices of this region, or changes caps or policy.
+// After an override every range makes a claim, even if it has no price to give.
+func (s *Shard) mustCross(e *shardpb.Entry) bool {
+	prices := func(step *leasepb.Step) bool {
+		return lease.IsReturned(step) || s.Quoteless == nil || !s.Quoteless(step)
+	}
+	return len(ownSpans(e)) > 0 || e.Register != nil || slices.ContainsFunc(slices.Concat(e.Steps, e.Copies), prices)
+}
+
+// MustCross implements quorum.Machine.
+func (s *Shard) MustCross(data []byte) bool {
+	e := new(shardpb.Entry)
+	return wire.Unmarshal(data, e) != nil || s.mustCross(e)
+}
+
+// Crossed implements quorum.Machine. The twin has merged whatever is trimmed.
+func (s *Shard) Crossed() bool {
+	at := max(s.ledger.confirmed(), s.history.Extent().Trimmed)
+	if s.ledger.lastAmended > at {
+		return false
+	}
+	for s.history.acceptedAfter(at) > 0 {
+		next, _ := s.history.Next(at)
+		if e, err := s.history.entry(next.Closed); err != nil || s.mustCross(e) {
+			return false
+		}
+		at = next.Closed
+	}
+	return true
+}
