@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -339,4 +340,37 @@ func (w *twins) wantNoWatermarkOver(n int) {
 	if log := history.Extent(); log.Integrity.TwinWatermark(log.Head.TwinClosed) != log.Head.TwinClosed {
 		w.t.Fatal("the watermark is still held")
 	}
+}
+
+// The west has trimmed what the east has lost, so it never takes the east for linked, and goes on announcing its new leader.
+// It has told its position to a leader that is gone, and takes no shipment of the next until that probes.
+func TestAStrandedLogShipsAfterASecondElection(t *testing.T) {
+	w := newTwins(t, 1, trimsAtOnce)
+	w.Run(time.Second)
+	old := w.restartEast(nil)
+	w.Run(2 * time.Second)
+	w.settle()
+	passed := w.leader(west).ledger.closed
+	w.await("the west to trim", time.Minute, func() bool {
+		w.reportCheckpoints(west)
+		return !slices.ContainsFunc(w.nodes[west], func(n *testNode) bool { return n.history.Extent().Trimmed < passed })
+	})
+
+	var probes, shipments bool // which of the east's are lost
+	w.Lose = func(from, _ actor.Addr, msg proto.Message) bool {
+		s, ok := msg.(*shardpb.Shipment)
+		return ok && from.Region == east && (s.Probe && probes || !s.Probe && shipments)
+	}
+	shipments = true
+	w.restart(west)
+	w.Run(2 * time.Second)
+	w.restartEast(old)
+	w.await("a doubt that is told the position", 10*time.Second, func() bool { return w.leader(west).toldDoubt != 0 })
+	w.Run(time.Second)
+
+	probes = true
+	w.restartEast(nil)
+	w.Run(3 * time.Second)
+	probes, shipments = false, false
+	w.merged(west, 10*time.Second)
 }
