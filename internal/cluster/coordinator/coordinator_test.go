@@ -342,6 +342,18 @@ func TestASecondProcessWithARunningNodesNameExits(t *testing.T) {
 	r.awaitWhole(founders...)
 }
 
+func TestANamesakeOfThePlannerExitsThoughItJoinsThroughAnother(t *testing.T) {
+	r := runningRegion(t, 3)
+	planner, others := split(r.nodes)
+	r.tweak = func(cfg *Config) { cfg.Self.Name = planner.name }
+	second := r.prepare(others[0].addr)
+	start(second)
+	r.await("its exit", func() bool { return len(second.exited) > 0 })
+	if err := <-second.exited; !strings.Contains(fmt.Sprint(err), "already running at "+planner.addr) {
+		t.Fatal(err)
+	}
+}
+
 // As when a machine has been cloned. The real node later stalls for a moment.
 func TestANamesakeDoesNotTakeTheNameOfANodeThatStalls(t *testing.T) {
 	t.Parallel()

@@ -93,10 +93,11 @@ func (s *seeker) whomToAsk(local edition) []string {
 }
 
 // followLeads takes a planner's own word over hearsay, which may be a report old.
+// Hearsay of a namesake is followed, as only the planner can tell this node that its name is taken.
 func (s *seeker) followLeads(answers []answer) bool {
 	for _, firstHand := range []bool{true, false} {
 		for _, a := range answers {
-			if p := a.GetPlanner(); p != nil && a.fromPlanner() == firstHand && (firstHand || p.Name != s.self.Name) {
+			if p := a.GetPlanner(); p != nil && a.fromPlanner() == firstHand && (firstHand || p.Addr != s.self.Addr) {
 				s.consider(p)
 			}
 		}
