@@ -3,6 +3,7 @@ package coordinator
 import (
 	"strings"
 	"testing"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 )
@@ -41,7 +42,8 @@ func TestNodesAreTakenForLostOnlyIfNobodyHearsTheirLogs(t *testing.T) {
 
 func TestANodeOnAnOldDiskAsksTheReplicasThatOnlyTheTwinKnowsOf(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, func(*Config) {})
+	// The two that move found a new etcd, which is whole only once the third has been given up.
+	c := newTestCluster(t, func(cfg *Config) { cfg.ReplaceAfter = 10 * time.Second })
 	start(c.nodes()...)
 	c.awaitName()
 	c.west.distort.Store(new(func(s *apiv1.ShardStatus) { s.TwinClosedMs = 1 }))
