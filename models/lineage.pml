@@ -7,6 +7,7 @@
  * It is assumed that once an operator has given a word, only one node changes disks, and
  * that nodes are abandoned only while no log runs. restart.pml has the elections themselves.
  * The twin keeps what it has confirmed. Only an override that is outlived may rely on that.
+ * With DROPPED the first lineage's roster lacks node 2, so the others can go on after it has abandoned them (heir.go).
  *
  * Lineages are numbered in the order of their terms. A log is the set of its acknowledged entries.
  *
@@ -15,6 +16,8 @@
  *   ANY_LATER    a later lineage need not have been chosen by an operator
  *   ANY_PAIRED   it is enough that it has a twin
  *   REFOUNDED    a founding counts as an override if empty replicas had heard of one
+ *   NO_BEQUEST   abandoned replicas that went on give way without handing anything over
+ *   RUNNING_ONLY they hand it over only while they lead
  *   ANY_EARLIER  any log gives way to an earlier one that is in force, and not only a blank one
  *   OUTLIVED     an override that never got back to three disks gives way to the log that it replaced, whatever the twin has confirmed
  */
@@ -36,19 +39,20 @@
 #define PAIRED  2
 #define REBUILT 3
 
-typedef Lineage { byte parent, overrides, fork, leader = NOBODY }
+typedef Lineage { byte parent, overrides, fork, forkEra, leader = NOBODY }
 Lineage lineage[LINEAGES + 1];
 
 typedef Disk {
 	byte kin;	/* the lineage */
 	byte log;
+	byte era;	/* of its last entry; counted only with DROPPED */
 	byte standing;	/* by its entries; NONE if it has none */
 	bit few;	/* its roster is what an override left */
 	bit current	/* some of them were written under its lineage */
 }
 Disk disk[N], shelf[N];
 
-byte lineages = 1, entries, swaps;
+byte lineages = 1, entries, swaps, eras;
 byte forfeit;		/* the entries that an operator has given up */
 byte crossed = 1;	/* the first, and those that the twin has confirmed to a sole voter */
 bit spoken;
@@ -96,6 +100,22 @@ byte i, t;
 #define outlived(n, p) (disk[n].few && ours(n).parent == disk[p].kin && leads(p))
 #define astray(n, p) (disk[n].standing != NONE && (ours(p).parent != disk[n].kin || !within(disk[n].log, ours(p).fork)))
 
+#ifdef DROPPED
+#define ERAS         3
+#define member(n, l) (n != 2 || l != 1)
+#else
+#define ERAS         0
+#define member(n, l) true
+#endif
+#if !defined(DROPPED) || defined(NO_BEQUEST)
+#define wentOn(n, p) false
+#elif defined(RUNNING_ONLY)
+#define wentOn(n, p) leads(n)
+#else
+#define wentOn(n, p) (leads(n) || ours(p).parent != disk[n].kin || disk[n].era > ours(p).forkEra)
+#endif
+#define owes(n, p) (disk[p].kin > disk[n].kin && ours(p).overrides > 0 && ours(p).fork != 0 && chosen(p, n) && !blank(n) && wentOn(n, p))
+
 inline stop(n) {
 	if
 	:: leads(n) -> ours(n).leader = NOBODY; alone = (alone == n -> NOBODY : alone)
@@ -111,6 +131,8 @@ inline giveWay(n, p) {
 
 inline lead(n) {
 	ours(n).leader = n;
+	eras = (eras < ERAS -> eras + 1 : eras);
+	disk[n].era = eras;
 	disk[n].current = 1;
 	disk[n].standing = (disk[n].standing == NONE -> FOUNDED : disk[n].standing)
 }
@@ -121,6 +143,7 @@ inline branch(n, overridden) {
 	lineage[lineages].parent = disk[n].kin;
 	lineage[lineages].overrides = ours(n).overrides + overridden;
 	lineage[lineages].fork = disk[n].log;
+	lineage[lineages].forkEra = disk[n].era;
 	disk[n].kin = lineages;
 	lead(n)
 }
@@ -139,18 +162,19 @@ inline acknowledge(n) {
 	disk[n].log = disk[n].log | 1 << entries
 }
 
-inline copy(n, l) { disk[n].log = disk[l].log; disk[n].standing = disk[l].standing; disk[n].current = 1; disk[n].few = 0; disk[l].few = 0 }
+inline copy(n, l) { disk[n].log = disk[l].log; disk[n].era = disk[l].era; disk[n].standing = disk[l].standing; disk[n].current = 1; disk[n].few = 0; disk[l].few = 0 }
 
 #define exchange(field) t = disk[me].field; disk[me].field = shelf[me].field; shelf[me].field = t; t = 0
 #define backs(n, c)     (disk[n].kin == disk[c].kin && within(disk[n].log, disk[c].log) && disk[n].standing <= disk[c].standing && !leads(n))
-#define unanimous(c)    (backs(0, c) && backs(1, c) && backs(2, c))
+#define unanimous(c)    (backs(0, c) && backs(1, c) && (backs(2, c) || !member(2, disk[c].kin)) && member(c, disk[c].kin) && (ERAS == 0 || eras < ERAS))
 
 proctype pair(byte me, peer) {
 	do
-	:: d_step { leads(peer) && disk[me].kin == disk[peer].kin -> copy(me, peer) }
-	:: d_step { mayAcknowledge(peer) && disk[me].kin == disk[peer].kin -> acknowledge(peer); copy(me, peer) }
+	:: d_step { leads(peer) && disk[me].kin == disk[peer].kin && member(me, disk[me].kin) -> copy(me, peer) }
+	:: d_step { mayAcknowledge(peer) && disk[me].kin == disk[peer].kin && member(me, disk[me].kin) -> acknowledge(peer); copy(me, peer) }
 	:: d_step { !leads(me) && disk[peer].kin > disk[me].kin && !astray(me, peer) -> disk[me].kin = disk[peer].kin; disk[me].current = 0 }
-	:: d_step { !leads(me) && disk[peer].kin > disk[me].kin && astray(me, peer) && inForce(peer) && (blank(me) || chosen(peer, me)) -> giveWay(me, peer) }
+	:: d_step { !leads(me) && disk[peer].kin > disk[me].kin && astray(me, peer) && inForce(peer) && (blank(me) || chosen(peer, me)) && !owes(me, peer) -> giveWay(me, peer) }
+	:: d_step { owes(me, peer) && leads(peer) -> stop(me); disk[peer].log = disk[peer].log | disk[me].log; giveWay(me, peer) }
 	:: d_step { !leads(me) && disk[peer].kin < disk[me].kin && shown(peer) >= PAIRED && (mayGoBack(me) && inForce(peer) || outlived(me, peer) && dispensable(me)) -> giveWay(me, peer) }
 	od
 }
@@ -162,7 +186,7 @@ proctype node(byte me) {
 		printf("%d changes disks\n", me);
 		stop(me);
 		swaps++; bad = (spoken -> me : NOBODY);
-		exchange(kin); exchange(log); exchange(standing); exchange(current); exchange(few) }
+		exchange(kin); exchange(log); exchange(era); exchange(standing); exchange(current); exchange(few) }
 	:: d_step { unanimous(me) && disk[me].standing != NONE -> lead(me) }
 	:: d_step { unanimous(me) && disk[me].standing == NONE && lineages < LINEAGES -> branch(me, 0) }
 	:: d_step { noneRuns && lineages < LINEAGES -> choose(me); branch(me, 1); alone = me; disk[me].few = 1 }

@@ -37,6 +37,7 @@ Such prices can also still be lost:
 
 - A late shipment moves the twin past the copies if the twin has changed leader since it answered, as only that leader knew of the answer. `TestLateShipmentsHideNoPricesThoughTheTwinChangesLeader` shows it, with a shipment that is held up for over 20 s and then reaches the new leader.
 - So does one that follows a late probe of its history (`TestLateShipmentsHideNoPricesBehindALateProbe`), or a receipt that the survivor got unasked (`TestLateShipmentsHideNoPricesBehindAnUnaskedReceipt`).
+- Those three scripts pass since [LOG-31](LOG-31-abandoned-nodes-elect-a-second-leader.md), as the twin is deaf to the history that was given up for a second after it has heard the survivor. Nothing stops a shipment outside that second.
 - By reasoning, so does one from a history that settled the same doubt. No script has shown that.
 - An era that the lists have no room for counts as shipped. That takes 128 starts of the whole region in one doubt, or since the survivor's disk last ran. Lists without a bound would grow in every message for as long as a region restarts in a loop. `TestPricesOutlastAnyNumberOfRestartsInOneDoubt` shows it.
 

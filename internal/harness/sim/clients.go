@@ -26,6 +26,7 @@ type clients struct {
 	cells   []event.Cell
 	sources []*source
 	pending int
+	careful bool // they reuse no identity
 	closing bool
 }
 
@@ -65,7 +66,7 @@ func (r *run) sendSomething() {
 	if r.clients.closing || r.clients.pending >= maxPending {
 		return
 	}
-	if r.Chance(0.03) {
+	if r.Chance(0.03) && !r.clients.careful {
 		r.reuseIdentity()
 	}
 	s := world.Pick(r.World, r.clients.sources...)

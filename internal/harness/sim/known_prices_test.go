@@ -16,7 +16,7 @@ import (
 
 // Only the twin's leader knows which doubt it has answered.
 func TestLateShipmentsHideNoPricesThoughTheTwinChangesLeader(t *testing.T) {
-	showBug(t, "JUDGE-2", " 0 times", calmRegions(3, 1), func(r *run, _, _ *region) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
 		w := r.watchTwinsHistory()
 		deliver, end := w.priceBehindLateShipments()
 		w.failAfterTheAnswer(deliver, func() {
@@ -31,7 +31,7 @@ func TestLateShipmentsHideNoPricesThoughTheTwinChangesLeader(t *testing.T) {
 
 // The twin hears a late probe of the history that was given up, and then its shipments.
 func TestLateShipmentsHideNoPricesBehindALateProbe(t *testing.T) {
-	showBug(t, "JUDGE-2", " 0 times", calmRegions(3, 1), func(r *run, _, _ *region) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
 		w := r.watchTwinsHistory()
 		deliver, end := w.priceBehindLateShipments()
 		w.failAfterTheAnswer(deliver, func() {
@@ -45,7 +45,7 @@ func TestLateShipmentsHideNoPricesBehindALateProbe(t *testing.T) {
 
 // The first late shipment came from the survivor's node, which so hears where the twin stands before any probe has crossed. The rest follow.
 func TestLateShipmentsHideNoPricesBehindAnUnaskedReceipt(t *testing.T) {
-	showBug(t, "JUDGE-2", " 0 times", calmRegions(3, 1), func(r *run, _, _ *region) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
 		w := r.watchTwinsHistory()
 		deliver, end := w.priceBehindLateShipments()
 		r.Network.Lose = func(msg any) bool {

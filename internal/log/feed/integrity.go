@@ -80,6 +80,11 @@ func integrityOf(pb *feedpb.Integrity) Integrity {
 		Vouched: event.Millis(pb.GetVouched()), OwedAfter: event.Millis(pb.GetOwedAfter()), OwedUntil: event.Millis(pb.GetOwedUntil())}
 }
 
+// contests reports whether a position may be in another history, even if this log has an entry at its commit time.
+func (e *Extent) contests(at Position) bool {
+	return at.Closed != 0 && at.Incarnation == e.Head.Incarnation && e.ContestedFrom <= at.Closed && at.Closed <= e.ContestedThrough
+}
+
 // astray reports whether a position in this log is at an entry that it has gone on without.
 func (s *Server) astray(at Position) bool {
 	next, ok := s.log.Next(at.Closed - 1)

@@ -55,7 +55,10 @@ type Extent struct {
 	Seconded bool
 	// Whole says that the log is not known to have lost entries. A position that is none of its own is then of another
 	// history, such as a restore has given up. Otherwise every copy of a range may be at one, and a rebuild is the cure.
-	Whole     bool
+	Whole bool
+	// Another history was being read between these commit times, both included, and may have had the same ones.
+	ContestedFrom, ContestedThrough event.Millis
+
 	Leader    string             // if known
 	Register  *register.Register // as of Head
 	Integrity Integrity          // likewise
@@ -239,7 +242,7 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []
 	readers := s.scratch[:0]
 	for _, cursor := range pull.Cursors {
 		at := positionOf(cursor.At)
-		astray := s.astray(at)
+		astray := s.astray(at) || extent.contests(at)
 		elsewhere := astray || at.Foreseen != 0 && s.astray(Position{Incarnation: at.Incarnation, Closed: at.Foreseen})
 		at.Foreseen = 0
 		for _, r := range cursor.Ranges {

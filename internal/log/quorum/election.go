@@ -141,7 +141,7 @@ func (g *Group) quorumIsEmpty(c *campaign) bool {
 
 func (g *Group) seekElection() {
 	now := g.env.Uptime()
-	if now < g.nextSurvey {
+	if now < g.nextSurvey || g.heir != nil {
 		return
 	}
 	maps.DeleteFunc(g.callers, func(_ string, at time.Duration) bool { return now-at > timing.Restart })

@@ -77,6 +77,8 @@ type Machine interface {
 	MustCross(data []byte) bool
 	// Crossed reports whether the twin has confirmed every such entry that is applied.
 	Crossed() bool
+	// Bequeaths reports whether it can hand what it has to an Heir, and whether that can take it.
+	Bequeaths() bool
 	// StrandsReaders reports whether some reader is not known to be where this replica's log can go on from.
 	StrandsReaders() bool
 	// Failed says that the Group has stopped and closed its log.
@@ -109,6 +111,7 @@ type Group struct {
 
 	membership
 	election
+	succession
 	disk
 	timeOfDay
 	rollCall
@@ -209,6 +212,7 @@ func (g *Group) Tick() {
 		g.heard = g.env.Uptime()
 		g.expireSnapshots()
 		g.repeatRollCall()
+		g.herald()
 		g.reconcile()
 	} else {
 		g.seekAdmission()

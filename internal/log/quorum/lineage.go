@@ -37,6 +37,9 @@ func (g *Group) Overrides() (count, era uint64) {
 	return l.Overrides, l.Term / eraTerms
 }
 
+// Lineage returns the term in which this log's began.
+func (g *Group) Lineage() uint64 { return g.log.State().Lineage.Term }
+
 // Era changes at each unanimous election.
 func (g *Group) Era() uint64 { return g.log.State().Term / eraTerms }
 

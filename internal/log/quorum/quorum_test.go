@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -27,6 +26,7 @@ type diary struct {
 	disk    *vfs.MemFS
 	entries []string
 	strands bool // its readers
+	holdsOn bool
 }
 
 func (d *diary) Receive(from actor.Addr, msg any) {
@@ -39,6 +39,7 @@ func (d *diary) Failed(error)   {}
 
 func (d *diary) MustCross([]byte) bool       { return true }
 func (d *diary) Crossed() bool               { return false }
+func (d *diary) Bequeaths() bool             { return true }
 func (d *diary) StrandsReaders() bool        { return d.strands }
 func (d *diary) RebuiltAt() int64            { return 0 }
 func (d *diary) Standing() quorumpb.Standing { return quorumpb.Standing_STANDING_PAIRED }
@@ -51,6 +52,13 @@ func (d *diary) Restore([]byte) error {
 func (d *diary) Apply(c Committed) error {
 	d.entries = append(d.entries, string(c.Data))
 	return nil
+}
+
+// tick stands for a machine that hands its entries over at once, unless it is told to hold on.
+func (d *diary) tick() {
+	if d.Tick(); d.Heir().Leader != "" && !d.holdsOn {
+		d.Bequeathed()
+	}
 }
 
 // synced returns a copy of what a power cut would leave on the disk.
@@ -87,7 +95,7 @@ func (w *trio) start(diaries ...*diary) {
 		w.World.Start(actor.Addr{Node: d.name}, func(env actor.Env) actor.Actor {
 			names := []string{"a", "b", "c"}
 			d.Start(env, d, plan.Shard{Nodes: names, Founders: names})
-			actor.OnBeat(env, timing.Beat, d.Tick)
+			actor.OnBeat(env, timing.Beat, d.tick)
 			return d
 		})
 	}
@@ -203,7 +211,6 @@ func TestALeftOverOverrideRetiresOnAnEmptyDisk(t *testing.T) {
 
 // The others had taken c out of the log while it was down, so they elect a leader before they hear of it.
 func TestAbandonedNodesFoundNoSecondLogBesideOneThatTheyHadDropped(t *testing.T) {
-	bug := known.Bug(t, "LOG-31")
 	eachSeed(t, func(w *trio) {
 		w.cutPower(w.c)
 		d := &diary{name: "d", disk: vfs.NewCrashableMem()}
@@ -225,7 +232,7 @@ func TestAbandonedNodesFoundNoSecondLogBesideOneThatTheyHadDropped(t *testing.T)
 			d.SetWish(plan.Shard{Nodes: []string{"a", "b", "c", "d"}})
 		}
 		if w.Run(time.Minute); w.a.Leader() != w.c.Leader() {
-			bug.Errorf("%q and %q both lead", w.a.Leader(), w.c.Leader())
+			w.t.Errorf("%q and %q both lead", w.a.Leader(), w.c.Leader())
 		}
 	})
 }

@@ -19,13 +19,15 @@ import (
 // chosen, by an override or a rebuild. Until then the two are deaf to each other, as in a partition,
 // and status names both. A log that has acknowledged nothing gives way to any that is in force and has.
 // So does an override that the region has done without, but only if the twin has confirmed all that it acknowledged. See models/lineage.pml.
+// A log that may have acknowledged entries since an operator replaced it first hands them over: see heir.go.
 
 // rival is the last that a replica of another lineage said.
 type rival struct {
 	wal.Lineage
-	leads    uint64 // the term, or zero
-	standing quorumpb.Standing
-	heard    time.Duration
+	leads     uint64 // the term, or zero
+	standing  quorumpb.Standing
+	heard     time.Duration
+	rebuiltAt int64 // zero if it didn't say
 }
 
 // chosenOver reports whether an operator has put the rival's log in the place of one of that lineage.
@@ -50,26 +52,30 @@ func (g *Group) standing() quorumpb.Standing {
 func (g *Group) sameLineage(from string, e *quorumpb.Envelope) bool {
 	in := e.Lineage
 	theirs := rival{wal.Lineage{Term: in.GetTerm(), Parent: in.GetParent(), Overrides: in.GetOverrides(),
-		Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}, e.Leads, e.Standing, g.env.Uptime()}
+		Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}, e.Leads, e.Standing, g.env.Uptime(), e.Ancestry.GetRebuiltAt()}
 	if theirs.Term != g.log.State().Lineage.Term && theirs.Term <= maxTerm {
 		g.rivals[from] = theirs
-		g.meet(theirs)
+		g.meet(from, theirs)
 	}
 	if theirs.Term == g.log.State().Lineage.Term {
 		delete(g.rivals, from)
-		return !g.stopped()
+		return !g.stopped() && g.heir == nil
 	}
-	if e.Body != nil {
+	if e.Body != nil || e.Leads != 0 && theirs.Term < g.log.State().Lineage.Term { // see herald
 		g.send(from, &quorumpb.Envelope{})
 	}
 	return false
 }
 
-func (g *Group) meet(theirs rival) {
+func (g *Group) meet(from string, theirs rival) {
 	state := g.log.State()
 	blank := g.machine.Standing() < quorumpb.Standing_STANDING_PAIRED && state.Floor == wal.ID{}
 	switch {
-	case g.running(): // no stranger's word ends a log that is running
+	case g.owes(theirs):
+		if g.displacedBy(theirs) {
+			g.standAside(from, theirs)
+		}
+	case g.running() || g.heir != nil: // no other stranger's word ends a log that is running
 	case theirs.Term < state.Lineage.Term:
 		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && (blank && g.inForce(theirs) || g.outlivedBy(theirs) && g.dispensable()) {
 			g.giveWay(wal.State{Lineage: theirs.Lineage})
@@ -80,7 +86,7 @@ func (g *Group) meet(theirs rival) {
 		}
 		g.log.SetState(state)
 	case g.inForce(theirs) && (blank || theirs.chosenOver(state.Lineage)):
-		g.giveWay(wal.State{Term: min(state.Term, theirs.Term), Lineage: theirs.Lineage, Floor: theirs.Fork})
+		g.join(theirs)
 	}
 }
 
@@ -152,10 +158,14 @@ func (g *Group) giveWay(state wal.State) {
 		}
 	}
 	clear(g.strays)
+	g.heir, g.heirAt = nil, ""
 	g.wipe(state)
 }
 
 func (g *Group) forgetRivals() {
+	if g.heir != nil && g.env.Uptime()-g.heir.heard > timing.Failover {
+		g.heir, g.heirAt = nil, ""
+	}
 	maps.DeleteFunc(g.rivals, func(_ string, r rival) bool { return g.env.Uptime()-r.heard > timing.Failover })
 	maps.DeleteFunc(g.strays, func(_ string, s stray) bool { return g.env.Uptime()-s.heard > timing.Failover })
 }

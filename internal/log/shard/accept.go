@@ -36,6 +36,8 @@ type pendingAck struct {
 	Ack
 	err  error
 	done func(Ack, error)
+
+	inherited bool // see Append
 }
 
 // progress is how far a request has come.
@@ -166,7 +168,7 @@ func (l *leader) timely(spans []event.Span, commit event.Millis) bool {
 func (l *leader) acceptSpans(p *proposal, request *Append, until int) (judged int) {
 	at, tab := request.begun, l.budgets.openTab(request.Client)
 	if at == nil {
-		at = &progress{pendingAck: pendingAck{done: request.Done}, left: make([]int, len(request.Spans))}
+		at = &progress{pendingAck: pendingAck{done: request.Done, inherited: request.inherited}, left: make([]int, len(request.Spans))}
 		for i := range at.left {
 			at.left[i] = i
 		}
@@ -224,6 +226,9 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 		sift = dedupe.SiftAfterClash
 	}
 	verdicts := sift(s.FirstSeq, events, overlaps)
+	if ack.inherited { // no sender hears of a refusal
+		p.noteClashes(s, verdicts)
+	}
 	for from, to := range dedupe.Runs(verdicts) {
 		switch first := s.FirstSeq + uint64(from); verdicts[from] {
 		case dedupe.New:

@@ -30,7 +30,7 @@ func (l *leader) inDoubt(p *shardpb.Pairing) bool {
 		return false
 	}
 	at := l.twinPosition()
-	return p.Era != l.group.Era() || p.DoubtAfter != 0 || int64(at) > p.SettledAt && l.history.lacks(at)
+	return p.Era != l.group.Era() || p.DoubtAfter != 0 || int64(at) > p.SettledAt && l.foreign(at)
 }
 
 // knownTo returns how far the twin knew our events when it made an entry, and so would have turned a copy away.
@@ -70,7 +70,7 @@ func (l *leader) settleDoubt(p *proposal) (err error) {
 	case next.TwinIncarnation != ours.TwinIncarnation: // a twin that is rebuilt gets all that the ranges have counted
 		after = 0
 	case !l.twinHasSaid:
-	case at < since && !l.history.lacks(at) && l.forgot == 0 && next.RepeatsUntil < int64(since):
+	case at < since && !l.foreign(at) && l.forgot == 0 && next.RepeatsUntil < int64(since):
 		after = 0
 	default:
 		if max(next.RepeatsUntil, next.OverriddenAt) < int64(since) {

@@ -87,6 +87,7 @@ func (h *History) moveHead(at *frontier) {
 	h.extent.Trimmed = max(h.extent.Trimmed, event.Millis(p.GetShadowFrom()))
 	h.extent.Rebuilding = p.GetPhase() == shardpb.Phase_PHASE_SHADOWING
 	h.extent.Whole = p.GetEra() != 0 && p.OverriddenAt == 0 && p.RepeatsUntil == 0
+	h.extent.ContestedFrom, h.extent.ContestedThrough = event.Millis(p.GetContested().GetFrom()), event.Millis(p.GetContested().GetThrough())
 	if p.GetShadowFrom() != 0 {
 		h.extent.Borrowed = feed.Position{Incarnation: p.TwinIncarnation, Closed: event.Millis(p.ShadowTo)}
 	}
@@ -124,6 +125,16 @@ func (h *History) damaged() error {
 func (h *History) after(t event.Millis) int {
 	i, _ := slices.BinarySearchFunc(h.lines, t+1, func(l line, t event.Millis) int { return cmp.Compare(l.closed, t) })
 	return i
+}
+
+// indexAfter returns the index of the first entry after t, if one is applied.
+func (h *History) indexAfter(t event.Millis) (uint64, bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if i := h.after(t); i < len(h.lines) {
+		return h.lines[i].index, true
+	}
+	return 0, false
 }
 
 // acceptedAfter returns the size of what this region accepted after t.

@@ -66,6 +66,8 @@ type leader struct {
 	drain
 	handback
 	salvage
+	sides
+	inheritance
 	registrar
 	detours detours
 
@@ -112,7 +114,7 @@ func newLeader(s *Shard) *leader {
 	l.draft, l.amendedAt = l.tip.register, l.tip.closed+1
 	l.reconciler = reconciler{Shard: s, entryAt: l.entryAt, inbox: &l.inbox}
 	l.fence = fence{Shard: s, leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed, stepped: map[uint32]event.Millis{}}
-	l.budgets, l.checks = newAccountant(s), l.newChecks()
+	l.budgets, l.checks, l.inheriting = newAccountant(s), l.newChecks(), map[string]bool{}
 	l.renewSupport()
 	s.env.Logger().Info("leading the log")
 	s.env.After(0, l.tick)
@@ -167,6 +169,8 @@ func (l *leader) receive(from actor.Addr, msg any) {
 		l.hearSamples(from.Region, msg)
 	case *feedpb.KnownCells:
 		l.budgets.known.take(msg, l.env.Uptime())
+	case *shardpb.Bequest:
+		l.inherit(from, msg)
 	case *shardpb.Survey:
 		l.budgets.hearSibling(from, msg, l.tip.closed)
 	case *shardpb.Order:
@@ -295,6 +299,7 @@ func (l *leader) commit() {
 	l.recordIntegrity(p)
 	l.spareIdentities(p)
 	l.recordOwed(p)
+	l.recordContest(p)
 	l.recordRelease(p)
 	if err := l.settleDoubt(p); err != nil {
 		l.group.Stop(err)

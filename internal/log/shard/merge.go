@@ -24,9 +24,10 @@ type inbox struct {
 	queue       []*shardpb.Shipped // an empty one only moves the twin's closed time
 	queuedBytes int
 	received    event.Millis
-	receivedEra uint64 // the twin's, when it shipped that
-	toldDoubt   int64  // see outdated
-	last        latest // of what is received
+	receivedEra uint64         // the twin's, when it shipped that
+	toldDoubt   int64          // see outdated
+	last        latest         // of what is received
+	along       *shardpb.Along // see sides.go
 	salvaging   *salvaging
 	owed        *shardpb.Stretch // see Pairing.twin_owes; not yet in an entry
 
@@ -54,6 +55,7 @@ func (l *leader) enqueue(s *shardpb.Shipment) bool {
 		if event.Millis(e.Closed) > l.received {
 			l.queue, l.queuedBytes, l.received = append(l.queue, e), l.queuedBytes+sizeOf(e), event.Millis(e.Closed)
 			l.last.note(l.received, len(e.Spans), len(e.Steps))
+			l.noteSide(s)
 		}
 	}
 	return true

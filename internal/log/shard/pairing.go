@@ -66,7 +66,7 @@ func (l *leader) greeting() *shardpb.Greeting {
 		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.zonesAt()), Held: l.held, Draining: l.draining(), Succeeds: l.theirs.GetTwinIncarnation()}
 	g.WholeAt, g.PricedThrough = int64(l.wholeAt()), int64(l.twinThrough)
 	g.Ask, g.Answer = l.support.Greet(l.ledger.ownership, l.env.Uptime())
-	g.Limits = l.budgets.ours
+	g.Limits, g.Along = l.budgets.ours, l.along
 	if g.ZonesDigest != l.theirZones {
 		g.Zones = l.ledger.ownership.Zones()
 	}
@@ -111,6 +111,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	}
 	l.twinRegister, l.twinWholeAt = g.RegisterDigest, g.WholeAt
 	l.hearOwed(theirs)
+	l.hearSide(g.Along)
 	l.budgets.theirs = g.Limits
 	same := g.ZonesDigest == l.ledger.ownership.ZonesDigest()
 	if l.support.TwinAsked(g.Ask, l.env.Uptime()); same || g.Zones != nil {

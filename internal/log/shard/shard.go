@@ -11,6 +11,7 @@
 // ship.go carries entries to the twin, over connections that warmup.go keeps ready, or round a broken one by detour.go.
 // doubt.go, stepsagain.go and spared.go see that the twin passes over none of them, and salvage.go that it gets those of a log that it has replaced.
 // leftout.go keeps what is too old for that, and crossed.go says whether the twin has it all.
+// bequest.go hands those of abandoned replicas that went on to the log that replaced them, and sides.go keeps the two apart at the twin.
 // space.go trims the log, and release.go does so in a drain that would not fit on the disk.
 // budgets.go keeps any one client from filling the memory or the disk.
 // throttle.go paces intake to what this region can digest, and twinlimit.go to what the twin can.
@@ -96,7 +97,8 @@ type Append struct {
 	Spans  []event.Span
 	Done   func(Ack, error)
 
-	begun *progress // only in the leader's own copy of a request that takes more than one entry
+	begun     *progress // only in the leader's own copy of a request that takes more than one entry
+	inherited bool      // another history has acknowledged them: see bequest.go
 }
 
 // Ack says that some spans are on a majority's disks.
@@ -156,6 +158,8 @@ type replica struct {
 	carriedTerm uint64 // came with the last order to abandon
 	keptEra     uint64 // see keepLeftOut
 
+	bequest *bequest // nil unless it stands aside for an heir
+
 	relayed []relayed     // oldest first
 	ranges  *feed.Tracker // what their nodes say while they know of no leader
 }
@@ -205,6 +209,8 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 		s.relay(from, order)
 	} else if outcome, ok := msg.(*shardpb.Outcome); ok && local {
 		s.relayBack(outcome)
+	} else if answer, ok := msg.(*shardpb.Inherited); ok && local {
+		s.onInherited(answer)
 	} else if detour, ok := msg.(*shardpb.Detour); ok {
 		s.carry(from, detour)
 	} else if s.leader != nil {
@@ -307,6 +313,7 @@ func (s *Shard) tick(r *replica, count int) {
 	s.watchLeap()
 	s.testify()
 	r.group.Tick()
+	s.bequeath()
 	if r.leader != nil {
 		r.leader.tick()
 	}

@@ -93,6 +93,7 @@ func (l *leader) startOver() {
 		Relapses: l.tip.pairing.Relapses, RelapseEra: l.tip.pairing.RelapseEra, AwaitsRefill: true}
 	l.inbox, l.outbox, l.drain = inbox{}, outbox{reading: l.reading}, drain{}
 	l.fence.offers, l.salvage, l.handback = nil, salvage{}, handback{}
+	l.contested = 0
 	l.reconciler.forget()
 	l.theirs, l.stranded, l.forgot, l.trimmable, l.judge = nil, false, 0, 0, l.newJudge(nil)
 	l.propose(&proposal{Entry: &shardpb.Entry{Pairing: next, Pricing: l.unmuted}})

@@ -868,6 +868,8 @@ type Pairing struct {
 	RepeatsAfter int64 `protobuf:"varint,80,opt,name=repeats_after,json=repeatsAfter,proto3" json:"repeats_after,omitempty"`
 	// The twin's repeats_after and repeats_until. Its commit times between the two are no watermark.
 	TwinOwes *Stretch `protobuf:"bytes,81,opt,name=twin_owes,json=twinOwes,proto3" json:"twin_owes,omitempty"`
+	// Commit times at which abandoned replicas were running too, so that a range's position may be in their log. From cluster version 3.
+	Contested *Stretch `protobuf:"bytes,160,opt,name=contested,proto3" json:"contested,omitempty"`
 	// Set once the twin has passed over steps: see shard/stepsagain.go.
 	Copied *Copied `protobuf:"bytes,82,opt,name=copied,proto3" json:"copied,omitempty"`
 	// The eras of the latest doubt, and the last few of those that the twin was heard to have settled.
@@ -1111,6 +1113,13 @@ func (x *Pairing) GetRepeatsAfter() int64 {
 func (x *Pairing) GetTwinOwes() *Stretch {
 	if x != nil {
 		return x.TwinOwes
+	}
+	return nil
+}
+
+func (x *Pairing) GetContested() *Stretch {
+	if x != nil {
+		return x.Contested
 	}
 	return nil
 }
@@ -1417,8 +1426,10 @@ type Greeting struct {
 	// The twin's Pairing.twin_incarnation, as last heard. A new log can only name one that came before it.
 	Succeeds uint64 `protobuf:"varint,21,opt,name=succeeds,proto3" json:"succeeds,omitempty"`
 	// The commit time, if the log has three voters and no doubt of the twin's position. From cluster version 3.
-	WholeAt       int64   `protobuf:"varint,50,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"`
-	Limits        *Limits `protobuf:"bytes,60,opt,name=limits,proto3" json:"limits,omitempty"`
+	WholeAt int64   `protobuf:"varint,50,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"`
+	Limits  *Limits `protobuf:"bytes,60,opt,name=limits,proto3" json:"limits,omitempty"`
+	// Only if the twin has been overridden, and this leader has taken a shipment. From cluster version 3.
+	Along         *Along `protobuf:"bytes,80,opt,name=along,proto3" json:"along,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1565,6 +1576,66 @@ func (x *Greeting) GetLimits() *Limits {
 	return nil
 }
 
+func (x *Greeting) GetAlong() *Along {
+	if x != nil {
+		return x.Along
+	}
+	return nil
+}
+
+// Along says how far the twin's log has been received, and from which side of an override: see shard/sides.go.
+type Along struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Received      int64                  `protobuf:"varint,1,opt,name=received,proto3" json:"received,omitempty"`
+	OverrideEra   uint64                 `protobuf:"varint,2,opt,name=override_era,json=overrideEra,proto3" json:"override_era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Along) Reset() {
+	*x = Along{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Along) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Along) ProtoMessage() {}
+
+func (x *Along) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Along.ProtoReflect.Descriptor instead.
+func (*Along) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Along) GetReceived() int64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
+func (x *Along) GetOverrideEra() uint64 {
+	if x != nil {
+		return x.OverrideEra
+	}
+	return 0
+}
+
 // Shipment holds every event that the sender accepted in (after, through].
 type Shipment struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1592,7 +1663,7 @@ type Shipment struct {
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1675,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1688,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shipment) GetGreeting() *Greeting {
@@ -1713,7 +1784,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1796,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1809,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Shipped) GetClosed() int64 {
@@ -1798,7 +1869,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1881,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1894,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seed) GetAfter() int64 {
@@ -1890,7 +1961,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +1973,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +1986,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipt) GetGreeting() *Greeting {
@@ -2013,7 +2084,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2096,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2109,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Comparison) GetGreeting() *Greeting {
@@ -2053,6 +2124,130 @@ func (x *Comparison) GetSamples() *digestpb.Samples {
 		return x.Samples
 	}
 	return nil
+}
+
+// Bequest is some of what an abandoned replica may have acknowledged since, for the leader of the log that replaced it. From cluster version 3.
+type Bequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The term in which the receiver's lineage began.
+	Lineage  uint64              `protobuf:"varint,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Spans    []byte              `protobuf:"bytes,3,opt,name=spans,proto3" json:"spans,omitempty"`
+	Register *registerpb.Records `protobuf:"bytes,4,opt,name=register,proto3" json:"register,omitempty"`
+	// The commit time of the last entry that the sender has applied.
+	Closed        int64 `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bequest) Reset() {
+	*x = Bequest{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bequest) ProtoMessage() {}
+
+func (x *Bequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
+func (*Bequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Bequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Bequest) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Bequest) GetSpans() []byte {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *Bequest) GetRegister() *registerpb.Records {
+	if x != nil {
+		return x.Register
+	}
+	return nil
+}
+
+func (x *Bequest) GetClosed() int64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
+// Inherited says that a Bequest is committed.
+type Inherited struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inherited) Reset() {
+	*x = Inherited{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inherited) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inherited) ProtoMessage() {}
+
+func (x *Inherited) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inherited.ProtoReflect.Descriptor instead.
+func (*Inherited) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Inherited) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 // Detour carries a message from one leader to the other by way of their followers. From cluster version 3.
@@ -2084,7 +2279,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2291,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2304,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Detour) GetFrom() string {
@@ -2225,7 +2420,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2432,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2445,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Knock) GetBack() bool {
@@ -2321,7 +2516,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2528,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2541,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ledger) GetClosed() int64 {
@@ -2495,7 +2690,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2702,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2715,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2693,7 +2888,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2900,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2913,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -2750,7 +2945,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2957,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2970,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -2876,7 +3071,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\x94\f\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xcd\f\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2911,7 +3106,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\rrepeats_until\x18\" \x01(\x03R\frepeatsUntil\x12,\n" +
 	"\x12twin_repeats_until\x18# \x01(\x03R\x10twinRepeatsUntil\x12#\n" +
 	"\rrepeats_after\x18P \x01(\x03R\frepeatsAfter\x125\n" +
-	"\ttwin_owes\x18Q \x01(\v2\x18.twinsurge.shard.StretchR\btwinOwes\x12/\n" +
+	"\ttwin_owes\x18Q \x01(\v2\x18.twinsurge.shard.StretchR\btwinOwes\x127\n" +
+	"\tcontested\x18\xa0\x01 \x01(\v2\x18.twinsurge.shard.StretchR\tcontested\x12/\n" +
 	"\x06copied\x18R \x01(\v2\x17.twinsurge.shard.CopiedR\x06copied\x123\n" +
 	"\n" +
 	"doubt_eras\x18S \x03(\v2\x14.twinsurge.shard.EraR\tdoubtEras\x127\n" +
@@ -2941,7 +3137,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04done\x18\x04 \x01(\bR\x04done\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\"\xb5\x04\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\xe3\x04\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
@@ -2958,7 +3154,11 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06answer\x18\x12 \x01(\v2\x19.twinsurge.witness.AnswerR\x06answer\x12\x1a\n" +
 	"\bsucceeds\x18\x15 \x01(\x04R\bsucceeds\x12\x19\n" +
 	"\bwhole_at\x182 \x01(\x03R\awholeAt\x12/\n" +
-	"\x06limits\x18< \x01(\v2\x17.twinsurge.shard.LimitsR\x06limits\"\xff\x02\n" +
+	"\x06limits\x18< \x01(\v2\x17.twinsurge.shard.LimitsR\x06limits\x12,\n" +
+	"\x05along\x18P \x01(\v2\x16.twinsurge.shard.AlongR\x05along\"F\n" +
+	"\x05Along\x12\x1a\n" +
+	"\breceived\x18\x01 \x01(\x03R\breceived\x12!\n" +
+	"\foverride_era\x18\x02 \x01(\x04R\voverrideEra\"\xff\x02\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
@@ -3004,7 +3204,15 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
-	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"\xc4\x03\n" +
+	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"\x9a\x01\n" +
+	"\aBequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\alineage\x18\x02 \x01(\x04R\alineage\x12\x14\n" +
+	"\x05spans\x18\x03 \x01(\fR\x05spans\x127\n" +
+	"\bregister\x18\x04 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12\x16\n" +
+	"\x06closed\x18\x05 \x01(\x03R\x06closed\"\x1b\n" +
+	"\tInherited\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xc4\x03\n" +
 	"\x06Detour\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x12\n" +
 	"\x04near\x18\x02 \x01(\tR\x04near\x12\x10\n" +
@@ -3102,7 +3310,7 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                 // 0: twinsurge.shard.Phase
 	(Loss)(0),                  // 1: twinsurge.shard.Loss
@@ -3119,82 +3327,88 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Copied)(nil),             // 12: twinsurge.shard.Copied
 	(*Stretch)(nil),            // 13: twinsurge.shard.Stretch
 	(*Greeting)(nil),           // 14: twinsurge.shard.Greeting
-	(*Shipment)(nil),           // 15: twinsurge.shard.Shipment
-	(*Shipped)(nil),            // 16: twinsurge.shard.Shipped
-	(*Seed)(nil),               // 17: twinsurge.shard.Seed
-	(*Receipt)(nil),            // 18: twinsurge.shard.Receipt
-	(*Comparison)(nil),         // 19: twinsurge.shard.Comparison
-	(*Detour)(nil),             // 20: twinsurge.shard.Detour
-	(*Knock)(nil),              // 21: twinsurge.shard.Knock
-	(*Ledger)(nil),             // 22: twinsurge.shard.Ledger
-	(*Order)(nil),              // 23: twinsurge.shard.Order
-	(*Abandonment)(nil),        // 24: twinsurge.shard.Abandonment
-	(*Outcome)(nil),            // 25: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil),     // 26: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),   // 27: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),       // 28: twinsurge.lease.Step
-	(*registerpb.Records)(nil), // 29: twinsurge.register.Records
-	(*leasepb.Zones)(nil),      // 30: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),      // 31: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),   // 32: twinsurge.witness.Answer
-	(*digestpb.Samples)(nil),   // 33: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 34: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 35: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 36: twinsurge.register.Reply
+	(*Along)(nil),              // 15: twinsurge.shard.Along
+	(*Shipment)(nil),           // 16: twinsurge.shard.Shipment
+	(*Shipped)(nil),            // 17: twinsurge.shard.Shipped
+	(*Seed)(nil),               // 18: twinsurge.shard.Seed
+	(*Receipt)(nil),            // 19: twinsurge.shard.Receipt
+	(*Comparison)(nil),         // 20: twinsurge.shard.Comparison
+	(*Bequest)(nil),            // 21: twinsurge.shard.Bequest
+	(*Inherited)(nil),          // 22: twinsurge.shard.Inherited
+	(*Detour)(nil),             // 23: twinsurge.shard.Detour
+	(*Knock)(nil),              // 24: twinsurge.shard.Knock
+	(*Ledger)(nil),             // 25: twinsurge.shard.Ledger
+	(*Order)(nil),              // 26: twinsurge.shard.Order
+	(*Abandonment)(nil),        // 27: twinsurge.shard.Abandonment
+	(*Outcome)(nil),            // 28: twinsurge.shard.Outcome
+	(*leasepb.Change)(nil),     // 29: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),   // 30: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),       // 31: twinsurge.lease.Step
+	(*registerpb.Records)(nil), // 32: twinsurge.register.Records
+	(*leasepb.Zones)(nil),      // 33: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),      // 34: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),   // 35: twinsurge.witness.Answer
+	(*digestpb.Samples)(nil),   // 36: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 37: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 38: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 39: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	9,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	10, // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	26, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
-	17, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	27, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	28, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	29, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	29, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	18, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
+	30, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	31, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	32, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
 	3,  // 7: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
-	28, // 8: twinsurge.shard.Entry.copies:type_name -> twinsurge.lease.Step
+	31, // 8: twinsurge.shard.Entry.copies:type_name -> twinsurge.lease.Step
 	4,  // 9: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
 	6,  // 10: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
-	28, // 11: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	31, // 11: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
 	0,  // 12: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
 	1,  // 13: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
 	1,  // 14: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
 	13, // 15: twinsurge.shard.Pairing.twin_owes:type_name -> twinsurge.shard.Stretch
-	12, // 16: twinsurge.shard.Pairing.copied:type_name -> twinsurge.shard.Copied
-	11, // 17: twinsurge.shard.Pairing.doubt_eras:type_name -> twinsurge.shard.Era
-	11, // 18: twinsurge.shard.Pairing.twin_settled:type_name -> twinsurge.shard.Era
-	13, // 19: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
-	10, // 20: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	30, // 21: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	31, // 22: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	32, // 23: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	7,  // 24: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	14, // 25: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	16, // 26: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	17, // 27: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	29, // 28: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	28, // 29: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	14, // 30: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	14, // 31: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	33, // 32: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	15, // 33: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	18, // 34: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	19, // 35: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	31, // 36: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	32, // 37: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	10, // 38: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	34, // 39: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	27, // 40: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	29, // 41: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	8,  // 42: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 43: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	24, // 44: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	35, // 45: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	36, // 46: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	13, // 16: twinsurge.shard.Pairing.contested:type_name -> twinsurge.shard.Stretch
+	12, // 17: twinsurge.shard.Pairing.copied:type_name -> twinsurge.shard.Copied
+	11, // 18: twinsurge.shard.Pairing.doubt_eras:type_name -> twinsurge.shard.Era
+	11, // 19: twinsurge.shard.Pairing.twin_settled:type_name -> twinsurge.shard.Era
+	13, // 20: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
+	10, // 21: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	33, // 22: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	34, // 23: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	35, // 24: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	7,  // 25: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	15, // 26: twinsurge.shard.Greeting.along:type_name -> twinsurge.shard.Along
+	14, // 27: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	17, // 28: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	18, // 29: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	32, // 30: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	31, // 31: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	14, // 32: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	14, // 33: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	36, // 34: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	32, // 35: twinsurge.shard.Bequest.register:type_name -> twinsurge.register.Records
+	16, // 36: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	19, // 37: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	20, // 38: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	34, // 39: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	35, // 40: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	10, // 41: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	37, // 42: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	30, // 43: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	32, // 44: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	8,  // 45: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 46: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	27, // 47: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	38, // 48: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	39, // 49: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -3202,7 +3416,7 @@ func file_twinsurge_shard_shard_proto_init() {
 	if File_twinsurge_shard_shard_proto != nil {
 		return
 	}
-	file_twinsurge_shard_shard_proto_msgTypes[21].OneofWrappers = []any{
+	file_twinsurge_shard_shard_proto_msgTypes[24].OneofWrappers = []any{
 		(*Order_HandOver)(nil),
 		(*Order_TakeOver)(nil),
 		(*Order_ResumePricing)(nil),
@@ -3218,7 +3432,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

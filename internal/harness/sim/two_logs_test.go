@@ -1,0 +1,51 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+)
+
+// The log drops a node that is down, and that node then goes on alone. The others return apart from it, and both sides take events in a cut.
+func TestTwoLogsOfOneRegionBecomeOne(t *testing.T) {
+	scenario(t, 8, func(s *shape) { calmRegions(4, 1)(s); s.sendEvery, s.replaceAfter = 200*ms, 5*time.Second }, func(r *run, east, _ *region) {
+		r.clients.careful = true // of two versions that the sides acknowledge, only one counts
+		survivor := east.find(east.plan.Shards[0].Nodes[2])
+		others := slices.DeleteFunc(east.present(), func(n *server) bool { return n == survivor })
+		leads := func(n *server) bool {
+			return n.Running() && slices.ContainsFunc(n.shards(), func(s *apiv1.ShardStatus) bool { return s.Role == "leader" })
+		}
+		survivor.Kill()
+		release := survivor.hold()
+		r.pass(20 * time.Second)
+		defer cutRegions(east, 0)()
+		endOverride := survivor.goOnInCut(0)
+		release()
+		r.await(func() error {
+			if !leads(survivor) {
+				return errors.New("the survivor doesn't lead")
+			}
+			return nil
+		})
+		r.pass(2 * time.Second)
+
+		mend := r.Network.Sever(func(from, to *world.Machine) bool {
+			return from.Region == to.Region && (from == survivor.Machine) != (to == survivor.Machine)
+		})
+		endOverride()
+		if r.pass(8 * time.Second); !leads(survivor) || !slices.ContainsFunc(others, leads) {
+			r.fail(errors.New("the two sides don't both lead"))
+		}
+		mend()
+		r.pass(5 * time.Second)
+		if leaders := slices.DeleteFunc(east.present(), func(n *server) bool { return !leads(n) }); len(leaders) > 1 {
+			r.fail(errors.New("the log still has two leaders"))
+		}
+	})
+}

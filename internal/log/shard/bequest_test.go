@@ -1,0 +1,158 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+// twoLogs is an east in which c went on alone, and the nodes that had dropped it went on too. They can't hear each other yet.
+type twoLogs struct {
+	*twins
+	survivor           *testNode
+	abandoned          []*testNode
+	apart, survivorCut bool
+}
+
+func newTwoLogs(t *testing.T, seed uint64, cut bool, options ...func(*twins)) *twoLogs {
+	w := &twoLogs{twins: newTwins(t, seed, options...)}
+	d := &testNode{addr: actor.Addr{Region: east, Node: "d", Service: actor.Log}, disk: vfs.NewMem()}
+	w.nodes[east] = append(w.nodes[east], d)
+	w.survivor, w.abandoned = w.nodes[east][2], []*testNode{w.nodes[east][0], w.nodes[east][1], d}
+	w.Lose = func(from, to actor.Addr, _ proto.Message) bool {
+		if from.Region != to.Region {
+			return w.cut || w.survivorCut && (from == w.survivor.addr || to == w.survivor.addr)
+		}
+		return w.apart && from.Region == east && (from.Node == "c") != (to.Node == "c")
+	}
+	w.Run(time.Second)
+	w.kill(w.survivor)
+	w.start(d)
+	w.place("a", "b", "d")
+	w.Run(10 * time.Second)
+	for _, n := range w.abandoned {
+		w.kill(n)
+	}
+	w.cut, w.apart = cut, true
+	w.goOnAlone(w.survivor)
+	w.restartAbandoned()
+	w.Run(5 * time.Second)
+	return w
+}
+
+// place tells the running nodes of both regions where the east's log is to be.
+func (w *twoLogs) place(nodes ...string) {
+	plans := [2]*plan.Plan{{Raised: w.version, Shards: []plan.Shard{{Nodes: nodes}}}, {Raised: w.version, Shards: []plan.Shard{{Nodes: names}}}}
+	for _, n := range slices.Concat(w.nodes[:]...) {
+		if n.Shard != nil {
+			w.Tell(n.addr, &plan.View{Local: plans[n.addr.Region], Twin: plans[n.addr.Region.Twin()]})
+		}
+	}
+}
+
+func (w *twoLogs) restartAbandoned() {
+	for _, n := range w.abandoned {
+		w.swap(n, n.disk)
+	}
+	w.place("a", "b", "c", "d")
+}
+
+// on does something as if the east were only that side.
+func (w *twoLogs) on(side []*testNode, do func()) {
+	all := w.nodes[east]
+	w.nodes[east] = side
+	do()
+	w.nodes[east] = all
+}
+
+func (w *twoLogs) sendTo(side []*testNode, s event.Span) {
+	w.on(side, func() { w.send(east, []event.Span{s}) })
+}
+
+func (w *twoLogs) awaitOneLog() {
+	w.t.Helper()
+	w.apart = false
+	w.await("the abandoned nodes to join the survivor's log", 20*time.Second, func() bool {
+		return !slices.ContainsFunc(w.abandoned, func(n *testNode) bool {
+			return n.replica == nil || n.group.Lineage() != w.survivor.group.Lineage() || !n.group.Status().Voter
+		})
+	})
+}
+
+// After a power cut no replica leads, and no disk need know that the last entry was committed.
+func TestWhatAbandonedNodesAcknowledgedInACutJoinsTheSurvivorsLog(t *testing.T) {
+	for _, powerCut := range []bool{false, true} {
+		w := newTwoLogs(t, 1, true)
+		w.sendTo([]*testNode{w.survivor}, span("s", 0, 10))
+		caps := newCapSetter(w.twins)
+		w.on(w.abandoned, func() { caps.set(east) })
+		w.sendTo(w.abandoned, span("s", 5, 20))
+		if powerCut {
+			w.restartAbandoned()
+		}
+		w.awaitOneLog()
+		w.cut = false
+		w.settle()
+		w.wantEachOnce(20)
+		if held := w.leader(west).ledger.register.InForce(1); len(caps.acked) != 1 || held != 1 {
+			t.Fatalf("%d caps were acknowledged, and the west has %d", len(caps.acked), held)
+		}
+	}
+}
+
+// With an odd seed the survivor's link comes and goes, so that the twin changes sides.
+func TestTheTwinGetsAllThatTwoLogsAcknowledgedBesideEachOther(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newTwoLogs(t, seed, false)
+			for from := 0; from < 60; from += 2 {
+				w.sendTo([]*testNode{w.survivor}, span("s", from, from+1))
+				w.sendTo(w.abandoned, span("s", from+1, from+2))
+				w.survivorCut = seed%2 == 1 && from/10%2 == 0
+				w.Run(time.Duration(w.Rand.IntN(1000)) * time.Millisecond)
+			}
+			w.awaitOneLog()
+			w.wantInWest(60)
+		})
+	}
+}
+
+func TestAbandonedNodesKeepTheirLogIfTheSurvivorIsLostBeforeItHasTheirEvents(t *testing.T) {
+	w := newTwoLogs(t, 1, true)
+	w.sendTo(w.abandoned, span("s", 0, 10))
+	w.survivor.group.SetDiskLow(true)
+	w.apart = false
+	w.await("them to stand aside", 5*time.Second, func() bool {
+		return !slices.ContainsFunc(w.abandoned, func(n *testNode) bool { return n.leader != nil })
+	})
+	w.swap(w.survivor, vfs.NewMem())
+	w.cut = false
+	w.wantInWest(10)
+}
+
+func TestAnIdentityThatTheTwoSidesGaveToDifferentEventsIsReported(t *testing.T) {
+	w := newTwoLogs(t, 1, true)
+	w.sendTo([]*testNode{w.survivor}, span("s", 0, 10))
+	w.sendTo(w.abandoned, changedSpan(0, 10, 4, otherActor))
+	if w.awaitOneLog(); w.survivor.Status().IdentityClashes == 0 {
+		t.Fatal("status reports no clash")
+	}
+}
+
+func TestEventsThatAreTooOldToBeHandedOverAreCountedAndKept(t *testing.T) {
+	w := newTwoLogs(t, 1, true, shortMemory)
+	w.sendTo(w.abandoned, span("s", 0, 10))
+	w.Run(4 * time.Minute)
+	w.awaitOneLog()
+	if left := w.survivor.Status().EventsLeftOut; left < 10 || len(w.abandoned[0].astrayFiles()) == 0 {
+		t.Fatalf("status says that %d events are left out, and the files %v are kept", left, w.abandoned[0].astrayFiles())
+	}
+}
