@@ -10,9 +10,9 @@ It did so even with nothing to lose, and the log had two voters of three. That f
 Entries that it has not applied count too, as a sole voter acknowledges before its disk records the commit. A step with no quote doesn't, as every range makes a claim after an override. A damaged log shows nothing, and stays. No format or message changes. `models/lineage.pml` has the rule, and fails without the condition (`OUTLIVED`).
 
 **Cost.** None beyond LOG-21's, which stays for a disk with anything unconfirmed. That is usual if its node was killed under load. Status then names two histories from the moment that it returns,
-and the log waits if another replica restarts before an operator has chosen.
+and the log waits if another replica restarts before an operator has chosen. That breaks no promise: two of its three replicas have then failed, nothing is lost, and status gives the next step.
 
-The twin's confirmation is taken as final. If the twin then lost every disk before this region was rebuilt from it, the files that are set aside have the last copy, and status doesn't name them.
+The twin's confirmation is taken as final. If the twin then lost every disk before this region was rebuilt from it, the files that are set aside have the last copy, and status doesn't name them. That takes the loss of a whole region on top of a lost disk in the other, which is more than the promises assume.
 
 **Tests.** In internal/log/shard, `TestALogOutlastsARestartBesideAnOldDiskFromAnOverride`, `TestAnOldDiskFromAnOverrideRejoinsIfAllThatItTookHasCrossed`, and `TestAnOldDiskFromAnOverrideDoesNotWipeTheLog` as it first was.
 `TestAnOldDiskFromAnOverrideKeepsWhatNeverCrossed` fails if either half of the condition is taken out.
