@@ -1433,7 +1433,7 @@ components:
                     description: Every replica has answered, and none holds some entries that are known to have been committed.
                 ahead_alone:
                     type: string
-                    description: A node whose log is ahead of most replicas', and trimmed past every known checkpoint of some range. The log waits.
+                    description: A node with the best log, which is trimmed past every known checkpoint of some range. The log waits.
                 damaged_on:
                     type: array
                     items:

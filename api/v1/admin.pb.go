@@ -690,7 +690,7 @@ type ShardStatus struct {
 	NoRoomToMerge bool `protobuf:"varint,21,opt,name=no_room_to_merge,json=noRoomToMerge,proto3" json:"no_room_to_merge,omitempty"`
 	// Every replica has answered, and none holds some entries that are known to have been committed.
 	LostEntries bool `protobuf:"varint,22,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
-	// A node whose log is ahead of most replicas', and trimmed past every known checkpoint of some range. The log waits.
+	// A node with the best log, which is trimmed past every known checkpoint of some range. The log waits.
 	AheadAlone string `protobuf:"bytes,218,opt,name=ahead_alone,json=aheadAlone,proto3" json:"ahead_alone,omitempty"`
 	// Nodes that found committed entries damaged on their disks, and have yet to be sent any again.
 	DamagedOn []string `protobuf:"bytes,40,rep,name=damaged_on,json=damagedOn,proto3" json:"damaged_on,omitempty"`

@@ -1,6 +1,6 @@
 # STATE-18: a disk from after the backup wins a restored log's election, and ranges are lost
 
-**Open.** Fixed for one later disk. What is left takes a restore that departs from the guide twice, or a region with hardly more ranges than nodes.
+**Open.** Fixed unless an operator abandons a node beside a later disk, or the later disks have a copy of every range between them.
 It was found by running [STATE-15](STATE-15-later-disk-before-a-restored-log-runs.md)'s script on more shapes, and is older than that fix.
 
 **How it showed.** In a region of more than three, one node was left on its later disk as a restored region first started, and all the replicas of one of its logs were up. Status then said that no node had a checkpoint of some ranges, and they gave no answer.
@@ -10,25 +10,32 @@ To give that node its backup didn't help. To restore every node again did, but f
 
 The log's replicas see the same when one was down for long and another is on an old copy. The third disk is then the only one with acknowledged events, and must win. Only the ranges' checkpoints tell the two apart.
 
-**Fix.** A pledge says where the elector's log ends. A candidate that has applied entries which most of the replicas lack doesn't stand until it has heard, for every range, of a copy that its log goes on from (`quorum/lone.go`).
-Nodes already told a log without a leader of their copies. An ordinary restart doesn't wait, since a committed entry is on most disks. Nor does a region of three, where that disk has every range.
-Status names the node. Once it has its backup the log goes on, and `region abandon --lost-entries` goes on from its disk as it is.
+**Fix.** A candidate in a unanimous election doesn't stand until it has heard, for every range, of a copy that its log goes on from (`quorum/lone.go`).
+Nodes already told a log without a leader of their copies, from the moment one is queued to load. A region of three doesn't wait, as each disk has every range.
+Status names the node. Once the later disks have their backup the log goes on, and `region abandon --lost-entries` goes on from the best as it is.
 
-**Cost.** A field in the pledge, which an older program doesn't send; its replica is taken to be level. A field in status.
-If one replica lags and another is on an old or empty disk, a restarted log of a larger region waits until a copy of every range has loaded or been verified.
-Status says the same meanwhile, for about a second in the simulator. That disk then has acknowledged events that no other has, so the advice is first of all to keep it.
-If some range then has none on a running node, the log waits for one or for an operator, where only that range used to.
+At first only a candidate waited that had applied entries which most of the replicas lack. That is still the rule for one that the plan no longer names, which may hear from no range. It missed several later disks.
+Three rules were run on 24 restores: regions of four, five and seven, one log or four, two or three later disks, two seeds.
+
+| who waits | restores that lost a range or never recovered |
+|---|---|
+| one with entries that most lack | 13 |
+| one with entries that any lacks | 5, all with a log wholly on later disks |
+| every candidate | 0 |
+
+**Cost.** In a region of more than three, a log that has lost most of its replicas' processes goes on only after the ranges' reports, and status says meanwhile that a disk is ahead.
+A copy that is only kept counts once it is verified. If some range has none on a running node, the log waits for one or for an operator, where only that range used to.
+A field in the pledge, which an older program doesn't send; its replica is taken to be level. A field in status.
 
 **What is left.** The later history still wins:
 
-- if most of a log's replicas are on later disks;
-- if the later disks have a copy of every range between them. One disk can only if the ranges are very few;
-- if an operator abandons one of the log's nodes while a later disk is in place.
+- If an operator abandons one of the log's nodes while a later disk is in place. To wait then too would keep `region abandon` from letting a log go on whose ranges were on the lost nodes (P40).
+- If the later disks have a copy of every range between them. Where each log has a replica on one, all go on from there, and no range is lost: the restore just hasn't happened. That is so for two later disks of four, and three of five.
+  In a larger region some log may have none, and go on from the backup. The later disks must then have every range, though they lack three nodes that share a log. No run has shown it.
+  For that the logs would have to agree on a history before any goes on, or a report name a copy's place in every log. Neither was tried, nor was a restore that marks its disks, which changes the guide's commands.
 
-To have every restarted log wait for the ranges would hold up each restart of a region, and cure only part of this: two later disks of four nodes, or three of five, have every range.
-Each of their logs then sees just what it does when the others lag, and only another log, which is of the backup, refuses those checkpoints. So the logs would have to agree on a history before any of them goes on.
-That was not tried. Nor was a restore that marks its disks, which changes the guide's commands.
+To refuse events once a range is found lost was rejected: the log has acknowledged some by then, and a region that has really lost a range would stop taking any.
 
-**Tests.** `TestALaterDiskThatStartsWithARestoredRegionCostsNoRange` and `TestALogThatIsAheadAloneGoesOnIfItsRangesCan` in internal/harness/sim,
-`TestOnlyAReplicaThatIsAheadAloneWaitsForItsReadersOrAnOperator` in internal/log/quorum, and `later_disk_in_restore` in test/promises.
-`TestTwoLaterDisksThatStartWithARestoredRegionCostNoRange` shows the rest.
+**Tests.** `TestALaterDiskThatStartsWithARestoredRegionCostsNoRange`, `TestSeveralLaterDisksThatStartWithARestoredRegionCostNoRange` and `TestALogThatIsAheadAloneGoesOnIfItsRangesCan` in internal/harness/sim,
+`TestAReplicaThatIsAheadAloneWaitsForItsReadersOrAnOperator` and `TestReplicasThatAreLevelWaitForTheirReadersToo` in internal/log/quorum, and `later_disk_in_restore` in test/promises.
+`TestALaterDiskCostsNoRangeThoughAnotherNodeIsAbandoned` shows the rest.

@@ -104,10 +104,10 @@ func TestProblems(t *testing.T) {
 		{"unavailable", "no replica holds", "abandon --lost-entries", func(f *Facts) {
 			leader(f).Role, f.Reports["c"].Shards[0].LostEntries = "follower", true
 		}},
-		{"unavailable", "the disk of c is far ahead", "keep that disk", func(f *Facts) {
+		{"unavailable", "the disk of c is ahead", "keep that disk", func(f *Facts) {
 			leader(f).Role, f.Reports["c"].Shards[0].AheadAlone = "follower", "c"
 		}},
-		{"unavailable", "the disk of c is far ahead", "give c its backup", func(f *Facts) {
+		{"unavailable", "the disk of c is ahead", "give c its backup", func(f *Facts) {
 			leader(f).Role, f.Reports["c"].Shards[0].AheadAlone = "follower", "c"
 		}},
 		{"unavailable", "shard 0: no leader", "election", func(f *Facts) { leader(f).Role = "follower" }},

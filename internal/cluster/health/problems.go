@@ -155,9 +155,9 @@ func (a *assessment) checkLogs() {
 			fmt.Sprintf("start any node that is down, or bring back a later copy of a disk; failing that, `twinsurge region abandon --lost-entries --region %s` goes on without them, and loses their events", a.Region))
 	}
 	if alone, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && s.AheadAlone != "" }); alone != nil {
-		a.add(unavailable, fmt.Sprintf("%s: the disk of %s is far ahead of the other replicas', and of every checkpoint of some ranges", named, alone[0].AheadAlone),
-			fmt.Sprintf("keep that disk, which may be the only one with acknowledged events; start any node that is down, and wait until their checkpoints are verified; "+
-				"only if the whole region was meant to go back to a backup, give %s its backup too; "+
+		a.add(unavailable, fmt.Sprintf("%s: the disk of %s is ahead of every checkpoint of some ranges that it has heard of", named, alone[0].AheadAlone),
+			fmt.Sprintf("after a restart this passes once the nodes have found their checkpoints, so start any that is down; keep that disk, which may be the only one with acknowledged events; "+
+				"only if the whole region was meant to go back to a backup, give %s its backup too, and any other node that missed it; "+
 				"failing that, `twinsurge region abandon --lost-entries --region %s` goes on from that disk, and the region may then need a rebuild", alone[0].AheadAlone, a.Region))
 	}
 	unexplained := func(s *apiv1.ShardStatus) bool {

@@ -3,20 +3,21 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
-// Most of the first log's replicas are of the later history, so nothing makes its election wait.
-func TestTwoLaterDisksThatStartWithARestoredRegionCostNoRange(t *testing.T) {
+// The operator's word lets the log go on from the best disk that is left, whatever its ranges say.
+func TestALaterDiskCostsNoRangeThoughAnotherNodeIsAbandoned(t *testing.T) {
 	showBug(t, "STATE-18", "has lost a range", fiveThatTrim(1), func(r *run, east, _ *region) {
-		r.pass(15 * time.Second)
-		strays := east.plan.Shards[0].Nodes[:2]
-		later := east.restoreAfter(10 * time.Second)
-		for _, name := range strays {
-			east.bad = east.find(name)
-			east.bad.restore(later[east.bad])
-		}
-		r.pass(15 * time.Second)
+		stray, _ := east.restoreBesideALaterDisk()
+		voters := east.plan.Shards[0].Nodes
+		lost := east.find(voters[slices.IndexFunc(voters, func(name string) bool { return name != stray.Name })])
+		lost.givenUp = true
+		lost.Kill()
+		r.pass(30 * time.Second)
+		lost.givenUp = false
+		lost.start()
 	})
 }

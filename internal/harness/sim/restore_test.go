@@ -421,7 +421,32 @@ func TestALaterDiskThatStartsWithARestoredRegionCostsNoRange(t *testing.T) {
 	}
 }
 
-// The log's replicas see what they do above, but the other nodes have checkpoints for the one that is ahead.
+// Most or all of the first log's replicas are of the later history, so to them it is a restart like any other.
+func TestSeveralLaterDisksThatStartWithARestoredRegionCostNoRange(t *testing.T) {
+	for _, c := range []struct{ nodes, shards, later int }{{5, 1, 2}, {7, 4, 3}} {
+		scenario(t, 1, func(s *shape) { fiveThatTrim(c.shards)(s); s.nodes = c.nodes }, func(r *run, east, _ *region) {
+			r.pass(15 * time.Second)
+			strays := east.plan.Shards[0].Nodes[:c.later]
+			later := east.restoreAfter(10 * time.Second)
+			backup := east.copyEveryDisk()
+			for _, name := range strays {
+				east.bad = east.find(name)
+				east.bad.restore(later[east.bad])
+			}
+			r.pass(15 * time.Second)
+			if advice := fmt.Sprint(east.status().Problems); !strings.Contains(advice, "its backup too") {
+				r.fail(fmt.Errorf("status says %s", advice))
+			}
+			for _, name := range strays {
+				n := east.find(name)
+				n.restore(backup[n])
+				n.start()
+			}
+		})
+	}
+}
+
+// The log's replicas see what they do beside one later disk, but the other nodes have checkpoints for the one that is ahead.
 func TestALogThatIsAheadAloneGoesOnIfItsRangesCan(t *testing.T) {
 	scenario(t, 2, fiveThatTrim(1), func(r *run, east, _ *region) {
 		_, release := east.holdStill()

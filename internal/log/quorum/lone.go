@@ -1,10 +1,12 @@
 package quorum
 
-// A committed entry is on most voters' disks. A candidate may yet be alone with some: one of the others was
-// down, and one is on an old copy. It must then win. But the same is seen if the region was put on a backup,
-// and this node was left on its later disk. That log may be trimmed past every checkpoint that is left of a
+import "slices"
+
+// A candidate may have entries that the others lack: one was down, and one is on an old copy. It must then win.
+// But the same is seen if the region was put on a backup, and this node was left on its later disk. If most of the
+// replicas were, it even looks like any restart. That log may be trimmed past every checkpoint that is left of a
 // range, and the others would give up for it the only log that goes on from those. Only the ranges can tell
-// the two apart, so such a candidate waits until it has heard from them, or from an operator.
+// the two apart, so a candidate waits until it has heard from them, or from an operator.
 
 // mostLackApplied reports whether most of a survey's respondents lack entries that this replica has applied.
 func (g *Group) mostLackApplied(c *campaign) bool {
@@ -20,5 +22,6 @@ func (g *Group) mostLackApplied(c *campaign) bool {
 
 // awaitsReaders reports whether a survey that nobody opposes must still not become an election.
 func (g *Group) awaitsReaders(c *campaign) bool {
-	return c.term == 0 && !c.override() && !c.mayGiveUp && g.mostLackApplied(c) && g.machine.StrandsReaders()
+	hearsThem := slices.Contains(g.wish.Nodes, g.env.Self().Node) // they report only to the plan's replicas
+	return c.term == 0 && !c.override() && !c.mayGiveUp && (hearsThem || g.mostLackApplied(c)) && g.machine.StrandsReaders()
 }

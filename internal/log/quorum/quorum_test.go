@@ -375,14 +375,13 @@ func TestEntriesThatEveryDiskHasLostAreGivenUpOnlyOnAnOperatorsWord(t *testing.T
 	})
 }
 
-func TestOnlyAReplicaThatIsAheadAloneWaitsForItsReadersOrAnOperator(t *testing.T) {
+func TestAReplicaThatIsAheadAloneWaitsForItsReadersOrAnOperator(t *testing.T) {
 	for name, release := range map[string]func(*diary){
 		"readers":  func(d *diary) { d.strands = false },
 		"operator": func(d *diary) { d.AbandonLostEntries(nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newTrio(t, 1)
-			w.a.strands, w.b.strands, w.c.strands = true, true, true
 			w.cutPower(w.c)
 			w.write("second")
 			w.Run(time.Second)
@@ -390,6 +389,7 @@ func TestOnlyAReplicaThatIsAheadAloneWaitsForItsReadersOrAnOperator(t *testing.T
 			w.start(w.a, w.b, w.c)
 			w.wantEverywhere("first", "second")
 
+			w.a.strands, w.b.strands, w.c.strands = true, true, true
 			w.Run(time.Second)
 			oldB, oldC := w.b.synced(), w.c.synced()
 			w.write("acknowledged")
@@ -408,6 +408,20 @@ func TestOnlyAReplicaThatIsAheadAloneWaitsForItsReadersOrAnOperator(t *testing.T
 			}
 		})
 	}
+}
+
+// All three may have been left on their later disks in a restore.
+func TestReplicasThatAreLevelWaitForTheirReadersToo(t *testing.T) {
+	w := newTrio(t, 1)
+	w.a.strands, w.b.strands, w.c.strands = true, true, true
+	w.cutPower(w.a, w.b, w.c)
+	w.start(w.a, w.b, w.c)
+	if w.RunUntil(30*time.Second, func() bool { return w.leader() != nil }) {
+		t.Fatal("no wait for the readers")
+	}
+	w.a.strands, w.b.strands, w.c.strands = false, false, false
+	w.write("second")
+	w.wantEverywhere("first", "second")
 }
 
 func TestTrimmedSegmentsAreDeletedSlowlyUnlessTheDiskIsLow(t *testing.T) {
