@@ -182,3 +182,34 @@ The same reading found that a price which waits for its neighbours could still b
 
 The planted bug "a cut after a dead witness stops the prices" went uncaught at 5664e268, in three runs of three. Its seed's cuts stop the prices for about the 5 s that are allowed: at cd4a5653 it was caught by a few reads, of 5.02 to 5.04 s.
 It now has `long_cut` in place of `cut`, which caught it in the first such round of both runs. The bug, the rule and its limit are the same. A second reader agreed, and found no violation in that run without the bug.
+
+## The margins of the planted bugs
+
+At 28737135 each bug for real processes ran without stopping at its first violation: for two minutes, or for 30 s if nearly every publication shows it.
+A count of one in the test's own output says little, since the test ends the faults at the first.
+
+| planted bug | times that its rule was broken | spread |
+|---|---|---|
+| The witness is slow to fence | 3 | Every takeover: 12.5 s, of the 10 allowed. It waits four periods of 3 s, and a busy machine only adds to that. |
+| A cut after a dead witness stops the prices | 1,871 | Both long cuts, throughout |
+| A price misses a change of free drivers | 175; 149 | 50 and 36 of the seconds |
+| A cell takes one neighbour's target for another's | 388; 341 | 61 and 70 of the seconds |
+| Of two pings at one time, available wins | 50; 104 | 22 and 37 of the seconds |
+| A new holder jumps to the target | 119; 161 | After most rounds, and again in the history |
+| A holder never finds its lease over | 734; 627 | 12 and 11 of the seconds, in most rounds |
+| A merge undoes a lifting | 12; 12 | Six caps in each region, at the end |
+| Each region keeps its caps to itself | 6; 6 | Every listing of the second region, at the end |
+| The other 25 | 180 or more | |
+
+Three bugs are certain within seconds, but show only in the last reads, which a cluster that doesn't drain never gives. That hid one of them once, on starved cores.
+They now run for 30 s, and "each region keeps its caps to itself" with no cut to drain.
+
+In the simulator, the rarest that random seeds must catch are a majority of pledges (3 seeds of some 160), ack before fsync (4 of 170), a holder that doesn't read as far as its grant (6 of 200)
+and trimming too early (7 of 175). They have 1,000. Four depended on too few:
+
+| planted bug | before | change | after |
+|---|---|---|---|
+| A deposed leader keeps its proposals' identities | 2 random seeds of some 170 | A script | 3 of 3 |
+| Voting on an old disk | 1 of its script's 2: in the other a price went wrong, and ended the run, before a count was read | The script reads counts every 50 ms, under 4 seeds | 4 of 4 |
+| A checkpoint leaves out the neighbours' targets | 2 of its script's 4, as a new holder's announcements mended the replica | A second script restarts every node at once | 3 of 3 |
+| A log starts over before its twin has all of it | 1 of its script's 3, as what was on its way mostly arrived | A second script cuts the link just before the order | 3 of 3 |

@@ -1,11 +1,14 @@
 package planted
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // A ChaosBug is for `twinsurge chaos` to catch on real processes. Its Symptom is the rule that must be broken.
 type ChaosBug struct {
 	Bug
-	Faults string // the kinds that the run causes; none for a bug that needs none, and that they would hide
+	Faults string // the kinds that the run causes; none for a bug that needs none, and that they could hide
 }
 
 // masked names the bugs in leases that the confirmation of each read hides from clients, and that are planted with unconfirmed.
@@ -17,6 +20,18 @@ func (b ChaosBug) edits() []Bug {
 		return []Bug{b.Bug, unconfirmed}
 	}
 	return []Bug{b.Bug}
+}
+
+// brief names the bugs that a run's first seconds make certain, but that only its last reads show.
+// Those need a cluster that has drained, and a longer run would only give a busy machine more time to fall behind.
+var brief = []string{"the history drops a publication's inputs", "each region keeps its caps to itself", "each region keeps only its own publications"}
+
+// Duration is how long a run may take to catch the bug.
+func (b ChaosBug) Duration() time.Duration {
+	if slices.Contains(brief, b.Name) {
+		return 30 * time.Second
+	}
+	return 2 * time.Minute
 }
 
 // ChaosBugs has one or more for each of the rules on prices, takeovers, caps, the policy and the history.
@@ -70,7 +85,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a target is ignored", "settings/register/terms.go",
 		"c.Formula, err = compiled.formula(", "_, err = compiled.formula(", "price_stale"}, "kill"},
 	{Bug{"each region keeps its caps to itself", "log/shard/ship.go",
-		"l.draft = l.draft.Merge(msg.Register)", "", "steering_diverged"}, "cut"},
+		"l.draft = l.draft.Merge(msg.Register)", "", "steering_diverged"}, ""},
 	{Bug{"a merge undoes a lifting", "settings/register/register.go",
 		"cmp.Or(unliftedLast,", "cmp.Or(-unliftedLast,", "steering_lost"}, "cut"},
 

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos"
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/check"
@@ -37,7 +36,7 @@ func catchByChaos(t *testing.T, bug ChaosBug) {
 	sign := strings.Replace(bug.Symptom, string(check.NotLinearizable), string(check.WentBack), 1) // Porcupine speaks only at the end
 	ctx, enough := context.WithCancel(t.Context())
 	defer enough()
-	report, err := chaos.Run(ctx, chaos.Config{Duration: 2 * time.Minute, Seed: 1, EventsPerSecond: 1000,
+	report, err := chaos.Run(ctx, chaos.Config{Duration: bug.Duration(), Seed: 1, EventsPerSecond: 1000,
 		Faults: strings.Fields(bug.Faults), Calm: bug.Faults == "", Binary: binary, Dir: t.TempDir(), Progress: tripwire{"VIOLATION " + sign, enough}})
 	if err != nil || report.ByRule[check.Rule(bug.Symptom)] == 0 {
 		t.Fatalf("not caught: %v, %v", report.ByRule, err)

@@ -18,15 +18,16 @@ const maxSeeds = "1000"
 var scenarios = map[string]string{
 	"voting on an old disk":                                       "AnOldDiskElectsNoVoterThatWasCutOff",
 	"identities forgotten during a cut":                           "CutOutlastsTheAgeOfABlockOfIdentities",
+	"a deposed leader keeps its proposals' identities":            "ALeaderThatReturnsStoresWhatItCouldNotCommit",
 	"a zone is handed over before its publishers stop":            "ZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped",
 	"a zone overtakes its last price":                             "AZoneWaitsForLastPricesThatWereLost",
 	"a publisher that trails keeps its prices":                    "APublisherThatIsShortOfCPULosesItsPrices",
 	"a log that has forgotten what its twin holds goes unnoticed": "WhatTheTwinHoldsComesBackAfterAnOverride",
 	"digests that differ go unnoticed":                            "RangesThatCountWhatNoLogHoldsAreFound",
-	"a log starts over before its twin has all of it":             "ARebuildInPlaceLosesNothing",
+	"a log starts over before its twin has all of it":             "ARebuildInPlaceWaitsForWhatIsOnItsWay",
 	"a lease has no margin for drift":                             "ALeaseEndsBeforeALogWithAFastClockExpiresIt",
 	"a lease trusts the monotonic clock alone":                    "ALeaseEndsWhileItsMachineIsSuspended",
-	"a checkpoint leaves out the neighbours' targets":             "ASmoothedPriceRestsThroughARestart",
+	"a checkpoint leaves out the neighbours' targets":             "ASmoothedPriceRestsThroughARestartOfEveryNode",
 	"the log takes a deposed holder's step":                       "AFormerHoldersStepsAreFencedOff",
 	"the log takes a step however long it was on its way":         "AStepThatWasLongOnItsWayIsNotCommitted",
 	"a lease trusts a clock that was set back":                    "ALeaseEndsIfTheClockIsSetBackDuringASuspension",
@@ -59,7 +60,7 @@ func TestSimulatorCatches(t *testing.T) {
 			words := `\b` + bug.Symptom // or "checkpoint_lost:" in a status would pass for a loss
 			symptom := `seed \d+: .*?` + words + `.*`
 			cmd := exec.CommandContext(t.Context(), "nice", "-n", "19", "go", "test", "-overlay", overlay(t, bug), "-vet=off", "-count=1", "-timeout=20m",
-				"../sim", "-run", "^Test"+cmp.Or(scenarios[bug.Name], "Seeds")+"$", "-seeds", maxSeeds, "-until", words)
+				"../sim", "-run", "^Test"+cmp.Or(scenarios[bug.Name], "Seeds")+"$", "-seeds", maxSeeds, "-until", `^.*`+words) // in the first line, as symptom has it
 			cmd.Env = append(os.Environ(), "GOGC=800")
 			out, _ := cmd.CombinedOutput()
 			caught := regexp.MustCompile(symptom).Find(out)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -103,6 +104,22 @@ func TestARebuildInPlaceLosesNothing(t *testing.T) {
 				}
 				return nil
 			})
+		}
+	})
+}
+
+// The order comes so early in a cut that it isn't refused, and after an event that the twin lacks.
+func TestARebuildInPlaceWaitsForWhatIsOnItsWay(t *testing.T) {
+	scenario(t, 3, calmRegions(3, 1), func(r *run, east, _ *region) {
+		r.pass(5 * time.Second)
+		heal := cutRegions(east, 0)
+		e := event.Event{Time: r.Now(), Cell: r.clients.cells[0], Kind: event.DriverBusy}
+		r.send(&source{name: "last", facts: []*audit.Fact{r.ledger.Add(e)}}, 0, 1, east.id)
+		r.pass(200 * ms)
+		r.After(time.Second, heal)
+		for east.established {
+			east.startOver()
+			r.pass(orderTimeout)
 		}
 	})
 }

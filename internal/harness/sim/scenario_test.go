@@ -78,7 +78,7 @@ func TestLogWaitsForTheOnlyDiskThatHasEverything(t *testing.T) {
 
 // As above, but C is only cut off. It is still a voter, so B's vote alone would elect it.
 func TestAnOldDiskElectsNoVoterThatWasCutOff(t *testing.T) {
-	scenario(t, 2, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery, s.tuning.TrimSlack = 40*ms, time.Hour }, func(r *run, east, _ *region) {
+	scenario(t, 4, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery, s.tuning.TrimSlack = 40*ms, time.Hour }, func(r *run, east, _ *region) {
 		a := east.leader()
 		others := slices.DeleteFunc(east.present(), func(n *server) bool { return n == a })
 		b, c := others[0], others[1]
@@ -90,7 +90,14 @@ func TestAnOldDiskElectsNoVoterThatWasCutOff(t *testing.T) {
 		b.restore(old)
 		b.start()
 		heal()
-		r.pass(10 * time.Second)
+		for range 200 { // a loss must be read before its prices go wrong, which ends the run
+			for _, n := range others {
+				for _, cell := range r.clients.cells {
+					n.do(func() { r.readCell(n, cell, r.Now().Second()+1) })
+				}
+			}
+			r.pass(50 * ms)
+		}
 		_, _, err := r.ledger.Check() // now, since A would not survive meeting another history
 		if r.fail(err); east.leader() != nil {
 			r.fail(errors.New("B and C elected a leader"))

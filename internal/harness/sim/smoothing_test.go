@@ -321,6 +321,27 @@ func TestASmoothedPriceRestsThroughARestart(t *testing.T) {
 	})
 }
 
+// A new holder repeats its range's targets, which would mend a replica that restarted meanwhile.
+// Here there is one range, and both its replicas have only their checkpoints to go by.
+func TestASmoothedPriceRestsThroughARestartOfEveryNode(t *testing.T) {
+	scenario(t, 3, calmRegions(3, 1), func(r *run, east, _ *region) {
+		silent, surging := r.border()
+		east.smooth()
+		r.crowdOf(1000, east, surging, event.RideRequest, r.Now())
+		r.pass(2*r.shape.checkpointEvery + 10*time.Second)
+		before := east.awaitPrice(silent)
+		for _, n := range east.nodes {
+			n.Kill()
+			n.start()
+		}
+		r.await(r.unhealthy)
+		r.pass(5 * time.Second)
+		if got := east.awaitPrice(silent); got.Quote != before.Quote || got.Value != 13 {
+			r.fail(fmt.Errorf("price went astray: %+v came after %+v", got, before))
+		}
+	})
+}
+
 // Targets used to lapse by each replica's own clock, whether or not their ranges had had the chance to repeat them.
 func TestANeighboursTargetOutlastsItsSilence(t *testing.T) {
 	for name, trouble := range map[string]func(r *run, east *region){
