@@ -10,10 +10,15 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -230,4 +235,100 @@ func TestACellThatUsesUpTheRequestsPatienceMakesNoOtherPartial(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyASurgeNeedsTheWordOfTheLogThatKeepsTheCaps(t *testing.T) {
+	for _, c := range []struct {
+		heard          event.Millis
+		answers, given bool
+	}{{0, false, true}, {testNow, true, true}, {testNow, false, false}} {
+		inMadeUpTime(t, func(t *testing.T) {
+			w := newWorld(t, confirmingBy(func(q *lease.Confirm) {
+				if !q.OnlyCaps || c.answers {
+					q.Done(lease.Unasked)
+				}
+			}))
+			cell := cellBesideTheCaps(w)
+			price := publication(cell, 1, 7, 34)
+			price.Heard.Closed = c.heard
+			w.set(func() { w.quotes[cell] = price })
+			if got, err := w.nodes[0][1].multiplier(cell); (err == nil) != c.given {
+				t.Errorf("%+v: got %v, %v", c, got, err)
+			}
+			time.Sleep(2 * lease.InquiryPatience)
+		})
+	}
+}
+
+func TestASurgeIsGivenThoughOnlyTheLogThatKeepsTheCapsIsSlow(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t, confirmingBy(func(q *lease.Confirm) {
+			if q.OnlyCaps {
+				time.AfterFunc(wanHedge+timing.Poll, func() { q.Done(lease.Unasked) })
+			} else {
+				q.Done(lease.Unasked)
+			}
+		}))
+		cell := cellBesideTheCaps(w)
+		price := publication(cell, 1, 7, 34)
+		price.Heard.Closed = testNow
+		w.set(func() { w.quotes[cell] = price })
+		if got, err := w.nodes[0][1].multiplier(cell); err != nil {
+			t.Errorf("got %v, %v", got, err)
+		}
+		time.Sleep(2 * lease.InquiryPatience)
+	})
+}
+
+// cellBesideTheCaps returns one whose lease is not in log shard 0.
+func cellBesideTheCaps(w *world) event.Cell {
+	cells := cellsAround(100)
+	return cells[slices.IndexFunc(cells, func(c event.Cell) bool { return w.nodes[0][0].leaseShard(c) != 0 && c.Zone() == testCell.Zone() })]
+}
+
+// capsAsOf returns the word of a log whose caps have changed by that commit time.
+func capsAsOf(closed event.Millis) (word *lease.Confirmed) {
+	w, holder := actortest.NewWorld(0), actor.Addr{Node: "a", Service: actor.Lease}
+	w.Start(holder, func(env actor.Env) actor.Actor {
+		return lease.NewHolder(env, env.Now, &settings.Cluster{Shards: 1, Lease: time.Second})
+	})
+	w.Start(actor.Addr{Node: "a", Service: actor.Log}, func(env actor.Env) actor.Actor { return capsLog{env, closed} })
+	w.Tell(holder, &plan.View{Local: &plan.Plan{Raised: 3, Shards: []plan.Shard{{Nodes: []string{"a"}}}}})
+	w.Tell(holder, &lease.Confirm{OnlyCaps: true, Done: func(c *lease.Confirmed) { word = c }})
+	w.Run(time.Second)
+	return word
+}
+
+type capsLog struct {
+	env    actor.Env
+	closed event.Millis
+}
+
+func (l capsLog) Receive(from actor.Addr, msg any) {
+	l.env.Send(from, &leasepb.Confirmation{Question: msg.(*leasepb.Question), ClosedMs: int64(l.closed), RegisterDigest: uint64(l.closed)})
+}
+
+// The caps never rest, and the node is always a round of the feed behind them.
+func TestASurgeWaitsOnlyForTheCapsThatCameBeforeItsRead(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		clock := runningClock{since: time.Now()}
+		w := newWorld(t, func(c *Config) {
+			pricingBy(func(cell event.Cell, now event.Millis) (board.Publication, error) {
+				price := publication(cell, 1, uint64(now), 34)
+				price.Heard.Closed = now - millis(timing.Poll)
+				return price, nil
+			})(c)
+			confirmingBy(func(q *lease.Confirm) {
+				if q.OnlyCaps {
+					q.Done(capsAsOf(clock.Now()))
+				} else {
+					q.Done(lease.Unasked)
+				}
+			})(c)
+		})
+		began := time.Now()
+		if got, err := w.nodes[0][0].multiplier(cellBesideTheCaps(w)); err != nil || time.Since(began) < timing.Poll || time.Since(began) > wanHedge {
+			t.Errorf("got %v, %v after %v", got, err, time.Since(began))
+		}
+	})
 }

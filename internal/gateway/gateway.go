@@ -97,6 +97,7 @@ type Gateway struct {
 	handler  http.Handler
 
 	confirmTook []atomic.Int64 // by shard: see confirmTime
+	capsTook    atomic.Int64   // likewise, for the word of the caps
 }
 
 // New returns a gateway that answers "unavailable" until it is given a view.

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -284,18 +286,32 @@ func (g *Gateway) quotesHere(ctx context.Context, cells []event.Cell) []quote {
 		return quotes
 	}
 	start := time.Now()
-	confirmed := g.confirm(ctx, shards)
+	confirmed, caps := g.confirm(ctx, shards, slices.ContainsFunc(quotes, func(q quote) bool { return q.Surges() && g.leaseShard(q.Cell) != register.Shard }))
+	caps = cmp.Or(caps, confirmed[register.Shard])
+	g.awaitCaps(ctx, quotes, caps, start.Add(wanHedge))
 	waited, now := time.Since(start), g.Clock.Now()
 	for i, cell := range cells {
 		if quotes[i].refused == nil {
 			g.freshen(&quotes[i], waited, now)
 		}
-		if q := &quotes[i]; q.refused == nil && !q.ConfirmedBy(confirmed[g.leaseShard(cell)]) {
+		if q := &quotes[i]; q.refused == nil && (!q.ConfirmedBy(confirmed[g.leaseShard(cell)]) || !q.Obeys(caps)) {
 			q.Publication, q.refused = board.Publication{}, errUnconfirmed
 			q.Cell = cell
 		}
 	}
 	return quotes
+}
+
+// awaitCaps takes quotes again until they obey a change of the caps that is on its way to this node.
+// A reader who asked again might be behind the next change, and so never have a turn.
+func (g *Gateway) awaitCaps(ctx context.Context, quotes []quote, caps *lease.Confirmed, deadline time.Time) {
+	for i := range quotes {
+		for q := &quotes[i]; caps != nil && !q.Obeys(caps) && ctx.Err() == nil; time.Sleep(timing.Beat / 5) {
+			if *q = g.quoteHere(q.Cell); q.Obeys(caps) || time.Now().After(deadline) {
+				break
+			}
+		}
+	}
 }
 
 // freshen takes a quote again after a wait that was long, or has left it nearly partial. If the price is about to
@@ -333,35 +349,44 @@ func (g *Gateway) confirmTime(shards []event.Shard) (longest time.Duration) {
 
 // confirm returns, by shard, the answers that come in time. It doesn't wait out an election, as that would hold up
 // the cells of other logs, and the other region would take the silence for a cut. The search for the owner asks again.
-func (g *Gateway) confirm(ctx context.Context, shards []event.Shard) []*lease.Confirmed {
+// If withCaps, it also asks the log that keeps the caps for its word of them.
+func (g *Gateway) confirm(ctx context.Context, shards []event.Shard, withCaps bool) (confirmed []*lease.Confirmed, caps *lease.Confirmed) {
 	type answer struct {
-		shard event.Shard
+		to **lease.Confirmed
 		*lease.Confirmed
 	}
-	answers, confirmed := make(chan answer, len(shards)), make([]*lease.Confirmed, g.Cluster.Shards)
-	start, limit := time.Now(), min(max(wanHedge, 2*g.confirmTime(shards)), lease.InquiryPatience)
-	for _, s := range shards {
-		g.Confirm(&lease.Confirm{Shard: s, Done: func(c *lease.Confirmed) {
+	answers, confirmed := make(chan answer, len(shards)+1), make([]*lease.Confirmed, g.Cluster.Shards)
+	start, usual, asked := time.Now(), g.confirmTime(shards), len(shards)
+	ask := func(q lease.Confirm, took *atomic.Int64, to **lease.Confirmed) {
+		q.Done = func(c *lease.Confirmed) {
 			if c != nil {
-				g.confirmTook[s].Store(int64(time.Since(start)))
+				took.Store(int64(time.Since(start)))
 			}
-			answers <- answer{s, c}
-		}})
+			answers <- answer{to, c}
+		}
+		g.Confirm(&q)
+	}
+	for _, s := range shards {
+		ask(lease.Confirm{Shard: s}, &g.confirmTook[s], &confirmed[s])
+	}
+	if withCaps {
+		usual, asked = max(usual, time.Duration(g.capsTook.Load())), asked+1
+		ask(lease.Confirm{Shard: register.Shard, OnlyCaps: true}, &g.capsTook, &caps)
 	}
 	releasePermit(ctx)
-	patience := time.NewTimer(limit)
+	patience := time.NewTimer(min(max(wanHedge, 2*usual), lease.InquiryPatience))
 	defer patience.Stop()
-	for range shards {
+	for range asked {
 		select {
 		case a := <-answers:
-			confirmed[a.shard] = a.Confirmed
+			*a.to = a.Confirmed
 		case <-patience.C:
-			return confirmed
+			return confirmed, caps
 		case <-ctx.Done():
-			return confirmed
+			return confirmed, caps
 		}
 	}
-	return confirmed
+	return confirmed, caps
 }
 
 func (g *Gateway) quoteHere(cell event.Cell) quote {

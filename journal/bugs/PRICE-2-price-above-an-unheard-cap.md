@@ -16,7 +16,7 @@ A first fix dated the word by when it came and by its commit time. A holder that
 
 **Cost.** While shard 0 has no majority, its region publishes nothing, takes up no zone, and answers `unavailable` for prices above 1.0. They were partial before. So does a node whose feed is 1.75 s late with a change of the caps, until its standby takes over.
 Each node with ranges sends shard 0 one more question in a round, ten a second at most. It adds no entry, and version 2 answers it too.
-A pause that stops both of a machine's clocks is seen by the time of the lease's log: [PRICE-22](PRICE-22-paused-holder-passes-a-cap.md).
+A pause that stops both of a machine's clocks needs more: [PRICE-22](PRICE-22-paused-holder-passes-a-cap.md).
 
 **Tests.** `TestAHolderThatIsBehindGivesNoPriceAboveACap`, `TestAHolderThatWakesGivesNoPriceAboveACap`, `TestAHolderThatWakesWithASlowClockGivesNoPriceAboveACap`,
 `TestAHolderThatWasSuspendedGivesNoPriceAboveACap` and `TestACapIsObeyedThoughItsLogThenStops` in the simulator. `TestAHolderWhoseClockIsAheadStillGivesASurge` guards the other side.

@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -209,26 +210,124 @@ func TestAHolderThatWasPausedWithItsClocksGivesNoPriceAboveACap(t *testing.T) {
 
 // The log that keeps the lease is paused with the holder, so its time doesn't show the pause either. Log shard 0 runs on.
 func TestAHolderThatWasPausedWithItsLogGivesNoPriceAboveACap(t *testing.T) {
-	bend := func(s *shape) { calmRegions(6, 12)(s); s.cluster.Shards, s.pauses = 2, true }
-	showBug(t, "PRICE-22", "after the cap was due", bend, func(r *run, east, _ *region) {
-		r.prices = audit.NewPrices(1000) // as in steered
-		cells, release := east.holdStill()
-		defer release()
-		paused := east.plan.LogNodes(1)
-		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool {
-			return east.rangeOf(c).LeaseShard(2) == 1 && slices.Contains(paused, east.holderOf(c).Name)
-		})]
-		r.crowd(east, cell, event.RideRequest)
+	besideTheCaps(t, 3, func(r *run, east *region, cell event.Cell) {
 		r.pass(10 * time.Second)
 		holder := east.holderOf(cell)
-		for _, name := range paused {
-			east.find(name).pauseWithClocks(5 * time.Second)
-		}
+		east.pauseLog(1)
 		east.acknowledge(capOrder(1))
 		due := r.Now() + timing.Partial
 		r.pass(2 * time.Second)
 		holder.expectOnlyPar(cell, due, 6*time.Second)
 	})
+}
+
+// It was raising the price, and is slow to hear of the cap as it wakes.
+func TestAHolderThatWasPausedWithItsLogPublishesNothingAboveACap(t *testing.T) {
+	besideTheCaps(t, 1, func(r *run, east *region, cell event.Cell) {
+		r.pass(time.Second)
+		holder, made := east.holderOf(cell), east.published(cell, 0)
+		east.pauseLog(1)
+		east.acknowledge(capOrder(1))
+		r.pass(2 * time.Second)
+		holder.Stall(actor.State, 4*time.Second)
+		r.pass(12 * time.Second)
+		east.expectPrice(cell, rule.Par)
+		for _, p := range east.publications(cell, 0)[len(made):] {
+			if p.Value > rule.Par {
+				r.fail(fmt.Errorf("%v was published after the pause", p.Value))
+			}
+		}
+	})
+}
+
+// The price has to climb meanwhile, and every read is confirmed as a gateway would have it.
+func TestASurgeIsConfirmedByWayOfAFollowerOfTheCaps(t *testing.T) {
+	for _, way := range []struct{ out, in bool }{{true, true}, {false, true}, {true, false}} {
+		besideTheCaps(t, 1, func(r *run, east *region, cell event.Cell) {
+			holder, leader := east.holderOf(cell), east.leaderOf(0)
+			if holder == leader || leader == east.leaderOf(1) {
+				r.fail(fmt.Errorf("this plan doesn't suit the test: %v", east.plan.Shards))
+			}
+			defer r.Network.Sever(func(from, to *world.Machine) bool {
+				return way.out && from == holder.Machine && to == leader.Machine || way.in && from == leader.Machine && to == holder.Machine
+			})()
+			r.pass(12 * time.Second)
+			for range 50 {
+				got, err := holder.Prices.Multiplier(cell)
+				r.fail(err)
+				given := false
+				holder.confirm(got, func(confirmed bool) { given = confirmed })
+				if r.pass(20 * ms); !given || got.Value != 50 {
+					r.fail(fmt.Errorf("got %v, and after 20 ms confirmed is %v", got.Value, given))
+				}
+			}
+		})
+	}
+}
+
+// No clock in the region shows the pause, which begins before the holder has heard of the cap. It was raising the price.
+func TestARegionThatWasPausedJustAfterACapGivesNoPriceAboveIt(t *testing.T) {
+	for shards := 1; shards <= 2; shards++ {
+		steered(t, func(s *shape) { calmRegions(3*shards, 12)(s); s.cluster.Shards, s.pauses = shards, true }, func(r *run, east *region, cells []event.Cell) {
+			cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return int(east.rangeOf(c).LeaseShard(shards)) == shards-1 })]
+			r.crowd(east, cell, event.RideRequest)
+			r.pass(2 * time.Second)
+			holder := east.holderOf(cell)
+			east.acknowledge(capOrder(1))
+			due := r.Now() + timing.Partial
+			for _, n := range east.nodes {
+				n.pauseWithClocks(5 * time.Second)
+			}
+			r.pass(3 * time.Second)
+			holder.expectOnlyPar(cell, due, 6*time.Second)
+		})
+	}
+}
+
+// Each step finds that the caps have changed since it was made.
+func TestAPriceClimbsWhileTheCapsKeepChanging(t *testing.T) {
+	besideTheCaps(t, 1, func(r *run, east *region, cell event.Cell) {
+		for i, end := 1, r.Elapsed()+12*time.Second; r.Elapsed() < end; i++ {
+			order := capOrder(9)
+			order.GetRegister().GetSetCap().Id = fmt.Sprintf("%016x", i)
+			east.acknowledge(order)
+		}
+		if made := east.published(cell, 0); len(made) == 0 || made[len(made)-1].Value != 50 {
+			r.fail(fmt.Errorf("streams got %+v", made))
+		}
+	})
+}
+
+// A roll call by way of the leader takes longer than a tick. The price climbs more slowly then, but it climbs.
+func TestAPriceClimbsThoughTheCapsAreSlowToBeConfirmed(t *testing.T) {
+	steered(t, calmRegions(3, 3), func(r *run, east *region, cells []event.Cell) {
+		r.Network.Local = 80 * ms
+		defer func() { r.Network.Local = ms }()
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return east.holderOf(c) != east.leaderOf(0) })]
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(40 * time.Second)
+		east.expectPrice(cell, 50)
+	})
+}
+
+// besideTheCaps gives a script a cell that has just been crowded. Its lease is in log shard 1, on one of whose nodes it is held.
+func besideTheCaps(t *testing.T, seeds uint64, script func(r *run, east *region, cell event.Cell)) {
+	scenario(t, seeds, func(s *shape) { calmRegions(6, 12)(s); s.cluster.Shards, s.pauses = 2, true }, func(r *run, east, _ *region) {
+		r.prices = audit.NewPrices(1000) // as in steered
+		cells, release := east.holdStill()
+		defer release()
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool {
+			return east.rangeOf(c).LeaseShard(2) == 1 && slices.Contains(east.plan.LogNodes(1), east.holderOf(c).Name)
+		})]
+		r.crowd(east, cell, event.RideRequest)
+		script(r, east, cell)
+	})
+}
+
+func (g *region) pauseLog(s event.Shard) {
+	for _, name := range g.plan.LogNodes(s) {
+		g.find(name).pauseWithClocks(5 * time.Second)
+	}
 }
 
 // expectOnlyPar has a node asked for a price for a while, and fails the run if its log confirms a surge.

@@ -136,7 +136,7 @@ func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
 				if err != nil {
 					continue
 				}
-				if last.Epoch != 0 && got.Value != last.Value && got.Previous != last.Value {
+				if last.Epoch != 0 && got.Value != last.Value && got.Previous != g.valueBefore(got, last) {
 					r.fail(fmt.Errorf("price jumped: %s published %+v after %+v", n.Name, got, last))
 				}
 				if last.Epoch != 0 && got.Epoch != last.Epoch {
@@ -151,6 +151,19 @@ func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
 			r.fail(fmt.Errorf("only %d handovers, %d of them in a surge", handovers, surged))
 		}
 	})
+}
+
+// valueBefore follows the history from the last price that was read, as no read may give one that was made just before a handover.
+func (g *region) valueBefore(got, last board.Publication) rule.Tenths {
+	value, version := last.Value, last.Version
+	if got.Version > version+1 {
+		for _, p := range g.publications(got.Cell, 0) {
+			if p.Version == version+1 && p.Version < got.Version && p.Previous == value {
+				value, version = p.Value, p.Version
+			}
+		}
+	}
+	return value
 }
 
 // Every message comes again up to a second later, so the log hears from a holder that has just let go.

@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -58,8 +59,20 @@ func (r *run) readPrice(n *server, cell event.Cell) bool {
 // confirm says whether a gateway would give out an answer that has just been taken.
 func (n *server) confirm(got board.Publication, done func(given bool)) {
 	cluster := &n.region.run.shape.cluster
-	n.Post(n.addr(actor.Lease, 0), &lease.Confirm{Shard: got.Cell.Range(cluster.Ranges).LeaseShard(cluster.Shards),
-		Done: func(c *lease.Confirmed) { done(got.ConfirmedBy(c)) }})
+	questions := []*lease.Confirm{{Shard: got.Cell.Range(cluster.Ranges).LeaseShard(cluster.Shards)}}
+	if got.Surges() && questions[0].Shard != register.Shard {
+		questions = append(questions, &lease.Confirm{Shard: register.Shard, OnlyCaps: true})
+	}
+	var answers [2]*lease.Confirmed
+	open := len(questions)
+	for i, q := range questions {
+		q.Done = func(c *lease.Confirmed) {
+			if answers[i], open = c, open-1; open == 0 {
+				done(got.ConfirmedBy(answers[0]) && got.Obeys(answers[len(questions)-1]))
+			}
+		}
+		n.Post(n.addr(actor.Lease, 0), q)
+	}
 }
 
 // priceRead is an answer that its node gives out only once the log has confirmed the lease.

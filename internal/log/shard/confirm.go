@@ -20,10 +20,15 @@ const checkGap = 10 * time.Millisecond
 
 func (l *leader) confirm(from actor.Addr, q *leasepb.Question) {
 	answer := func(twinZones *leasepb.Zones) {
-		l.env.Send(from, l.ledger.ownership.Confirmation(q, twinZones, l.tip.closed))
+		c := l.ledger.ownership.Confirmation(q, twinZones, l.tip.closed)
+		c.RegisterDigest = l.ledger.register.Digest()
+		l.env.Send(from, c)
 	}
 	l.group.Confirm(func() {
-		if l.ledger.ownership.Exempt() {
+		if q.OnlyCaps {
+			l.env.Send(from, &leasepb.Confirmation{Question: q, ClosedMs: int64(l.tip.closed), RegisterDigest: l.ledger.register.Digest()})
+			return
+		} else if l.ledger.ownership.Exempt() {
 			answer(nil)
 			return
 		}
@@ -33,6 +38,19 @@ func (l *leader) confirm(from actor.Addr, q *leasepb.Question) {
 			}
 		})
 	})
+}
+
+// passOn lets a holder that can't reach the leader learn whether it lacks a cap.
+func (s *Shard) passOn(from actor.Addr, q *leasepb.Question) {
+	if leader := s.group.Leader(); leader != "" && q.OnlyCaps && q.PassedOnFor == "" {
+		s.env.Send(s.env.Self().At(leader), &leasepb.Question{Session: q.Session, Seq: q.Seq, OnlyCaps: true, PassedOnFor: from.Node})
+	}
+}
+
+func (s *Shard) passBack(answer *leasepb.Confirmation) {
+	if asker := answer.Question.GetPassedOnFor(); asker != "" {
+		s.env.Send(s.env.Self().Sibling(actor.Lease, 0).At(asker), answer)
+	}
 }
 
 func (l *leader) newChecks() lease.Inquiry[leasepb.Zones] {

@@ -211,6 +211,10 @@ func (s *Shard) Receive(from actor.Addr, msg any) {
 		s.relayBack(outcome)
 	} else if answer, ok := msg.(*shardpb.Inherited); ok && local {
 		s.onInherited(answer)
+	} else if question, ok := msg.(*leasepb.Question); ok && local && s.leader == nil {
+		s.passOn(from, question)
+	} else if answer, ok := msg.(*leasepb.Confirmation); ok && local {
+		s.passBack(answer)
 	} else if detour, ok := msg.(*shardpb.Detour); ok {
 		s.carry(from, detour)
 	} else if s.leader != nil {

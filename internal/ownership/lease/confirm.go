@@ -22,7 +22,16 @@ const (
 // Done is called once, as the Holder's actor, with nil if the log doesn't answer.
 type Confirm struct {
 	Shard event.Shard
-	Done  func(*Confirmed)
+	// OnlyCaps asks for no more than what Confirmed.KnownTo needs. The node needs no lease there.
+	OnlyCaps bool
+	Done     func(*Confirmed)
+}
+
+// Hold is a Confirm with OnlyCaps, for another actor. It is sent back if the log answers.
+type Hold struct {
+	Shard  event.Shard
+	Answer *Confirmed
+	Then   func(*Confirmed) // for the sender to call
 }
 
 // Confirmed is what a node held, and the zones' terms, at some moment after a Confirm was sent. It never changes.
@@ -31,6 +40,7 @@ type Confirmed struct {
 	terms   map[event.Range]uint64
 	zones   zone.Table
 	closed  event.Millis
+	digest  uint64 // of the register
 }
 
 // Unasked covers every price.
@@ -48,6 +58,11 @@ func (c *Confirmed) Covers(cell event.Cell, epoch Epoch) bool {
 // Within reports whether the log had not passed a commit time. Zero stands for no limit.
 func (c *Confirmed) Within(limit event.Millis) bool { return limit == 0 || c.closed <= limit }
 
+// KnownTo reports whether a copy of the register has every change that the log which keeps it had acknowledged.
+func (c *Confirmed) KnownTo(closed event.Millis, digest uint64) bool {
+	return c != nil && (digest == c.digest || closed >= c.closed)
+}
+
 func (h *Holder) newInquiry(s event.Shard) Inquiry[Confirmed] {
 	return Inquiry[Confirmed]{Env: h.env, Gap: questionGap, Retry: timing.Poll, Ask: func(seq uint64, late bool) {
 		nodes := []string{h.shards[s].leader}
@@ -60,26 +75,56 @@ func (h *Holder) newInquiry(s event.Shard) Inquiry[Confirmed] {
 	}}
 }
 
+// newCapsInquiry asks whoever answered last, which is a follower if the leader can't be reached.
+func (h *Holder) newCapsInquiry(s event.Shard) Inquiry[Confirmed] {
+	return Inquiry[Confirmed]{Env: h.env, Gap: questionGap, Retry: timing.Beat, Ask: func(seq uint64, late bool) {
+		nodes := []string{h.shards[s].toldCaps}
+		if late || nodes[0] == "" {
+			nodes = h.view.Local.LogNodes(s)
+		}
+		for _, node := range nodes {
+			h.env.Send(h.env.Self().Sibling(actor.Log, s).At(node), &leasepb.Question{Session: h.session, Seq: seq, OnlyCaps: true})
+		}
+	}}
+}
+
+func (h *Holder) hold(from actor.Addr, held *Hold) {
+	h.confirm(&Confirm{Shard: held.Shard, OnlyCaps: true, Done: func(c *Confirmed) {
+		if held.Answer = c; c != nil {
+			h.env.Send(from, held)
+		}
+	}})
+}
+
 func (h *Holder) confirm(c *Confirm) {
 	switch {
 	case h.view == nil:
 		c.Done(nil)
 	case !h.view.Allows(confirmVersion):
 		c.Done(Unasked)
+	case c.OnlyCaps:
+		h.shards[c.Shard].capsInquiry.Await(c.Done)
 	default:
 		h.shards[c.Shard].inquiry.Await(c.Done)
 	}
 }
 
-func (h *Holder) confirmed(s event.Shard, msg *leasepb.Confirmation) {
+func (h *Holder) confirmed(from actor.Addr, msg *leasepb.Confirmation) {
+	t := &h.shards[from.Shard]
 	if msg.Question.GetSession() != h.session {
 		return
 	}
-	c := &Confirmed{cluster: h.cluster, terms: make(map[event.Range]uint64, len(msg.Holdings)), zones: DecodeZones(msg.Zones), closed: event.Millis(msg.ClosedMs)}
+	c := &Confirmed{cluster: h.cluster, terms: make(map[event.Range]uint64, len(msg.Holdings)), zones: DecodeZones(msg.Zones),
+		closed: event.Millis(msg.ClosedMs), digest: msg.RegisterDigest}
 	for _, held := range msg.Holdings {
 		c.terms[event.Range(held.Range)] = held.Term
 	}
-	h.shards[s].inquiry.Answer(msg.Question.GetSeq(), c)
+	if seq := msg.Question.GetSeq(); !msg.Question.GetOnlyCaps() {
+		t.inquiry.Answer(seq, c)
+	} else if seq > t.toldSeq {
+		t.toldCaps, t.toldSeq = from.Node, seq
+		t.capsInquiry.Answer(seq, c)
+	}
 }
 
 // Confirmation answers a question. twinZones is nil unless the twin may have taken zones that the table has yet to learn of.

@@ -84,7 +84,9 @@ type tenancy struct {
 	// entry with the release would hide it, and the range would never change hands.
 	yield []uint32
 
-	inquiry Inquiry[Confirmed]
+	inquiry, capsInquiry Inquiry[Confirmed]
+	toldCaps             string // who was first to answer toldSeq, the capsInquiry's latest
+	toldSeq              uint64
 }
 
 type bid struct {
@@ -98,6 +100,7 @@ func NewHolder(env actor.Env, wall func() event.Millis, cluster *settings.Cluste
 	for s := range h.shards {
 		h.shards[s].granted.Store(new(granted))
 		h.shards[s].inquiry = h.newInquiry(event.Shard(s))
+		h.shards[s].capsInquiry = h.newCapsInquiry(event.Shard(s))
 	}
 	actor.OnBeat(env, cluster.Lease/checksPerLease, h.check)
 	return h
@@ -131,9 +134,11 @@ func (h *Holder) Receive(from actor.Addr, msg any) {
 		h.candidacy, h.candidacyAt = msg, h.env.Uptime()
 	case *Confirm:
 		h.confirm(msg)
+	case *Hold:
+		h.hold(from, msg)
 	case *leasepb.Confirmation:
 		if int(from.Shard) < len(h.shards) && from.Region == h.env.Self().Region {
-			h.confirmed(from.Shard, msg)
+			h.confirmed(from, msg)
 		}
 	case *leasepb.Grant:
 		if int(from.Shard) < len(h.shards) && from.Region == h.env.Self().Region {

@@ -46,6 +46,17 @@ type Publication struct {
 	// CapsUntil is the commit time, in the lease's log, by which a cap may bind that the owner has not heard of.
 	// It is set only in the owner's answer to a read, and only above par.
 	CapsUntil event.Millis
+	// Heard is the copy of the caps that the answer obeys. It is set likewise.
+	Heard rule.Heard
+}
+
+// Surges reports whether this is an owner's answer that a cap might lower.
+func (p *Publication) Surges() bool { return p.Heard != rule.Heard{} }
+
+// Obeys reports whether the answer lacks no cap, on the word of the log that keeps them. No clock could say
+// so, not even a log's: a hypervisor can stop them all between a cap's ack and its coming here.
+func (p *Publication) Obeys(caps *lease.Confirmed) bool {
+	return !p.Surges() || caps.KnownTo(p.Heard.Closed, p.Heard.Digest)
 }
 
 // ConfirmedBy reports whether an answer may be given out, on the word of a question that left after it was asked for.

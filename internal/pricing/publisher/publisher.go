@@ -113,6 +113,8 @@ func (p *Publisher) Receive(from actor.Addr, msg any) {
 		if from.Region == p.region {
 			p.hearOfCaps(from.Node, msg)
 		}
+	case *lease.Hold:
+		msg.Then(msg.Answer)
 	case *leasepb.Committed:
 		if from.Region == p.region {
 			for _, step := range msg.Steps {
@@ -181,6 +183,7 @@ func (p *Publisher) tick() {
 	for s := range drafts {
 		p.propose(event.Shard(s), &drafts[s])
 	}
+	p.inquiry.late = nil
 	if uptime-p.candidacyAt >= p.Cluster.Lease/3 || !maps.Equal(candidacy, p.candidacy) {
 		p.candidacy, p.candidacyAt = candidacy, uptime
 		p.env.Send(p.env.Self().Sibling(actor.Lease, 0), candidacy)
@@ -213,12 +216,20 @@ func (p *Publisher) follow(id event.Range, r *priced, locked replica.Locked) lea
 type draft struct {
 	*leasepb.Proposal
 	leader string // empty if an earlier proposal may have been lost
+
+	heard  rule.Heard // the caps that it obeys
+	surges []surge
 }
 
 func (p *Publisher) propose(s event.Shard, d *draft) {
-	if d.Proposal == nil {
-		return
+	if len(d.surges) > 0 && p.view.Allows(3) {
+		p.vet(d, func() { p.send(s, d) })
+	} else if d.Proposal != nil {
+		p.send(s, d)
 	}
+}
+
+func (p *Publisher) send(s event.Shard, d *draft) {
 	nodes := []string{d.leader}
 	if d.leader == "" {
 		nodes = p.view.Local.LogNodes(s)

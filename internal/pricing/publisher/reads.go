@@ -67,6 +67,7 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 		if out.CapsUntil, fresh = p.capsUntil(&books, id); !fresh {
 			return board.Publication{}, errCapUnheard
 		}
+		out.Heard = books.heard
 	}
 	switch checkedAt, inTerm := r.lastChecked(cell, tenure.Term); {
 	case out.Value == target && out.Published == 0:

@@ -73,8 +73,10 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		s.Policy, s.PolicyWatermark = books.Version, latest
 	}
 	if d.Proposal == nil {
-		*d = draft{&leasepb.Proposal{ZonesSeen: tenure.Digest, StampMs: int64(tenure.Stamp), CapsUntilMs: int64(capsUntil)}, tenure.Leader}
+		*d = draft{Proposal: &leasepb.Proposal{ZonesSeen: tenure.Digest, StampMs: int64(tenure.Stamp), CapsUntilMs: int64(capsUntil)}, leader: tenure.Leader, heard: books.heard}
 	}
+	d.noteSurges(s.Published)
+	d.noteSurges(s.Reaffirmed)
 	if r.inFlight() {
 		d.leader = ""
 	} else {

@@ -7,7 +7,9 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
 	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
@@ -28,6 +30,8 @@ type inquiry struct {
 	source string // who answered last
 
 	words atomic.Pointer[[]word] // the answered ones, likewise
+
+	late *lease.Confirmed // see vet
 }
 
 // word is one question, and what the register was when it was answered.
@@ -93,4 +97,44 @@ func (p *Publisher) capsUntil(b *books, id event.Range) (until event.Millis, fre
 		}
 	}
 	return 0, false
+}
+
+// surge is a price in a draft that a cap might lower.
+type surge struct {
+	cell  event.Cell
+	value rule.Tenths
+}
+
+func (d *draft) noteSurges(quotes []board.Dated) {
+	for i := range quotes {
+		if q := &quotes[i]; q.Value > rule.Par {
+			d.surges = append(d.surges, surge{q.Cell, q.Value})
+		}
+	}
+}
+
+// vet calls send if a draft obeys every cap that has been acknowledged by now. One that is not sent is like one that is lost.
+// Any change of the caps could stop it, and a run of them every step, so it waits to see whether the change concerns it.
+//
+// A draft is not sent after the tick that it is dated by. An answer that comes later does for the next tick's,
+// or a slow log would stop every surge.
+func (p *Publisher) vet(d *draft, send func()) {
+	if p.inquiry.late.KnownTo(d.heard.Closed, d.heard.Digest) {
+		send()
+		return
+	}
+	deadline := p.env.Uptime() + span(board.Tick-p.env.Now()%board.Tick) - timing.Beat
+	var judge func(*lease.Confirmed)
+	judge = func(caps *lease.Confirmed) {
+		if p.env.Uptime() >= deadline {
+			p.inquiry.late = caps
+		} else if caps.KnownTo(d.heard.Closed, d.heard.Digest) {
+			send()
+		} else if b := p.latestBooks(); !caps.KnownTo(b.heard.Closed, b.heard.Digest) {
+			p.env.After(timing.Beat/5, func() { judge(caps) })
+		} else if !slices.ContainsFunc(d.surges, func(s surge) bool { return s.value > b.For(s.cell).Ceiling }) {
+			send()
+		}
+	}
+	p.env.Send(p.env.Self().Sibling(actor.Lease, 0), &lease.Hold{Shard: register.Shard, Then: judge})
 }

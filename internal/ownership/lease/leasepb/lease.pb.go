@@ -1337,9 +1337,13 @@ func (x *Kept) GetMissed() bool {
 
 // Question asks a shard's leader what a session holds now. From cluster version 3.
 type Question struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Seq     uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	// Only closed_ms and register_digest are wanted, for which neither the twin nor the witness is asked. A follower passes such a question on.
+	OnlyCaps bool `protobuf:"varint,3,opt,name=only_caps,json=onlyCaps,proto3" json:"only_caps,omitempty"`
+	// The node that asked, if a follower has passed it on.
+	PassedOnFor   string `protobuf:"bytes,4,opt,name=passed_on_for,json=passedOnFor,proto3" json:"passed_on_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1388,6 +1392,20 @@ func (x *Question) GetSeq() uint64 {
 	return 0
 }
 
+func (x *Question) GetOnlyCaps() bool {
+	if x != nil {
+		return x.OnlyCaps
+	}
+	return false
+}
+
+func (x *Question) GetPassedOnFor() string {
+	if x != nil {
+		return x.PassedOnFor
+	}
+	return ""
+}
+
 // Confirmation answers it, once a majority has confirmed the leader.
 type Confirmation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1396,9 +1414,11 @@ type Confirmation struct {
 	// With any that the twin may have taken unheard.
 	Zones *Zones `protobuf:"bytes,3,opt,name=zones,proto3" json:"zones,omitempty"`
 	// The commit time that the log had reached.
-	ClosedMs      int64 `protobuf:"varint,4,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClosedMs int64 `protobuf:"varint,4,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
+	// Of the caps and the policy, with every change that was acknowledged. Only log shard 0 keeps them.
+	RegisterDigest uint64 `protobuf:"fixed64,5,opt,name=register_digest,json=registerDigest,proto3" json:"register_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Confirmation) Reset() {
@@ -1455,6 +1475,13 @@ func (x *Confirmation) GetZones() *Zones {
 func (x *Confirmation) GetClosedMs() int64 {
 	if x != nil {
 		return x.ClosedMs
+	}
+	return 0
+}
+
+func (x *Confirmation) GetRegisterDigest() uint64 {
+	if x != nil {
+		return x.RegisterDigest
 	}
 	return 0
 }
@@ -1572,15 +1599,18 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x04Kept\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\rR\x05range\x12\x16\n" +
-	"\x06missed\x18\x03 \x01(\bR\x06missed\"6\n" +
+	"\x06missed\x18\x03 \x01(\bR\x06missed\"w\n" +
 	"\bQuestion\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xc6\x01\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
+	"\tonly_caps\x18\x03 \x01(\bR\bonlyCaps\x12\"\n" +
+	"\rpassed_on_for\x18\x04 \x01(\tR\vpassedOnFor\"\xef\x01\n" +
 	"\fConfirmation\x125\n" +
 	"\bquestion\x18\x01 \x01(\v2\x19.twinsurge.lease.QuestionR\bquestion\x124\n" +
 	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12,\n" +
 	"\x05zones\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x1b\n" +
-	"\tclosed_ms\x18\x04 \x01(\x03R\bclosedMs*8\n" +
+	"\tclosed_ms\x18\x04 \x01(\x03R\bclosedMs\x12'\n" +
+	"\x0fregister_digest\x18\x05 \x01(\x06R\x0eregisterDigest*8\n" +
 	"\x04Mode\x12\x0f\n" +
 	"\vMODE_EXEMPT\x10\x00\x12\x0e\n" +
 	"\n" +
