@@ -14,52 +14,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 )
 
-// Only the twin's leader knows which doubt it has answered.
-func TestLateShipmentsHideNoPricesThoughTheTwinChangesLeader(t *testing.T) {
-	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
-		w := r.watchTwinsHistory()
-		deliver, end := w.priceBehindLateShipments()
-		w.failAfterTheAnswer(deliver, func() {
-			leader := w.home.twin().leader()
-			leader.Kill()
-			r.After(5*time.Second, leader.start)
-		})
-		end()
-		w.wantEachOnce()
-	})
-}
-
-// The twin hears a late probe of the history that was given up, and then its shipments.
-func TestLateShipmentsHideNoPricesBehindALateProbe(t *testing.T) {
-	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
-		w := r.watchTwinsHistory()
-		deliver, end := w.priceBehindLateShipments()
-		w.failAfterTheAnswer(deliver, func() {
-			n := w.home.twin().leader()
-			n.do(func() { n.Shards[0].Receive(w.heldFrom, &shardpb.Shipment{Greeting: w.held[0].Greeting, Probe: true}) })
-		})
-		end()
-		w.wantEachOnce()
-	})
-}
-
-// The first late shipment came from the survivor's node, which so hears where the twin stands before any probe has crossed. The rest follow.
-func TestLateShipmentsHideNoPricesBehindAnUnaskedReceipt(t *testing.T) {
-	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
-		w := r.watchTwinsHistory()
-		deliver, end := w.priceBehindLateShipments()
-		r.Network.Lose = func(msg any) bool {
-			s, ships := msg.(*shardpb.Shipment)
-			return ships && s.Greeting.Pairing.OverriddenAt != 0
-		}
-		n := w.home.twin().leader()
-		n.do(func() { n.Shards[0].Receive(w.heldFrom.At(w.survivor.Name), w.held[0]) })
-		r.After(2*time.Second, func() { deliver(); r.Network.Lose = nil })
-		end()
-		w.wantEachOnce()
-	})
-}
-
 // The lists of eras are full.
 func TestPricesOutlastAnyNumberOfRestartsInOneDoubt(t *testing.T) {
 	showBug(t, "JUDGE-2", " 0 times", calmRegions(3, 1), overrideAfterRestarts(130))

@@ -210,6 +210,52 @@ func TestLateShipmentsHideNoPricesThoughTheLinkFailsAgain(t *testing.T) {
 	})
 }
 
+// The twin's new leader knows nothing of the answer.
+func TestLateShipmentsHideNoPricesThoughTheTwinChangesLeader(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
+		w := r.watchTwinsHistory()
+		deliver, end := w.priceBehindLateShipments()
+		w.failAfterTheAnswer(deliver, func() {
+			leader := w.home.twin().leader()
+			leader.Kill()
+			r.After(5*time.Second, leader.start)
+		})
+		end()
+		w.wantEachOnce()
+	})
+}
+
+// The twin hears a late probe of the history that was given up, and then its shipments.
+func TestLateShipmentsHideNoPricesBehindALateProbe(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
+		w := r.watchTwinsHistory()
+		deliver, end := w.priceBehindLateShipments()
+		w.failAfterTheAnswer(deliver, func() {
+			n := w.home.twin().leader()
+			n.do(func() { n.Shards[0].Receive(w.heldFrom, &shardpb.Shipment{Greeting: w.held[0].Greeting, Probe: true}) })
+		})
+		end()
+		w.wantEachOnce()
+	})
+}
+
+// The first late shipment came from the survivor's node, which so hears where the twin stands before any probe has crossed. The rest follow.
+func TestLateShipmentsHideNoPricesBehindAnUnaskedReceipt(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
+		w := r.watchTwinsHistory()
+		deliver, end := w.priceBehindLateShipments()
+		r.Network.Lose = func(msg any) bool {
+			s, ships := msg.(*shardpb.Shipment)
+			return ships && s.Greeting.Pairing.OverriddenAt != 0
+		}
+		n := w.home.twin().leader()
+		n.do(func() { n.Shards[0].Receive(w.heldFrom.At(w.survivor.Name), w.held[0]) })
+		r.After(2*time.Second, func() { deliver(); r.Network.Lose = nil })
+		end()
+		w.wantEachOnce()
+	})
+}
+
 // failAfterTheAnswer lets the twin say once where it stands. For 3 s then only the survivor's probes cross, and the late shipments come first.
 func (w *historyWatch) failAfterTheAnswer(deliver, meanwhile func()) {
 	answered := false

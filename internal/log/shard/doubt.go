@@ -149,7 +149,11 @@ func owe(p *shardpb.Pairing, closed event.Millis) {
 }
 
 // hearOwed notes what the twin has logged again, unless that has come. It ships nothing before its greetings say so.
+// If it went on from an override at commit times that we had passed, the watermark doesn't wait to hear what it has put there.
 func (l *leader) hearOwed(theirs *shardpb.Pairing) {
+	if theirs.DoubtAfter != 0 && theirs.DoubtSince <= theirs.OverriddenAt && event.Millis(theirs.OverriddenAt) <= l.received {
+		l.owed = covering(&shardpb.Stretch{From: theirs.DoubtSince - 1, Through: int64(l.received) + 1}, l.owed)
+	}
 	if theirs.RepeatsAfter != 0 && event.Millis(theirs.RepeatsUntil) > l.received {
 		l.owed = covering(&shardpb.Stretch{From: theirs.RepeatsAfter, Through: theirs.RepeatsUntil}, l.owed)
 	}

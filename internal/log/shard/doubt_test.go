@@ -213,6 +213,7 @@ func TestLateShipmentsOfADeadHistoryHideNothing(t *testing.T) {
 			return w.cut && from.Region != to.Region
 		}
 		if from.Node == "c" && !holdBack {
+			s.Ticket = 0 // as from an older program, or the twin would refuse it
 			late = append(late, func() { w.leader(west).Receive(from, msg) })
 			return true
 		}
@@ -232,7 +233,6 @@ func TestLateShipmentsOfADeadHistoryHideNothing(t *testing.T) {
 	c.disk, holdBack = vfs.NewMem(), true
 	w.startAll(east)
 	w.Run(5 * time.Second)
-	w.leader(west).toldDoubt = 0 // as under a new leader, or it would ignore them
 	before := w.leader(west).received
 	for _, deliver := range late {
 		deliver()
@@ -343,7 +343,7 @@ func (w *twins) wantNoWatermarkOver(n int) {
 }
 
 // The west has trimmed what the east has lost, so it never takes the east for linked, and goes on announcing its new leader.
-// It has told its position to a leader that is gone, and takes no shipment of the next until that probes.
+// It has told its position to a leader that is gone, and its receipts reach the next before that has probed.
 func TestAStrandedLogShipsAfterASecondElection(t *testing.T) {
 	w := newTwins(t, 1, trimsAtOnce)
 	w.Run(time.Second)
@@ -365,7 +365,7 @@ func TestAStrandedLogShipsAfterASecondElection(t *testing.T) {
 	w.restart(west)
 	w.Run(2 * time.Second)
 	w.restartEast(old)
-	w.await("a doubt that is told the position", 10*time.Second, func() bool { return w.leader(west).toldDoubt != 0 })
+	w.await("a doubt that is told the position", 10*time.Second, func() bool { return w.leader(west).prober == w.leader(east).nonce })
 	w.Run(time.Second)
 
 	probes = true
@@ -373,4 +373,52 @@ func TestAStrandedLogShipsAfterASecondElection(t *testing.T) {
 	w.Run(3 * time.Second)
 	probes, shipments = false, false
 	w.merged(west, 10*time.Second)
+}
+
+// Status tells of the loss from the moment that the east settles its doubt.
+func TestTheTwinHoldsItsWatermarkBeforeItsAnswerIsHeard(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.kill(c)
+	w.Run(20 * time.Second)
+	w.cut = true
+	w.kill(a)
+	w.kill(b)
+	w.Skew = -15 * time.Second
+	w.goOnAlone(c)
+	w.send(east, []event.Span{span("s", 0, 10)})
+	acked := w.leader(east).ledger.closed
+	w.Skew = 0
+	w.Run(5 * time.Second)
+	w.cut = false
+	w.await("the answer", time.Minute, func() bool { return w.leader(east).twinHasSaid })
+	if log := w.leader(west).history.Extent(); log.Integrity.TwinWatermark(log.Head.TwinClosed) >= acked {
+		t.Fatal("the west's watermark is still past events that it lacks")
+	}
+	w.wantNoWatermarkOver(10)
+}
+
+// Its successor may have taken late shipments that it knows nothing of.
+func TestALeaderThatCannotCommitSettlesNoDoubt(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	w.cut = true
+	w.restart(east)
+	ours, theirs := w.leader(east), w.leader(west)
+	deposed := theirs.env.Self()
+	w.Lose = func(from, to actor.Addr, _ proto.Message) bool {
+		if from.Region != to.Region {
+			return from != deposed && to != deposed
+		}
+		return from == deposed || to == deposed
+	}
+	if w.Run(5 * time.Second); theirs.prober != ours.nonce {
+		t.Fatal("the old leader heard no probe")
+	} else if ours.twinHasSaid {
+		t.Fatal("its position was believed")
+	}
+	w.cut, w.Lose = false, nil
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.wantInWest(10)
 }

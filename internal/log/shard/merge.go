@@ -25,7 +25,8 @@ type inbox struct {
 	queuedBytes int
 	received    event.Millis
 	receivedEra uint64         // the twin's, when it shipped that
-	toldDoubt   int64          // see outdated
+	prober      uint64         // the nonce of the last probe
+	probers     uint64         // how often that has changed: see ticket
 	last        latest         // of what is received
 	along       *shardpb.Along // see sides.go
 	salvaging   *salvaging

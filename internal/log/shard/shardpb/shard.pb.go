@@ -1656,7 +1656,9 @@ type Shipment struct {
 	Register *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	// Unless zero, this is from a log that a rebuild has replaced, and the number is for its receipt: see shard/salvage.go.
 	// An older program takes nothing from such a log.
-	Salvage       uint64 `protobuf:"varint,21,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	Salvage uint64 `protobuf:"varint,21,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	// That of the last receipt that the sender heeded.
+	Ticket        uint64 `protobuf:"varint,22,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1764,6 +1766,13 @@ func (x *Shipment) GetRegister() *registerpb.Records {
 func (x *Shipment) GetSalvage() uint64 {
 	if x != nil {
 		return x.Salvage
+	}
+	return 0
+}
+
+func (x *Shipment) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
 	}
 	return 0
 }
@@ -1954,7 +1963,10 @@ type Receipt struct {
 	// How many of that shipment's events were too old to be taken.
 	LeftOut uint64 `protobuf:"varint,80,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// Entries up to here are merged, and have no clash with any that their sender has yet to merge. See shard/release.go.
-	Released      int64 `protobuf:"varint,130,opt,name=released,proto3" json:"released,omitempty"`
+	Released int64 `protobuf:"varint,130,opt,name=released,proto3" json:"released,omitempty"`
+	// Shipments with another ticket are refused. It changes with the leader, and with prober, the nonce of the last probe. From cluster version 3.
+	Ticket        uint64 `protobuf:"varint,30,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Prober        uint64 `protobuf:"varint,31,opt,name=prober,proto3" json:"prober,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2069,6 +2081,20 @@ func (x *Receipt) GetLeftOut() uint64 {
 func (x *Receipt) GetReleased() int64 {
 	if x != nil {
 		return x.Released
+	}
+	return 0
+}
+
+func (x *Receipt) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Receipt) GetProber() uint64 {
+	if x != nil {
+		return x.Prober
 	}
 	return 0
 }
@@ -3158,7 +3184,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05along\x18P \x01(\v2\x16.twinsurge.shard.AlongR\x05along\"F\n" +
 	"\x05Along\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x03R\breceived\x12!\n" +
-	"\foverride_era\x18\x02 \x01(\x04R\voverrideEra\"\xff\x02\n" +
+	"\foverride_era\x18\x02 \x01(\x04R\voverrideEra\"\x97\x03\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
@@ -3170,7 +3196,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\atrimmed\x18\b \x01(\x03R\atrimmed\x12\x18\n" +
 	"\arewinds\x18\t \x01(\rR\arewinds\x127\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12\x18\n" +
-	"\asalvage\x18\x15 \x01(\x04R\asalvage\"\xb0\x01\n" +
+	"\asalvage\x18\x15 \x01(\x04R\asalvage\x12\x16\n" +
+	"\x06ticket\x18\x16 \x01(\x04R\x06ticket\"\xb0\x01\n" +
 	"\aShipped\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x10\n" +
 	"\x03saw\x18\x02 \x01(\x03R\x03saw\x12\x14\n" +
@@ -3185,7 +3212,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
-	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xe6\x02\n" +
+	"last_clash\x18\x05 \x01(\tR\tlastClash\"\x96\x03\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
@@ -3200,7 +3227,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x03lag\x18\a \x01(\x03R\x03lag\x12\x1a\n" +
 	"\bsalvaged\x18\x15 \x01(\x04R\bsalvaged\x12\x19\n" +
 	"\bleft_out\x18P \x01(\x04R\aleftOut\x12\x1b\n" +
-	"\breleased\x18\x82\x01 \x01(\x03R\breleased\"x\n" +
+	"\breleased\x18\x82\x01 \x01(\x03R\breleased\x12\x16\n" +
+	"\x06ticket\x18\x1e \x01(\x04R\x06ticket\x12\x16\n" +
+	"\x06prober\x18\x1f \x01(\x04R\x06prober\"x\n" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
