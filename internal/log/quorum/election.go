@@ -194,8 +194,8 @@ func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 	if c.GetTerm() == 0 {
 		answer.Granted, answer.Misses = answer.Granted && g.leaderless(), level && misses && g.leaderless()
 		// Of two that survey at once, only one may go on to stand, or each would refuse the other.
-		if own := g.campaign; answer.Granted && own != nil && own.term == 0 && from < g.env.Self().Node {
-			g.campaign = nil
+		if own := g.campaign; answer.Granted && (own == nil || own.term == 0) && from < g.env.Self().Node {
+			g.campaign, g.nextSurvey = nil, max(g.nextSurvey, g.env.Uptime()+surveyEvery/3) // nor may ours begin while it stands
 		}
 	} else if answer.Granted = answer.Granted && c.GetTerm() > state.Term && c.GetElectorId() == g.id; answer.Granted {
 		g.pledge(c.GetTerm(), c.GetCandidateId())
