@@ -1,7 +1,5 @@
 # JUDGE-2: prices made after an override in a cut, with a slow clock, were dropped from the history
 
-**Open.** Fixed unless a further fault meets a late shipment of the history that was given up, or a list of 128 eras is full.
-
 Found when the simulator's seeds began to hold the history to what clients were given: 1 of 1,000 showed it.
 
 **How it showed.** As in [LOG-3](LOG-3-override-with-a-slow-clock.md), a replica that was behind went on alone in a cut, with a slow clock. On the witness's word it priced again.
@@ -23,36 +21,33 @@ If the twin is rebuilt first, those pages bring the copies back. The history giv
 **What the first fix missed.**
 
 - It knew only that another history had settled the doubt, and so copied the steps of its latest era alone. A survivor that restarted in the cut lost those that it had made before.
-- Late shipments of the history that was given up could move the twin past the copies' commit times, and its ranges then dropped them. The twin now ignores them once it has answered the probe of a log in doubt.
-- It forgot that when the link failed again before the copies had crossed, since any probe that showed no doubt ended it. One from the log that settled that doubt no longer does.
-- The lists of eras held eight, so nine starts of a region in one cut were enough to lose an override's prices. They hold 128, which adds some 20 bytes to each greeting for each era that there has been.
+- Late shipments of the history that was given up could move the twin past the copies' commit times, and its ranges then dropped them. See the tickets below.
+- The lists of eras held eight, and then 128, and an era that they had no room for counted as shipped. See the lists below.
 - A restated record that was handed back came twice in a scan.
 - A witness whose clock was ahead kept the survivor muted after that clock was put right.
 
-**Cost.** A field in the witness's answer, and from cluster version 3 one in an entry and three in `Pairing`. With a witness, a survivor gives no prices for as long as its clock is slow by, again under each new leader in the cut, unless the operator resumes.
+**Tickets.** The twin's leader at first remembered which doubt it had answered. A new leader, a late probe or an unasked receipt got round that. The deafness of [LOG-31](LOG-31-abandoned-nodes-elect-a-second-leader.md) covers only a second.
+Now a shipment bears the ticket of the last receipt, and is refused unless that is the current one. The ticket changes with the twin's leader, and whenever another leader probes.
+A log in doubt goes only by a ticket that was made since its own probe, by a leader that has committed since hearing it, and so is not deposed.
+A history that is gone can't learn a new ticket, and a living one gets it with the refusal. So nothing is stored, and no two histories have to be ordered, which eras can't do: an older one may return.
+
+**The lists.** A forgotten era can't count as unshipped either: if another history had shipped its steps, they would come twice and take a price back. So none is forgotten.
+The lists keep only the eras in which a step was made before the twin was heard, and a greeting has them only from a probe until its sender ships, or until the twin has noted them.
+
+**What the tickets brought out.** `abandon_with_slow_clocks` excuses the twin's watermark until status asks for a rebuild. Status could do so before the twin had heard what it was owed, and reads there then lacked events for a tenth of a second.
+That happened in one of four runs without tickets, and in two of four with their first version, which showed the loss before it settled the doubt.
+The twin now holds its watermark as soon as it hears of the override, and the survivor goes by no receipt until then. In two runs that polled status every 20 ms, the last such read came 0.5 s and 0.6 s before status asked.
+
+The new timing also gave `TestReplicasThatStartTogetherElectPromptly` a story in which a replica began its survey just after answering another's, so that both stood. It now waits 50 ms: see `TestAReplicaThatHasAnsweredASurveyLetsItsSenderStand`.
+
+**Cost.** A field in the witness's answer, and from cluster version 3 one in an entry, three in `Pairing`, one in a shipment and two in a receipt. With a witness, a survivor gives no prices for as long as its clock is slow by, again under each new leader in the cut, unless the operator resumes.
 If any step was passed over, the steps of that cut are in the log twice, and no new one is taken while they are copied.
+After a start of a whole region, shipping waits for one more probe, some 200 ms. What is on its way is sent again when a new leader probes.
+Each start in which a region prices before it hears its twin adds some 20 bytes to every `Pairing` that either logs: its own until its next doubt, the twin's until a rebuild.
 
 **What it leaves.** After a resume, the twin's history gains publications at times that it had called whole in the cut. That is LOG-3, and has no fix for the same reason.
-Such prices can also still be lost:
-
-- A late shipment moves the twin past the copies if the twin has changed leader since it answered, as only that leader knew of the answer. `TestLateShipmentsHideNoPricesThoughTheTwinChangesLeader` shows it, with a shipment that is held up for over 20 s and then reaches the new leader.
-- So does one that follows a late probe of its history (`TestLateShipmentsHideNoPricesBehindALateProbe`), or a receipt that the survivor got unasked (`TestLateShipmentsHideNoPricesBehindAnUnaskedReceipt`).
-- Those three scripts pass since [LOG-31](LOG-31-abandoned-nodes-elect-a-second-leader.md), as the twin is deaf to the history that was given up for a second after it has heard the survivor. Nothing stops a shipment outside that second.
-- By reasoning, so does one from a history that settled the same doubt. No script has shown that.
-- An era that the lists have no room for counts as shipped. That takes 128 starts of the whole region in one doubt, or since the survivor's disk last ran. Lists without a bound would grow in every message for as long as a region restarts in a loop. `TestPricesOutlastAnyNumberOfRestartsInOneDoubt` shows it.
-
-**The patch** beside this file ends the late shipments by one rule, in place of what the twin's leader remembers. A shipment bears the ticket of the last receipt, and is refused unless that is the current one.
-The ticket changes with the twin's leader, and whenever another leader probes. A log in doubt goes only by a ticket that was made since its own probe.
-A history that is gone can't learn a new ticket, and a living one gets it with the refusal. So nothing is stored, and no two histories have to be ordered, which eras can't do: an older one may return.
-It costs a field in a shipment and two in a receipt, from cluster version 3, and what is on its way is sent again when a new leader probes.
-
-With it the three scripts above pass, and so do the shard's and the simulator's tests, and seeds 1 to 1000 but one. It is held back for two things:
-
-- Seed 770 fails by [LOG-31](LOG-31-abandoned-nodes-elect-a-second-leader.md), which is there without the patch too.
-- `abandon_with_slow_clocks` held in one of two runs. In the other, on a machine that was heavily overloaded, 37 reads at the twin lacked events for 0.1 s, 1.3 s after the heal, just past the time that the judge excuses. Whether the patch caused that is not known. It held in one run without the patch, and without that load.
-
-It leaves the full lists. By reasoning, a leader of the twin that was paused and deposed could also answer with a position that its successor has passed.
+A twin that is being refilled commits only what it is shipped, so its leader is believed without showing that it still leads.
 
 **The simulator** excused a publication that was dated before its region gave up data. It now goes by the true time at which that was first proposed, too.
 
-**Tests.** internal/harness/sim/slow_override_test.go, with `TestPricesOutlastManyRestartsInOneDoubt` and `TestLateShipmentsHideNoPricesThoughTheLinkFailsAgain`, and `TestARestatedRecordIsReadOnceThoughItsCopyIsReturned`. On real processes, `abandon_with_slow_clocks` and `kafka:slowly` in test/promises.
+**Tests.** internal/harness/sim/slow_override_test.go, with `TestPricesOutlastAnyNumberOfRestartsInOneDoubt` and the four `TestLateShipmentsHideNoPrices…`; in internal/log/shard, `TestLateShipmentsOfADeadHistoryDoNotMoveTheTwin`, `TestALeaderThatCannotCommitSettlesNoDoubt`, `TestTheTwinHoldsItsWatermarkBeforeItsAnswerIsHeard` and `TestGreetingsHaveTheErasOnlyWhileTheyAreNeeded`; and `TestARestatedRecordIsReadOnceThoughItsCopyIsReturned`. On real processes, `abandon_with_slow_clocks` and `kafka:slowly` in test/promises.

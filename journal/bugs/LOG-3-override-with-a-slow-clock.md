@@ -10,6 +10,7 @@
 
 The twin's watermark also moved on without them after the heal, as what is logged again crosses behind all the entries of the cut. So did it after an older history's return.
 The log now says in its greetings, before it ships anything, which commit times are owed. The twin records that, and a range that has yet to read the last repeat gives a watermark from before the first.
+After an override by a slow clock it doesn't wait to be told: it holds the watermark from the first greeting that shows an unsettled override at a commit time that it has passed.
 So that watermark can go back, and the twin's answers are partial for that moment. A log that [a rebuild has replaced](PROM-6-old-disks-acknowledge.md) needs no such hold, as it doesn't move the twin's position.
 
 **What is left.** Watermarks that were given out before the override, and the twin's until the heal, are past such an ack's `commit_ms` and lack its events. `TestAnOverrideInACutCommitsPastEveryWatermark` shows it.

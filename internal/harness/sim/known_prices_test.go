@@ -10,14 +10,8 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 )
-
-// The lists of eras are full.
-func TestPricesOutlastAnyNumberOfRestartsInOneDoubt(t *testing.T) {
-	showBug(t, "JUDGE-2", " 0 times", calmRegions(3, 1), overrideAfterRestarts(130))
-}
 
 // Each start is on the same snapshot, and the second reads the same time as the first.
 func TestARegionOnAnOldSnapshotGivesNoOldEpochThoughItsClocksAreBehind(t *testing.T) {

@@ -124,16 +124,25 @@ func TestPricesThatAnotherHistoryHasNotShippedOutlastARestart(t *testing.T) {
 
 // As above, but each start in the earlier cut has begun an era.
 func TestPricesOutlastManyRestartsInOneDoubt(t *testing.T) {
-	scenario(t, 1, calmRegions(3, 1), overrideAfterRestarts(8))
+	scenario(t, 1, calmRegions(3, 1), overrideAfterRestarts(8, false))
 }
 
-func overrideAfterRestarts(restarts int) func(r *run, _, _ *region) {
+// The lists of eras used to hold 128. They now have only those with prices.
+func TestPricesOutlastAnyNumberOfRestartsInOneDoubt(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), overrideAfterRestarts(130, true))
+}
+
+func overrideAfterRestarts(restarts int, prices bool) func(r *run, _, _ *region) {
 	return func(r *run, _, _ *region) {
 		w := r.watchTwinsHistory()
 		heal := cutRegions(w.home, 0)
-		for range restarts {
+		for i := range event.Cell(restarts) {
 			w.home.restartWithClocksMoved(0)
-			r.pass(5 * time.Second)
+			if r.pass(5 * time.Second); prices {
+				w.resume()
+				r.crowd(w.home, w.cell&^(0o77<<18)|i/7%7<<21|i%7<<18, event.RideRequest) // in each of 49 cells in turn
+				r.pass(2 * time.Second)
+			}
 		}
 		w.dieInAnEarlierCut()
 		heal()

@@ -72,7 +72,7 @@ func (l *leader) recordFindings(p *proposal) {
 		change().TwinRepeatsUntil = theirs.RepeatsUntil
 	}
 	if eras := newlySettled(ours, theirs); len(eras) > 0 {
-		change().TwinSettled = lastEras(slices.Concat(ours.TwinSettled, eras))
+		change().TwinSettled = slices.Concat(ours.TwinSettled, eras)
 	}
 	// A further override may have lost our own record of it.
 	if theirs.TwinIncarnation == ours.Incarnation && (theirs.Forgot > ours.TwinForgot || theirs.TwinForgot > ours.Forgot) {

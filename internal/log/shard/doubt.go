@@ -86,7 +86,7 @@ func (l *leader) settleDoubt(p *proposal) (err error) {
 		next.RepeatsUntil = p.Closed
 	}
 	if next.Era, next.DoubtAfter, next.DoubtSince = l.group.Era(), int64(after), int64(since); after == 0 {
-		next.SettledAt = int64(l.twinPosition())
+		next.SettledAt, next.DoubtEras = int64(l.twinPosition()), l.endEra(next.DoubtEras)
 	}
 	if !proto.Equal(next, ours) {
 		p.Pairing = next

@@ -202,9 +202,25 @@ func TestAResendToTheTwinCountsOnceWhereAnOlderHistoryHoldsItToo(t *testing.T) {
 	}
 }
 
-// The twin is still at an entry of the older history when that returns, and then all that the other one sent arrives.
+// An older program's bear no ticket, and so are taken.
 func TestLateShipmentsOfADeadHistoryHideNothing(t *testing.T) {
 	w := newTwins(t, 1)
+	if w.deliverLate(func(s *shardpb.Shipment) { s.Ticket = 0 }) < 3000 {
+		t.Fatal("the late shipments did not move the twin")
+	}
+	w.wantInWest(10)
+}
+
+func TestLateShipmentsOfADeadHistoryDoNotMoveTheTwin(t *testing.T) {
+	w := newTwins(t, 1)
+	if moved := w.deliverLate(func(*shardpb.Shipment) {}); moved != 0 {
+		t.Fatalf("the late shipments moved the twin by %d ms", moved)
+	}
+	w.wantInWest(10)
+}
+
+// deliverLate has the twin still at an entry of the older history when that returns, and then all that the other one sent arrives.
+func (w *twins) deliverLate(change func(*shardpb.Shipment)) (moved event.Millis) {
 	var late []func()
 	holdBack := false
 	w.Lose = func(from, to actor.Addr, msg proto.Message) bool {
@@ -213,7 +229,7 @@ func TestLateShipmentsOfADeadHistoryHideNothing(t *testing.T) {
 			return w.cut && from.Region != to.Region
 		}
 		if from.Node == "c" && !holdBack {
-			s.Ticket = 0 // as from an older program, or the twin would refuse it
+			change(s)
 			late = append(late, func() { w.leader(west).Receive(from, msg) })
 			return true
 		}
@@ -237,11 +253,8 @@ func TestLateShipmentsOfADeadHistoryHideNothing(t *testing.T) {
 	for _, deliver := range late {
 		deliver()
 	}
-	if w.leader(west).received < before+3000 {
-		t.Fatal("the late shipments did not move the twin")
-	}
 	w.Lose = nil
-	w.wantInWest(10)
+	return w.leader(west).received - before
 }
 
 func TestARegionThatRestartsLogsNothingAgain(t *testing.T) {
@@ -421,4 +434,30 @@ func TestALeaderThatCannotCommitSettlesNoDoubt(t *testing.T) {
 	w.cut, w.Lose = false, nil
 	w.send(east, []event.Span{span("s", 0, 10)})
 	w.wantInWest(10)
+}
+
+func TestGreetingsHaveTheErasOnlyWhileTheyAreNeeded(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	eras := []*shardpb.Era{{Number: 1, Since: 1}, {Number: 2, Since: 2}, {Number: 3, Since: 3}}
+	ours, theirs := w.leader(east), w.leader(west)
+	w.await("room for an entry", time.Second, ours.canPropose)
+	p := ours.begin()
+	p.Pairing = proto.CloneOf(ours.tip.pairing)
+	p.Pairing.DoubtEras = eras
+	ours.propose(p)
+	w.Run(2 * time.Second)
+	if got := len(ours.greeting().Pairing.DoubtEras) + len(theirs.greeting().Pairing.TwinSettled); got != 1 {
+		t.Errorf("the greetings still have %d eras", got)
+	}
+	w.cut = true
+	w.restart(east)
+	w.Run(5 * time.Second)
+	w.cut = false
+	if w.settle(); len(w.leader(east).twinSettled) != len(eras) {
+		t.Errorf("a log in doubt was told of %v", w.leader(east).twinSettled)
+	}
+	if w.Run(time.Second); len(theirs.ledger.pairing.TwinSettled) != len(eras) {
+		t.Errorf("an era without steps is kept: %v", theirs.ledger.pairing.TwinSettled)
+	}
 }

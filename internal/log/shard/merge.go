@@ -27,6 +27,7 @@ type inbox struct {
 	receivedEra uint64         // the twin's, when it shipped that
 	prober      uint64         // the nonce of the last probe
 	probers     uint64         // how often that has changed: see ticket
+	proberWaits bool           // it has shipped nothing since
 	last        latest         // of what is received
 	along       *shardpb.Along // see sides.go
 	salvaging   *salvaging

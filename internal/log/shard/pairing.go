@@ -56,13 +56,15 @@ type twin struct {
 	behindWitness    bool           // see fellBehind
 	lostUntil        event.Millis   // see mayBePassedOver
 
+	briefing briefing
+
 	seed     *shardpb.Seed
 	seededAt time.Duration
 	seedSent event.Millis
 }
 
 func (l *leader) greeting() *shardpb.Greeting {
-	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo, RegisterDigest: l.ledger.register.Digest(),
+	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.pairingToShow(), Nonce: l.nonce, Echo: l.echo, RegisterDigest: l.ledger.register.Digest(),
 		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.zonesAt()), Held: l.held, Draining: l.draining(), Succeeds: l.theirs.GetTwinIncarnation()}
 	g.WholeAt, g.PricedThrough = int64(l.wholeAt()), int64(l.twinThrough)
 	g.Ask, g.Answer = l.support.Greet(l.ledger.ownership, l.env.Uptime())

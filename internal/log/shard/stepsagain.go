@@ -36,7 +36,7 @@ func (l *leader) steppedIn(from, through event.Millis) bool {
 // copySteps adds to p some of the steps made since a doubt began, if the twin has passed over any, and reports whether none is left.
 func (l *leader) copySteps(p *proposal, pairing *shardpb.Pairing, since event.Millis) (done bool, _ error) {
 	if pairing.Copied.GetFrom() < int64(since) {
-		since = max(since, unshippedSince(pairing, l.theirs))
+		since = max(since, unshippedSince(pairing, l.twinSettled))
 		if at := l.twinPosition(); at < since || !l.steppedIn(since, at) {
 			return true, nil
 		}
@@ -81,40 +81,65 @@ func (p *proposal) copyStepsOf(e *shardpb.Entry, c *shardpb.Copied) bool {
 
 // Another history may have settled a doubt that ours is still in, and shipped the entries that the two share.
 // They part only where an era begins, so the twin remembers the eras of the doubts that it has seen settled.
-
-// maxEras bounds those lists, which every greeting carries. Only a start of a whole region or an override begins an era.
-const maxEras = 128
-
-func lastEras(eras []*shardpb.Era) []*shardpb.Era { return eras[max(0, len(eras)-maxEras):] }
+//
+// Any disk may return, so those lists have no bound. They have only the eras in which a region priced before
+// it heard its twin, and a greeting has them only while they are needed.
 
 func hasEra(eras []*shardpb.Era, era *shardpb.Era) bool {
 	return slices.ContainsFunc(eras, func(e *shardpb.Era) bool { return e.Number == era.Number && e.Since == era.Since })
 }
 
-// noteEra keeps the list of a doubt's eras. Once that is full, the latest takes the last place.
+// noteEra keeps the list of a doubt's eras.
 func (l *leader) noteEra(next *shardpb.Pairing) {
 	era := &shardpb.Era{Number: l.group.Era(), Since: int64(l.tip.closed) + 1}
 	if next.DoubtAfter == 0 {
 		next.DoubtEras = []*shardpb.Era{era}
 	} else if next.Era != era.Number {
-		next.DoubtEras = append(next.DoubtEras[:min(len(next.DoubtEras), maxEras-1)], era)
+		next.DoubtEras = append(l.endEra(next.DoubtEras), era)
 	}
+}
+
+// endEra drops the last of a doubt's eras if no step was made in it.
+func (l *leader) endEra(eras []*shardpb.Era) []*shardpb.Era {
+	if len(eras) == 0 {
+		return nil
+	}
+	last := len(eras) - 1
+	if since := event.Millis(eras[last].Since); since > l.history.Extent().Trimmed && !l.steppedIn(since, l.tip.closed) {
+		return eras[:last]
+	}
+	return eras
+}
+
+// briefing is a Pairing without the lists, but for the last of twin_settled, which tells the twin that its own has come.
+type briefing struct{ of, brief *shardpb.Pairing }
+
+// pairingToShow has the lists from a probe until its sender ships, and until the twin has noted the doubt that we settled.
+func (l *leader) pairingToShow() *shardpb.Pairing {
+	p := l.ledger.pairing
+	if len(p.GetDoubtEras())+len(p.GetTwinSettled()) == 0 || l.proberWaits || len(newlySettled(l.theirs, p)) > 0 {
+		return p
+	}
+	if l.briefing.of != p {
+		brief := proto.CloneOf(p)
+		brief.DoubtEras, brief.TwinSettled = nil, brief.TwinSettled[max(0, len(brief.TwinSettled)-1):]
+		l.briefing = briefing{p, brief}
+	}
+	return l.briefing.brief
 }
 
 func newlySettled(ours, theirs *shardpb.Pairing) []*shardpb.Era {
 	n := len(theirs.DoubtEras)
-	if theirs.DoubtAfter != 0 || n == 0 || hasEra(ours.TwinSettled, theirs.DoubtEras[n-1]) {
+	if theirs.DoubtAfter != 0 || n == 0 || hasEra(ours.GetTwinSettled(), theirs.DoubtEras[n-1]) {
 		return nil
 	}
 	return theirs.DoubtEras
 }
 
 // unshippedSince returns the commit time from which no other history has shipped this one's entries, or zero if that is all of the doubt.
-// An era that the twin may have forgotten counts as shipped, as a step that came twice would take a price back.
-func unshippedSince(ours, theirs *shardpb.Pairing) (since event.Millis) {
-	settled := theirs.GetTwinSettled()
+func unshippedSince(ours *shardpb.Pairing, settled []*shardpb.Era) (since event.Millis) {
 	for i := 1; i < len(ours.DoubtEras); i++ {
-		if before := ours.DoubtEras[i-1]; hasEra(settled, before) || len(settled) == maxEras && before.Since < settled[0].Since {
+		if hasEra(settled, ours.DoubtEras[i-1]) {
 			since = event.Millis(ours.DoubtEras[i].Since)
 		}
 	}

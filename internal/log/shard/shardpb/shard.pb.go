@@ -872,7 +872,7 @@ type Pairing struct {
 	Contested *Stretch `protobuf:"bytes,160,opt,name=contested,proto3" json:"contested,omitempty"`
 	// Set once the twin has passed over steps: see shard/stepsagain.go.
 	Copied *Copied `protobuf:"bytes,82,opt,name=copied,proto3" json:"copied,omitempty"`
-	// The eras of the latest doubt, and the last few of those that the twin was heard to have settled.
+	// The eras of the latest doubt that have steps, and those that the twin was heard to have settled. A greeting may leave them out.
 	DoubtEras   []*Era `protobuf:"bytes,83,rep,name=doubt_eras,json=doubtEras,proto3" json:"doubt_eras,omitempty"`
 	TwinSettled []*Era `protobuf:"bytes,84,rep,name=twin_settled,json=twinSettled,proto3" json:"twin_settled,omitempty"`
 	// How many of this log's events the twin may lack, and can't take for their age: see shard/leftout.go.
