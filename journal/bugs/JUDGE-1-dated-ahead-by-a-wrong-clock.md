@@ -24,6 +24,10 @@ To stop pricing whenever any clocks differ would let one clock stop a region, ag
 
 A holder that is paused with its clocks, and wakes before its next grant, is one whose step is slow to arrive. The log takes that step only within `lease.CommitWithin` of its date, as it does any.
 
+**One slow clock can also stop the other region's prices**, if only two of the twin's voters run. The slower of those is the twin's time. A leader bears that while it keeps the time that the twin last agreed with, which a pause with its clocks puts into the past.
+Its log then trails right clocks, and no price moves until the slow one is put right or the third node is back. It is a cost of [LOG-5](LOG-5-clocks-ahead-at-start.md)'s fix.
+To take the agreement of one of two would mend this case, and let one fast clock in the twin lead a log into the future, which doesn't heal. That has not been tried. `TestPricesGoOnAfterAPauseThoughOneOfTheTwinsTwoClocksIsSlow` shows it.
+
 **The simulator** excuses an early date only while two or more of that region's clocks are wrong, and for 3 s after. It excuses a late one only once a log has been seen to run ahead after that, and only by as far as the log came and the cell's later publications add.
 
 **Shown by** `TestThePastPriceIsWhatClientsHadThoughARegionsClocksWereAhead` in internal/harness/sim. The fixes have dates_test.go there, and `TestAMovingPriceWaitsForItsDateButADropDoesNot` in internal/pricing/board.

@@ -9,6 +9,8 @@ after the 2 s for which a leap must stand, and prices and takeovers waited only 
 **Fix.** They also wait while the log is held by a twin that last agreed with it and is now silent: see `timeHeldBack` in internal/log/shard. The hold itself stays, as clocks that jump ahead look the same.
 At first one node of the twin that still answered ended the wait, though the old answers of two dead ones outvoted it. Now the twin counts as silent if half of its answers are old, and an agreement lapses after 8 s though another node goes on answering.
 If that one's clock was 2.5 s slow, it objected, the wait ended, and prices were dated 8 s early again. So a log now takes no step of prices while its twin holds it over 2 s behind its own clocks, for whatever reason: see `timeInDoubt`.
+An operator's takeover still took a term 6 s old there. While a log is held that far back, a takeover now waits 8 s more, until the old answers have lapsed. It waits no longer, since an objection can last for hours, and the order would be obeyed long after the command had failed.
+So its term can still be as old as that one clock is slow, less those 8 s. That takes a wrong clock, and is [ROW-6](ROW-6-takeovers-with-wrong-clocks.md).
 
 A witness's takeover doesn't wait, so its term can be as old as the pause was long. It is still above every term that the witness has heard of. Only an operator's mistaken takeover that nobody heard can have a higher one.
 
@@ -27,4 +29,4 @@ The script didn't give exactly 16 s. That fits the second row, counted from the 
 No promise breaks. The 10 s assume clocks within 250 ms, and such a region prices its own zones no more than its twin's. It is the cost of [LOG-5](LOG-5-clocks-ahead-at-start.md)'s fix, as 03d6772 followed any clocks into the future.
 [The guide](../../docs/guides/witness.md#what-it-costs) now says so.
 
-**Tests.** `TestNoPriceIsDatedByATwinsTimeFromBeforeTheLeaderWasPaused`, `TestNoPriceIsDatedByDeadNodesTimeFromBeforeTheLeaderWasPaused`, `TestNoPriceIsDatedByALogThatItsTwinHoldsBack`, `TestNoTakeoverGoesByATwinsTimeFromBeforeTheLeaderWasPaused` and `TestASurvivorWithFastClocksTakesOverOnceTheyAreRight` in internal/harness/sim.
+**Tests.** `TestNoPriceIsDatedByATwinsTimeFromBeforeTheLeaderWasPaused`, `TestNoPriceIsDatedByDeadNodesTimeFromBeforeTheLeaderWasPaused`, `TestNoPriceIsDatedByALogThatItsTwinHoldsBack`, `TestNoTakeoverGoesByATwinsTimeFromBeforeTheLeaderWasPaused`, `TestNoTakeoverGoesByALogThatItsTwinHoldsBack` and `TestASurvivorWithFastClocksTakesOverOnceTheyAreRight` in internal/harness/sim.

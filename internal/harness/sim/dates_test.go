@@ -105,23 +105,9 @@ func TestNoPriceIsDatedByDeadNodesTimeFromBeforeTheLeaderWasPaused(t *testing.T)
 // The one node that still answers objects to right clocks, so the log stays by what the other two said before the pause.
 func TestNoPriceIsDatedByALogThatItsTwinHoldsBack(t *testing.T) {
 	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
-		leader, slow, dead := east.leaderOf(0), east.twin().nodes[0], east.twin().nodes[1:]
+		leader := east.leaderOf(0)
 		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return east.holderOf(c) == leader })]
-		for range 25 {
-			slow.ClockError -= 100 * ms
-			r.pass(100 * ms)
-		}
-		r.pass(7 * time.Second)
-		for _, n := range dead {
-			n.Kill()
-		}
-		leader.pauseAndLeadOn()
-		r.expectNoEarlyDate(east, cell, func() {
-			slow.ClockError = 0
-			for _, n := range dead {
-				n.start()
-			}
-		})
+		r.expectNoEarlyDate(east, cell, leader.pauseBesideOneSlowTwinAndLeadOn())
 	})
 }
 
@@ -136,6 +122,64 @@ func TestNoTakeoverGoesByATwinsTimeFromBeforeTheLeaderWasPaused(t *testing.T) {
 			r.fail(fmt.Errorf("the zone's term is %d, and the clocks gave %d as it was ordered", got.Epoch>>32, least))
 		}
 	})
+}
+
+func TestNoTakeoverGoesByALogThatItsTwinHoldsBack(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
+		mend := east.leaderOf(0).pauseBesideOneSlowTwinAndLeadOn()
+		least := zone.Table{}.Seize(east.id, r.Now()).Top()
+		takeOverByMistake(east, 0)
+		r.pass(12 * time.Second)
+		mend()
+		r.pass(5 * time.Second)
+		if got := east.awaitPrice(cells[0]); zone.Term(got.Epoch>>32) < least {
+			r.fail(fmt.Errorf("the zone's term is %d, and the clocks gave %d as it was ordered", got.Epoch>>32, least))
+		}
+	})
+}
+
+// The pause puts the time that the twin last agreed with into the past, and of the twin's two clocks the slower counts.
+func TestPricesGoOnAfterAPauseThoughOneOfTheTwinsTwoClocksIsSlow(t *testing.T) {
+	showBug(t, "JUDGE-1", "no price", func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		defer release()
+		slow, dead := west.nodes[0], west.nodes[1]
+		for range 25 {
+			slow.ClockError -= 100 * ms
+			r.pass(100 * ms)
+		}
+		r.pass(6 * time.Second)
+		dead.Kill()
+		east.leaderOf(0).pauseWithClocks(8 * time.Second)
+		r.pass(25 * time.Second)
+		r.crowd(east, cells[0], event.RideRequest)
+		r.pass(10 * time.Second)
+		if got, _ := east.priceNow(cells[0]); got.Published == 0 {
+			r.fail(fmt.Errorf("no price of %v has moved", cells[0]))
+		}
+		slow.ClockError = 0
+		dead.start()
+	})
+}
+
+// pauseBesideOneSlowTwinAndLeadOn leaves the twin one node, whose clock is 2.5 s slow.
+func (n *server) pauseBesideOneSlowTwinAndLeadOn() (mend func()) {
+	r, slow, dead := n.region.run, n.region.twin().nodes[0], n.region.twin().nodes[1:]
+	for range 25 {
+		slow.ClockError -= 100 * ms
+		r.pass(100 * ms)
+	}
+	r.pass(7 * time.Second)
+	for _, other := range dead {
+		other.Kill()
+	}
+	n.pauseAndLeadOn()
+	return func() {
+		slow.ClockError = 0
+		for _, other := range dead {
+			other.start()
+		}
+	}
 }
 
 func (n *server) pauseInCutAndLeadOn() (heal func()) {

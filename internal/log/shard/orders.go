@@ -88,9 +88,13 @@ func (l *leader) ripe(msg *shardpb.Order) bool {
 
 // due holds back an order whose terms are the time of day, while that is in doubt, and until
 // it is past any that the twin can have taken, unheard, in the last moment before it died.
+// Beside a twin that objects, a takeover waits only for old answers to lapse, or it could be obeyed hours after it was given.
 func (l *leader) due(o *order) bool {
-	byClock := o.GetTakeOver() || o.GetRebuildTwin()
-	return !byClock || !l.timeHeldBack() && !l.leapUnconfirmed() && l.env.Uptime()-o.came >= zone.TermEvery+timing.Skew
+	byClock, wait := o.GetTakeOver() || o.GetRebuildTwin(), zone.TermEvery+timing.Skew
+	if o.GetTakeOver() && l.heldFarBack() {
+		wait += agreementLasts
+	}
+	return !byClock || !l.timeHeldBack() && !l.leapUnconfirmed() && l.env.Uptime()-o.came >= wait
 }
 
 func (l *leader) twinCanPrice() bool {

@@ -78,8 +78,7 @@ func (f *fence) acceptSteps(p *proposal, paused bool) {
 // it far behind its own clocks, or it goes by the slower of two voters, and the twin sides with the other.
 func (f *fence) timeInDoubt(commit event.Millis) bool {
 	twin, known := f.twinTime()
-	return f.timeHeldBack() || f.ownTime()-f.clocksTime() > timing.Partial ||
-		known && min(twin, f.group.TimeOfHalf())-commit > timing.Partial
+	return f.timeHeldBack() || f.heldFarBack() || known && min(twin, f.group.TimeOfHalf())-commit > timing.Partial
 }
 
 // apply moves the fence by an entry's change of ownership.

@@ -123,6 +123,9 @@ func (s *Shard) timeHeldBack() bool {
 	return s.group.TimeHeldBack() || s.heldByTwin(own) < own && !c.objects() && c.silent(s.env.Uptime())
 }
 
+// heldFarBack reports whether the twin holds the log seconds behind its own clocks, rightly or not.
+func (s *Shard) heldFarBack() bool { return s.ownTime()-s.clocksTime() > timing.Partial }
+
 // awaitsTwinTime reports whether the next entry would leap, and the twin has not had its time to object.
 func (l *leader) awaitsTwinTime() bool {
 	c := &l.twinClock
