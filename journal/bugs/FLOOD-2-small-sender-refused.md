@@ -12,6 +12,9 @@
 **Cost.** While the ranges stand still, a shard takes up to 1 MiB more from small senders before it refuses them.
 
 **A newcomer** passes for modest with its first request. One of over 1 MiB still used up the overdraft, and a small sender was refused for the rest of the lag. Now no request counts for more than half of it.
-So a shard whose ranges stand still takes two such requests, where it took one. Several clients together can still use it up, which breaks no promise: none of them has had more than one request, and the shard can't take without limit.
+So a shard whose ranges stand still takes more such requests, where it took one: two of 1.35 MB, or five of 4.5 MB, since the overdraft grows with what is taken.
 
-**Tests.** `TestASmallSenderIsNotRefusedForALagThatAnotherHasCaused` and `TestANewcomersLargeRequestLeavesASmallSenderItsOverdraft` in internal/log/shard.
+**Two newcomers** still used it up, and a small sender was refused 46 times in one lag. A client that sends less than an equal part of 256 KiB a second now goes on until such clients alone have taken the overdraft, and doesn't queue behind those that must wait.
+That costs up to one overdraft more. A larger modest sender still shares it with newcomers, and is refused once they have used it up, until the ranges catch up: the shard can't tell a flood by its first request, nor take without limit. That is the start of a flood, [ROW-29](ROW-29-start-of-a-flood.md).
+
+**Tests.** `TestASmallSenderIsNotRefusedForALagThatAnotherHasCaused`, `TestANewcomersLargeRequestLeavesASmallSenderItsOverdraft` and `TestSeveralNewcomersLeaveATrickleItsOverdraft` in internal/log/shard.

@@ -69,6 +69,7 @@ type throttle struct {
 	taken       float64       // the usual rate, however small
 	credit      float64       // bytes; the last request taken may overdraw it
 	overdrawn   float64       // the part of that debt which modest clients have made
+	trickled    float64       // and the part of that which is of clients that send only a trickle
 	peak        float64       // the greatest load, fading over peakMemory
 	standing    time.Duration // for how long there has been both a queue and a delay
 	wary        time.Duration // what is left of warySpan
@@ -131,6 +132,7 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 		t.rate = min(t.rate, t.ceiling)
 	}
 	t.credit, t.overdrawn = earn(t.credit, t.rate, period), max(0, t.overdrawn-t.rate*period.Seconds())
+	t.trickled = max(0, t.trickled-t.rate*period.Seconds())
 
 	t.twinUsual -= t.twinUsual * period.Seconds() / twinMemory.Seconds()
 	t.twinCredit = earn(t.twinCredit, max(twinShare*twinGain*usual, eased(delay+twinHandicap)*max(t.twinUsual, leastUsualRate)), period)
@@ -171,6 +173,9 @@ func (t *throttle) earned() bool { return t.credit > 0 }
 
 // mayOverdraw leaves out what a flooder owes, or one large request would use up the overdraft of all the others.
 func (t *throttle) mayOverdraw() bool { return t.overdrawn < t.overdraft() }
+
+// mayTrickle leaves out large requests too, as a few clients that have been silent can use up the overdraft with one each.
+func (t *throttle) mayTrickle() bool { return t.trickled < t.overdraft() }
 
 func (t *throttle) overdraft() float64 { return t.usual * overdraftSpan.Seconds() }
 

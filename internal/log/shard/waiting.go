@@ -86,14 +86,26 @@ func (i *intake) modest(c admission.Client) bool {
 		return false
 	}
 	rate := w.clients.Part(c) * i.throttle.load()
-	return w.clients.Modest(c) || w.outbid(c) || len(w.flooders) > 0 && rate < i.throttle.peak/float64(len(w.flooders)+1) ||
-		rate+float64(w.clients.BacklogOf(c).bytes) < trickle/float64(max(w.clients.CountBeside(theTwin), 1))
+	return w.clients.Modest(c) || w.outbid(c) || len(w.flooders) > 0 && rate < i.throttle.peak/float64(len(w.flooders)+1) || i.trickles(c, 0)
+}
+
+// trickles reports whether a client takes less than an equal part of a trickle, with what it waits for and so many bytes more.
+func (i *intake) trickles(c admission.Client, more int) bool {
+	clients := &i.waiting.clients
+	return clients.Part(c)*i.throttle.load()+float64(clients.BacklogOf(c).bytes+more) < trickle/float64(max(clients.CountBeside(theTwin), 1))
+}
+
+// mayOverdraw reports whether a client may go on while the bucket is empty, if it waited for so many bytes more.
+func (i *intake) mayOverdraw(c admission.Client, more int) bool {
+	return (i.throttle.mayOverdraw() || i.throttle.mayTrickle() && i.trickles(c, more)) && i.modest(c)
 }
 
 // charge counts the bytes that a client has stored, and what that took of its turn.
 func (i *intake) charge(c admission.Client, bytes, turn int) {
 	if !i.throttle.earned() && i.modest(c) {
-		i.throttle.overdraw(bytes)
+		if i.throttle.overdraw(bytes); i.trickles(c, bytes) {
+			i.throttle.trickled += float64(bytes)
+		}
 	}
 	i.throttle.spend(bytes)
 	i.waiting.clients.Charge(c, int64(turn), i.throttle.memory())
@@ -104,13 +116,25 @@ func (w *waiting) outbid(c admission.Client) bool {
 	return w.clients.Outbid(c, w.longest, func(r requests) int { return r.bytes })
 }
 
-// allows reports whether the throttle would let a client's events in now.
-func (i *intake) allows(c admission.Client) bool {
-	return i.throttle.earned() || i.throttle.mayOverdraw() && i.modest(c)
+// allows reports whether the throttle would let a client's events in now, if it waited for so many bytes more.
+func (i *intake) allows(c admission.Client, more int) bool {
+	return i.throttle.earned() || i.mayOverdraw(c, more)
 }
 
 // next returns the client whose turn it is, or nil.
 func (i *intake) next() *share {
+	due := i.fairest()
+	if due != nil && !i.mayGo(due) && !i.throttle.mayOverdraw() { // a trickle doesn't queue behind those that must wait
+		for s := range i.waiting.clients.Waiting() {
+			if i.mayOverdraw(s.Client, 0) {
+				return s
+			}
+		}
+	}
+	return due
+}
+
+func (i *intake) fairest() *share {
 	least := i.waiting.clients.Next()
 	if least != nil && !i.modest(least.Client) {
 		for s := range i.waiting.clients.Waiting() {
@@ -123,11 +147,13 @@ func (i *intake) next() *share {
 }
 
 // mayAccept reports whether a request is waiting that the throttle lets in.
-// One that has begun was let in whole, and overdraws the bucket as it would have in one step.
 func (i *intake) mayAccept() bool {
 	next := i.next()
-	return next != nil && (next.Backlog.list[0].begun != nil || i.allows(next.Client))
+	return next != nil && i.mayGo(next)
 }
+
+// mayGo is true of a request that has begun, which was let in whole, and overdraws the bucket as it would have in one step.
+func (i *intake) mayGo(s *share) bool { return s.Backlog.list[0].begun != nil || i.allows(s.Client, 0) }
 
 // turnAway refuses a request for want of intake.
 func (i *intake) turnAway(request *Append, why error, now time.Duration) {
@@ -151,7 +177,7 @@ func (i *intake) shed(now time.Duration) {
 		var longest *share
 		held := w.bytes
 		for s := range w.clients.Waiting() {
-			if w.bytes <= maxWaitingBytes && i.throttle.mayOverdraw() && i.modest(s.Client) {
+			if w.bytes <= maxWaitingBytes && i.mayOverdraw(s.Client, 0) {
 				held -= s.Backlog.bytes
 			} else if longest == nil || s.Backlog.bytes > longest.Backlog.bytes {
 				longest = s

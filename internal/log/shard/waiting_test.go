@@ -163,21 +163,34 @@ func TestASmallSenderIsNotRefusedForALagThatAnotherHasCaused(t *testing.T) {
 
 // A client that has been silent passes for modest. Its request of many sources weighs more than the whole overdraft.
 func TestANewcomersLargeRequestLeavesASmallSenderItsOverdraft(t *testing.T) {
+	sendBesideNewcomers(t, 1, 300)
+	sendBesideNewcomers(t, 1, 1600) // more than a trickle
+}
+
+// Two use it up, and the third's request waits.
+func TestSeveralNewcomersLeaveATrickleItsOverdraft(t *testing.T) { sendBesideNewcomers(t, 3, 300) }
+
+func sendBesideNewcomers(t *testing.T, newcomers, events int) {
 	const step, stall = 50 * time.Millisecond, 3 * time.Second
 	w := newTwins(t, 1)
 	w.Run(10 * time.Second)
 	l := w.leader(east)
-	small, counting := newSender("small", 300), &slowRange{at: l.ledger.closed}
-	large := &Append{Client: "newcomer", Done: func(Ack, error) {}}
-	for i := range 15_000 {
-		large.Spans = append(large.Spans, span(fmt.Sprint("source-", i), 0, 1))
+	small, counting := newSender("small", events), &slowRange{at: l.ledger.closed}
+	var large []*Append
+	for n := range newcomers {
+		large = append(large, &Append{Client: admission.Client(fmt.Sprint("newcomer-", n)), Done: func(Ack, error) {}})
+		for i := range 15_000 {
+			large[n].Spans = append(large[n].Spans, span(fmt.Sprint("source-", n, "-", i), 0, 1))
+		}
 	}
 	for now := time.Duration(0); now < stall+4*time.Second; now += step {
 		if counting.perSecond = 500_000; now >= stall && now < stall+3*time.Second {
 			counting.perSecond = 0
 		}
 		if now == stall+1500*time.Millisecond {
-			w.Tell(l.env.Self(), large)
+			for _, request := range large {
+				w.Tell(l.env.Self(), request)
+			}
 		}
 		small.offer(w, l)
 		w.Run(step)
