@@ -11,28 +11,45 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 )
 
 // A client takes its share of the cells, and keeps them all in memory with an event now and then. It must not get a second share.
 func TestCellsThatAreKeptAliveStayCharged(t *testing.T) {
-	const limit, greedy = 6000, admission.Client("greedy")
+	if held := hoardCells(t, "greedy", "greedy"); held > roomForCells*4/5 {
+		t.Errorf("after an hour one client, sending to one region, holds %d of the %d cells that there is room for", held, roomForCells)
+	}
+}
+
+// The keeper adds no cell, so it is never refused, and the maker's charges lapse. Two that each add their own stop at eight ninths.
+func TestOneClientKeepsNoMoreThanItsShareOfAnothersCellsAlive(t *testing.T) {
+	bug := known.Bug(t, "SEC-11")
+	if held := hoardCells(t, "maker", "keeper"); held > roomForCells*9/10 {
+		bug.Errorf("after an hour two clients hold %d of the %d cells that there is room for", held, roomForCells)
+	}
+}
+
+const roomForCells = 6000
+
+// hoardCells has a client make all the cells that it may for an hour, while one keeps them in memory, and returns how many there are.
+func hoardCells(t *testing.T, maker, keeper admission.Client) int {
 	w := newTwins(t, 1)
 	w.Run(10 * time.Second)
 	var cells []event.Cell
 	seq := uint64(0)
-	send := func(cells ...event.Cell) error {
+	send := func(client admission.Client, cells ...event.Cell) error {
 		events := make([]event.Event, len(cells))
 		for i, cell := range cells {
 			events[i] = event.Event{Time: w.leader(east).ledger.closed, Cell: cell}
 		}
 		seq += 1 << event.PageBits
-		_, err := w.try(east, greedy, event.NewSpan("s", seq, events))
+		_, err := w.try(east, client, event.NewSpan("s", seq, events))
 		return err
 	}
 	// report does what the ranges would.
 	report := func() {
-		w.reportRoom(east, &feedpb.Room{Cells: int64(len(cells)), FreeCells: int64(limit - len(cells)), FreeBytes: 1 << 40})
+		w.reportRoom(east, &feedpb.Room{Cells: int64(len(cells)), FreeCells: int64(roomForCells - len(cells)), FreeBytes: 1 << 40})
 		for r := range w.cluster.Ranges {
 			set := budget.NewCellSet(len(cells)+256, 7)
 			for _, cell := range cells {
@@ -49,18 +66,16 @@ func TestCellsThatAreKeptAliveStayCharged(t *testing.T) {
 			for i := range 20 {
 				more = append(more, event.Cell(len(cells)+i+1))
 			}
-			if send(more...) != nil {
+			if send(maker, more...) != nil {
 				break
 			}
 			cells = append(cells, more...)
 		}
-		if err := send(cells...); err != nil {
+		if err := send(keeper, cells...); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if len(cells) > limit*4/5 {
-		t.Errorf("after an hour one client, sending to one region, holds %d of the %d cells that there is room for", len(cells), limit)
-	}
+	return len(cells)
 }
 
 // Its events are long gone, and every node has restarted. The totals of its cells are what fills the disk.
