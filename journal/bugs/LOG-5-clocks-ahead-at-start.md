@@ -44,6 +44,8 @@ A region that had returned with its clocks 25 s behind seemed fresh to itself, a
 A cursor now lists the terms that it has passed, and a history that has another behind it refuses it with 400. The Kafka sink stops there, and an empty topic gets everything. It can't go on in its old topic, which may have epochs of the wrong time.
 The logs' incarnations would not do: a restore keeps one, and a rebuild with right clocks changes one though no cursor skips anything. Such cursors still go on.
 It adds up to 17 numbers to a cursor, which an earlier release passes over, and nothing on disk. A range's first scan after a load reads each segment's index, and the steps that have not been rewritten.
+At first this refused two kinds of sound cursor. One was an earlier release's, once it had been to a replica that was behind it by a term, as across a cut with a takeover. The other was eight terms ahead of a replica that had kept less.
+`TestAnOlderProgramsCursorGoesOnThroughAReplicaThatIsBehind` and the test after it show both.
 
 **Still open.**
 
@@ -54,7 +56,7 @@ It adds up to 17 numbers to a cursor, which an earlier release passes over, and 
   The nodes see the same when every machine has wrongly stepped back and one live sender is right, among others that stepped too or are late. There they must keep the old time (P23). To follow one event of the new time was the first rule, and failed in just that way: see above.
 - A cursor of an earlier release is only two commit times, and the rebuilt region gives the same two to a reader that has had everything before them. So nothing can tell it from a sound one once its time has come. That goes too for one whose last page came from a node of that release.
 - A restored region that is resumed before its twin's rebuild publishes under its old terms. If the wrong time comes before that rebuild, a cursor of that time that is first used afterwards skips those publications.
-  Nor is a cursor refused whose reader began when some of the wrong time had already expired, or had passed more than eight of a region's terms in it.
+  Nor is a cursor refused whose reader began when some of the wrong time had already expired, or had passed eight or more of a region's terms in it.
 - Events that were acknowledged by the wrong time reach the twin only when it comes. A twin that merged a future time under an earlier release still hands it back to a rebuilt region.
 
 **The runbook's restore** is tried on real processes by `both_boot_ahead` in test/promises. Its backup is a minute old. One that is older than `--max-age` loses acknowledged events.

@@ -31,6 +31,17 @@ type Trail struct {
 	Terms []zone.Term  // in rising order
 }
 
+// of returns a region's terms.
+func (t Trail) of(region event.Region) []zone.Term {
+	return slices.DeleteFunc(slices.Clone(t.Terms), func(term zone.Term) bool { return term.Owner() != region })
+}
+
+// mayHavePassed reports whether a term is listed, or may have made way for higher ones.
+func (t Trail) mayHavePassed(term zone.Term) bool {
+	kept := t.of(term.Owner())
+	return slices.Contains(kept, term) || len(kept) >= trailTerms && term < kept[0]
+}
+
 // FormatCursor gives a reader its place. An older program reads the first two numbers, and passes over the rest.
 func FormatCursor(c Cursor, t Trail) string {
 	text := fmt.Appendf(nil, "%d-%d-%d", c[0], c[1], t.Since)
@@ -76,7 +87,7 @@ func (f firstUses) passed(c Cursor, region event.Region) []zone.Term {
 func (f firstUses) astray(c Cursor, t Trail) bool {
 	for region := range event.Region(len(c)) {
 		if passed := f.passed(c, region); t.Since != 0 && len(passed) > 0 {
-			if top := slices.Max(passed); f[top] > t.Since && !slices.Contains(t.Terms, top) {
+			if top := slices.Max(passed); f[top] > t.Since && !t.mayHavePassed(top) {
 				return true
 			}
 		}
@@ -88,8 +99,7 @@ func (f firstUses) astray(c Cursor, t Trail) bool {
 func (f firstUses) extend(t Trail, c Cursor) Trail {
 	next := Trail{Since: t.Since}
 	for region := range event.Region(len(c)) {
-		theirs := slices.DeleteFunc(slices.Clone(t.Terms), func(term zone.Term) bool { return term.Owner() != region })
-		terms := slices.Compact(slices.Sorted(slices.Values(append(theirs, f.passed(c, region)...))))
+		terms := slices.Compact(slices.Sorted(slices.Values(append(t.of(region), f.passed(c, region)...))))
 		for ; len(terms) > trailTerms; terms = terms[1:] {
 			next.Since = max(next.Since, f[terms[0]])
 		}

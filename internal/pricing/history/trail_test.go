@@ -108,3 +108,24 @@ func TestCursorsPassBetweenThisProgramAndAnOlderOne(t *testing.T) {
 		t.Errorf("the older one takes %s for %v (%v)", cursor, c, err)
 	}
 }
+
+// The reader was at an older program's node in one region, and turns to the other, which has yet to hear of a takeover.
+func TestAnOlderProgramsCursorGoesOnThroughAReplicaThatIsBehind(t *testing.T) {
+	before, takeover := moves(dated{1, 1}, 2), []dated{{102, 10}, {102, 11}}
+	cursor, _, _ := readOn(historyOf(t, 3_600_000, true, before), fmt.Sprintf("%d-%d", epoch+1000, epoch+10_000), 100)
+	if _, records, err := readOn(historyOf(t, 3_600_000, true, before, takeover), cursor, 100); err != nil || records != 1 {
+		t.Errorf("%s gets %d records, and %v", cursor, records, err)
+	}
+}
+
+// The replica's highest term has left the trail, and seems to have begun later there, as its first records have expired.
+func TestACursorGoesOnAtAReplicaThatIsManyTermsBehindAndHasKeptLess(t *testing.T) {
+	var long []dated
+	for second := range event.Millis(60) {
+		long = append(long, dated{1, 1 + second})
+	}
+	cursor, _, _ := readOn(historyOf(t, 3_600_000, true, long, moves(dated{3, 61}, 2*trailTerms)), "", 100)
+	if _, _, err := readOn(historyOf(t, 10_000, true, long), cursor, 100); err != nil {
+		t.Errorf("%s gets %v", cursor, err)
+	}
+}

@@ -196,8 +196,11 @@ func (v View) Next(q Query) (Page, error) {
 	if uses.astray(q.After, q.Trail) {
 		return Page{}, ErrAstray
 	}
-	if base := v.base(); q.Trail.Since == 0 || base.after(q.After) { // another replica may still have the terms that have expired here
-		q.Trail.Since = max(q.Trail.Since, base.last[0], base.last[1], 1)
+	if q.Trail.Since == 0 { // an older program's Cursor may be past terms that have yet to come here
+		q.Trail.Since = max(q.After[0], q.After[1], 1)
+	}
+	if base := v.base(); base.after(q.After) { // another replica may still have the terms that have expired here
+		q.Trail.Since = max(q.Trail.Since, base.last[0], base.last[1])
 	}
 	page, err := v.page(q)
 	page.Trail = uses.extend(q.Trail, page.Next)
