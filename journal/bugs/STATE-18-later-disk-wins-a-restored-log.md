@@ -24,6 +24,7 @@ Three rules were run on 24 restores: regions of four, five and seven, one log or
 | every candidate | 0 |
 
 **Cost.** In a region of more than three, a log that has lost most of its replicas' processes goes on only after the ranges' reports, and status says meanwhile that a disk is ahead.
+In the simulator a restart of four or seven nodes has its leaders after 1.3 s, where it took 0.3. An election among running voters doesn't wait.
 A copy that is only kept counts once it is verified. If some range has none on a running node, the log waits for one or for an operator, where only that range used to.
 A field in the pledge, which an older program doesn't send; its replica is taken to be level. A field in status.
 

@@ -424,6 +424,16 @@ func TestReplicasThatAreLevelWaitForTheirReadersToo(t *testing.T) {
 	w.wantEverywhere("first", "second")
 }
 
+func TestVotersThatAreRunningElectALeaderWithoutTheirReaders(t *testing.T) {
+	w := newTrio(t, 1)
+	w.a.strands, w.b.strands, w.c.strands = true, true, true
+	lost := w.leader()
+	w.cutPower(lost)
+	w.write("second")
+	w.start(lost)
+	w.wantEverywhere("first", "second")
+}
+
 func TestTrimmedSegmentsAreDeletedSlowlyUnlessTheDiskIsLow(t *testing.T) {
 	w := newTrio(t, 1)
 	for range 40 {
