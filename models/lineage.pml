@@ -97,7 +97,7 @@ byte i, t;
 #else
 #define dispensable(n) within(disk[n].log, crossed)
 #endif
-#define outlived(n, p) (disk[n].few && ours(n).parent == disk[p].kin && leads(p))
+#define outlived(n, p) (disk[n].few && ours(n).parent == disk[p].kin && leads(p) && member(n, disk[p].kin))
 #define astray(n, p) (disk[n].standing != NONE && (ours(p).parent != disk[n].kin || !within(disk[n].log, ours(p).fork)))
 
 #ifdef DROPPED

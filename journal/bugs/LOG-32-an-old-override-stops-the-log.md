@@ -7,12 +7,15 @@ and 10 events that it had acknowledged in a cut didn't reach the twin until that
 It did so even with nothing to lose, and the log had two voters of three. That fix also had `TestAnOldDiskFromAnOverrideDoesNotWipeTheLog` empty the disk, which hid this.
 
 **Fix.** It sets its log aside and rejoins as before (`outlivedBy` in internal/log/quorum/rivals.go), but only if its own log shows that the twin had confirmed every entry with events, prices, caps or a policy (`dispensable`).
-Entries that it has not applied count too, as a sole voter acknowledges before its disk records the commit. A step with no quote doesn't, as every range makes a claim after an override. A damaged log shows nothing, and stays. No format or message changes. `models/lineage.pml` has the rule, and fails without the condition (`OUTLIVED`).
+Entries that it has not applied count too, as a sole voter acknowledges before its disk records the commit. A step with no quote doesn't, as every range makes a claim after an override. A damaged log shows nothing, and stays. `models/lineage.pml` has the rule, and fails without the condition (`OUTLIVED`).
 
 **Cost.** None beyond LOG-21's, which stays for a disk with anything unconfirmed. That is usual if its node was killed under load. Status then names two histories from the moment that it returns,
 and the log waits if another replica restarts before an operator has chosen. That breaks no promise: two of its three replicas have then failed, nothing is lost, and status gives the next step.
+To abandon the earlier side once more keeps the events of both, since it then hands its own over ([LOG-31](LOG-31-abandoned-nodes-elect-a-second-leader.md)).
+The disk also waits if its node has no vote in the running log ([LOG-34](LOG-34-a-survivor-joins-the-abandoned-log.md)), or if an earlier release leads that.
 
-The twin's confirmation is taken as final. If the twin then lost every disk before this region was rebuilt from it, the files that are set aside have the last copy, and status doesn't name them. That takes the loss of a whole region on top of a lost disk in the other, which is more than the promises assume.
+A confirmation doesn't count once the running log says that the twin has been rebuilt from it since (`Ancestry.twin_rebuilt_at`). Otherwise it is taken as final.
+If the twin loses it in another way, as by a restore, or only after the disk has rejoined, and this region has not been rebuilt by then, the files that are set aside have the last copy, and status doesn't name them. That takes the loss of a whole region on top of a lost disk in the other.
 
 **Tests.** In internal/log/shard, `TestALogOutlastsARestartBesideAnOldDiskFromAnOverride`, `TestAnOldDiskFromAnOverrideRejoinsIfAllThatItTookHasCrossed`, and `TestAnOldDiskFromAnOverrideDoesNotWipeTheLog` as it first was.
-`TestAnOldDiskFromAnOverrideKeepsWhatNeverCrossed` fails if either half of the condition is taken out.
+`TestAnOldDiskFromAnOverrideKeepsWhatNeverCrossed` fails if either half of the condition is taken out. `TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed` and `TestAnOldDiskFromAnOverrideInheritsTheLogOnASecondAbandon` show the rest.

@@ -73,6 +73,8 @@ type Machine interface {
 	Standing() quorumpb.Standing
 	// RebuiltAt returns the commit time at which an operator last had this log or its twin refilled, or zero.
 	RebuiltAt() int64
+	// TwinRebuiltAt is the same for the twin alone.
+	TwinRebuiltAt() int64
 	// MustCross reports whether an entry holds anything that a client is promised, and that the twin is to get.
 	MustCross(data []byte) bool
 	// Crossed reports whether the twin has confirmed every such entry that is applied.
@@ -391,7 +393,8 @@ func (g *Group) send(node string, e *quorumpb.Envelope) {
 		e.Leads = status.GetTerm()
 	}
 	if e.Standing = g.standing(); e.GetRaft() == nil && e.GetRollCall() == nil {
-		e.Ancestry = &quorumpb.Ancestry{Starts: g.ancestry.encode(), Applied: g.applied, RebuiltAt: g.machine.RebuiltAt()}
+		e.Ancestry = &quorumpb.Ancestry{Starts: g.ancestry.encode(), Applied: g.applied, RebuiltAt: g.machine.RebuiltAt(),
+			TwinRebuiltAt: g.machine.TwinRebuiltAt(), ReceiverVotes: slices.Contains(g.roster.nodes(true), node)}
 	}
 	g.env.Send(g.env.Self().At(node), e)
 }

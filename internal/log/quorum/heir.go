@@ -44,7 +44,7 @@ func (g *Group) owes(theirs rival) bool {
 // running does so only for another that is, and not if an operator has since chosen it by a rebuild.
 func (g *Group) displacedBy(theirs rival) bool {
 	if g.running() {
-		return theirs.leads != 0 && theirs.standing >= quorumpb.Standing_STANDING_PAIRED && theirs.rebuiltAt >= g.machine.RebuiltAt()
+		return theirs.leads != 0 && theirs.standing >= quorumpb.Standing_STANDING_PAIRED && theirs.said.GetRebuiltAt() >= g.machine.RebuiltAt()
 	}
 	return g.inForce(theirs) && (g.heir == nil || theirs.Term >= g.heir.Term)
 }

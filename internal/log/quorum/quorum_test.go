@@ -41,6 +41,7 @@ func (d *diary) MustCross([]byte) bool       { return true }
 func (d *diary) Crossed() bool               { return false }
 func (d *diary) Bequeaths() bool             { return true }
 func (d *diary) StrandsReaders() bool        { return d.strands }
+func (d *diary) TwinRebuiltAt() int64        { return 0 }
 func (d *diary) RebuiltAt() int64            { return 0 }
 func (d *diary) Standing() quorumpb.Standing { return quorumpb.Standing_STANDING_PAIRED }
 

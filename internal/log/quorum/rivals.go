@@ -24,10 +24,10 @@ import (
 // rival is the last that a replica of another lineage said.
 type rival struct {
 	wal.Lineage
-	leads     uint64 // the term, or zero
-	standing  quorumpb.Standing
-	heard     time.Duration
-	rebuiltAt int64 // zero if it didn't say
+	leads    uint64 // the term, or zero
+	standing quorumpb.Standing
+	heard    time.Duration
+	said     *quorumpb.Ancestry // nil if it didn't
 }
 
 // chosenOver reports whether an operator has put the rival's log in the place of one of that lineage.
@@ -52,7 +52,7 @@ func (g *Group) standing() quorumpb.Standing {
 func (g *Group) sameLineage(from string, e *quorumpb.Envelope) bool {
 	in := e.Lineage
 	theirs := rival{wal.Lineage{Term: in.GetTerm(), Parent: in.GetParent(), Overrides: in.GetOverrides(),
-		Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}, e.Leads, e.Standing, g.env.Uptime(), e.Ancestry.GetRebuiltAt()}
+		Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}, e.Leads, e.Standing, g.env.Uptime(), e.Ancestry}
 	if theirs.Term != g.log.State().Lineage.Term && theirs.Term <= maxTerm {
 		g.rivals[from] = theirs
 		g.meet(from, theirs)
@@ -77,7 +77,7 @@ func (g *Group) meet(from string, theirs rival) {
 		}
 	case g.running() || g.heir != nil: // no other stranger's word ends a log that is running
 	case theirs.Term < state.Lineage.Term:
-		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && (blank && g.inForce(theirs) || g.outlivedBy(theirs) && g.dispensable()) {
+		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && (blank && g.inForce(theirs) || g.outlivedBy(theirs) && g.dispensable(theirs)) {
 			g.giveWay(wal.State{Lineage: theirs.Lineage})
 		}
 	case !g.astrayOf(theirs.Lineage):
@@ -105,16 +105,18 @@ func (g *Group) astrayOf(later wal.Lineage) bool {
 
 // outlivedBy reports whether this log is an override that never got back to its full number of disks, while the
 // log that it replaced has been elected again since, and runs. That took this node's pledge, on another disk.
+// A log in which this node has no vote may have run beside this one instead, and this node's ranges couldn't tell their commit times apart.
 func (g *Group) outlivedBy(earlier rival) bool {
 	ours := g.log.State().Lineage
 	short := ours.Overrides > earlier.Overrides && g.VoterNodes() < plan.Copies
-	return short && ours.Parent == earlier.Term && earlier.leads/eraTerms > ours.Fork.Term/eraTerms
+	return short && ours.Parent == earlier.Term && earlier.leads/eraTerms > ours.Fork.Term/eraTerms && earlier.said.GetReceiverVotes()
 }
 
 // dispensable reports whether the twin has all that this log may have acknowledged. That takes
 // in the entries that are not applied, since the disk is the last to hear of a commit.
-func (g *Group) dispensable() bool {
-	if g.log.Damaged() || !g.machine.Crossed() {
+// A twin that has since been rebuilt from the earlier log may have lost what it confirmed.
+func (g *Group) dispensable(earlier rival) bool {
+	if earlier.said.GetTwinRebuiltAt() > g.machine.TwinRebuiltAt() || g.log.Damaged() || !g.machine.Crossed() {
 		return false
 	}
 	for index := g.applied + 1; index <= g.log.Last().Index; index++ {

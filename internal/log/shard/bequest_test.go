@@ -156,3 +156,27 @@ func TestEventsThatAreTooOldToBeHandedOverAreCountedAndKept(t *testing.T) {
 		t.Fatalf("status says that %d events are left out, and the files %v are kept", left, w.abandoned[0].astrayFiles())
 	}
 }
+
+// The two logs have the same commit times. Had the survivor joined the other, its ranges would have gone on from theirs, without events 0 to 9.
+func TestASurvivorThatRestartsDoesNotJoinTheAbandonedLog(t *testing.T) {
+	w := newTwoLogs(t, 1, false)
+	c, override := w.survivor, w.survivor.group.Lineage()
+	w.sendTo(w.abandoned, span("s", 0, 10))
+	w.Run(3 * time.Second)
+	read := c.ledger.closed
+	w.swap(c, c.disk)
+	w.place("a", "b", "c", "d")
+	w.apart = false
+	if w.Run(10 * time.Second); c.group.Lineage() != override {
+		t.Fatalf("it has joined the abandoned log; that would notice its ranges: %v", c.history.lacks(read))
+	}
+	w.wantLaterHistory(w.abandoned[0], "c")
+
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+	}
+	w.goOnAlone(c)
+	w.restartAbandoned()
+	w.awaitOneLog()
+	w.wantInWest(10)
+}

@@ -341,6 +341,42 @@ func TestAnOldDiskFromAnOverrideRejoinsIfAllThatItTookHasCrossed(t *testing.T) {
 	w.wantInWest(10)
 }
 
+// The twin confirmed the events, lost them with its disks, and is refilled from the log that never had them.
+func TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed(t *testing.T) {
+	w := newTwins(t, 1)
+	a, c := w.returnFromAnOverride(func() {
+		w.send(east, []event.Span{span("s", 0, 10)})
+		w.Run(3 * time.Second)
+	}, func() {
+		w.wipe(west)
+		w.refill(west)
+	})
+	if len(c.astrayFiles()) > 0 {
+		t.Fatal("the last copy of acknowledged events was set aside, with no word from an operator")
+	}
+	w.wantLaterHistory(a, "c")
+}
+
+// The runbook's way to keep the events of both sides.
+func TestAnOldDiskFromAnOverrideInheritsTheLogOnASecondAbandon(t *testing.T) {
+	w := newTwins(t, 1)
+	w.cut = true
+	a, c := w.returnFromAnOverride(func() { w.send(east, []event.Span{span("s", 0, 10)}) })
+	b := w.nodes[east][1]
+	w.send(east, []event.Span{span("s", 10, 20)})
+	w.kill(a)
+	w.kill(b)
+	w.kill(c)
+	w.goOnAlone(c)
+	w.start(a)
+	w.start(b)
+	w.awaitVote(a)
+	w.awaitVote(b)
+	w.cut = false
+	w.settle()
+	w.wantEachOnce(20)
+}
+
 // commitStep puts a step in the east's log, past the fence.
 func (w *twins) commitStep(body string) {
 	l := w.leader(east)
@@ -352,7 +388,7 @@ func (w *twins) commitStep(body string) {
 }
 
 // returnFromAnOverride has c go on alone, and the east then do without that disk, which comes back.
-func (w *twins) returnFromAnOverride(alone func()) (a, c *testNode) {
+func (w *twins) returnFromAnOverride(alone func(), meanwhile ...func()) (a, c *testNode) {
 	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
 	w.Run(time.Second)
 	for _, n := range w.nodes[east] {
@@ -364,6 +400,9 @@ func (w *twins) returnFromAnOverride(alone func()) (a, c *testNode) {
 	w.start(a)
 	w.start(b)
 	w.awaitVote(c)
+	for _, do := range meanwhile {
+		do()
+	}
 	w.swap(c, old)
 	w.Run(5 * time.Second)
 	return a, c

@@ -382,6 +382,9 @@ func (s *Shard) Standing() quorumpb.Standing {
 // RebuiltAt implements quorum.Machine.
 func (s *Shard) RebuiltAt() int64 { return lastRebuild(s.ledger.pairing) }
 
+// TwinRebuiltAt implements quorum.Machine.
+func (s *Shard) TwinRebuiltAt() int64 { return s.ledger.pairing.GetTwinRebuiltAt() }
+
 // StrandsReaders implements quorum.Machine. In a region of three, this node has its own copy of every range.
 func (s *Shard) StrandsReaders() bool {
 	return len(s.view.Local.Members) > plan.Copies && s.ranges.Strands(s.history.Extent(), s.env.Uptime())

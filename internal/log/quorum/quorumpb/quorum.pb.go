@@ -446,7 +446,11 @@ type Ancestry struct {
 	Starts  []*TermStart           `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
 	Applied uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
 	// See Machine.RebuiltAt.
-	RebuiltAt     int64 `protobuf:"varint,3,opt,name=rebuilt_at,json=rebuiltAt,proto3" json:"rebuilt_at,omitempty"`
+	RebuiltAt int64 `protobuf:"varint,3,opt,name=rebuilt_at,json=rebuiltAt,proto3" json:"rebuilt_at,omitempty"`
+	// See Machine.TwinRebuiltAt.
+	TwinRebuiltAt int64 `protobuf:"varint,4,opt,name=twin_rebuilt_at,json=twinRebuiltAt,proto3" json:"twin_rebuilt_at,omitempty"`
+	// The receiver's node has a vote in the sender's roster.
+	ReceiverVotes bool `protobuf:"varint,5,opt,name=receiver_votes,json=receiverVotes,proto3" json:"receiver_votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +504,20 @@ func (x *Ancestry) GetRebuiltAt() int64 {
 		return x.RebuiltAt
 	}
 	return 0
+}
+
+func (x *Ancestry) GetTwinRebuiltAt() int64 {
+	if x != nil {
+		return x.TwinRebuiltAt
+	}
+	return 0
+}
+
+func (x *Ancestry) GetReceiverVotes() bool {
+	if x != nil {
+		return x.ReceiverVotes
+	}
+	return false
 }
 
 type TermStart struct {
@@ -1006,12 +1024,14 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tfork_term\x18\x03 \x01(\x04R\bforkTerm\x12\x1d\n" +
 	"\n" +
 	"fork_index\x18\x04 \x01(\x04R\tforkIndex\x12\x16\n" +
-	"\x06parent\x18\x05 \x01(\x04R\x06parent\"x\n" +
+	"\x06parent\x18\x05 \x01(\x04R\x06parent\"\xc7\x01\n" +
 	"\bAncestry\x123\n" +
 	"\x06starts\x18\x01 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1d\n" +
 	"\n" +
-	"rebuilt_at\x18\x03 \x01(\x03R\trebuiltAt\"5\n" +
+	"rebuilt_at\x18\x03 \x01(\x03R\trebuiltAt\x12&\n" +
+	"\x0ftwin_rebuilt_at\x18\x04 \x01(\x03R\rtwinRebuiltAt\x12%\n" +
+	"\x0ereceiver_votes\x18\x05 \x01(\bR\rreceiverVotes\"5\n" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x17\n" +
