@@ -21,4 +21,6 @@ Taking the events all the same would count resent ones twice, for good.
 **Prices** that only those disks held do join the history, at any age, by [LOG-23](LOG-23-old-disks-vouch-for-the-history.md). They keep their commit times, so a cursor that has passed those doesn't get them. A new scan does.
 The cursor can't wait for disks that may never return. Nor can a sink be given them later: it has written the same cells under later epochs, and is promised both to miss nothing and never to go back (P65). A plain scan could give them out of order, and every reader would then have to drop them as a sink must.
 
-**Tests.** `TestWhatDisksHeldThroughALongAbsenceReachesTheTwin`, and `TestACursorGetsThePricesOfDisksThatReturn` in internal/harness/sim.
+**Abandoned nodes** that [went on by themselves](LOG-31-abandoned-nodes-elect-a-second-leader.md) hand their events over as a resend, so the same limit holds for those. Each replica hands over its own copy, and status counts each.
+
+**Tests.** `TestWhatDisksHeldThroughALongAbsenceReachesTheTwin`, `TestWhatAbandonedNodesAcknowledgedCountsAtAnyAge`, and `TestACursorGetsThePricesOfDisksThatReturn` in internal/harness/sim.

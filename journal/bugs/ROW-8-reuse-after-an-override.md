@@ -14,8 +14,10 @@
 
 **What is left.** In the first row, a changed event whose time lies within the first batch's is dropped by the twin, and so by the rebuild, though it was acknowledged. Status reports the clash.
 `TestAChangedEventCountsThoughTheTwinHasTrimmedItsFirstVersion` shows it.
+If abandoned nodes [go on by themselves](LOG-31-abandoned-nodes-elect-a-second-leader.md), and each side acknowledges its own version of an identity, only the survivor's counts: the other is handed over as a resend, and refused. No fix has been tried for that.
+`TestBothVersionsCountOfAnIdentityThatTheTwoSidesAcknowledged` shows it.
 
-**Why.** Take a first batch that differs from the second in its fifth event alone, and another that differs in its sixth. The twin has 32 bits of either, which don't tell which, and the region that lost the batch has nothing.
+**Why.** In the first case, take a first batch that differs from the second in its fifth event alone, and another that differs in its sixth. The twin has 32 bits of either, which don't tell which, and the region that lost the batch has nothing.
 Whatever the twin does, in one of the runs it drops a changed event or counts an unchanged one twice. The unchanged ones keep the rule that one identity is one event, so they come first.
 The region can't refuse in time either: in a cut it doesn't know what it has lost, and must take resends. Only a hash of every event, kept for `--max-age`, would tell, and the identities take 10 bytes for a whole batch.
 A second, weighted digest would find one changed event in a batch, and not two. To keep the twin's log for `--max-age` while a replica of the other region is away is that hash by another name, and would let one dead node fill the disks again, as in [LOAD-1](LOAD-1-dead-node-stops-trimming.md).

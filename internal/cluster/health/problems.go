@@ -354,7 +354,7 @@ func (a *assessment) checkStrangers() {
 // checkClashes leaves the verdict alone: the fault is a sender's, and the count never falls.
 func (a *assessment) checkClashes() {
 	if clashed, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.IdentityClashes > 0 }); clashed != nil {
-		a.add(notice, fmt.Sprintf("%d identities were used for different events in the two regions, and both were counted: %s", a.status.IdentityClashes, clashed[0].LastClash),
+		a.add(notice, fmt.Sprintf("%d identities were used for different events in the two regions, and both were counted unless `region abandon` came between them: %s", a.status.IdentityClashes, clashed[0].LastClash),
 			"fix the sender: a source must never use a seq for two events")
 	}
 }

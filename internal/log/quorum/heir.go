@@ -32,12 +32,22 @@ type succession struct {
 }
 
 // owes reports whether a rival is an override of this log, which may have acknowledged entries since. Unless it is
-// running, that took a unanimous election after the fork. The fork of a further override doesn't show whether there was one.
+// running, that took a unanimous election after the fork.
 func (g *Group) owes(theirs rival) bool {
 	ours := g.log.State().Lineage
 	overridden := theirs.Term > ours.Term && theirs.Overrides > 0 && theirs.Fork.Index != 0 && theirs.chosenOver(ours) && g.astrayOf(theirs.Lineage)
-	wentOn := g.running() || g.heir != nil || theirs.Parent != ours.Term || g.log.Last().Term/eraTerms > theirs.Fork.Term/eraTerms
+	wentOn := g.running() || g.heir != nil || g.electedSince(theirs)
 	return overridden && wentOn && g.machine.Standing() >= quorumpb.Standing_STANDING_PAIRED && g.machine.Bequeaths()
+}
+
+// electedSince reports whether this log may have had one that an override knows nothing of. The fork of a further override
+// doesn't show that, but its ancestry may. An old disk that stood aside for nothing would keep that log from electing a leader.
+func (g *Group) electedSince(theirs rival) bool {
+	era := g.log.Last().Term / eraTerms
+	if theirs.Parent == g.log.State().Lineage.Term {
+		return era > theirs.Fork.Term/eraTerms
+	}
+	return !slices.ContainsFunc(decodeAncestry(theirs.said.GetStarts()), func(start wal.ID) bool { return start.Term/eraTerms == era })
 }
 
 // displacedBy reports whether this replica should stand aside for an override that it owes. A log that is

@@ -125,6 +125,40 @@ func TestTheTwinGetsAllThatTwoLogsAcknowledgedBesideEachOther(t *testing.T) {
 	}
 }
 
+// The twin has gone on along the abandoned side, to a commit time that the survivor has too. In the cut that follows, a leader changes.
+func TestTheTwinGetsWhatItPassedOverThoughALeaderChanges(t *testing.T) {
+	t.Parallel()
+	restartLeader := func(w *twoLogs, region event.Region) {
+		leader := w.leader(region).env.Self()
+		n := w.nodes[region][slices.IndexFunc(w.nodes[region], func(n *testNode) bool { return n.addr == leader })]
+		w.swap(n, n.disk)
+	}
+	for name, change := range map[string]func(w *twoLogs){
+		"the twin's":     func(w *twoLogs) { restartLeader(w, west) },
+		"the survivor's": func(w *twoLogs) { restartLeader(w, east) },
+	} {
+		for _, seed := range []uint64{1, 8} {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				w := newTwoLogs(t, seed, false)
+				w.survivorCut = true
+				for from := 0; from < 20; from += 2 {
+					w.sendTo([]*testNode{w.survivor}, span("s", from, from+1))
+					w.sendTo(w.abandoned, span("s", from+1, from+2))
+					w.Run(500 * time.Millisecond)
+				}
+				w.Run(time.Duration(w.Rand.IntN(1000)) * time.Millisecond)
+				w.cut = true
+				w.awaitOneLog()
+				change(w)
+				w.place("a", "b", "c", "d")
+				w.Run(5 * time.Second)
+				w.cut, w.survivorCut = false, false
+				w.wantInWest(20)
+			})
+		}
+	}
+}
+
 func TestAbandonedNodesKeepTheirLogIfTheSurvivorIsLostBeforeItHasTheirEvents(t *testing.T) {
 	w := newTwoLogs(t, 1, true)
 	w.sendTo(w.abandoned, span("s", 0, 10))
@@ -178,5 +212,41 @@ func TestASurvivorThatRestartsDoesNotJoinTheAbandonedLog(t *testing.T) {
 	w.goOnAlone(c)
 	w.restartAbandoned()
 	w.awaitOneLog()
+	w.wantInWest(10)
+}
+
+// The region restarts with one node on a disk from before two overrides. It never went on by itself, and the log can have no leader without it.
+func TestADiskFromBeforeTwoOverridesDoesNotHoldUpARestart(t *testing.T) {
+	w := newTwins(t, 1)
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.Run(time.Second)
+	w.kill(c)
+	w.cut = true
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.kill(a)
+	w.kill(b)
+	w.cut = false
+	w.goOnAlone(c)
+	w.kill(c)
+	w.goOnAlone(c)
+	old := w.swap(a, vfs.NewMem())
+	w.swap(b, vfs.NewMem())
+	w.awaitVote(a)
+	w.awaitVote(b)
+	w.Run(time.Second)
+	w.swap(a, old)
+	w.restart(east)
+	w.leader(east)
+}
+
+// No replica leads when they meet, so only their era shows that they went on.
+func TestAbandonedNodesThatWentOnHandOverToAFurtherOverride(t *testing.T) {
+	w := newTwoLogs(t, 1, true)
+	w.sendTo(w.abandoned, span("s", 0, 10))
+	w.kill(w.survivor)
+	w.goOnAlone(w.survivor)
+	w.restartAbandoned()
+	w.awaitOneLog()
+	w.cut = false
 	w.wantInWest(10)
 }

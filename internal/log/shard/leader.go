@@ -115,6 +115,7 @@ func newLeader(s *Shard) *leader {
 	l.reconciler = reconciler{Shard: s, entryAt: l.entryAt, inbox: &l.inbox}
 	l.fence = fence{Shard: s, leases: lease.NewTable(s.ledger.region, s.Cluster, s.ledger.ownership.Snapshot()), zonesAt: l.tip.closed, stepped: map[uint32]event.Millis{}}
 	l.budgets, l.checks, l.inheriting = newAccountant(s), l.newChecks(), map[string]bool{}
+	l.recallSide()
 	l.renewSupport()
 	s.env.Logger().Info("leading the log")
 	s.env.After(0, l.tick)
@@ -300,6 +301,7 @@ func (l *leader) commit() {
 	l.spareIdentities(p)
 	l.recordOwed(p)
 	l.recordContest(p)
+	l.recordSide(p)
 	l.recordRelease(p)
 	if err := l.settleDoubt(p); err != nil {
 		l.group.Stop(err)

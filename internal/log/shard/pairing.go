@@ -186,7 +186,7 @@ func (l *leader) adopt(p *proposal) {
 		p.Pairing.MendedAt = p.Closed
 	}
 	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, 0, 0, 0
-	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinOwes, p.Pairing.TwinSettled = 0, nil, nil
+	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinOwes, p.Pairing.TwinSettled, p.Pairing.TwinSide = 0, nil, nil, nil
 	p.Pairing.TwinTermFloor, p.Pairing.TwinTermLeadMs, p.Pairing.LeftOut = 0, 0, 0
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
 	l.change().TwinRebuilt, l.stranded = true, false

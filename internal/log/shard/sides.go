@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -42,10 +45,30 @@ func (l *leader) noteSide(s *shardpb.Shipment) {
 	}
 }
 
+// recordSide puts that in the first entry that could move the position, for the next leader.
+// If it is ahead of the position, nothing is hidden: a side ships only once it has heard of the other.
+func (l *leader) recordSide(p *proposal) {
+	var side *shardpb.Along
+	if l.along != nil {
+		side = &shardpb.Along{OverrideEra: l.along.OverrideEra}
+	}
+	if is := cmp.Or(p.Pairing, l.tip.pairing); !proto.Equal(side, is.TwinSide) {
+		p.Pairing = proto.CloneOf(is)
+		p.Pairing.TwinSide = side
+	}
+}
+
+// recallSide is for a new leader.
+func (l *leader) recallSide() {
+	if side := l.tip.pairing.GetTwinSide(); side != nil {
+		l.along = &shardpb.Along{Received: int64(l.received), OverrideEra: side.OverrideEra}
+	}
+}
+
 // hearSide starts a doubt if the twin has gone on along another side, before any entry of its can pass that off as a confirmation.
 func (l *leader) hearSide(along *shardpb.Along) {
 	p := l.tip.pairing
-	if along != nil && along.OverrideEra != p.OverrideEra && along.Received >= p.OverriddenAt && l.twinHasSaid && p.Era == l.group.Era() {
+	if along != nil && along.OverrideEra != p.OverrideEra && along.Received >= p.OverriddenAt && !l.newlyOverridden() {
 		l.foreignAt = max(l.foreignAt, event.Millis(along.Received))
 		l.twinHas = max(l.twinHas, l.foreignAt)
 	}

@@ -870,6 +870,8 @@ type Pairing struct {
 	TwinOwes *Stretch `protobuf:"bytes,81,opt,name=twin_owes,json=twinOwes,proto3" json:"twin_owes,omitempty"`
 	// Commit times at which abandoned replicas were running too, so that a range's position may be in their log. From cluster version 3.
 	Contested *Stretch `protobuf:"bytes,160,opt,name=contested,proto3" json:"contested,omitempty"`
+	// The side of an override from which the twin's log was last received, without the position. From cluster version 3.
+	TwinSide *Along `protobuf:"bytes,161,opt,name=twin_side,json=twinSide,proto3" json:"twin_side,omitempty"`
 	// Set once the twin has passed over steps: see shard/stepsagain.go.
 	Copied *Copied `protobuf:"bytes,82,opt,name=copied,proto3" json:"copied,omitempty"`
 	// The eras of the latest doubt that have steps, and those that the twin was heard to have settled. A greeting may leave them out.
@@ -1120,6 +1122,13 @@ func (x *Pairing) GetTwinOwes() *Stretch {
 func (x *Pairing) GetContested() *Stretch {
 	if x != nil {
 		return x.Contested
+	}
+	return nil
+}
+
+func (x *Pairing) GetTwinSide() *Along {
+	if x != nil {
+		return x.TwinSide
 	}
 	return nil
 }
@@ -3097,7 +3106,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xcd\f\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\x83\r\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -3133,7 +3142,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x12twin_repeats_until\x18# \x01(\x03R\x10twinRepeatsUntil\x12#\n" +
 	"\rrepeats_after\x18P \x01(\x03R\frepeatsAfter\x125\n" +
 	"\ttwin_owes\x18Q \x01(\v2\x18.twinsurge.shard.StretchR\btwinOwes\x127\n" +
-	"\tcontested\x18\xa0\x01 \x01(\v2\x18.twinsurge.shard.StretchR\tcontested\x12/\n" +
+	"\tcontested\x18\xa0\x01 \x01(\v2\x18.twinsurge.shard.StretchR\tcontested\x124\n" +
+	"\ttwin_side\x18\xa1\x01 \x01(\v2\x16.twinsurge.shard.AlongR\btwinSide\x12/\n" +
 	"\x06copied\x18R \x01(\v2\x17.twinsurge.shard.CopiedR\x06copied\x123\n" +
 	"\n" +
 	"doubt_eras\x18S \x03(\v2\x14.twinsurge.shard.EraR\tdoubtEras\x127\n" +
@@ -3400,44 +3410,45 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	1,  // 14: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
 	13, // 15: twinsurge.shard.Pairing.twin_owes:type_name -> twinsurge.shard.Stretch
 	13, // 16: twinsurge.shard.Pairing.contested:type_name -> twinsurge.shard.Stretch
-	12, // 17: twinsurge.shard.Pairing.copied:type_name -> twinsurge.shard.Copied
-	11, // 18: twinsurge.shard.Pairing.doubt_eras:type_name -> twinsurge.shard.Era
-	11, // 19: twinsurge.shard.Pairing.twin_settled:type_name -> twinsurge.shard.Era
-	13, // 20: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
-	10, // 21: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	33, // 22: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	34, // 23: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	35, // 24: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	7,  // 25: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	15, // 26: twinsurge.shard.Greeting.along:type_name -> twinsurge.shard.Along
-	14, // 27: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	17, // 28: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	18, // 29: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	32, // 30: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	31, // 31: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	14, // 32: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	14, // 33: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	36, // 34: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	32, // 35: twinsurge.shard.Bequest.register:type_name -> twinsurge.register.Records
-	16, // 36: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	19, // 37: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	20, // 38: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	34, // 39: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	35, // 40: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	10, // 41: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	37, // 42: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	30, // 43: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	32, // 44: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	8,  // 45: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 46: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	27, // 47: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	38, // 48: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	39, // 49: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	15, // 17: twinsurge.shard.Pairing.twin_side:type_name -> twinsurge.shard.Along
+	12, // 18: twinsurge.shard.Pairing.copied:type_name -> twinsurge.shard.Copied
+	11, // 19: twinsurge.shard.Pairing.doubt_eras:type_name -> twinsurge.shard.Era
+	11, // 20: twinsurge.shard.Pairing.twin_settled:type_name -> twinsurge.shard.Era
+	13, // 21: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
+	10, // 22: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	33, // 23: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	34, // 24: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	35, // 25: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	7,  // 26: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	15, // 27: twinsurge.shard.Greeting.along:type_name -> twinsurge.shard.Along
+	14, // 28: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	17, // 29: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	18, // 30: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	32, // 31: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	31, // 32: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	14, // 33: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	14, // 34: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	36, // 35: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	32, // 36: twinsurge.shard.Bequest.register:type_name -> twinsurge.register.Records
+	16, // 37: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	19, // 38: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	20, // 39: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	34, // 40: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	35, // 41: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	10, // 42: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	37, // 43: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	30, // 44: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	32, // 45: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	8,  // 46: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 47: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	27, // 48: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	38, // 49: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	39, // 50: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
