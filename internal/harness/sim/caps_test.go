@@ -240,6 +240,25 @@ func TestAHolderThatWasPausedWithItsLogPublishesNothingAboveACap(t *testing.T) {
 	})
 }
 
+// The pause comes just after log shard 0 has let a step pass. No read gives that step, but streams are sent all that is committed.
+func TestAStepThatAPauseOvertookIsNotPublishedAboveACap(t *testing.T) {
+	showBug(t, "PROM-12", "after the cap was due", twoLogsThatPause, crowdedBesideTheCaps(func(r *run, east *region, cell event.Cell) {
+		r.pass(2 * time.Second)
+		for r.Now()%board.Tick != 30 { // just before the holder's tick
+			r.pass(ms)
+		}
+		east.leaderOf(1).Stall(actor.Log, 50*ms) // so that the step is waiting there
+		r.pass(40 * ms)
+		made := east.published(cell, 0)
+		east.pauseLog(1)
+		east.acknowledge(capOrder(1))
+		r.pass(12 * time.Second)
+		if p := east.publications(cell, 0)[len(made)]; p.Value > rule.Par {
+			r.fail(fmt.Errorf("%v was committed after the cap was due", p.Value))
+		}
+	}))
+}
+
 // The price has to climb meanwhile, and every read is confirmed as a gateway would have it.
 func TestASurgeIsConfirmedByWayOfAFollowerOfTheCaps(t *testing.T) {
 	for _, way := range []struct{ out, in bool }{{true, true}, {false, true}, {true, false}} {
@@ -312,7 +331,13 @@ func TestAPriceClimbsThoughTheCapsAreSlowToBeConfirmed(t *testing.T) {
 
 // besideTheCaps gives a script a cell that has just been crowded. Its lease is in log shard 1, on one of whose nodes it is held.
 func besideTheCaps(t *testing.T, seeds uint64, script func(r *run, east *region, cell event.Cell)) {
-	scenario(t, seeds, func(s *shape) { calmRegions(6, 12)(s); s.cluster.Shards, s.pauses = 2, true }, func(r *run, east, _ *region) {
+	scenario(t, seeds, twoLogsThatPause, crowdedBesideTheCaps(script))
+}
+
+func twoLogsThatPause(s *shape) { calmRegions(6, 12)(s); s.cluster.Shards, s.pauses = 2, true }
+
+func crowdedBesideTheCaps(script func(r *run, east *region, cell event.Cell)) func(r *run, east, _ *region) {
+	return func(r *run, east, _ *region) {
 		r.prices = audit.NewPrices(1000) // as in steered
 		cells, release := east.holdStill()
 		defer release()
@@ -321,7 +346,7 @@ func besideTheCaps(t *testing.T, seeds uint64, script func(r *run, east *region,
 		})]
 		r.crowd(east, cell, event.RideRequest)
 		script(r, east, cell)
-	})
+	}
 }
 
 func (g *region) pauseLog(s event.Shard) {

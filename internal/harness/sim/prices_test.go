@@ -156,7 +156,7 @@ func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
 // valueBefore follows the history from the last price that was read, as no read may give one that was made just before a handover.
 func (g *region) valueBefore(got, last board.Publication) rule.Tenths {
 	value, version := last.Value, last.Version
-	if got.Version > version+1 {
+	if got.Epoch != last.Epoch && got.Version > version+1 {
 		for _, p := range g.publications(got.Cell, 0) {
 			if p.Version == version+1 && p.Version < got.Version && p.Previous == value {
 				value, version = p.Value, p.Version
