@@ -7,8 +7,21 @@ A third client's share is two thirds of what is free, so it shrinks with each ro
 
 **Cause.** The maker's charges lapse, so it gets two thirds of what is left again. The keeper is charged for all of them, but an event for a known cell is never refused.
 
-**Tried.** Nothing yet.
+**Tried.** [A patch](SEC-11-two-clients-hoard-cells.patch) refuses all new events of a client that holds more than a fixed part of the room, so that its cells leave.
+It ran in the test's story for 90 minutes, with cells that leave 20 minutes after their last event.
 
-**To try.** Refuse a client that is far past its share of `cells` its events for known cells too, so that they leave. An honest client must never get there, though the survey can charge it double, and its share shrinks as others add cells.
+| the keeper is refused above | most cells held, of 6,000 |
+|---|---|
+| 80%, the share of one client that sends to both regions | 5,680 |
+| 67%, the share of one that sends to one region | 5,560 |
+
+Both are over the test's 5,400. The cells did then leave, and the two began again. It fails for two reasons:
+
+- The refusal comes too late. The keeper is charged for the time since a cell's last event, so its charge trails what it keeps, and the maker goes on until the cells have left.
+- An honest client can't be told from the keeper. One that has its four fifths holds more than that once a cut heals or the room shrinks, and a busy service is charged for the cells that a quiet one makes.
+  It would be refused the events of every cell that it has, which [the guide](../../docs/guides/sizing.md#budgets) rules out. That is worse than the bug, which refuses only new cells.
+
+**To try.** Keep a cell on its maker's account for as long as it stays. That refuses no event for a known cell. But the samples would need owners that outlast a leader,
+and a keeper could then have an honest maker refused in its place, as in SEC-7.
 
 **Shown by** `TestOneClientKeepsNoMoreThanItsShareOfAnothersCellsAlive` in internal/log/shard.
