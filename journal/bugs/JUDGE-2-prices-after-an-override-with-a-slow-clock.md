@@ -29,6 +29,7 @@ If the twin is rebuilt first, those pages bring the copies back. The history giv
 **Tickets.** The twin's leader at first remembered which doubt it had answered. A new leader, a late probe or an unasked receipt got round that. The deafness of [LOG-31](LOG-31-abandoned-nodes-elect-a-second-leader.md) covers only a second.
 Now a shipment bears the ticket of the last receipt, and is refused unless that is the current one. The ticket changes with the twin's leader, and whenever another leader probes.
 A log in doubt goes only by a ticket that was made since its own probe, by a leader that has committed since hearing it, and so is not deposed.
+A twin that is being refilled commits only what it is shipped, and was at first believed without that. It now calls the roll of its voters, and names the prober only once they have answered.
 A history that is gone can't learn a new ticket, and a living one gets it with the refusal. So nothing is stored, and no two histories have to be ordered, which eras can't do: an older one may return.
 
 **The lists.** A forgotten era can't count as unshipped either: if another history had shipped its steps, they would come twice and take a price back. So none is forgotten.
@@ -43,11 +44,14 @@ The new timing also gave `TestReplicasThatStartTogetherElectPromptly` a story in
 **Cost.** A field in the witness's answer, and from cluster version 3 one in an entry, three in `Pairing`, one in a shipment and two in a receipt. With a witness, a survivor gives no prices for as long as its clock is slow by, again under each new leader in the cut, unless the operator resumes.
 If any step was passed over, the steps of that cut are in the log twice, and no new one is taken while they are copied.
 After a start of a whole region, shipping waits for one more probe, some 200 ms. What is on its way is sent again when a new leader probes.
+That shows only on a narrow link: at 512 KiB a second, 60% full, a change of both leaders left the twin 5.3 s behind in a simulation, and 2.1 s without tickets. A change of one left it under 1.5 s behind either way.
 Each start in which a region prices before it hears its twin adds some 20 bytes to every `Pairing` that either logs: its own until its next doubt, the twin's until a rebuild.
 
 **What it leaves.** After a resume, the twin's history gains publications at times that it had called whole in the cut. That is LOG-3, and has no fix for the same reason.
-A twin that is being refilled commits only what it is shipped, so its leader is believed without showing that it still leads.
+Each log's twin holds its watermark on its own. If one log is still cut off when another shows the loss, status asks for the rebuild while the twin's reads are past events of the first that they lack.
+That is LOG-3 as well, since for that log the cut has not ended, and it lies between an abandon and its rebuild, which P7 excepts. No test scripts it. `abandon_with_slow_clocks` asks for more, and meets it by timing.
+A second leader of the same log that goes on probing can keep one in doubt from shipping, as the twin's echo names only the last that it heard. A deposed leader steps down, and one from before an override is not heeded, so that lasts only while two copies of a log both have a majority.
 
 **The simulator** excused a publication that was dated before its region gave up data. It now goes by the true time at which that was first proposed, too.
 
-**Tests.** internal/harness/sim/slow_override_test.go, with `TestPricesOutlastAnyNumberOfRestartsInOneDoubt` and the four `TestLateShipmentsHideNoPrices…`; in internal/log/shard, `TestLateShipmentsOfADeadHistoryDoNotMoveTheTwin`, `TestALeaderThatCannotCommitSettlesNoDoubt`, `TestTheTwinHoldsItsWatermarkBeforeItsAnswerIsHeard` and `TestGreetingsHaveTheErasOnlyWhileTheyAreNeeded`; and `TestARestatedRecordIsReadOnceThoughItsCopyIsReturned`. On real processes, `abandon_with_slow_clocks` and `kafka:slowly` in test/promises.
+**Tests.** internal/harness/sim/slow_override_test.go, with `TestPricesOutlastAnyNumberOfRestartsInOneDoubt` and the four `TestLateShipmentsHideNoPrices…`, which since LOG-31's fix pass without tickets too; in internal/log/shard, tickets_test.go, `TestLateShipmentsOfADeadHistoryDoNotMoveTheTwin`, `TestALeaderThatCannotCommitSettlesNoDoubt`, `TestTheTwinHoldsItsWatermarkBeforeItsAnswerIsHeard` and `TestGreetingsHaveTheErasOnlyWhileTheyAreNeeded`; and `TestARestatedRecordIsReadOnceThoughItsCopyIsReturned`. On real processes, `abandon_with_slow_clocks` and `kafka:slowly` in test/promises.

@@ -28,6 +28,7 @@ type inbox struct {
 	prober      uint64         // the nonce of the last probe
 	probers     uint64         // how often that has changed: see ticket
 	proberWaits bool           // it has shipped nothing since
+	calledFor   uint64         // the prober since whose probe the voters have answered a roll call
 	last        latest         // of what is received
 	along       *shardpb.Along // see sides.go
 	salvaging   *salvaging
