@@ -461,3 +461,26 @@ func TestGreetingsHaveTheErasOnlyWhileTheyAreNeeded(t *testing.T) {
 		t.Errorf("an era without steps is kept: %v", theirs.ledger.pairing.TwinSettled)
 	}
 }
+
+// The lists used to hold 128, and an era that they had no room for counted as shipped.
+func TestNoEraWithStepsIsForgotten(t *testing.T) {
+	t.Parallel()
+	const eras = 130
+	w := newTwins(t, 1)
+	w.cut = true
+	for range eras {
+		w.restart(east)
+		ours := w.leader(east)
+		w.await("the era's record", time.Second, func() bool { return ours.ledger.pairing.Era == ours.group.Era() && ours.canPropose() })
+		w.commitStep("a price")
+	}
+	made := w.leader(east).ledger.pairing.DoubtEras
+	if len(made) != eras {
+		t.Errorf("the east remembers %d of its %d eras", len(made), eras)
+	}
+	w.cut = false
+	w.settle()
+	if settled := w.leader(west).ledger.pairing.TwinSettled; len(settled) < eras || !hasEra(settled, made[0]) {
+		t.Errorf("the west remembers %d of the east's %d eras", len(settled), eras)
+	}
+}

@@ -140,3 +140,33 @@ func TestShippingGoesOnWhileTheVersionRises(t *testing.T) {
 		}
 	}
 }
+
+// What is on its way under the old ticket will be refused, so the sender need not wait to be told of the gap.
+func TestANewTicketRewindsShippingAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	w.settle()
+	w.cut = true
+	w.Run(300 * time.Millisecond)
+	ours, theirs := w.leader(east), w.leader(west)
+	if !ours.linked() || ours.sent <= theirs.received {
+		t.Fatal("nothing is on its way")
+	}
+	w.probeLate(1)
+	var after []event.Millis
+	w.Lose = func(from, to actor.Addr, msg proto.Message) bool {
+		if r, ok := msg.(*shardpb.Receipt); ok && r.Restart {
+			return true
+		}
+		if s, ok := msg.(*shardpb.Shipment); ok && from.Region == east && s.Ticket == theirs.ticket() {
+			after = append(after, event.Millis(s.After))
+		}
+		return false
+	}
+	received := theirs.received
+	theirs.sendReceipt(ours.env.Self(), false, 0)
+	w.await("a shipment with the new ticket", time.Second, func() bool { return len(after) > 0 })
+	if after[0] != received {
+		t.Errorf("shipping goes on after %d, though the twin has only %d", after[0], received)
+	}
+}
