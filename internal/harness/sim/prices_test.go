@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -31,12 +32,13 @@ func (r *run) crowdAt(g *region, cell event.Cell, kind event.Kind, at event.Mill
 	r.crowdOf(100, g, cell, kind, at)
 }
 
-func (r *run) crowdOf(people uint64, g *region, cell event.Cell, kind event.Kind, at event.Millis) {
+func (r *run) crowdOf(people uint64, g *region, cell event.Cell, kind event.Kind, at event.Millis) []*audit.Fact {
 	s := &source{name: fmt.Sprint("crowd-", kind, "-", at)}
 	for actor := range people {
 		s.facts = append(s.facts, r.ledger.Add(event.Event{Time: at, Cell: cell, Kind: kind, Actor: actor}))
 	}
 	r.send(s, 0, len(s.facts), g.id)
+	return s.facts
 }
 
 // awaitPrice waits for a region's first multiplier of a cell.
@@ -407,16 +409,17 @@ func TestNoWatermarkVouchesForParOnceACrowdIsIn(t *testing.T) {
 	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
 		holder := g.find(g.plan.Ranges[id].Replicas[0])
 		r.pass(15 * time.Second)
-		r.crowd(g, cell, event.RideRequest)
-		calm := event.Millis(0) // the windows' last watermark without the crowd
+		crowd := r.crowdOf(100, g, cell, event.RideRequest, r.Now())
+		var par board.Publication // the one with the latest watermark
 		for range 1000 {
 			r.pass(2 * ms)
-			if read, ok := r.readCell(holder, cell, r.Now().Second()+1); ok && read.Windows[0].Riders == 0 {
-				calm = read.Watermarks.Least()
+			r.readCell(holder, cell, r.Now().Second()+1)
+			if got, err := holder.Prices.Multiplier(cell); err == nil && got.Version == 0 && got.Watermark > par.Watermark {
+				par = got
 			}
-			if got, err := holder.Prices.Multiplier(cell); err == nil && got.Version == 0 && got.Watermark > calm {
-				r.fail(fmt.Errorf("%+v vouches for 1.0, though the crowd came after %d", got, calm))
-			}
+		}
+		if in := crowd[0].Commit(); par.Watermark >= in {
+			r.fail(fmt.Errorf("%+v vouches for 1.0, though the crowd came at %d", par, in))
 		}
 	})
 }

@@ -62,6 +62,12 @@ func TestAnInterruptedRebuildOfDisksThatHaveReturnedEnds(t *testing.T) {
 			east.spared = false
 			r.await(r.unhealthy)
 			for _, g := range r.regions {
+				r.expect(r.shape.cluster.Lease, func() error { // health says nothing of leases
+					if len(g.holders(g.rangeOf(cell))) == 0 {
+						return fmt.Errorf("nobody in the %v holds the lease", g.id)
+					}
+					return nil
+				})
 				g.expectScanned(cell, event.East, given)
 			}
 		})

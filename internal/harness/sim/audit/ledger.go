@@ -28,6 +28,16 @@ type Fact struct {
 	sends []*Send
 }
 
+// Commit returns the commit time of its first acknowledged send, or zero if there is none.
+func (f *Fact) Commit() event.Millis {
+	for _, s := range f.sends {
+		if s.commit != 0 {
+			return s.commit
+		}
+	}
+	return 0
+}
+
 // Send is one attempt to store some facts.
 type Send struct {
 	region  event.Region
