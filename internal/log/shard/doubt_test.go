@@ -468,12 +468,24 @@ func TestNoEraWithStepsIsForgotten(t *testing.T) {
 	const eras = 130
 	w := newTwins(t, 1)
 	w.cut = true
-	for range eras {
+	priceInANewEra := func() {
 		w.restart(east)
 		ours := w.leader(east)
 		w.await("the era's record", time.Second, func() bool { return ours.ledger.pairing.Era == ours.group.Era() && ours.canPropose() })
 		w.commitStep("a price")
 	}
+	priceInANewEra()
+	ours := w.leader(east)
+	w.await("room for an entry", time.Second, ours.canPropose)
+	p := ours.begin()
+	p.Pairing = proto.CloneOf(ours.tip.pairing)
+	for i := range eras - 3 { // so many restarts would take too long
+		p.Pairing.DoubtEras = slices.Insert(p.Pairing.DoubtEras, i, &shardpb.Era{Number: uint64(i), Since: int64(i)})
+	}
+	ours.propose(p)
+	w.Run(time.Second)
+	priceInANewEra()
+	priceInANewEra()
 	made := w.leader(east).ledger.pairing.DoubtEras
 	if len(made) != eras {
 		t.Errorf("the east remembers %d of its %d eras", len(made), eras)
