@@ -114,7 +114,7 @@ byte i, t;
 #else
 #define wentOn(n, p) (leads(n) || ours(p).parent != disk[n].kin || disk[n].era > ours(p).forkEra)
 #endif
-#define owes(n, p) (disk[p].kin > disk[n].kin && ours(p).overrides > 0 && ours(p).fork != 0 && chosen(p, n) && !blank(n) && wentOn(n, p))
+#define owes(n, p) (disk[p].kin > disk[n].kin && ours(p).overrides > 0 && chosen(p, n) && !blank(n) && wentOn(n, p))
 
 inline stop(n) {
 	if

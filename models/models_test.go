@@ -32,7 +32,7 @@ var sound = []check{
 	{"restart", "FIVE C_TWICE ENTRIES=2 RESTARTS=1 BALLOTS=1"},
 	{"lineage", "LINEAGES=2 ENTRIES=1 SWAPS=6"},
 	{"lineage", "LINEAGES=3 ENTRIES=1 SWAPS=2"},
-	{"lineage", "DROPPED LINEAGES=2 ENTRIES=2 SWAPS=0"},
+	{"lineage", "DROPPED LINEAGES=2 ENTRIES=2 SWAPS=1"},
 	{"ownership", "NODES=3 GRANTS=3 MOVES=0 OUTAGES=1"},
 	{"ownership", "GRANTS=1 MOVES=2 OUTAGES=2"},
 	{"ownership", "GRANTS=2 MOVES=2 OUTAGES=1"},

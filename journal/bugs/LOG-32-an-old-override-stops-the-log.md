@@ -16,6 +16,7 @@ The disk also waits if its node has no vote in the running log ([LOG-34](LOG-34-
 
 A confirmation doesn't count once the running log says that the twin has been rebuilt from it since (`Ancestry.twin_rebuilt_at`). Otherwise it is taken as final.
 If the twin loses it in another way, as by a restore, or only after the disk has rejoined, and this region has not been rebuilt by then, the files that are set aside have the last copy, and status doesn't name them. That takes the loss of a whole region on top of a lost disk in the other.
+It breaks no promise. From the heal of the link, status says that this region has lost events which the twin holds, and asks for it to be rebuilt. Until then the twin's logs are the only ones that have them, and a region that loses every disk, or is restored, gives up what only it held.
 
 **Tests.** In internal/log/shard, `TestALogOutlastsARestartBesideAnOldDiskFromAnOverride`, `TestAnOldDiskFromAnOverrideRejoinsIfAllThatItTookHasCrossed`, and `TestAnOldDiskFromAnOverrideDoesNotWipeTheLog` as it first was.
 `TestAnOldDiskFromAnOverrideKeepsWhatNeverCrossed` fails if either half of the condition is taken out. `TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed` and `TestAnOldDiskFromAnOverrideInheritsTheLogOnASecondAbandon` show the rest.

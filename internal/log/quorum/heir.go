@@ -32,10 +32,10 @@ type succession struct {
 }
 
 // owes reports whether a rival is an override of this log, which may have acknowledged entries since. Unless it is
-// running, that took a unanimous election after the fork.
+// running, that took a unanimous election after the fork. An override from an empty disk has no fork, so any log may have.
 func (g *Group) owes(theirs rival) bool {
 	ours := g.log.State().Lineage
-	overridden := theirs.Term > ours.Term && theirs.Overrides > 0 && theirs.Fork.Index != 0 && theirs.chosenOver(ours) && g.astrayOf(theirs.Lineage)
+	overridden := theirs.Term > ours.Term && theirs.Overrides > 0 && theirs.chosenOver(ours) && g.astrayOf(theirs.Lineage)
 	wentOn := g.running() || g.heir != nil || g.electedSince(theirs)
 	return overridden && wentOn && g.machine.Standing() >= quorumpb.Standing_STANDING_PAIRED && g.machine.Bequeaths()
 }

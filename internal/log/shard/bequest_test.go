@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
@@ -249,4 +250,69 @@ func TestAbandonedNodesThatWentOnHandOverToAFurtherOverride(t *testing.T) {
 	w.awaitOneLog()
 	w.cut = false
 	w.wantInWest(10)
+}
+
+// The node that went on had lost its disk, so its log has no entry in common with theirs, and takes no events until it is rebuilt.
+func TestAbandonedNodesHandOverToAnOverrideFromAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	t.Run("that is rebuilt before they return", func(t *testing.T) {
+		w := newTwoLogs(t, 1, true)
+		w.overrideFromAnEmptyDisk()
+		w.rebuildSurvivor()
+		w.acknowledgeAndRestart(span("s", 0, 10))
+		w.awaitOneLog()
+		w.cut = false
+		w.wantInWest(10)
+	})
+	t.Run("that is rebuilt after they meet", func(t *testing.T) {
+		w := newTwoLogs(t, 1, true)
+		w.overrideFromAnEmptyDisk()
+		w.acknowledgeAndRestart(span("s", 0, 10))
+		w.apart = false
+		w.Run(10 * time.Second)
+		w.wantLaterHistory(w.abandoned[0], "c")
+		w.rebuildSurvivor()
+		w.awaitOneLog()
+		w.cut = false
+		w.wantInWest(10)
+	})
+}
+
+// overrideFromAnEmptyDisk leaves the abandoned nodes down. The survivor has heard the name of their lineage, and none of its entries.
+func (w *twoLogs) overrideFromAnEmptyDisk() {
+	for _, n := range w.abandoned[1:] {
+		w.kill(n)
+	}
+	w.swap(w.survivor, vfs.NewMem())
+	w.swap(w.abandoned[0], w.abandoned[0].disk)
+	w.place("a", "b", "c", "d")
+	w.apart = false
+	w.Run(2 * time.Second)
+	w.apart = true
+	w.kill(w.abandoned[0])
+	w.kill(w.survivor)
+	w.goOnAlone(w.survivor)
+}
+
+// rebuildSurvivor has the link up for as long as that takes.
+func (w *twoLogs) rebuildSurvivor() {
+	w.t.Helper()
+	w.cut = false
+	w.Run(5 * time.Second)
+	order := &shardpb.Order{Id: uint64(w.Uptime()), What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}
+	if !w.insist(west, order, w.inPhase(east, shardpb.Phase_PHASE_SHADOWING)) {
+		w.t.Fatal("the east is not being refilled")
+	}
+	for i := 0; i < 20 && !w.survivor.leader.open(); i++ {
+		w.reportCheckpointsTo(w.survivor.leader)
+		w.Run(500 * time.Millisecond)
+	}
+	w.cut = true
+}
+
+func (w *twoLogs) acknowledgeAndRestart(s event.Span) {
+	w.restartAbandoned()
+	w.Run(3 * time.Second)
+	w.sendTo(w.abandoned, s)
+	w.restartAbandoned()
 }
