@@ -38,7 +38,8 @@ type priced struct {
 // holding is what a replica knows as the holder of one term.
 type holding struct {
 	term              uint64
-	proposed, applied uint64 // the seq of the last step
+	proposed, applied uint64        // the seq of the last step
+	confirmedAt       time.Duration // when the leader last said that one was committed
 
 	checked  look // the last that found nothing to change, or whose step was committed
 	drafted  look // the first that was made into the step in flight

@@ -118,7 +118,10 @@ func (p *Publisher) Receive(from actor.Addr, msg any) {
 	case *leasepb.Committed:
 		if from.Region == p.region {
 			for _, step := range msg.Steps {
-				p.with(event.Range(step.Range), func(r *priced, _ replica.Locked) { r.confirm(step) })
+				p.with(event.Range(step.Range), func(r *priced, _ replica.Locked) {
+					r.confirm(step)
+					r.confirmedAt = p.env.Uptime()
+				})
 			}
 		}
 	}

@@ -14,6 +14,9 @@ import (
 
 // Every exported method in this file may be called from any goroutine.
 
+// readersTurn is how long after a step its prices are given whatever their age, unless the next is made. It is a gateway's longest pause between tries.
+const readersTurn = timing.Poll
+
 var (
 	errNoLease    = refusal.New(refusal.Elsewhere, "this node doesn't hold the lease of the cell's range")
 	errNotServed  = refusal.New(refusal.Elsewhere, "this node isn't serving the range")
@@ -90,7 +93,17 @@ func (p *Publisher) worthAWait(r *priced, checked, windows event.Millis, inTerm 
 		return true
 	}
 	partial := p.env.Now() + timing.Lagging - timing.Partial // by the time that the answer has reached its reader
-	return (r.inFlight() || !inTerm) && checked <= partial && partial < windows && windows-checked < timing.Overloaded
+	if checked > partial || windows <= partial {
+		return false
+	}
+	if inTerm && r.inFlight() {
+		// The windows may have gone on since that step was made. Once it would be partial itself it may be stuck, and is no reason to wait.
+		next := r.drafted.windows
+		return windows-checked < timing.Overloaded || checked < next && next-checked < timing.Overloaded && p.env.Now()-next < timing.Partial
+	}
+	// A step that just missed a tick would otherwise be given, ever older, for the whole of the next.
+	rested := p.env.Uptime() - r.confirmedAt
+	return (!inTerm || readersTurn <= rested && rested < span(board.Tick)) && windows-checked < timing.Overloaded
 }
 
 // Term returns the term under which this node holds a range's lease, or zero.
