@@ -88,7 +88,7 @@ func (d *diskRead) finish() error {
 	defer d.unsaved.release()
 	if d.base != nil {
 		base := d.base.open(d.disk)
-		if base.Find(d.cell) {
+		if base.Pick(d.cell) {
 			older := base.Totals()
 			older.Add(&d.totals)
 			d.into.Shards = shardsOf(&older)
@@ -163,7 +163,7 @@ func (c *recount) addPieces(disk Disk, pieces []stored, cell event.Cell) error {
 			continue
 		}
 		reader := pieces[i].open(disk)
-		if reader.Find(cell) && reader.Decode(&record) {
+		if reader.Pick(cell) && reader.Decode(&record) {
 			c.addRecord(&record)
 		}
 		if reader.Err() != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -68,6 +69,11 @@ func TestRoundTrip(t *testing.T) {
 				continue
 			}
 			absent := want.Cell - 1
+			picker, misser := open(data, meta), open(data, meta)
+			if !picker.Pick(want.Cell) || !picker.Decode(&got) || fmt.Sprint(got) != fmt.Sprint(want) ||
+				misser.Pick(absent) != (i > 0 && records[i-1].Cell == absent) || misser.Err() != nil {
+				t.Fatalf("seed %d: picking record %d: %v, %v", seed, i, picker.Err(), misser.Err())
+			}
 			if seeker.Find(absent) != (i > 0 && records[i-1].Cell == absent && seeker.Cell() == absent) ||
 				!seeker.Find(want.Cell) || seeker.Totals() != want.Totals {
 				t.Fatalf("seed %d: seeking record %d: %v", seed, i, seeker.Err())
@@ -75,6 +81,38 @@ func TestRoundTrip(t *testing.T) {
 		}
 		if walker.Next() || seeker.Seek(math.MaxUint64) || walker.Err() != nil || seeker.Err() != nil {
 			t.Fatalf("seed %d: at the end: %v, %v", seed, walker.Err(), seeker.Err())
+		}
+	}
+}
+
+// meter counts the bytes that are read of a piece.
+type meter struct {
+	io.ReaderAt
+	read int
+}
+
+func (m *meter) ReadAt(into []byte, at int64) (int, error) {
+	m.read += len(into)
+	return m.ReaderAt.ReadAt(into, at)
+}
+
+func TestACrowdIsNotReadForItsNeighbours(t *testing.T) {
+	const crowded, people = 20, 100_000
+	records := []Record{{Cell: 10}, {Cell: crowded, Seconds: []Second{{closed - 1, Counts{people}}}}, {Cell: 30}}
+	for actor := range uint64(people) {
+		records[1].Runs[0] = append(records[1].Runs[0], Run{actor, closed - 1, closed - 1})
+	}
+	data, meta := write(records, Packing{ActorBits: [Roles]uint{64}})
+	for cell := event.Cell(5); cell <= 35; cell += 5 {
+		file := &meter{ReaderAt: bytes.NewReader(data)}
+		r, got := Open(file, int64(len(data)), meta), new(Record)
+		if found := r.Pick(cell) && r.Decode(got); found != (cell%10 == 0) || r.Err() != nil {
+			t.Errorf("cell %d: found is %v: %v", cell, found, r.Err())
+		}
+		if cell == crowded && len(got.Runs[0]) != people {
+			t.Errorf("the crowd has %d people, want %d", len(got.Runs[0]), people)
+		} else if cell != crowded && file.read > 3*blockBytes {
+			t.Errorf("cell %d took %d bytes to read, of %d", cell, file.read, len(data))
 		}
 	}
 }
@@ -104,6 +142,7 @@ func FuzzReader(f *testing.F) {
 			return
 		}
 		open(data, meta).Seek(event.Cell(cell))
+		open(data, meta).Pick(event.Cell(cell))
 		var record Record
 		for r, first := open(data, meta), true; r.Next(); first = false {
 			if !first && r.Cell() <= record.Cell {

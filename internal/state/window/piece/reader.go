@@ -1,6 +1,7 @@
 package piece
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
@@ -124,8 +125,7 @@ func (r *Reader) Next() bool {
 		return false
 	}
 	head := byteReader{rest: r.rest}
-	step := event.Cell(head.upTo(^uint64(r.cell)>>r.packing.CellShift) << r.packing.CellShift)
-	size := head.next()
+	step, size := r.readHead(&head)
 	if head.bad || size > uint64(len(head.rest)) || step == 0 && r.body != nil {
 		return r.fail(ErrMalformed)
 	}
@@ -137,8 +137,7 @@ func (r *Reader) Next() bool {
 // Seek moves forward, if need be, to the first record of a cell that is not
 // less than cell, and reports whether there is one.
 func (r *Reader) Seek(cell event.Cell) bool {
-	i := sort.Search(len(r.index), func(i int) bool { return r.index[i].first > cell }) - 1
-	if i >= r.next && !r.openBlock(i) {
+	if i := r.blockOf(cell); i >= r.next && !r.openBlock(i) {
 		return false
 	}
 	for r.body == nil || r.cell < cell {
@@ -151,6 +150,51 @@ func (r *Reader) Seek(cell event.Cell) bool {
 
 // Find is Seek, and reports whether the record is that very cell's.
 func (r *Reader) Find(cell event.Cell) bool { return r.Seek(cell) && r.cell == cell }
+
+// blockOf returns the only block that can hold a cell, or -1.
+func (r *Reader) blockOf(cell event.Cell) int {
+	return sort.Search(len(r.index), func(i int) bool { return r.index[i].first > cell }) - 1
+}
+
+// Pick is Find for a Reader that was opened for one cell, and must not move again.
+// It steps over the records before that one, and so doesn't read the megabytes of a crowded neighbour.
+func (r *Reader) Pick(cell event.Cell) bool {
+	i := r.blockOf(cell)
+	if i < 0 {
+		return false
+	}
+	b := r.index[i]
+	r.cell = b.first
+	for at := b.start; at < b.end && r.cell <= cell; {
+		bytes := r.part(b, at, min(at+2*binary.MaxVarintLen64, b.end))
+		head := byteReader{rest: bytes}
+		step, size := r.readHead(&head)
+		body := at + int64(len(bytes)-len(head.rest))
+		if head.bad || size > uint64(b.end-body) || step == 0 && at > b.start {
+			return r.fail(ErrMalformed)
+		}
+		if at, r.cell = body+int64(size), r.cell+step; r.cell == cell {
+			r.body = r.part(b, body, at)
+			return r.err == nil
+		}
+	}
+	return false
+}
+
+// part returns [start, end) of a block. It reads enough at once for any usual block.
+func (r *Reader) part(b block, start, end int64) []byte {
+	held := start >= r.buffered && end <= r.buffered+int64(len(r.buffer))
+	if !held && !r.fill(start, min(max(end, start+2*blockBytes), b.end)) {
+		return nil
+	}
+	return r.buffer[start-r.buffered : end-r.buffered]
+}
+
+// readHead returns a record's distance from the current cell, and the size of its body.
+func (r *Reader) readHead(head *byteReader) (step event.Cell, size uint64) {
+	step = event.Cell(head.upTo(^uint64(r.cell)>>r.packing.CellShift) << r.packing.CellShift)
+	return step, head.next()
+}
 
 // Cell returns the current record's cell.
 func (r *Reader) Cell() event.Cell { return r.cell }
