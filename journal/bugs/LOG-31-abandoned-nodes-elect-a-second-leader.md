@@ -28,6 +28,8 @@ A running log that was rebuilt after the override doesn't stand aside. The twin 
 **What the first version of the fix got wrong.**
 
 - Only the twin's leader remembered the side. If it changed at any time in a cut after the twin had gone on along the abandoned side, the survivor's acknowledged events were passed over for good, in 11 of 12 seeds. A new leader of the survivor's log also ignored the side in the first receipt, and lost them in 4 of 12. `TestTheTwinGetsWhatItPassedOverThoughALeaderChanges` shows both.
+- A survivor that went on alone a second time took the twin's position for its own, since it lay before the latest override. If the abandoned side had taken no events, nothing else showed it, and the survivor's were passed over for good, in 12 of 16 runs.
+  Any side but the latest override's now counts as another, so after a second override a log always ships again what the twin had not confirmed: `TestTheTwinGetsWhatItPassedOverThoughTheSurvivorGoesOnAloneAgain`.
 - Any disk from before two overrides stood aside, though it had never gone on. If it came back in a restart of the whole region, it waited for a leader that needed its pledge: `TestADiskFromBeforeTwoOverridesDoesNotHoldUpARestart`. A disk that did go on, such as that of an override that was abandoned in turn, still waits so, and status names two histories.
 
 **Tests.** `TestAbandonedNodesFoundNoSecondLogBesideOneThatTheyHadDropped` in internal/log/quorum, internal/log/shard/bequest_test.go, `TestTwoLogsOfOneRegionBecomeOne` in the simulator, and `two_running_logs` in test/promises.

@@ -66,9 +66,9 @@ func (l *leader) recallSide() {
 }
 
 // hearSide starts a doubt if the twin has gone on along another side, before any entry of its can pass that off as a confirmation.
+// A log knows only its latest override, so any earlier one counts as another side, wherever the twin stands.
 func (l *leader) hearSide(along *shardpb.Along) {
-	p := l.tip.pairing
-	if along != nil && along.OverrideEra != p.OverrideEra && along.Received >= p.OverriddenAt && !l.newlyOverridden() {
+	if along != nil && (along.OverrideEra != l.tip.pairing.OverrideEra || l.newlyOverridden()) {
 		l.foreignAt = max(l.foreignAt, event.Millis(along.Received))
 		l.twinHas = max(l.twinHas, l.foreignAt)
 	}
