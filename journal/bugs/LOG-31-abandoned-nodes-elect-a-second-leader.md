@@ -17,7 +17,7 @@ Had the four restarted, they would have given way, with all that they had acknow
 
 The override's terms are beyond the other side's, as after any override, so the two share no epoch. `models/lineage.pml` has the rule as `DROPPED`, and fails without it (`NO_BEQUEST`, `RUNNING_ONLY`). It has no twin for that case.
 
-**Cost.** Two messages, two fields in `Pairing`, and one in the greeting to a region that has been overridden. After two logs have met, the region's ranges give no counts until it is found equal or rebuilt. A log that returns after its override's disk is lost is unheard for up to a second.
+**Cost.** Two messages, two fields in `Pairing`, and one in the greeting to a region that has been overridden. After two logs have met, the region's ranges give no counts until it is rebuilt or found equal, and status asks for a rebuild. A log that returns after its override's disk is lost is unheard for up to a second.
 A replica that must hand something over doesn't join while the override has no leader or takes no events, and status names two histories meanwhile. Events that the command gave up may count after all.
 
 **Limits.** Sides that can't hear each other both acknowledge and both publish, and what that does to watermarks and the history is open as [LOG-35](LOG-35-two-logs-before-they-meet.md).

@@ -175,6 +175,7 @@ func (l *leader) recordContest(p *proposal) {
 	if l.contested != 0 {
 		p.Pairing = proto.CloneOf(cmp.Or(p.Pairing, l.tip.pairing))
 		p.Pairing.Contested = covering(&shardpb.Stretch{From: p.Pairing.OverriddenAt, Through: max(l.contested, p.Closed-1)}, p.Pairing.Contested)
+		p.Pairing.Forgot = max(p.Pairing.Forgot, shardpb.Loss_LOSS_PRICES) // status then asks for the rebuild that hands their prices over
 		l.contested = 0
 	}
 }

@@ -20,6 +20,7 @@ import (
 // of its own. They reach the twin's ranges as any step does, so a drained log has left them on three of the twin's disks.
 //
 // A superseded log ships no steps, so it hands over in the same way what it has published itself. See salvage.go.
+// So does a log beside which abandoned replicas ran, as only the ranges have what those published. See bequest.go.
 
 // handback is a leader's progress in that. Its successor begins again, which does no harm.
 type handback struct {
@@ -57,11 +58,23 @@ func (l *leader) twinsHole() (after, through int64, known bool) {
 		return int64(l.ledger.confirmed()), int64(l.drainFrom), l.draining()
 	}
 	t := l.theirs
-	if t.GetForgot() != shardpb.Loss_LOSS_NONE {
+	if c := l.contestedHole(); c != nil {
+		after, through = c.From-1, c.Through
+	} else if t.GetForgot() != shardpb.Loss_LOSS_NONE {
 		after, through = t.IntactThrough, max(t.OverriddenAt, t.RepeatsUntil) // the second for a slow clock, or an override that it has forgotten
 	}
 	return after, through, !t.GetUnconfirmed() && !t.GetUnheard() && t.GetDoubtAfter() == 0
 }
+
+// contestedHole returns when abandoned replicas ran beside this log, if those are the steps to hand over. A hole of the twin's comes first.
+func (l *leader) contestedHole() *shardpb.Stretch {
+	if l.theirs.GetForgot() != shardpb.Loss_LOSS_NONE {
+		return nil
+	}
+	return l.ledger.pairing.GetContested()
+}
+
+func (l *leader) handsOverOwn() bool { return l.superseded() || l.contestedHole() != nil }
 
 func (l *leader) handedBack() bool {
 	_, through, known := l.twinsHole()
@@ -83,7 +96,7 @@ func (l *leader) recall() {
 
 // holds reports whether the log has committed all the steps that it will have of a hole.
 func (l *leader) holds(holeEnd event.Millis) bool {
-	if l.superseded() {
+	if l.handsOverOwn() {
 		return l.ledger.closed >= holeEnd
 	}
 	return l.ledger.twinClosed >= min(holeEnd, l.received)
@@ -93,7 +106,7 @@ func (l *leader) beginHandback(after, through int64) {
 	l.holeEnd, l.recollected, l.pages = through, nil, nil
 	for id := range event.Range(l.Cluster.Ranges) {
 		if id.LeaseShard(l.Cluster.Shards) == l.env.Self().Shard {
-			first := &leasepb.Recall{Range: uint32(id), AfterMs: after, ThroughMs: through, ReadMs: int64(l.ledger.closed), Own: l.superseded()}
+			first := &leasepb.Recall{Range: uint32(id), AfterMs: after, ThroughMs: through, ReadMs: int64(l.ledger.closed), Own: l.handsOverOwn()}
 			l.recollected = append(l.recollected, &recollection{first: first, replicas: map[string]*recall{}})
 		}
 	}
