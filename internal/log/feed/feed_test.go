@@ -142,6 +142,31 @@ func TestEachRangeGetsEachOfItsEventsOnceAndInOrder(t *testing.T) {
 	}
 }
 
+// The log has stopped. One replica is down, and another has nothing to give. Both lanes wait on the first at once.
+func TestARangeThatIsBehindGetsToAskEveryReplica(t *testing.T) {
+	for _, order := range []string{"abc", "acb", "bac", "bca", "cab", "cba"} {
+		s, down, empty := newStage(1), order[:1], order[1:2]
+		s.Run(3 * time.Second)
+		s.stopped = s.Extent().Head.Closed
+		s.Lose = func(from, to actor.Addr, msg proto.Message) bool {
+			if answer, ok := msg.(*feedpb.PullResponse); ok && from.Node == empty {
+				s.After(time.Millisecond, func() { s.follower.Receive(from, &feedpb.PullResponse{Id: answer.Id}) })
+				return true
+			}
+			return to.Node == down
+		}
+		s.Run(time.Second)
+		for s.follower.shards[0].replica() != down || s.follower.shards[0].lanes[0].pull != nil {
+			s.Run(time.Millisecond)
+		}
+		s.at[0] = Position{}
+		s.follower.Follow(0, make([]Position, 1))
+		if s.Run(timing.Failover); s.at[0].Closed != s.stopped {
+			t.Errorf("with %s down and %s empty, the range is at %d, not %d", down, empty, s.at[0].Closed, s.stopped)
+		}
+	}
+}
+
 func TestARangeReadsOnlyTheShardsThatItIsLeft(t *testing.T) {
 	s := newStage(1)
 	s.Run(time.Second)

@@ -61,6 +61,7 @@ type source struct {
 // lane has at most one pull open.
 type lane struct {
 	pull  *feedpb.Pull
+	node  string // that was last sent it
 	tries int
 	sent  time.Duration
 	// resting means that a timer will start the next pull.
@@ -151,7 +152,7 @@ func (f *Follower) onBeat() {
 			case l.pull == nil && !l.resting && (f.beats%f.pace == 0 || i == 0 && src.awaited != 0):
 				f.startPull(shard, i)
 			case l.pull != nil && f.env.Uptime()-l.sent > f.hedgeAfter()*time.Duration(min(l.tries, 4)):
-				f.passOver(src)
+				f.passOver(src, l.node)
 				f.sendPull(shard, l)
 			}
 		}
@@ -161,7 +162,13 @@ func (f *Follower) onBeat() {
 	}
 }
 
-func (f *Follower) passOver(src *source) { src.choice, src.chosen = src.choice+1, f.env.Uptime() }
+// passOver turns to the next replica, unless the other lane has done so already.
+// If both did, one of them might never ask the replica in between.
+func (f *Follower) passOver(src *source, node string) {
+	if node == src.replica() {
+		src.choice, src.chosen = src.choice+1, f.env.Uptime()
+	}
+}
 
 func (src *source) replica() string {
 	if len(src.replicas) == 0 {
@@ -196,8 +203,8 @@ func (f *Follower) startPull(s event.Shard, laneIndex int) {
 
 func (f *Follower) sendPull(s event.Shard, l *lane) {
 	l.sent, l.tries = f.env.Uptime(), l.tries+1
-	if node := f.shards[s].replica(); node != "" {
-		f.env.Send(f.env.Self().Sibling(actor.Feed, s).At(node), l.pull)
+	if l.node = f.shards[s].replica(); l.node != "" {
+		f.env.Send(f.env.Self().Sibling(actor.Feed, s).At(l.node), l.pull)
 	}
 }
 
@@ -264,8 +271,8 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer *response, moved bool) {
 	s, src, now := from.Shard, &f.shards[from.Shard], f.env.Now()
 	f.last[s].leader = answer.leader
-	if answer.head < now-timing.Late && from.Node == src.replica() {
-		f.passOver(src)
+	if answer.head < now-timing.Late {
+		f.passOver(src, from.Node)
 	}
 	if moved && answer.through.Closed < answer.head-event.Millis(timing.Poll.Milliseconds()) {
 		f.pullAgain(s, laneIndex, f.restAfter(asked, answer))

@@ -61,6 +61,7 @@ type campaign struct {
 	last     wal.ID
 	clocks   []event.Millis // of those who have answered
 	synced   bool
+	yielded  bool // to another's survey: this one only finds out whom the log waits for
 	unbacked bool // see mayHaveLostSoleCopy
 	// misses: the candidate or an elector knows of a committed entry that neither of them holds, or see quorumIsEmpty.
 	misses    bool
@@ -195,7 +196,10 @@ func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 		answer.Granted, answer.Misses = answer.Granted && g.leaderless(), level && misses && g.leaderless()
 		// Of two that survey at once, only one may go on to stand, or each would refuse the other.
 		if own := g.campaign; answer.Granted && (own == nil || own.term == 0) && from < g.env.Self().Node {
-			g.campaign, g.nextSurvey = nil, max(g.nextSurvey, g.env.Uptime()+surveyEvery/3) // nor may ours begin while it stands
+			if own != nil {
+				own.yielded = true
+			}
+			g.nextSurvey = max(g.nextSurvey, g.env.Uptime()+surveyEvery/3) // nor may ours begin while it stands
 		}
 	} else if answer.Granted = answer.Granted && c.GetTerm() > state.Term && c.GetElectorId() == g.id; answer.Granted {
 		g.pledge(c.GetTerm(), c.GetCandidateId())
@@ -231,7 +235,7 @@ func (g *Group) tally() {
 	c := g.campaign
 	c.misses = c.misses || c.term == 0 && g.quorumIsEmpty(c)
 	g.breakTie(c)
-	if !c.unopposed() || c.misses && !c.mayGiveUp || g.awaitsReaders(c) {
+	if c.yielded || !c.unopposed() || c.misses && !c.mayGiveUp || g.awaitsReaders(c) {
 		return
 	}
 	term := max(g.log.State().Term, g.log.State().Lineage.Term)

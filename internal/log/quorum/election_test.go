@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // C's survey falls due just after it has answered A's, and A still waits for B. If both stood, each would refuse the other.
@@ -42,4 +44,25 @@ func answerAndSurvey(w *trio) {
 	if !w.RunUntil(time.Second, func() bool { return w.leader() != nil }) {
 		w.t.Fatal("no leader after a second")
 	}
+}
+
+// B must give way to each of A's surveys, and still learn from its own what its readers and the operator wait to hear.
+func TestAReplicaThatGivesWayStillLearnsWhomTheLogWaitsFor(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.Run(time.Second)
+		w.cutPower(w.a, w.b, w.c)
+		w.Lose = func(from, _ actor.Addr, msg proto.Message) bool {
+			if from.Node == "b" && msg.(*quorumpb.Envelope).GetCanvass() != nil {
+				w.After(20*time.Millisecond, func() {
+					w.a.nextSurvey = 0
+					w.a.seekElection()
+				})
+			}
+			return false
+		}
+		w.start(w.a, w.b)
+		if w.Run(timing.Failover); !w.b.Seconded() || !slices.Equal(w.b.waitingFor, []string{"c"}) {
+			w.t.Fatalf("seconded: %t, waiting for %v", w.b.Seconded(), w.b.waitingFor)
+		}
+	})
 }
