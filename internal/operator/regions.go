@@ -41,7 +41,7 @@ func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest,
 	err = Poll(ctx, progress, func() (string, error) {
 		outcome, err := ask(ctx, r, node.AbandonReplicas, what)
 		if err != nil {
-			return setback(err)
+			return r.unfinishedAbandon(ctx, err)
 		}
 		term = max(term, outcome.Term)
 		status, err := r.Status(ctx)
@@ -54,6 +54,25 @@ func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest,
 		return "", nil
 	})
 	return term, err
+}
+
+// unfinishedAbandon is setback, and names the logs that hold the order up. One that was wholly on the abandoned nodes does so for good.
+func (r Region) unfinishedAbandon(ctx context.Context, cause error) (waitingFor string, err error) {
+	if waitingFor, err = setback(cause); err != nil {
+		return "", err
+	}
+	status, _ := r.Status(ctx)
+	var leaderless []uint32
+	for _, s := range status.GetShards() {
+		if s.Role != "leader" {
+			leaderless = append(leaderless, s.Shard)
+		}
+	}
+	if leaderless == nil {
+		return waitingFor, nil
+	}
+	return fmt.Sprintf("log shards %v have no leader; one that was wholly on the abandoned nodes needs them back, "+
+		"or a rebuild: 'twinsurge status' gives the next step (%s)", leaderless, waitingFor), nil
 }
 
 // WaitingFor returns the log shards that can't go on without one of the nodes,
