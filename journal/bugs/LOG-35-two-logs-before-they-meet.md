@@ -44,6 +44,7 @@ So a log that records a contest now counts as having lost prices, and status ask
 
 - A cursor or a sink that has passed those commit times misses the prices, as in [LOG-18](LOG-18-disks-away-past-the-age-limit.md).
 - A price that no replica of its range still has is only in that side's `*.astray` files.
+- The prices in force go on from the survivor's, so a reader can see a cell's price go back, or a version come twice under a later epoch. The simulator's judge said so in 4 of 20 runs with several logs, in which that side lost power before they met.
 - A rebuild hands over one stretch. If the twin has lost prices too, it is the twin's.
 
 **Tests.** `TestNoWatermarkPassesWhatAbandonedNodesAcknowledge` in internal/log/shard, and `TestPricesOfAbandonedNodesThatWentOnJoinTheHistory`, in which no range has the price.

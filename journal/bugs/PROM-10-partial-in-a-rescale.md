@@ -41,7 +41,8 @@ by the latest windows, two slow commits in a row had looked like a cut. [PRICE-2
 | 9fc131d1 | 1.89 s | 2.00 s | 0.36 s |
 | now | 1.76 s | 1.91 s | 0.49 s |
 
-**Cost.** Those waits, of a commit or at a new holder a tick more, in place of an older answer. A read whose `patience_ms` is shorter is refused. A reader whose tries are further apart than a turn, as from the other region, can miss one and wait for the next step.
+**Cost.** Those waits, of a commit or at a new holder a tick more, in place of an older answer. A read whose `patience_ms` is shorter is refused. A reader whose tries are further apart than a turn, as from the other region, can miss several in a row.
+In the simulator, with 100 ms disks and a link of 850 ms, tries 105 ms apart would have waited up to 0.84 s, against 0.32 s with the longer turn. With 200 ms disks and a link of 600 ms, it was 2.7 s against 1.2 s.
 
 **Tests**, in the simulator: `TestAMovingPriceKeepsUpWithItsWindowsAsItsLeaseChangesHands`, `TestAMovingPriceIsNotPartialBesideWindowsThatAreOldButFresh` and `TestAMovingPriceIsGivenThroughoutAShortCut`.
 In the publisher, `TestAPriceThatIsNearlyPartialWaitsForAStepThatIsFresher`.
