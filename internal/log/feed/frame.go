@@ -22,6 +22,9 @@ type Position struct {
 	Closed event.Millis
 	// TwinClosed is how far the twin's log had been merged by that entry.
 	TwinClosed event.Millis
+	// Overridden, unless zero, is the commit time at which the last override before that entry began. Abandoned replicas
+	// that ran on may have the same commit times, and this tells the two logs apart. An earlier release leaves it out.
+	Overridden event.Millis
 	// Strayed, unless zero, is the commit time at which the range was found to have read entries that
 	// the log has lost. A resend of their events would count twice. It is the range's to keep: see Part.Astray.
 	Strayed event.Millis
@@ -41,6 +44,14 @@ func (p Position) Then(next Position) Position {
 		next.Foreseen = p.Foreseen
 	}
 	return next
+}
+
+// is reports whether p is at that entry. One that an earlier release saved doesn't name the override.
+func (p Position) is(entry Position) bool {
+	if p.Overridden == 0 {
+		p.Overridden = entry.Overridden
+	}
+	return p == entry
 }
 
 func (p Position) behindTwin() bool { return p.Closed-p.TwinClosed >= timing.Backlog }

@@ -82,11 +82,13 @@ func integrityOf(pb *feedpb.Integrity) Integrity {
 
 // contests reports whether a position may be in another history, even if this log has an entry at its commit time.
 func (e *Extent) contests(at Position) bool {
-	return at.Closed != 0 && at.Incarnation == e.Head.Incarnation && e.ContestedFrom <= at.Closed && at.Closed <= e.ContestedThrough
+	bothRan := e.ContestedFrom <= at.Closed && at.Closed <= e.ContestedThrough
+	neverHad := at.Closed <= e.Head.Closed && at.Overridden > e.Head.Overridden // astray can't see that at the last entry that was trimmed
+	return at.Closed != 0 && at.Incarnation == e.Head.Incarnation && (bothRan || neverHad)
 }
 
 // astray reports whether a position in this log is at an entry that it has gone on without.
 func (s *Server) astray(at Position) bool {
 	next, ok := s.log.Next(at.Closed - 1)
-	return ok && at.Incarnation == next.Incarnation && next.Closed != at.Closed
+	return ok && at.Incarnation == next.Incarnation && (next.Closed != at.Closed || at.Overridden != 0 && next.Overridden != at.Overridden)
 }

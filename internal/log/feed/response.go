@@ -183,11 +183,12 @@ func (p *Part) setRepeats(pb *feedpb.Repeats) (sound bool) {
 }
 
 func positionOf(pb *feedpb.Position) Position {
-	return Position{Incarnation: pb.GetIncarnation(), Closed: event.Millis(pb.GetClosed()), TwinClosed: event.Millis(pb.GetTwinClosed()), Foreseen: event.Millis(pb.GetForeseen())}
+	return Position{Incarnation: pb.GetIncarnation(), Closed: event.Millis(pb.GetClosed()), TwinClosed: event.Millis(pb.GetTwinClosed()),
+		Overridden: event.Millis(pb.GetOverridden()), Foreseen: event.Millis(pb.GetForeseen())}
 }
 
 func (p Position) proto() *feedpb.Position {
-	return &feedpb.Position{Incarnation: p.Incarnation, Closed: int64(p.Closed), TwinClosed: int64(p.TwinClosed), Foreseen: int64(p.Foreseen)}
+	return &feedpb.Position{Incarnation: p.Incarnation, Closed: int64(p.Closed), TwinClosed: int64(p.TwinClosed), Overridden: int64(p.Overridden), Foreseen: int64(p.Foreseen)}
 }
 
 // cursors gathers ranges by position. Neighbours nearly always share one.

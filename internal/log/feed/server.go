@@ -231,7 +231,7 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 		} else {
 			r.Events = nil
 		}
-		if confirming && r.at == extent.Head || !confirming && r.at.Closed < answer.through.Closed {
+		if confirming && r.at.is(extent.Head) || !confirming && r.at.Closed < answer.through.Closed {
 			answer.parts = append(answer.parts, r.Part)
 		}
 	}

@@ -40,6 +40,7 @@ type volume struct{ bytes, weight, merged, steps int64 }
 // line locates one entry.
 type line struct {
 	closed, twinClosed event.Millis
+	overridden         event.Millis
 	index              uint64
 	acceptedBefore     volume
 	empty, hasSteps    bool
@@ -65,7 +66,8 @@ func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	spans, steps := ownSpans(e), stepsOf(e)
-	h.lines = append(h.lines, line{at.closed, at.twinClosed, index, h.accepted, len(spans)+len(e.Merged)+len(steps)+len(e.Copies) == 0, len(steps) > 0, steps})
+	h.lines = append(h.lines, line{at.closed, at.twinClosed, event.Millis(at.pairing.GetOverriddenAt()), index, h.accepted,
+		len(spans)+len(e.Merged)+len(steps)+len(e.Copies) == 0, len(steps) > 0, steps})
 	if old := len(h.lines) - 1 - recentStepEntries; old >= 0 {
 		h.lines[old].steps = nil
 	}
@@ -83,7 +85,7 @@ func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 func (h *History) moveHead(at *frontier) {
 	p := at.pairing
 	h.extent.Register, h.extent.Integrity = at.register, at.integrity()
-	h.extent.Head = feed.Position{Incarnation: p.GetIncarnation(), Closed: at.closed, TwinClosed: at.twinClosed}
+	h.extent.Head = feed.Position{Incarnation: p.GetIncarnation(), Closed: at.closed, TwinClosed: at.twinClosed, Overridden: event.Millis(p.GetOverriddenAt())}
 	h.extent.Trimmed = max(h.extent.Trimmed, event.Millis(p.GetShadowFrom()))
 	h.extent.Rebuilding = p.GetPhase() == shardpb.Phase_PHASE_SHADOWING
 	h.extent.Whole = p.GetEra() != 0 && p.OverriddenAt == 0 && p.RepeatsUntil == 0
@@ -173,7 +175,8 @@ func (h *History) Next(after event.Millis) (feed.Position, bool) {
 	if after < h.extent.Trimmed || i == len(h.lines) {
 		return feed.Position{}, false
 	}
-	return feed.Position{Incarnation: h.extent.Head.Incarnation, Closed: h.lines[i].closed, TwinClosed: h.lines[i].twinClosed}, true
+	l := &h.lines[i]
+	return feed.Position{Incarnation: h.extent.Head.Incarnation, Closed: l.closed, TwinClosed: l.twinClosed, Overridden: l.overridden}, true
 }
 
 // entry returns at least the events and steps of the entry at a commit time.

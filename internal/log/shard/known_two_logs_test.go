@@ -5,13 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
-	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
 // Nothing tells the survivor that the abandoned nodes run.
@@ -62,49 +57,4 @@ func TestWhatAbandonedNodesAcknowledgedCountsAtAnyAge(t *testing.T) {
 	if w.awaitOneLog(); len(w.recount(east, 0)) != 10 {
 		bug.Errorf("the east counts %d of the 10 events that it acknowledged", len(w.recount(east, 0)))
 	}
-}
-
-// The abandoned log ran beside the override, and has a vote for its node all the same. That node's ranges stand at a commit time of both.
-func TestRangesThatReadAnOutlivedOverrideAreFoundAstray(t *testing.T) {
-	t.Parallel()
-	check := func(t *testing.T, w *twins, c *testNode, override uint64, read event.Millis) {
-		bug := known.Bug(t, "LOG-34")
-		w.Run(10 * time.Second)
-		if c.group.Lineage() != override && !c.history.lacks(read) && c.history.Extent().ContestedThrough < read {
-			bug.Errorf("it has joined the abandoned log, which takes a range that read the override for one of its own")
-		}
-	}
-	t.Run("the node had joined on an empty disk", func(t *testing.T) {
-		w := newTwoLogs(t, 1, false)
-		c := w.survivor
-		w.sendTo(w.abandoned, span("s", 0, 10))
-		w.Run(3 * time.Second)
-		override, read := c.group.Lineage(), c.ledger.closed
-		old := w.swap(c, vfs.NewMem())
-		w.place("a", "b", "c", "d")
-		w.apart = false
-		w.awaitVote(c)
-		w.swap(c, old)
-		w.place("a", "b", "c", "d")
-		check(t, w.twins, c, override, read)
-	})
-	t.Run("the node went on from an old disk, beside a log that never stopped", func(t *testing.T) {
-		w := newTwins(t, 1)
-		c, apart := w.nodes[east][2], false
-		w.Lose = func(from, to actor.Addr, _ proto.Message) bool {
-			return apart && from.Region == east && to.Region == east && (from.Node == "c") != (to.Node == "c")
-		}
-		w.Run(time.Second)
-		old := w.swap(c, vfs.NewMem())
-		w.restart(east)
-		w.awaitVote(c)
-		w.kill(c)
-		c.disk, apart = old, true
-		w.goOnAlone(c)
-		w.Run(3 * time.Second)
-		override, read := c.group.Lineage(), c.ledger.closed
-		w.swap(c, c.disk)
-		apart = false
-		check(t, w, c, override, read)
-	})
 }

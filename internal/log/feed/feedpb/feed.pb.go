@@ -29,7 +29,9 @@ type Position struct {
 	Closed      int64                  `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	TwinClosed  int64                  `protobuf:"varint,3,opt,name=twin_closed,json=twinClosed,proto3" json:"twin_closed,omitempty"`
 	// Only in a cursor: see feed.Position.Foreseen.
-	Foreseen      int64 `protobuf:"varint,4,opt,name=foreseen,proto3" json:"foreseen,omitempty"`
+	Foreseen int64 `protobuf:"varint,4,opt,name=foreseen,proto3" json:"foreseen,omitempty"`
+	// See feed.Position.Overridden.
+	Overridden    int64 `protobuf:"varint,5,opt,name=overridden,proto3" json:"overridden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *Position) GetTwinClosed() int64 {
 func (x *Position) GetForeseen() int64 {
 	if x != nil {
 		return x.Foreseen
+	}
+	return 0
+}
+
+func (x *Position) GetOverridden() int64 {
+	if x != nil {
+		return x.Overridden
 	}
 	return 0
 }
@@ -985,13 +994,16 @@ var File_twinsurge_feed_feed_proto protoreflect.FileDescriptor
 
 const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsurge/feed/feed.proto\x12\x0etwinsurge.feed\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\"\x81\x01\n" +
+	"\x19twinsurge/feed/feed.proto\x12\x0etwinsurge.feed\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\"\xa1\x01\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x03 \x01(\x03R\n" +
 	"twinClosed\x12\x1a\n" +
-	"\bforeseen\x18\x04 \x01(\x03R\bforeseen\"J\n" +
+	"\bforeseen\x18\x04 \x01(\x03R\bforeseen\x12\x1e\n" +
+	"\n" +
+	"overridden\x18\x05 \x01(\x03R\n" +
+	"overridden\"J\n" +
 	"\x06Cursor\x12(\n" +
 	"\x02at\x18\x01 \x01(\v2\x18.twinsurge.feed.PositionR\x02at\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges\"~\n" +

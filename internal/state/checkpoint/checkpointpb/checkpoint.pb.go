@@ -417,7 +417,9 @@ type Manifest_Position struct {
 	// See feed.Position.Missed.
 	Missed bool `protobuf:"varint,6,opt,name=missed,proto3" json:"missed,omitempty"`
 	// See feed.Position.Foreseen.
-	ForeseenMs    int64 `protobuf:"varint,7,opt,name=foreseen_ms,json=foreseenMs,proto3" json:"foreseen_ms,omitempty"`
+	ForeseenMs int64 `protobuf:"varint,7,opt,name=foreseen_ms,json=foreseenMs,proto3" json:"foreseen_ms,omitempty"`
+	// See feed.Position.Overridden.
+	OverriddenMs  int64 `protobuf:"varint,8,opt,name=overridden_ms,json=overriddenMs,proto3" json:"overridden_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +499,13 @@ func (x *Manifest_Position) GetMissed() bool {
 func (x *Manifest_Position) GetForeseenMs() int64 {
 	if x != nil {
 		return x.ForeseenMs
+	}
+	return 0
+}
+
+func (x *Manifest_Position) GetOverriddenMs() int64 {
+	if x != nil {
+		return x.OverriddenMs
 	}
 	return 0
 }
@@ -696,11 +705,11 @@ var File_twinsurge_checkpoint_checkpoint_proto protoreflect.FileDescriptor
 
 const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"%twinsurge/checkpoint/checkpoint.proto\x12\x14twinsurge.checkpoint\"\xe5\x03\n" +
+	"%twinsurge/checkpoint/checkpoint.proto\x12\x14twinsurge.checkpoint\"\x8a\x04\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12E\n" +
 	"\tpositions\x18\x02 \x03(\v2'.twinsurge.checkpoint.Manifest.PositionR\tpositions\x12<\n" +
-	"\x06pieces\x18\x03 \x03(\v2$.twinsurge.checkpoint.Manifest.PieceR\x06pieces\x1a\xe4\x01\n" +
+	"\x06pieces\x18\x03 \x03(\v2$.twinsurge.checkpoint.Manifest.PieceR\x06pieces\x1a\x89\x02\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tclosed_ms\x18\x02 \x01(\x03R\bclosedMs\x12$\n" +
@@ -710,7 +719,8 @@ const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\tpast_hole\x18\x05 \x01(\bR\bpastHole\x12\x16\n" +
 	"\x06missed\x18\x06 \x01(\bR\x06missed\x12\x1f\n" +
 	"\vforeseen_ms\x18\a \x01(\x03R\n" +
-	"foreseenMs\x1aW\n" +
+	"foreseenMs\x12#\n" +
+	"\roverridden_ms\x18\b \x01(\x03R\foverriddenMs\x1aW\n" +
 	"\x05Piece\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
