@@ -136,7 +136,8 @@ func (l *leader) inherit(from actor.Addr, b *shardpb.Bequest) {
 	if b.Lineage != l.group.Lineage() || l.inheriting[from.Node] || eachSpan(b.Spans, check) != nil || l.open() && l.newlyOverridden() {
 		return
 	}
-	contests := l.open() && l.discord != disowned && b.Closed >= l.tip.pairing.OverriddenAt // else it is to be rebuilt, or they stopped in time
+	since := l.tip.pairing.OverriddenAt                                              // zero after a rebuild, whose incarnation their log never had
+	contests := l.open() && l.discord != disowned && since != 0 && b.Closed >= since // else it is to be rebuilt, or they stopped in time
 	if !contests && len(b.Spans) == 0 && b.Register == nil {
 		l.env.Send(from, &shardpb.Inherited{Id: b.Id})
 		return

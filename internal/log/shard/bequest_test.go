@@ -316,3 +316,36 @@ func (w *twoLogs) acknowledgeAndRestart(s event.Span) {
 	w.sendTo(w.abandoned, s)
 	w.restartAbandoned()
 }
+
+// The rebuilt log is whole, so a range that it took for another log's would be stranded, and so would every checkpoint.
+func TestADiskThatHandsOverAfterARebuildStrandsNoRange(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.Run(time.Second)
+	before := w.swap(c, vfs.NewMem())
+	w.restart(east)
+	w.awaitVote(c)
+	w.cut = true
+	w.send(east, []event.Span{span("s", 0, 10)})
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+	}
+	old := a.disk
+	a.disk, b.disk, c.disk, w.cut = vfs.NewMem(), vfs.NewMem(), before, false
+	w.goOnAlone(c)
+	w.start(a)
+	w.start(b)
+	w.awaitVote(a)
+	w.awaitVote(b)
+	if w.Run(5 * time.Second); !w.startsOver(east) {
+		t.Fatal("the east doesn't start over")
+	}
+	w.refill(east)
+
+	read := c.history.Extent().Head
+	w.swap(a, old)
+	if w.wantInWest(10); !w.feeds(c, read) {
+		t.Error("a range that has read only the rebuilt log can't go on")
+	}
+}
