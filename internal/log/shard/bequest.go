@@ -30,7 +30,8 @@ type bequest struct {
 	to      uint64 // the heir's lineage
 	handed  uint64 // the last entry that it has, or doesn't need
 	reading bool
-	told    bool // it has answered an offer, and so knows how far this log went
+	closed  int64 // the latest commit time that was read
+	told    bool  // it has answered an offer, and so knows how far this log went
 
 	offer        *shardpb.Bequest // on its way
 	offerThrough uint64
@@ -73,7 +74,7 @@ func (s *Shard) lastConfirmed(heir quorum.Heir) uint64 {
 
 func (s *Shard) readBequest(b *bequest) {
 	r, records, through, last := s.replica, s.ledger.register, b.handed, s.log.Last().Index
-	offer := &shardpb.Bequest{Id: s.env.Rand().Uint64(), Lineage: b.to, Closed: int64(s.ledger.closed)}
+	offer := &shardpb.Bequest{Id: s.env.Rand().Uint64(), Lineage: b.to, Closed: max(b.closed, int64(s.ledger.closed))}
 	var err error
 	b.reading = true
 	s.env.Go(func() { through, err = fillBequest(offer, r.log, records, through, last) }, func() {
@@ -91,6 +92,7 @@ func (s *Shard) readBequest(b *bequest) {
 		default:
 			b.offer, b.offerThrough, b.offerDue = offer, through, 0
 		}
+		b.closed, b.told = offer.Closed, b.told && offer.Closed == b.closed
 		s.bequeath()
 	})
 }
@@ -107,6 +109,7 @@ func fillBequest(b *shardpb.Bequest, log *wal.Log, records *register.Register, a
 		if err != nil {
 			return after, err
 		}
+		b.Closed = max(b.Closed, e.Closed)
 		if b.Spans = append(b.Spans, ownSpans(e)...); e.Register != nil {
 			records, amended = records.Merge(e.Register), true
 		}

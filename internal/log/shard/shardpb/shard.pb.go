@@ -2169,7 +2169,7 @@ type Bequest struct {
 	Lineage  uint64              `protobuf:"varint,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Spans    []byte              `protobuf:"bytes,3,opt,name=spans,proto3" json:"spans,omitempty"`
 	Register *registerpb.Records `protobuf:"bytes,4,opt,name=register,proto3" json:"register,omitempty"`
-	// The commit time of the last entry that the sender has applied.
+	// The latest commit time that the sender has found in its log, applied or not.
 	Closed        int64 `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
