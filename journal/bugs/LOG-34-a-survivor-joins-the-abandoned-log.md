@@ -1,7 +1,5 @@
 # LOG-34: a survivor that restarted joined the log that had been abandoned
 
-**Open.** The first case is fixed for the log. Two that also take an old disk are not.
-
 **How it showed.** In a scripted test, after the fix of [LOG-32](LOG-32-an-old-override-stops-the-log.md). A node went on alone, and the abandoned nodes, which had dropped it, went on too. It restarted with nothing unconfirmed, heard their leader, and set its own log aside.
 With the link up, the two logs had the same last 20 commit times. So nothing would have told that node's ranges that they had read another log, and they would have gone on without the events that the other side had acknowledged meanwhile.
 
@@ -11,16 +9,21 @@ With the link up, the two logs had the same last 20 commit times. So nothing wou
 
 **Cost.** A field, which an older program passes over. The old disk of a node that the log has dropped waits for an operator, but that log has its voters without it.
 
-**What is left.** A vote doesn't prove that the two logs never ran at once. The override still gives way, and the log that it joins takes its ranges for its own:
+**What that left.** A vote doesn't prove that the two logs never ran at once. The override still gave way, and the log that it joined took its ranges for its own:
 
-- if that node joins their log on an empty disk, and later starts on the override's disk again;
-- if it went on from a disk that is older than their last restart, while they ran on out of its reach, and it then restarts.
+- if that node had joined their log on an empty disk, and later started on the override's disk again;
+- if it went on from a disk that was older than their last restart, while they ran on out of its reach, and it then restarted.
 
-No log loses an event. Those ranges lack what the abandoned side took meanwhile, and only the comparison with the twin can find that.
-To go by the code, they are not safe while the override waits either: a range passes over a replica that stands still, and reads from the next in the plan (`passOver` in internal/log/feed/follower.go). Status names two histories then. No test shows that.
+Nor were the ranges safe while the override waited: a range passes over a replica that stands still, and reads from the next in the plan. They lacked what the abandoned side took meanwhile.
 
-**What was tried.** Both cases were scripted, and no fix was written. Never to give way would bring LOG-32 back. Nor can the override tell by itself: it hears the same vote, and the same later era, as when the other log began only after it had stopped.
+**Cause of that.** A position named its log by incarnation and commit time, and the two sides of an override share both.
 
-**To try.** The override could tell that leader the first and last of its own commit times. If the leader has entries between them, it would record them as contested, as for a bequest (`internal/log/shard/bequest.go`), and only then let the override give way.
+**Second fix.** A position also names the last override that the range has read (`Position.Overridden` in internal/log/feed), and a checkpoint keeps that. A replica whose entry at that commit time follows another override, or none,
+treats the position as it does one at which it has no entry. So the range is loaded from another checkpoint, or counts as strayed. That holds at every replica, for a range on any node, and whether or not the two logs have met.
+Never to give way would have brought LOG-32 back, and a mark that only the replica which gives way keeps would miss a range that reads from another.
 
-**Tests.** In internal/log/shard, `TestASurvivorThatRestartsDoesNotJoinTheAbandonedLog` for the fix, and `TestRangesThatReadAnOutlivedOverrideAreFoundAstray` for what is left.
+**Cost of that.** A field in the feed and one in a checkpoint, which an older program passes over, and 8 bytes of memory for each entry of a log. If every copy of a range had read the override, it waits for a rebuild, as it did when the commit times differed.
+
+**Limits.** A position that an earlier release gave or saved names no override, and goes by its commit time alone. So does one in the abandoned log, when it is shown to the override: the bequest of [LOG-31](LOG-31-abandoned-nodes-elect-a-second-leader.md) covers that once the logs meet, and [LOG-35](LOG-35-two-logs-before-they-meet.md) has the time before.
+
+**Tests.** In internal/log/shard, `TestASurvivorThatRestartsDoesNotJoinTheAbandonedLog` for the first fix, and outlived_test.go for the second. `TestAManifestKeepsAllOfAPosition` in internal/state/checkpoint.

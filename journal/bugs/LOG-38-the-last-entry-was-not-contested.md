@@ -7,6 +7,6 @@ A range that had read that entry would have counted its events twice, if the sur
 
 **Fix.** It gives the latest of the entries that it reads, as it does their events (`fillBequest` in internal/log/shard/bequest.go).
 
-**Cost.** An entry that was never committed counts too, so ranges may refuse their counts until the next comparison, though none had read it.
+**Cost.** An entry that was never committed counts too, so the two logs may be taken to have run at once, with all that this costs, though no range had read it.
 
 **Test.** `TestTheLastEntryOfAbandonedNodesIsContestedToo` in internal/log/shard.
