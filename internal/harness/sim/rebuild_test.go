@@ -254,3 +254,32 @@ func TestEventsAcknowledgedAfterAnOverrideInACutAreKept(t *testing.T) {
 		}
 	})
 }
+
+// Seed 303966. A log writes nothing after it has started over, so no disk says that this entry is committed.
+// After a power cut its replicas are of the old incarnation until they have a leader, and the ranges have left that.
+func TestALogThatHasJustStartedOverGoesOnAfterAPowerCut(t *testing.T) {
+	scenario(t, 2, fiveThatTrim(2), func(r *run, east, west *region) {
+		r.pass(15 * time.Second)
+		west.spared = true
+		for west.established && r.err == nil {
+			west.startOver()
+			r.pass(orderTimeout)
+		}
+		for range 5 {
+			for _, n := range east.nodes {
+				n.Post(n.addr(actor.Log, 1), rebuildTwinOrder)
+			}
+			r.pass(time.Second)
+		}
+		if logs := west.status().Shards; logs[0].Pairing != "refused" || logs[1].Pairing != "rebuilding" {
+			r.fail(fmt.Errorf("the first log is %s, and the second %s", logs[0].Pairing, logs[1].Pairing))
+		}
+		restart := losePowerEverywhere(west, 0)
+		r.pass(time.Second)
+		restart()
+		if r.pass(10 * time.Second); !west.led() {
+			r.fail(fmt.Errorf("status says %s", west.status().Problems))
+		}
+		west.spared = false
+	})
+}

@@ -1,6 +1,9 @@
 package quorum
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // A candidate may have entries that the others lack: one was down, and one is on an old copy. It must then win.
 // But the same is seen if the region was put on a backup, and this node was left on its later disk. If most of the
@@ -24,4 +27,15 @@ func (g *Group) mostLackApplied(c *campaign) bool {
 func (g *Group) awaitsReaders(c *campaign) bool {
 	hearsThem := slices.Contains(g.wish.Nodes, g.env.Self().Node) // they report only to the plan's replicas
 	return c.term == 0 && !c.override() && !c.mayGiveUp && (hearsThem || g.mostLackApplied(c)) && g.machine.StrandsReaders()
+}
+
+// Unapplied yields the data of the entries that this replica would go on to apply, were it to lead. It skips any that can't be read.
+func (g *Group) Unapplied() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for index := g.applied + 1; index <= g.log.Last().Index; index++ {
+			if e, err := g.log.Entry(index); err == nil && !e.Roster && !yield(e.Data) {
+				return
+			}
+		}
+	}
 }

@@ -387,7 +387,7 @@ func (s *Shard) TwinRebuiltAt() int64 { return s.ledger.pairing.GetTwinRebuiltAt
 
 // StrandsReaders implements quorum.Machine. In a region of three, this node has its own copy of every range.
 func (s *Shard) StrandsReaders() bool {
-	return len(s.view.Local.Members) > plan.Copies && s.ranges.Strands(s.history.Extent(), s.env.Uptime())
+	return len(s.view.Local.Members) > plan.Copies && s.ranges.Strands(s.history.Extent(), s.env.Uptime()) && !s.willStartOver()
 }
 
 // Lead implements quorum.Machine.

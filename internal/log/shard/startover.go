@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/wire"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -102,4 +103,15 @@ func (l *leader) startOver() {
 // startsOver reports whether an entry ends the incarnation that f is in.
 func (f *frontier) startsOver(e *shardpb.Entry) bool {
 	return f.pairing != nil && e.Pairing != nil && e.Pairing.Incarnation != f.pairing.Incarnation
+}
+
+// willStartOver reports whether the log starts over in an entry that this replica has yet to apply.
+// That may have been committed before a restart, and the ranges have then left the incarnation that the replica shows.
+func (s *Shard) willStartOver() bool {
+	for data := range s.group.Unapplied() {
+		if e := new(shardpb.Entry); wire.Unmarshal(data, e) == nil && s.ledger.startsOver(e) {
+			return true
+		}
+	}
+	return false
 }
