@@ -71,7 +71,7 @@ and one request of 15,000 events had the twin's leader reading old entries for 3
 
 What is left: such a resend can be refused for its client's share of identities or disk. And if nobody resends such an event, the first override has given it up, and the rebuild drops it although the region held it again for a time. The regions differ meanwhile, and status says so.
 
-**Still open: seed 63611, at 644b3db, loses an event in the same way with no second override.** The log went on from one replica alone, the twin merged past the entry, and then that one disk was put back to a copy from before.
+**Seed 63611, at 644b3db, lost an event in the same way with no second override.** That has since been fixed, as [LOG-4](bugs/LOG-4-older-history-returns.md). The log went on from one replica alone, the twin merged past the entry, and then that one disk was put back to a copy from before.
 So no record of the override was left in the region, and all three replicas elected a leader for the older history. Nothing marks its entries as doubtful, and the resend is acknowledged and not shipped.
 A history can only change at a unanimous election, of which an override is one kind. So the likely cure is to date `twinMayLack` from the latest such election. That would put the resends after every restart of a region on this path, which needs measuring first.
 

@@ -16,7 +16,7 @@ The code went on changing as these ran, since they found bugs. So each names its
 | 09400a9 | 1 to 80,000 | 4 | See below. All four fail at ccb417e too. |
 | 1829226 | 1 to 24,000 | 1 | 17210: **an acknowledged event was lost** after [one override had undone another](../overrides.md#an-override-that-undoes-another). Fixed in e8fa5f0 and 644b3db. |
 | e8fa5f0 | 1 to 6,000 | 0 | |
-| 644b3db | 1 to 100,000 | 3 | 63611: **an acknowledged event was lost**, [which is still open](../overrides.md#an-override-that-undoes-another). 47496, as below. 47822: a rebuild waits for a commit time that is an hour ahead, as in 58554. |
+| 644b3db | 1 to 100,000 | 3 | 63611: **an acknowledged event was lost**, [which was then open](../overrides.md#an-override-that-undoes-another). 47496, as below. 47822: a rebuild waits for a commit time that is an hour ahead, as in 58554. |
 
 For 1429, a zone's term that leaps past the second of a takeover's order now counts as that takeover. For 92357, the simulated operator no longer abandons data while the twin is emptied, which the fault already ruled out at its start.
 
