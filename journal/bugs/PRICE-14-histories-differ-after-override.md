@@ -10,3 +10,8 @@ That needs no change to the digests, which would have had to agree on expiry and
 **Cost.** A new message, from cluster version 3 on, which is repeated until the log answers. The publications in question are in no log, and the rebuild drops them, as `region abandon` allows. Checkpoints keep the question meanwhile: see [OVER-3](OVER-3-strayed-range-trusted-too-soon.md).
 
 **Test.** `TestHistoriesAgreeAfterAnOverrideOrStatusSaysSo` in internal/harness/sim.
+
+**After a second override.** Seeds 812 and 895 at 8a8279c1: an abandoned node returned with a lost step in its checkpoint, and reported it after the log had been overridden again and trimmed past the place.
+The log remembered only its latest override, so it answered that nothing was lost, and that replica's history kept a publication that no other had.
+The `Pairing` now keeps the commit times that each earlier override gave up (`given_up`, from cluster version 3), which costs about 20 bytes for each.
+`TestPricesThatAnEarlierOverrideLostAreReportedAfterATrim` in internal/harness/sim shows it.

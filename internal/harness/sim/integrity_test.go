@@ -225,6 +225,39 @@ func TestHistoriesAgreeAfterAnOverrideOrStatusSaysSo(t *testing.T) {
 	})
 }
 
+// As above, but the log has been overridden again, and trimmed past the first loss, before it hears the replicas.
+func TestPricesThatAnEarlierOverrideLostAreReportedAfterATrim(t *testing.T) {
+	scenario(t, 1, func(s *shape) {
+		calmRegions(7, 32)(s)
+		s.checkpointEvery, s.tuning.TrimSlack, s.tuning.Log.SegmentBytes = time.Second, 0, 512
+	}, func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		cell, _, log := east.apartFromTheLog(cells)
+		east.spared, r.clients.closing = true, true
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(2 * time.Second)
+		heal := cutRegions(east, 0)
+		log[0].Kill()
+		r.pass(10 * time.Second)
+		r.Network.Lose = func(msg any) bool { _, report := msg.(*leasepb.Kept); return report }
+		for range 2 {
+			east.goOnFrom(log, log[0])
+			startEmpty(log[1:])
+			heal()
+			r.pass(20 * time.Second)
+		}
+		if lacking := east.status().Shards[0].LackingPrices; lacking != nil {
+			r.fail(errors.New("the log has heard of the loss already"))
+		}
+		r.Network.Lose = nil
+		if r.pass(10 * time.Second); east.status().Shards[0].LackingPrices == nil {
+			r.fail(errors.New("status says nothing of the prices that only the east's ranges have"))
+		}
+		east.spared = false
+		release()
+	})
+}
+
 // apartFromTheLog returns one of the cells whose range has no copy on a node of the log, and the nodes that have one.
 func (g *region) apartFromTheLog(cells []event.Cell) (cell event.Cell, holders, log []*server) {
 	for _, name := range g.plan.LogNodes(0) {

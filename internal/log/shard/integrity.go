@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -45,6 +46,9 @@ func (l *leader) recordIntegrity(p *proposal) {
 	p.Pairing.Unconfirmed, p.Pairing.Unheard, p.Pairing.Outlived, p.Pairing.Abstains = unconfirmed, unheard, outlived, abstains
 	p.Pairing.Attested = attested
 	if overridden {
+		if was.WentOnFrom != 0 {
+			p.Pairing.GivenUp = append(p.Pairing.GivenUp, &shardpb.Stretch{From: was.WentOnFrom + 1, Through: was.OverriddenAt - 1})
+		}
 		p.Pairing.WentOnFrom = int64(l.tip.closed)
 	}
 	if (overridden || unheard) && !was.Unconfirmed && !was.Unheard && was.Forgot == shardpb.Loss_LOSS_NONE { // else an earlier hole comes first
@@ -69,10 +73,11 @@ func (l *leader) checkKept(from actor.Addr, kept *leasepb.Kept) {
 	}
 }
 
-// gaveUp reports whether an override has lost the entry at a commit time. Of the latest, that is known however far the log is trimmed.
+// gaveUp reports whether an override has lost the entry at a commit time. That is known however far the log is trimmed.
 func (l *leader) gaveUp(commit int64) bool {
 	p := l.ledger.pairing
-	return commit < p.GetOverriddenAt() && (p.GetWentOnFrom() != 0 && commit > p.WentOnFrom || l.history.lacks(event.Millis(commit)))
+	earlier := slices.ContainsFunc(p.GetGivenUp(), func(s *shardpb.Stretch) bool { return s.From <= commit && commit <= s.Through })
+	return earlier || commit < p.GetOverriddenAt() && (p.GetWentOnFrom() != 0 && commit > p.WentOnFrom || l.history.lacks(event.Millis(commit)))
 }
 
 // twinIsThere reports whether the twin could be given the zones. A new leader goes by what the last one found.

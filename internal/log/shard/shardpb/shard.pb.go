@@ -895,7 +895,9 @@ type Pairing struct {
 	// The end of the twin's hole, once the log holds all that the ranges have of it: see shard/handback.go.
 	HandedBack int64 `protobuf:"varint,71,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
 	// When forgot was last cleared by the twin's rebuild. The prices that it handed back are in entries before that.
-	MendedAt      int64 `protobuf:"varint,72,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
+	MendedAt int64 `protobuf:"varint,72,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
+	// Commit times that overrides before the latest passed over. From cluster version 3.
+	GivenUp       []*Stretch `protobuf:"bytes,173,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1229,6 +1231,13 @@ func (x *Pairing) GetMendedAt() int64 {
 		return x.MendedAt
 	}
 	return 0
+}
+
+func (x *Pairing) GetGivenUp() []*Stretch {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
 }
 
 // An era of a doubt. Two histories that both have it share the entries before it.
@@ -3106,7 +3115,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\x83\r\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xb9\r\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -3162,7 +3171,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\rawaits_refill\x18F \x01(\bR\fawaitsRefill\x12\x1f\n" +
 	"\vhanded_back\x18G \x01(\x03R\n" +
 	"handedBack\x12\x1b\n" +
-	"\tmended_at\x18H \x01(\x03R\bmendedAt\"3\n" +
+	"\tmended_at\x18H \x01(\x03R\bmendedAt\x124\n" +
+	"\bgiven_up\x18\xad\x01 \x03(\v2\x18.twinsurge.shard.StretchR\agivenUp\"3\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"g\n" +
@@ -3415,40 +3425,41 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	11, // 19: twinsurge.shard.Pairing.doubt_eras:type_name -> twinsurge.shard.Era
 	11, // 20: twinsurge.shard.Pairing.twin_settled:type_name -> twinsurge.shard.Era
 	13, // 21: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
-	10, // 22: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	33, // 23: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	34, // 24: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	35, // 25: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	7,  // 26: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	15, // 27: twinsurge.shard.Greeting.along:type_name -> twinsurge.shard.Along
-	14, // 28: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	17, // 29: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	18, // 30: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	32, // 31: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	31, // 32: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	14, // 33: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	14, // 34: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	36, // 35: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	32, // 36: twinsurge.shard.Bequest.register:type_name -> twinsurge.register.Records
-	16, // 37: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	19, // 38: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	20, // 39: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	34, // 40: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	35, // 41: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	10, // 42: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	37, // 43: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	30, // 44: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	32, // 45: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	8,  // 46: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 47: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	27, // 48: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	38, // 49: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	39, // 50: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	13, // 22: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
+	10, // 23: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	33, // 24: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	34, // 25: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	35, // 26: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	7,  // 27: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	15, // 28: twinsurge.shard.Greeting.along:type_name -> twinsurge.shard.Along
+	14, // 29: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	17, // 30: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	18, // 31: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	32, // 32: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	31, // 33: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	14, // 34: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	14, // 35: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	36, // 36: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	32, // 37: twinsurge.shard.Bequest.register:type_name -> twinsurge.register.Records
+	16, // 38: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	19, // 39: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	20, // 40: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	34, // 41: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	35, // 42: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	10, // 43: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	37, // 44: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	30, // 45: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	32, // 46: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	8,  // 47: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 48: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	27, // 49: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	38, // 50: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	39, // 51: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
