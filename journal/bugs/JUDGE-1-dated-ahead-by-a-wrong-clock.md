@@ -22,6 +22,10 @@ While a log's time trails right clocks, by under 2 s, dates trail with it. They 
 Every reading and message is the same in both, so the dates are, and P34 wants them 1.5 s apart. To let the twin's clocks outvote most of the voters would only change which of such a pair is served wrongly, and a cut takes them away while P10 wants prices.
 To stop pricing whenever any clocks differ would let one clock stop a region, against P23, and would not help where all are wrong alike.
 
+Two running voters and a silent twin are such a pair. One voter may be 3 s slow or the other 3 s fast, and to stop pricing would let one clock stop a region in a cut.
+Seed 309499 came to that: the twin was dead, one voter was paused, and the leader woke from a pause with its clocks 3 s behind, where the twin's last answers seemed to agree with it.
+That seed fails, as the simulator counts one wrong clock there and excuses nothing. `TestNoPriceIsDatedByTheSlowerOfTwoVotersInACut` shows the case.
+
 A holder that is paused with its clocks, and wakes before its next grant, is one whose step is slow to arrive. The log takes that step only within `lease.CommitWithin` of its date, as it does any.
 
 **One slow clock can also stop the other region's prices**, if only two of the twin's voters run. The slower of those is the twin's time. A leader bears that while it keeps the time that the twin last agreed with, which a pause with its clocks puts into the past.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -244,4 +246,54 @@ func (r *run) priceByWrongClocks(by time.Duration, pick func(*region) []*server)
 	} else if past, _ := view.At(quiet, home.id, at+skew); past == nil || past.Version < given.Version {
 		r.fail(fmt.Errorf("clients had %+v at %d, and the history has %+v", given.Quote, at, past))
 	}
+}
+
+// The leader's word of the commit is lost, and the feed that would bring the step is stuck. No standby takes the lease.
+func TestAHolderThatMissesItsOwnStepStopsGivingThePriceBefore(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(3, 1)(s); s.cluster.Lease = time.Second }, func(r *run, east *region, cells []event.Cell) {
+		holder, standby := east.holderOf(cells[0]), east.find(east.replicasOf(cells[0])[1])
+		defer standby.hold()()
+		standby.Kill()
+		r.pass(5 * time.Second)
+		var missed *board.Dated
+		r.Network.Lose = func(msg any) bool {
+			committed, ok := msg.(*leasepb.Committed)
+			if ok && missed == nil {
+				var step board.Step
+				r.fail(step.Parse(committed.Steps[0]))
+				if i := slices.IndexFunc(step.Published, func(q board.Dated) bool { return q.Cell == cells[0] }); i >= 0 {
+					missed = &step.Published[i]
+					holder.Stall(actor.State, 4*time.Second)
+				}
+			}
+			return missed != nil && ok
+		}
+		r.crowd(east, cells[0], event.RideRequest)
+		for range 300 { // the crowd may first be sent to the dead node
+			r.pass(50 * ms)
+			got, given := east.priceNow(cells[0])
+			if given && missed != nil && got.Version < missed.Version && r.Now()-missed.Published > lease.CommitWithin(r.shape.cluster.Lease) {
+				r.fail(fmt.Errorf("clients had %+v at %d, long after %+v", got.Quote, r.Now(), missed.Quote))
+			}
+		}
+		r.Network.Lose = nil
+		if got := east.awaitPrice(cells[0]); missed == nil || got.Version < missed.Version {
+			r.fail(fmt.Errorf("the price is %+v, and the step that was missed has %+v", got, missed))
+		}
+	})
+}
+
+// As TestNoPriceIsDatedByTheSlowerOfTwoVotersIfTheTwinSidesWithTheOther, but nobody says which of the two is right.
+func TestNoPriceIsDatedByTheSlowerOfTwoVotersInACut(t *testing.T) {
+	showBug(t, "JUDGE-1", "clients had 1.0", calmRegions(3, 1), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		defer cutRegions(east, 0)()
+		slow, dead := east.holderOf(cells[0]), east.find(east.replicasOf(cells[0])[1])
+		defer dead.hold()()
+		dead.Kill()
+		slow.ClockError -= 2700 * ms
+		r.pass(10 * time.Second)
+		r.expectNoEarlyDate(east, cells[0], func() { slow.ClockError = 0 })
+	})
 }

@@ -252,12 +252,14 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	}
 	next.FromVersionOne = g.FromVersionOne
 	next.holdings = make(map[event.Range]holding, len(g.Holdings))
+	next.steps = make(map[event.Range]uint64, len(g.Holdings))
 	news := next.Digest != last.Digest
 	for _, given := range g.Holdings {
 		r := event.Range(given.Range)
 		if g.Muted || !t.stillBids(r, given.Load, g.Seq) {
 			continue
 		}
+		next.steps[r] = given.Steps
 		if next.holdings[r] = last.holdings[r]; last.holdings[r].term != given.Term {
 			next.holdings[r], news = holding{given.Load, given.Term, stamp}, true
 		}

@@ -43,6 +43,7 @@ type granted struct {
 	askedAt  time.Duration // the Uptime when the renewal that it answers was sent
 	until    moment
 	holdings map[event.Range]holding
+	steps    map[event.Range]uint64 // see Tenure.Steps
 
 	// leads are those of the shard's commit time over Uptime, at most, by the first grant for each recent renewal. The latest is first.
 	leads [renewalsPerLease]event.Millis
@@ -79,13 +80,15 @@ type Tenure struct {
 	// Since is the Stamp of the first grant with that Term. Every step of
 	// an earlier holder is at or before it in the shard's log.
 	Since event.Millis
+	// Steps counts those that the log had accepted in that Term, by the last grant.
+	Steps uint64
 }
 
 // Tenure may be called from any goroutine. With a Confirm it is the fence for reads: call it while the price to be given out can't change.
 func (h *Holder) Tenure(r event.Range, load uint64) Tenure {
 	t := Tenure{granted: h.shards[r.LeaseShard(len(h.shards))].granted.Load()}
 	if held := t.holdings[r]; held.load == load && h.now().before(t.until) {
-		t.Term, t.Since = held.term, held.since
+		t.Term, t.Since, t.Steps = held.term, held.since, t.steps[r]
 	}
 	return t
 }

@@ -39,6 +39,7 @@ type priced struct {
 type holding struct {
 	term              uint64
 	proposed, applied uint64        // the seq of the last step
+	draftedAt         time.Duration // when the one in flight was first made
 	confirmedAt       time.Duration // when the leader last said that one was committed
 
 	checked  look // the last that found nothing to change, or whose step was committed

@@ -22,6 +22,7 @@ var (
 	errNotServed  = refusal.New(refusal.Elsewhere, "this node isn't serving the range")
 	errNotOwner   = refusal.New(refusal.NotOwner, "the other region prices this cell; ask there")
 	errCapUnheard = refusal.New(refusal.Elsewhere, "this node hasn't heard lately which caps are in force")
+	errStepUnread = refusal.New(refusal.Elsewhere, "this node has yet to read its latest prices from the log")
 	errAbstains   = refusal.New(refusal.Unsound, "the region that owns this cell has lost events, and gives no price until its zones are moved or it is rebuilt; see 'twinsurge status'")
 )
 
@@ -45,6 +46,8 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 		return board.Publication{}, errAbstains
 	case !owned || tenure.Term == 0 || p.read(id, locked) < tenure.Since || r.ZoneTerm(cell.Zone()) != zoneTerm || books.Book == nil:
 		return board.Publication{}, errNoLease
+	case p.missedItsStep(r, tenure):
+		return board.Publication{}, errStepUnread
 	}
 
 	edition, terms := books.of(cell)
@@ -82,6 +85,12 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 		return board.Publication{}, errNoLease
 	}
 	return out, nil
+}
+
+// missedItsStep reports whether the log has accepted a step that the holder should have had back by now. The leader says so only
+// once, and the feed may be stuck. The history has that step in force from its date, so the prices before it must not be given.
+func (p *Publisher) missedItsStep(r *priced, tenure lease.Tenure) bool {
+	return r.term == tenure.Term && r.inFlight() && tenure.Steps > r.applied && p.env.Uptime()-r.draftedAt > timing.Silence
 }
 
 // worthAWait reports whether a price that is about to move should be given only after its next step. Until then it is

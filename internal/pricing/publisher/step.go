@@ -80,7 +80,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if r.inFlight() {
 		d.leader = ""
 	} else {
-		r.drafted = lookAt(books, locked.Watermark())
+		r.drafted, r.draftedAt = lookAt(books, locked.Watermark()), p.env.Uptime()
 	}
 	if forgotten != nil {
 		d.Claimed = lease.MergeZones(d.Claimed, lease.EncodeZones(forgotten))
