@@ -13,6 +13,6 @@
 
 **Cost.** The lanes still share their choice, so while a log has stopped, one can move it past the replica that the other needs. In 1,500 scripted runs with random order, pace and delays,
 a range that was behind waited up to 13 s with two of three replicas down, where it had waited up to 5. With one down and one that gives nothing it waited under 2 s if delays varied by a fifth.
-With delays of 84 to 150 ms that never varied, two runs had not fed it after 40 s. Before the fix 145 of all the runs took over 8 s, and after it 13. A choice for each lane was not tried.
+With delays of 84 to 150 ms that never varied, two runs had not fed it after 40 s. Before the fix 145 of all the runs took over 8 s, and after it 13. That is [STATE-33](STATE-33-the-lanes-share-their-choice-of-replica.md).
 
 **Tests.** `TestAReplicaThatGivesWayStillLearnsWhomTheLogWaitsFor` in internal/log/quorum, and `TestARangeThatIsBehindGetsToAskEveryReplica` in internal/log/feed. Each fails without its half of the fix.
