@@ -14,4 +14,5 @@ That needs no change to the digests, which would have had to agree on expiry and
 **After a second override.** Seeds 812 and 895 at 8a8279c1: an abandoned node returned with a lost step in its checkpoint, and reported it after the log had been overridden again and trimmed past the place.
 The log remembered only its latest override, so it answered that nothing was lost, and that replica's history kept a publication that no other had.
 The `Pairing` now keeps the commit times that each earlier override gave up (`given_up`, from cluster version 3), which costs about 20 bytes for each.
+An override from before version 3 recorded no such times, so what it gave up is known only until the log is trimmed past it.
 `TestPricesThatAnEarlierOverrideLostAreReportedAfterATrim` in internal/harness/sim shows it.

@@ -1,6 +1,6 @@
 # STATE-18: a disk from after the backup wins a restored log's election, and ranges are lost
 
-**Open.** Fixed unless an operator abandons a node beside a later disk, or the later disks have a copy of every range between them.
+**Open.** Fixed unless an operator abandons a node beside a later disk, the later disks have a copy of every range between them, or a later disk's log had started over for a rebuild.
 It was found by running [STATE-15](STATE-15-later-disk-before-a-restored-log-runs.md)'s script on more shapes, and is older than that fix.
 
 **How it showed.** In a region of more than three, one node was left on its later disk as a restored region first started, and all the replicas of one of its logs were up. Status then said that no node had a checkpoint of some ranges, and they gave no answer.
@@ -34,9 +34,13 @@ A field in the pledge, which an older program doesn't send; its replica is taken
 - If the later disks have a copy of every range between them. Where each log has a replica on one, all go on from there, and no range is lost: the restore just hasn't happened. That is so for two later disks of four, and three of five.
   In a larger region some log may have none, and go on from the backup. The later disks must then have every range, though they lack three nodes that share a log. No run has shown it.
   For that the logs would have to agree on a history before any goes on, or a report name a copy's place in every log. Neither was tried, nor was a restore that marks its disks, which changes the guide's commands.
+- If the later disk's log had started over, and the twin was lost before it was refilled. Such a log needs no checkpoint, so its candidate doesn't wait. The restored replicas start over with it, and status says that neither region has its data. To restore every node again mends that.
+  Until [STATE-32](STATE-32-a-log-that-started-over-waits-after-a-power-cut.md)'s fix it did wait if the disk was from before the twin was told to refill it.
+  [A patch](STATE-18-later-disk-that-started-over.patch) brings that back, by counting an unapplied entry only if most replicas' logs reach it. With it the test below no longer shows the bug, and STATE-32's test and the other tests of later disks pass.
+  It has had no wider run, does nothing for a disk that has applied the entry, and may bring STATE-32's wait back where most replicas lack it.
 
 To refuse events once a range is found lost was rejected: the log has acknowledged some by then, and a region that has really lost a range would stop taking any.
 
 **Tests.** `TestALaterDiskThatStartsWithARestoredRegionCostsNoRange`, `TestSeveralLaterDisksThatStartWithARestoredRegionCostNoRange` and `TestALogThatIsAheadAloneGoesOnIfItsRangesCan` in internal/harness/sim,
 `TestAReplicaThatIsAheadAloneWaitsForItsReadersOrAnOperator` and `TestReplicasThatAreLevelWaitForTheirReadersToo` in internal/log/quorum, and `later_disk_in_restore` in test/promises.
-`TestALaterDiskCostsNoRangeThoughAnotherNodeIsAbandoned` shows the rest.
+`TestALaterDiskCostsNoRangeThoughAnotherNodeIsAbandoned` and `TestALaterDiskThatHadStartedOverDoesNotEmptyARestoredLog` show the rest.

@@ -10,5 +10,6 @@ to hear of copies that its log goes on from, and judged that by what it had appl
 **Fix.** A candidate doesn't wait if an entry that it has yet to apply starts the log over. One that has applied that entry never did wait: it needs no checkpoint.
 
 **Cost.** A candidate that waits reads its unapplied entries at each survey.
+A node that a restore leaves on a disk from just after its log started over now wins the election, and empties the restored log, as one from a little later already did. Every node must then be restored again: see [STATE-18](STATE-18-later-disk-wins-a-restored-log.md).
 
 **Test.** `TestALogThatHasJustStartedOverGoesOnAfterAPowerCut` in internal/harness/sim.
