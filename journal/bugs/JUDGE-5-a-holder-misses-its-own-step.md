@@ -9,7 +9,10 @@ It keeps its lease until a standby is fitter, which may take 3 s, and for good i
 No message or format changes.
 
 **Cost.** Those reads wait or are refused until the feed moves or the lease does, where they got an old price. A step that the log has not accepted stops no read.
+With the standby dead, the word lost and the feed stalled for 6 s, the range gave no price for 5.1 s, which is more than the 3 s that P28 has for a node that stalls. With a standby the longest gap was 0.5 s.
+Slow disks, a cut, and the death of the holder or the leader led to no such refusal. One of over 600 seeds came to it, briefly.
 
 **What it doesn't cover.** The holder goes by its last grant. If the grants after a commit are lost too, it gives the price before until its lease ends.
 
 **Test.** `TestAHolderThatMissesItsOwnStepStopsGivingThePriceBefore` in internal/harness/sim.
+`TestAHolderGoesOnGivingPricesThoughItsProposalsOrTheirAnswersAreLost` shows that a lost message alone stops no read.

@@ -283,6 +283,28 @@ func TestAHolderThatMissesItsOwnStepStopsGivingThePriceBefore(t *testing.T) {
 	})
 }
 
+// Only a step that the log has accepted is a reason to refuse, and the feed brings that one even in a cut.
+func TestAHolderGoesOnGivingPricesThoughItsProposalsOrTheirAnswersAreLost(t *testing.T) {
+	for _, lost := range []func(msg any) bool{
+		func(msg any) bool { _, ok := msg.(*leasepb.Proposal); return ok },
+		func(msg any) bool { _, ok := msg.(*leasepb.Committed); return ok },
+	} {
+		steered(t, calmRegions(3, 1), func(r *run, east *region, cells []event.Cell) {
+			defer cutRegions(east, 0)()
+			r.pass(5 * time.Second)
+			r.Network.Lose = lost
+			r.crowd(east, cells[0], event.RideRequest)
+			for range 100 {
+				r.pass(50 * ms)
+				if _, given := east.priceNow(cells[0]); !given {
+					r.fail(fmt.Errorf("nobody gives the price at %d", r.Now()))
+				}
+			}
+			r.Network.Lose = nil
+		})
+	}
+}
+
 // As TestNoPriceIsDatedByTheSlowerOfTwoVotersIfTheTwinSidesWithTheOther, but nobody says which of the two is right.
 func TestNoPriceIsDatedByTheSlowerOfTwoVotersInACut(t *testing.T) {
 	showBug(t, "JUDGE-1", "clients had 1.0", calmRegions(3, 1), func(r *run, east, _ *region) {
