@@ -1,6 +1,6 @@
 # JUDGE-1: `at_ms` gives another price than clients had, if clocks were wrong
 
-**Open.** One wrong clock among three voters no longer does it. What is left, wrong clocks on half of them, has no fix.
+**Open.** One wrong clock among three voters no longer does it. What is left, wrong clocks on half of them, has no fix unless the twin can say which are right.
 
 **How it showed.** A holder's clock is 1.5 s ahead. Clients are given 1.4, and the history later says that 1.0 was in force then, in an answer that isn't partial (P34). The live prices and their order are right.
 It was found when the simulator's seeds began to judge `at_ms`, and has been seen only there.
@@ -25,6 +25,15 @@ To stop pricing whenever any clocks differ would let one clock stop a region, ag
 Two running voters and a silent twin are such a pair. One voter may be 3 s slow or the other 3 s fast, and to stop pricing would let one clock stop a region in a cut.
 Seed 309499 came to that: the twin was dead, one voter was paused, and the leader woke from a pause with its clocks 3 s behind, where the twin's last answers seemed to agree with it.
 That seed fails, as the simulator counts one wrong clock there and excuses nothing. `TestNoPriceIsDatedByTheSlowerOfTwoVotersInACut` shows the case.
+
+**The slower of two voters dates prices even if the twin sides with the other**, while it is under 2 s behind.
+In seed 323989 at ffab2fa4, one voter was down, and the leader woke from a pause of 1.98 s with its clocks that far behind. The log went by it, and the holder, whose clock was right, by the log.
+A price made at 27.04 was dated 25.00, so `at_ms` gave it for 2 s in which clients had the one before. The holder had missed no step, so this is not [JUDGE-5](JUDGE-5-a-holder-misses-its-own-step.md).
+That seed fails too, as the simulator counts one wrong clock. `TestNoPriceIsDatedByTheSlowerOfTwoVotersThatIsUnderTwoSecondsBehind` shows the case.
+
+[A patch](JUDGE-1-doubt-at-half-a-second.patch) has `timeInDoubt` refuse steps from half a second behind. With it that test no longer shows the bug, and 33 other scripted tests of dates and clocks pass.
+The seed still fails with it. The leader had the other voter 1,975 ms ahead, but the twin within 46 ms of its own time, as answers from before a pause would put it. A fix must also wait for a fresh answer while two voters differ, which has not been tried.
+It is not applied: it lets a smaller error of one clock hold prices still, and no other seeds or real processes were run with it.
 
 A holder that is paused with its clocks, and wakes before its next grant, is one whose step is slow to arrive. The log takes that step only within `lease.CommitWithin` of its date, as it does any.
 

@@ -319,3 +319,17 @@ func TestNoPriceIsDatedByTheSlowerOfTwoVotersInACut(t *testing.T) {
 		r.expectNoEarlyDate(east, cells[0], func() { slow.ClockError = 0 })
 	})
 }
+
+// The twin sides with the right clock, but a log doubts its time only if it is over 2 s behind.
+func TestNoPriceIsDatedByTheSlowerOfTwoVotersThatIsUnderTwoSecondsBehind(t *testing.T) {
+	showBug(t, "JUDGE-1", "clients had 1.0", calmRegions(3, 1), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		slow, dead := east.holderOf(cells[0]), east.find(east.replicasOf(cells[0])[1])
+		defer dead.hold()()
+		dead.Kill()
+		slow.ClockError -= 1900 * ms
+		r.pass(10 * time.Second)
+		r.expectNoEarlyDate(east, cells[0], func() { slow.ClockError = 0 })
+	})
+}
