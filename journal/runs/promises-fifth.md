@@ -24,6 +24,9 @@ This looks like [JUDGE-1](../bugs/JUDGE-1-dated-ahead-by-a-wrong-clock.md), but 
 
 **Late prices in a flood** (P8, P56). Every late answer of the outside check was in `greedy`, which filled the cores. Multipliers were 2.4 s old at B, and 2.0 s at D, 19 s into the flood: [ROW-29](../bugs/ROW-29-start-of-a-flood.md).
 
+**Late prices in a rescale, on full cores** (P8, P11). `rescale_with_caps` at G had 58 partial multipliers. One `cluster add` took 44 s, and in it east went 6 s without a price, which is over P11's 5 s, though the judge reported only P8.
+Four more clusters had just been started on its cores. On idle ones it held at G and at 28737135, so the load is the likely cause, and not a proven one.
+
 **The first case of LOAD-3** (P47) failed at C, on cores that were full. The logs were trimmed, but with 540 MiB free its client was told that it had used up its share of the disk for checkpoints.
 On less busy cores it passed at D, and at 28737135, which ended with 560 MiB free. So it still ends near that share, as in [LOAD-8](../bugs/LOAD-8-short-logs-take-twice-their-room.md). Why this run took more room was not found.
 
@@ -59,9 +62,9 @@ At no commit were `trials.py`, `chaos`, `bench`, the Go client, the README or th
 | P2, P3, P4, P5 | outside; every; the first cases | held at G |
 | P6 | outside; every; `stream_trails` | held at G, but for the excuses around a false takeover, an abandon and a restore |
 | P7 | outside; every | **broken** by LOG-35 at E; else held at G, but for the excuses around an abandon |
-| P8 | outside; `one_node_down` | **broken** in a flood at B and D; else held at G. PROM-11 not run |
+| P8 | outside; `one_node_down`, `rescale_with_caps` | **broken** in a flood at B and D, and on full cores at G; else held at G. PROM-11 not run |
 | P9, P10 | outside; `cut_reads`, `two_return_after_blackout` | held at G, after P9 **broke** once at B. LOG-27 not run |
-| P11, P12 | outside; `rescale_with_policies` | held at G |
+| P11, P12 | outside; `rescale_with_policies`, `rescale_with_caps` | held at G, but for one **pause** of 6 s on full cores |
 | P13 | `concert` | held at B |
 | P14 | `long_cut`, of 600 s | held at C |
 | P15 | outside; `cap_frozen_holder` | held at G; backpressure not checked |
