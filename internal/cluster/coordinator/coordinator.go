@@ -60,10 +60,11 @@ type Coordinator struct {
 
 	statuses sharing.Queue[struct{}, *apiv1.Status]
 
-	syncNow  signal
-	stopping atomic.Bool
-	etcdRole atomic.Pointer[etcdRole] // nil unless this node has a part in etcd
-	term     atomic.Pointer[term]     // nil unless it is the planner
+	syncNow       signal
+	stopping      atomic.Bool
+	foundedBefore atomic.Bool              // the twin has had a plan of this region
+	etcdRole      atomic.Pointer[etcdRole] // nil unless this node has a part in etcd
+	term          atomic.Pointer[term]     // nil unless it is the planner
 
 	mu         sync.Mutex
 	planner    *pb.Planner        // whom to report to; nil if unknown

@@ -49,6 +49,9 @@ func (c *Coordinator) askSeeds(ctx context.Context) (reason string) {
 	gather(ctx, addrs, c.badgeAt, func(b *identity.Badge) bool {
 		if v.count(b); b != nil {
 			c.guard.Meet(*b)
+			if b.Region != v.own.Region && b.TwinLineage != 0 {
+				c.foundedBefore.Store(true)
+			}
 		}
 		return !v.moved && v.lead() > v.pending && c.guard.Doubt() == ""
 	})

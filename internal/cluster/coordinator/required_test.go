@@ -138,3 +138,26 @@ func TestSeedsThatAreWipedWhileTheOthersAreDownDisplaceNothing(t *testing.T) {
 		t.Fatal("the region doesn't follow the plan that it had")
 	}
 }
+
+// The rest of the region has a planner by then, which calls on silent nodes only once a second.
+func TestWipedSeedsRejoinARegionThatHasGoneOnWithoutThem(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, func(*Config) {})
+	seeds := slices.Clone(c.east.nodes)
+	others := []*testNode{c.east.prepare(seeds[0].join...), c.east.prepare(seeds[0].join...), c.east.prepare(seeds[0].join...), c.east.prepare(seeds[0].join...)}
+	start(c.nodes()...)
+	name, lineage := c.tellName(), seeds[0].plan().Lineage
+	stop(others...)
+	unmount(seeds...)
+	start(others...)
+	c.east.await("a planner", func() bool {
+		return slices.ContainsFunc(others, func(n *testNode) bool { return n.term.Load() != nil })
+	})
+	start(seeds...)
+	c.east.await("a plan at each seed", func() bool {
+		return !slices.ContainsFunc(seeds, func(n *testNode) bool { return n.local.latest().plan == nil })
+	})
+	if slices.ContainsFunc(seeds, func(n *testNode) bool { return n.plan().Lineage != lineage }) || c.awaitName() != name {
+		t.Fatal("the region doesn't follow the plan that it had")
+	}
+}

@@ -29,6 +29,7 @@ type term struct {
 	planner *pb.Planner
 	etcd    *registry.Embedded // nil with the user's etcd
 	census  *census
+	began   time.Time
 
 	publishing sync.Mutex // held from reading the current plan to shelving the next
 	store      *registry.Term
@@ -39,7 +40,7 @@ type term struct {
 }
 
 func (c *Coordinator) newTerm(generation *pb.Generation, store *registry.Term, embedded *registry.Embedded) *term {
-	return &term{c: c, store: store, etcd: embedded, problems: map[string]*apiv1.Problem{},
+	return &term{c: c, store: store, etcd: embedded, began: time.Now(), problems: map[string]*apiv1.Problem{},
 		planner: &pb.Planner{Name: c.self.Name, Addr: c.self.Addr, Generation: generation},
 		census: newCensus(planner.Config{Shards: c.cfg.Cluster.Shards, Ranges: c.cfg.Cluster.Ranges,
 			Expect: c.cfg.Expect, ReplaceAfter: c.cfg.ReplaceAfter, LogReplicas: c.cfg.LogReplicas, Self: c.self.Name}, c.cfg.DiskReserve)}
@@ -136,6 +137,10 @@ func (t *term) foundRegion(ctx context.Context, first *plan.Plan) error {
 	if first == nil {
 		t.note("founding", fmt.Sprintf("a new region needs %d nodes, and %d have joined", t.c.cfg.Expect, len(t.census.fresh(0))),
 			"start the others, with --join naming this node")
+		return nil
+	}
+	if t.c.foundedBefore.Load() && time.Since(t.began) < timing.Failover { // see keepKnocking
+		t.note("founding", "the other region has known this one, so its other nodes are given a moment to call", "wait")
 		return nil
 	}
 	var missing []string
