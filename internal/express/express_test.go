@@ -139,7 +139,11 @@ func TestASlowSenderIsDropped(t *testing.T) {
 	defer near.Close()
 	go near.Write(appendHead(nil, byte(ReadCells), 100))
 	go io.Copy(io.Discard, near)
-	newRig(t, 50*time.Millisecond).server.serve(far, "", "") // returns, or the test hangs for IdleLimit
+	server, began := newRig(t, 50*time.Millisecond).server, time.Now()
+	server.serve(far, "", "")
+	if took := time.Since(began); took < server.SlowLimit || took > server.IdleLimit/2 {
+		t.Errorf("the sender was dropped after %v, want soon after %v", took, server.SlowLimit)
+	}
 }
 
 // script is a connection that says what it was given, and ends.

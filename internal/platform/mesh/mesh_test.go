@@ -97,8 +97,8 @@ func TestAMessageThatCannotBeMarshalledIsLostAlone(t *testing.T) {
 }
 
 func TestACallerThatNoViewListsGetsItsAnswer(t *testing.T) {
-	answered := make(chan struct{})
-	a := newMesh(t, "a", func(_, _ actor.Addr, _ any, _ int) { close(answered) })
+	answers := make(chan any, 1)
+	a := newMesh(t, "a", func(_, _ actor.Addr, msg any, _ int) { answers <- msg })
 	var b *Mesh
 	b = newMesh(t, "b", func(from, to actor.Addr, _ any, _ int) { b.Send(to, from, wrapperspb.Int64(2)) })
 	atA, atB := httptest.NewServer(a), httptest.NewServer(b)
@@ -107,7 +107,14 @@ func TestACallerThatNoViewListsGetsItsAnswer(t *testing.T) {
 	a.PeerAddr = atA.Listener.Addr().String()
 	a.SetView(viewOf(atB.Listener.Addr().String()))
 	a.Send(sender, receiver, wrapperspb.Int64(1))
-	<-answered
+	select {
+	case msg := <-answers:
+		if answer, _ := msg.(*wrapperspb.Int64Value); answer.GetValue() != 2 {
+			t.Errorf("the answer is %v, want 2", msg)
+		}
+	case <-time.After(30 * time.Second):
+		t.Fatal("no answer came")
+	}
 }
 
 func TestASilentPeerCostsBoundedMemory(t *testing.T) {
