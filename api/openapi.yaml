@@ -367,7 +367,7 @@ paths:
                     format: uint32
                 - name: after
                   in: query
-                  description: The cell of the previous page's last row, in hex.
+                  description: The cell of the previous page's last row, in decimal as the row has it, or in hex.
                   schema:
                     type: string
                 - name: limit

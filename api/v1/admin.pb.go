@@ -2037,7 +2037,7 @@ func (x *AbandonReplicasResponse) GetTerm() uint32 {
 type ScanRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
-	// The cell of the previous page's last row, in hex.
+	// The cell of the previous page's last row, in decimal as the row has it, or in hex.
 	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields

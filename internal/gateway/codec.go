@@ -28,10 +28,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
-// Packed events and counters hardly compress, and a small compressed body
-// could claim far more memory than it was charged for.
-var withoutGzip = connect.WithCompression("gzip", nil, nil)
-
 // decoder reads requests for one cluster.
 //
 // It counts a SendRequest's events before a library decodes it. An empty event
@@ -168,14 +164,15 @@ func appendProtoJSON(dst []byte, m proto.Message) ([]byte, error) {
 }
 
 func (d decoder) json(data []byte, m proto.Message) error {
-	if len(bytes.TrimSpace(data)) == 0 || quick.JSON(data, d.grid, maxEvents, m) {
-		return nil
+	data, err := jsonText(data, m)
+	if len(data) == 0 || quick.JSON(data, d.grid, maxEvents, m) {
+		return err
 	}
 	_, isSend := m.(*apiv1.SendRequest)
 	if isSend && oversizedJSON(data) {
 		return errTooManyEvents
 	}
-	err := protojson.Unmarshal(data, m)
+	err = protojson.Unmarshal(data, m)
 	if err == nil {
 		return nil
 	}

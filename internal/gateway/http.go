@@ -25,6 +25,10 @@ const slowClientLimit = 30 * time.Second
 // idleClientLimit is how long a connection may go without a request.
 const idleClientLimit = 2 * timing.Idle
 
+// longestQuiet is how long a stream goes without a byte, since proxies close one that seems dead.
+// gRPC gets an HTTP/2 ping then, and a watch over REST a space, which JSON ignores before the next object.
+const longestQuiet = timing.Housekeeping
+
 var (
 	surgeMethods   = apiv1.File_twinsurge_v1_surge_proto.Services().ByName("Surge").Methods()
 	adminMethods   = apiv1.File_twinsurge_v1_admin_proto.Services().ByName("Admin").Methods()
@@ -49,8 +53,9 @@ func (g *Gateway) Server() *http.Server {
 		WriteTimeout:      2 * slowClientLimit,
 		IdleTimeout:       idleClientLimit,
 		MaxHeaderBytes:    32 << 10,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000, MaxReadFrameSize: 64 << 10, WriteByteTimeout: slowClientLimit},
 		ErrorLog:          slog.NewLogLogger(g.Logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1000, MaxReadFrameSize: 64 << 10, WriteByteTimeout: slowClientLimit,
+			SendPingTimeout: longestQuiet, PingTimeout: idleClientLimit},
 	}
 }
 
@@ -110,7 +115,7 @@ func (g *Gateway) newHandler() http.Handler {
 
 	r.mountExpress()
 	g.mountExtras(r.mux)
-	return g.forBrowsers(r.mux)
+	return g.forBrowsers(uncompressedOnly(r.mux))
 }
 
 func noSuchCall(r *http.Request) *refusal.Error {

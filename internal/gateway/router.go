@@ -133,6 +133,7 @@ func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
 		err := r.gateway.watch(ctx, &req.Msg.request, func(messages iter.Seq[*apiv1.Multiplier]) error {
 			if !started {
 				started = true
+				forbidBuffering(stream.ResponseHeader())
 				if err := stream.Send(nil); err != nil { // the headers
 					return err
 				}
@@ -149,7 +150,7 @@ func (r *router) serveWatch(method protoreflect.MethodDescriptor) {
 
 // watchOverREST writes one object a line. Once it has begun, an error can only
 // end the stream: a line of another shape would be taken for a publication.
-// For that reason, only a client that asks for them gets empty lines as signs of life.
+// For that reason, only a client that asks for them gets empty lines as signs of life, and the others get spaces.
 func (r *router) watchOverREST(w http.ResponseWriter, hr *http.Request, path map[string]string) error {
 	var req apiv1.WatchMultipliersRequest
 	if err := r.decoder.rest(hr, path, &req); err != nil {
@@ -157,21 +158,27 @@ func (r *router) watchOverREST(w http.ResponseWriter, hr *http.Request, path map
 	}
 	started, keepAlive := false, hr.Header.Get("Twinsurge-Keep-Alive") == "true"
 	var line []byte
+	lastWrite := time.Now()
 	err := r.gateway.watch(hr.Context(), &req, func(messages iter.Seq[*apiv1.Multiplier]) error {
 		if !started {
 			started = true
 			w.Header().Set("Content-Type", "application/x-ndjson")
-			w.Header().Set("Cache-Control", "no-store")
+			forbidBuffering(w.Header())
 		}
-		if keepAlive && r.gateway.watches.Following() { // or it would keep the client at a node that is cut off
+		signDue := keepAlive || time.Since(lastWrite) >= longestQuiet
+		if signDue && r.gateway.watches.Following() { // or it would keep the client at a node that is cut off
 			messages = orNil(messages)
 		}
 		return streamTo(w, messages, func(m *apiv1.Multiplier) (err error) {
+			lastWrite = time.Now()
+			end := byte('\n')
 			if line = line[:0]; m != nil {
 				line, err = appendJSON(line, m)
+			} else if !keepAlive {
+				end = ' '
 			}
 			if err == nil {
-				_, err = w.Write(append(line, '\n'))
+				_, err = w.Write(append(line, end))
 			}
 			return err
 		})
@@ -180,6 +187,12 @@ func (r *router) watchOverREST(w http.ResponseWriter, hr *http.Request, path map
 		return nil
 	}
 	return err
+}
+
+// forbidBuffering tells proxies to pass each part of a stream on at once, and not to gather it for a cache or a compressor.
+func forbidBuffering(h http.Header) {
+	h.Set("Cache-Control", "no-store, no-transform")
+	h.Set("X-Accel-Buffering", "no")
 }
 
 // orNil yields the messages, or one nil if there are none.

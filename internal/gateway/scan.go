@@ -52,9 +52,13 @@ func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limi
 		return 0, 0, invalid("range", "this cluster has the ranges 0 to %d", g.Cluster.Ranges-1)
 	}
 	if req.After != "" {
-		raw, err := strconv.ParseUint(req.After, 16, 64)
+		base := 16
+		if len(req.After) > 16 { // no cell has so many digits in hex, or so few in decimal
+			base = 10
+		}
+		raw, err := strconv.ParseUint(req.After, base, 64)
 		if after = event.Cell(raw); err != nil || !g.grid.Holds(after) {
-			return 0, 0, invalid("after", "give the cell of the previous page's last row, in hex")
+			return 0, 0, invalid("after", "give the cell of the previous page's last row")
 		}
 	}
 	return after, int(min(cmp.Or(req.Limit, defaultScanRows), maxScanRows)), nil

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"bytes"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
+// Packed events and counters hardly compress, and a small compressed body
+// could claim far more memory than it was charged for.
+var withoutGzip = connect.WithCompression("gzip", nil, nil)
+
+// compressionHeaders pairs the header in which each protocol names a request's compression with the one that lists what a server takes.
+var compressionHeaders = [...]struct{ used, accepted string }{
+	{"Content-Encoding", "Accept-Encoding"},
+	{"Grpc-Encoding", "Grpc-Accept-Encoding"},
+	{"Connect-Content-Encoding", "Connect-Accept-Encoding"},
+}
+
+// uncompressedOnly refuses a compressed request in its own protocol. Connect would
+// refuse it too, but with an empty grpc-encoding, which other gRPC libraries can't parse.
+func uncompressedOnly(next http.Handler) http.Handler {
+	rpcErrors := connect.NewErrorWriter(connect.WithRequireConnectProtocolHeader())
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for _, header := range compressionHeaders {
+			name := r.Header.Get(header.used)
+			if name == "" || name == "identity" {
+				continue
+			}
+			refused := invalid("body", "it is compressed with %.20q; turn compression off", name)
+			w.Header().Set(header.accepted, "identity")
+			if rpcErrors.IsSupported(r) {
+				err := connect.NewError(connect.CodeUnimplemented, refused)
+				setRefusalHeaders(err.Meta(), refused)
+				rpcErrors.Write(w, r, err)
+			} else {
+				writeRefusal(w, refused)
+			}
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// jsonText returns a body without the byte order mark that Windows tools write.
+// An empty body is usually a file that a failed step left behind, so it is never taken for {}, unless m needs nothing from it.
+func jsonText(body []byte, m proto.Message) ([]byte, error) {
+	body = bytes.TrimPrefix(body, []byte("\ufeff"))
+	if bytes.IndexByte(body[:min(len(body), 4)], 0) >= 0 {
+		return nil, invalid("body", "it is not JSON in UTF-8: it looks like UTF-16, or is compressed or binary")
+	}
+	if len(bytes.TrimSpace(body)) > 0 {
+		return body, nil
+	}
+	message := m.ProtoReflect().Descriptor()
+	isOrder := message.ParentFile() == apiv1.File_twinsurge_v1_admin_proto // an operator's order is named by its path
+	if isOrder || message.Fields().Len() == 0 {
+		return nil, nil
+	}
+	return nil, invalid("body", "it is empty; send a JSON object")
+}
