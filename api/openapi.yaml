@@ -600,17 +600,9 @@ components:
                 lost_entries:
                     type: boolean
                     description: Also go on without entries that no replica holds any more; see ShardStatus.lost_entries and ahead_alone.
-                after_term:
-                    type: integer
-                    description: The term of this region's last abandonment, if the nodes that go on may not have heard of that. Otherwise only the twin puts the two in order.
-                    format: uint32
         AbandonReplicasResponse:
             type: object
-            properties:
-                term:
-                    type: integer
-                    description: 'The highest term that a range now has: the lower 32 bits of an epoch.'
-                    format: uint32
+            properties: {}
         Batch:
             type: object
             properties:
@@ -1636,7 +1628,9 @@ components:
             properties:
                 after_term:
                     type: integer
-                    description: The term of the other region's last takeover, if this one may not have heard of that. Otherwise only the clocks put the two in order.
+                    description: |-
+                        The term that the last takeover returned, or zero if there has been none.
+                         A region that has been down since it last heard the other refuses a takeover without it.
                     format: uint32
         TakeOverResponse:
             type: object

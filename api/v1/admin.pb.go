@@ -1613,8 +1613,9 @@ func (x *MoveZoneResponse) GetDone() bool {
 
 type TakeOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The term of the other region's last takeover, if this one may not have heard of that. Otherwise only the clocks put the two in order.
-	AfterTerm     uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	// The term that the last takeover returned, or zero if there has been none.
+	// A region that has been down since it last heard the other refuses a takeover without it.
+	AfterTerm     *uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3,oneof" json:"after_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1650,8 +1651,8 @@ func (*TakeOverRequest) Descriptor() ([]byte, []int) {
 }
 
 func (x *TakeOverRequest) GetAfterTerm() uint32 {
-	if x != nil {
-		return x.AfterTerm
+	if x != nil && x.AfterTerm != nil {
+		return *x.AfterTerm
 	}
 	return 0
 }
@@ -1931,9 +1932,7 @@ type AbandonReplicasRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Also go on without entries that no replica holds any more; see ShardStatus.lost_entries and ahead_alone.
-	LostEntries bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
-	// The term of this region's last abandonment, if the nodes that go on may not have heard of that. Otherwise only the twin puts the two in order.
-	AfterTerm     uint32 `protobuf:"varint,3,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	LostEntries   bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1982,17 +1981,8 @@ func (x *AbandonReplicasRequest) GetLostEntries() bool {
 	return false
 }
 
-func (x *AbandonReplicasRequest) GetAfterTerm() uint32 {
-	if x != nil {
-		return x.AfterTerm
-	}
-	return 0
-}
-
 type AbandonReplicasResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The highest term that a range now has: the lower 32 bits of an epoch.
-	Term          uint32 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2025,13 +2015,6 @@ func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AbandonReplicasResponse.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasResponse) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *AbandonReplicasResponse) GetTerm() uint32 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
 }
 
 type ScanRangeRequest struct {
@@ -2384,10 +2367,11 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fMoveZoneRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\"&\n" +
 	"\x10MoveZoneResponse\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done\"0\n" +
-	"\x0fTakeOverRequest\x12\x1d\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\"D\n" +
+	"\x0fTakeOverRequest\x12\"\n" +
 	"\n" +
-	"after_term\x18\x01 \x01(\rR\tafterTerm\"&\n" +
+	"after_term\x18\x01 \x01(\rH\x00R\tafterTerm\x88\x01\x01B\r\n" +
+	"\v_after_term\"&\n" +
 	"\x10TakeOverResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\rR\x04term\"9\n" +
 	"\x14ResumePricingRequest\x12!\n" +
@@ -2396,14 +2380,12 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10StartOverRequest\"\x13\n" +
 	"\x11StartOverResponse\"\x14\n" +
 	"\x12RebuildTwinRequest\"\x15\n" +
-	"\x13RebuildTwinResponse\"p\n" +
+	"\x13RebuildTwinResponse\"c\n" +
 	"\x16AbandonReplicasRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12!\n" +
-	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\x12\x1d\n" +
-	"\n" +
-	"after_term\x18\x03 \x01(\rR\tafterTerm\"-\n" +
-	"\x17AbandonReplicasResponse\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\rR\x04term\"T\n" +
+	"\flost_entries\x18\x02 \x01(\bR\vlostEntriesJ\x04\b\x03\x10\x04R\n" +
+	"after_term\"%\n" +
+	"\x17AbandonReplicasResponseJ\x04\b\x01\x10\x02R\x04term\"T\n" +
 	"\x10ScanRangeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -2519,6 +2501,7 @@ func file_twinsurge_v1_admin_proto_init() {
 		return
 	}
 	file_twinsurge_v1_surge_proto_init()
+	file_twinsurge_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

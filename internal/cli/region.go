@@ -28,14 +28,8 @@ If %[2]s is alive, both regions will publish different multipliers for the same 
 until they are in touch again. They never share an epoch, but a client that reads
 from both without the client library can see a multiplier go back.
 Events that %[2]s had not passed on are missing from the prices until it returns.
-If %[2]s has itself taken over and %[1]s never heard of it, give --after the term that
-was printed then. Otherwise only the time of day orders the two, and an epoch can go back.
-`
-
-// witnessRisk is for a case that no rule can cover: the witness can't tell it from two regions that died together.
-const witnessRisk = `
-WARNING: %[1]s can't reach the witness. If that is running, restart it before %[2]s is
-started, or it will tell %[2]s that nothing was taken over, and an epoch can go back.
+If %[1]s has been down since it last heard %[2]s, it can't know whether %[2]s took over
+meanwhile, and needs --after: the term that the last takeover printed, or 0 if there was none.
 `
 
 // clocksAgreeWithin allows for a slow answer.
@@ -52,7 +46,7 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 	}
 	by := regionFlag(cmd, "by", "the region that survives")
 	cmd.MarkFlagRequired("by")
-	after := cmd.Flags().Uint32("after", 0, "the `term` that the last takeover printed, if the survivor may not have heard of it")
+	after := cmd.Flags().Uint32("after", 0, "the `term` that the last takeover printed, or 0; needed if the survivor has been down")
 	consent := consentFlag(cmd)
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, _ []string) error {
 		survivor, dead := by.region(), by.region().Twin()
@@ -64,14 +58,14 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 			if off := time.Since(time.UnixMilli(status.NowMs)).Abs(); off > clocksAgreeWithin {
 				risk += fmt.Sprintf("\nWARNING: the clock of %s is %v from this machine's.\n", status.Node, off.Round(time.Second))
 			}
-			if status.Witness == apiv1.WitnessUnreachable {
-				risk += fmt.Sprintf(witnessRisk, survivor, dead)
-			}
 		}
 		if err := consent(ctx, risk); err != nil {
 			return err
 		}
-		term, err := cluster[survivor].TakeOver(ctx, *after, progressTo(cmd))
+		if !cmd.Flags().Changed("after") {
+			after = nil
+		}
+		term, err := cluster[survivor].TakeOver(ctx, after, progressTo(cmd))
 		return confirmed(cmd, err, "%s prices every zone. When %s is back: twinsurge zone move %[2]s --to %[2]s\n"+
 			"If %[2]s must take over before the regions have met, give it --after %[3]d", survivor, dead, term)
 	})
@@ -193,10 +187,9 @@ func newAbandonCommand() *cobra.Command {
 	}
 	in := regionFlag(cmd, "region", "the nodes' region, if their names don't settle it")
 	lostEntries := cmd.Flags().Bool("lost-entries", false, "go on without committed entries that no replica holds any more")
-	after := cmd.Flags().Uint32("after", 0, "the `term` that this region's last abandon printed, if the nodes that go on may not have heard of it")
 	consent := consentFlag(cmd)
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, nodes []string) error {
-		what, named := &apiv1.AbandonReplicasRequest{Nodes: nodes, LostEntries: *lostEntries, AfterTerm: *after}, slices.Clone(nodes)
+		what, named := &apiv1.AbandonReplicasRequest{Nodes: nodes, LostEntries: *lostEntries}, slices.Clone(nodes)
 		if len(nodes) == 0 && (!*lostEntries || *in == "") {
 			return errors.New("name the nodes to go on without, or give --lost-entries and --region")
 		} else if *lostEntries {
@@ -226,10 +219,8 @@ func newAbandonCommand() *cobra.Command {
 		if err := consent(ctx, risk); err != nil {
 			return err
 		}
-		term, err := cluster[region].Abandon(ctx, what, progressTo(cmd))
-		return confirmed(cmd, err,
-			"The logs go on without %s. Once the region has its nodes again, 'twinsurge status' says whether it needs a rebuild. After that, have senders resend their last events.\n"+
-				"If other nodes must go on without these in turn, give that abandon --after %d", names, term)
+		return confirmed(cmd, cluster[region].Abandon(ctx, what, progressTo(cmd)),
+			"The logs go on without %s. Once the region has its nodes again, 'twinsurge status' says whether it needs a rebuild. After that, have senders resend their last events.", names)
 	})
 }
 

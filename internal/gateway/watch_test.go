@@ -264,7 +264,7 @@ func TestAStreamEndsASurgeThatATakeoverEnded(t *testing.T) {
 		next()
 		next()
 
-		claim := board.Step{Node: "west-1", Claim: zone.Table{}.Seize(event.West, testNow)}
+		claim := board.Step{Node: "west-1", Claim: zone.Table{}.Seize(event.West, zone.TermAt(testNow))}
 		term := claim.Claim.Term(testCell.Zone(), w.cluster.Home(testCell.Zone()))
 		commit := func(restated ...board.Dated) {
 			claim.Restated = restated

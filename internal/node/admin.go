@@ -48,7 +48,7 @@ func (a admin) MoveZone(_ context.Context, r *connect.Request[apiv1.MoveZoneRequ
 }
 
 func (a admin) TakeOver(_ context.Context, r *connect.Request[apiv1.TakeOverRequest]) (*connect.Response[apiv1.TakeOverResponse], error) {
-	if zone.Term(r.Msg.AfterTerm) > zone.MaxCarried {
+	if zone.Term(r.Msg.GetAfterTerm()) > zone.MaxCarried {
 		return nil, refusal.New(refusal.Invalid, "after_term must be the term that a takeover returned")
 	}
 	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_TakeOver{TakeOver: true}, AfterTerm: r.Msg.AfterTerm}}
@@ -88,15 +88,11 @@ func (a admin) AbandonReplicas(ctx context.Context, r *connect.Request[apiv1.Aba
 	if err != nil {
 		return nil, err
 	}
-	what := new(shardpb.Abandonment) // logs that run give up nothing, but a call that is repeated must still learn their term
-	if stopped {
-		what.Names, what.LostEntries = r.Msg.Nodes, r.Msg.LostEntries
+	if stopped { // logs that run give up nothing
+		what := &shardpb.Abandonment{Names: r.Msg.Nodes, LostEntries: r.Msg.LostEntries}
+		err = a.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: what}})
 	}
-	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: what}, AfterTerm: r.Msg.AfterTerm}}
-	if err := a.node.command(command); err != nil && stopped {
-		return nil, err
-	}
-	return connect.NewResponse(&apiv1.AbandonReplicasResponse{Term: command.Term}), nil
+	return respond(&apiv1.AbandonReplicasResponse{}, err)
 }
 
 // order has every shard of the region carry out an order.

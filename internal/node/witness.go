@@ -126,10 +126,6 @@ func (w *witnessServer) clientHandler(credentials *security.Credentials) http.Ha
 func (w *witnessServer) answer(_ context.Context, r *connect.Request[witnesspb.Ask]) (*connect.Response[witnesspb.Answer], error) {
 	w.mu.Lock()
 	answer := w.witness.Answer(r.Msg, time.Since(w.started))
-	if answer != nil && !answer.OnlyZones {
-		answer.ClockMs = time.Now().UnixMilli()
-		w.regions[r.Msg.Region].Asks++
-	}
 	fenced := event.Region(r.Msg.Region).Twin()
 	if answer.GetFenced() {
 		w.regions[fenced].Fences++

@@ -22,8 +22,8 @@ func (c Cluster) MoveZone(ctx context.Context, zone string, to event.Region, pro
 }
 
 // TakeOver has the region price its twin's zones, on the word that the twin is dead.
-// The term that it returns is beyond after, whatever the clocks read.
-func (r Region) TakeOver(ctx context.Context, after uint32, progress Progress) (term uint32, err error) {
+// The term that it returns is beyond after, which a region that has been down must be given.
+func (r Region) TakeOver(ctx context.Context, after *uint32, progress Progress) (term uint32, err error) {
 	response, err := insist(ctx, r, progress, node.TakeOver, &apiv1.TakeOverRequest{AfterTerm: after})
 	return response.GetTerm(), err
 }
@@ -36,14 +36,12 @@ func (r Region) ResumePricing(ctx context.Context, latestDisks bool, progress Pr
 }
 
 // Abandon lets the logs that wait for these nodes or entries go on without them,
-// and once none is waiting returns the term that they go on from.
-func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest, progress Progress) (term uint32, err error) {
-	err = Poll(ctx, progress, func() (string, error) {
-		outcome, err := ask(ctx, r, node.AbandonReplicas, what)
-		if err != nil {
+// and returns once none is waiting.
+func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest, progress Progress) error {
+	return Poll(ctx, progress, func() (string, error) {
+		if _, err := ask(ctx, r, node.AbandonReplicas, what); err != nil {
 			return r.unfinishedAbandon(ctx, err)
 		}
-		term = max(term, outcome.Term)
 		status, err := r.Status(ctx)
 		if err != nil {
 			return setback(err)
@@ -53,7 +51,6 @@ func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest,
 		}
 		return "", nil
 	})
-	return term, err
 }
 
 // unfinishedAbandon is setback, and names the logs that hold the order up. One that was wholly on the abandoned nodes does so for good.

@@ -34,7 +34,7 @@ func TestAnAbandonThatCannotFinishNamesTheLogsThatHaveNoLeader(t *testing.T) {
 	defer server.Close()
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
-	_, err := Region{URLs: []string{server.URL}}.Abandon(ctx, &apiv1.AbandonReplicasRequest{Nodes: []string{"east-2"}}, func(string) { giveUp() })
+	err := Region{URLs: []string{server.URL}}.Abandon(ctx, &apiv1.AbandonReplicasRequest{Nodes: []string{"east-2"}}, func(string) { giveUp() })
 	if !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "log shards [1] have no leader") {
 		t.Fatalf("got %v", err)
 	}

@@ -390,7 +390,7 @@ func TestALongOutageEndsThoughNothingConfirmsIt(t *testing.T) {
 // The west may have taken over meanwhile, unheard, under a term of that time.
 func TestATakeoverAfterALongOutageGoesByThePresentTime(t *testing.T) {
 	afterALongOutage(t, func(r *run, east *region, restoreWest func()) {
-		least := zone.Table{}.Seize(east.id, r.Now()).Top()
+		least := zone.TermAt(r.Now())
 		command, n, done := &shard.Command{Order: &shardpb.Order{What: takeOverOrder.What}, Timeout: timing.Lately}, east.anyNode(), false
 		command.Done = func(error) { done = true }
 		r.prices.Override(r.Elapsed(), r.Elapsed()+timing.Lately)
@@ -409,7 +409,7 @@ func (g *region) takeOverAfter(after zone.Term) zone.Term {
 	r := g.run
 	r.await(g.leaderless)
 	for {
-		order, done := &shardpb.Order{What: takeOverOrder.What, AfterTerm: uint32(after)}, false
+		order, done := &shardpb.Order{What: takeOverOrder.What, AfterTerm: new(uint32(after))}, false
 		command, n := &shard.Command{Order: order, Timeout: 2 * orderTimeout, Done: func(err error) { done = err == nil }}, g.anyNode()
 		r.prices.Override(r.Elapsed(), r.Elapsed()+time.Minute)
 		n.Post(n.addr(actor.Orders, 0), command)
@@ -427,7 +427,7 @@ func TestTakeoversAreInOrderOnceTheClocksAreRightAgain(t *testing.T) {
 			const year = 365 * 24 * 3600 * 1000
 			first, second := r.regions[id], r.regions[id.Twin()]
 			r.prices.Unordered = true // the east takes over from a living twin, so that both know of it
-			east.takeOverAfter(zone.Table{}.Seize(east.id, r.Now()+year).Top())
+			east.takeOverAfter(zone.TermAt(r.Now()+year))
 			heal, restoreSecond := cutRegions(first, 0), losePowerEverywhere(second, 0)
 			term := first.takeOverAfter(0)
 			restoreFirst := losePowerEverywhere(first, 0)
@@ -448,7 +448,7 @@ func TestATermThatTheOperatorCarriesOrdersTwoTakeovers(t *testing.T) {
 		const ahead = 24 * 3600
 		second := first.twin()
 		heal, restoreSecond := cutRegions(first, 0), losePowerEverywhere(second, 0)
-		term := first.takeOverAfter(zone.Table{}.Seize(first.id, r.Now()+ahead*1000).Top())
+		term := first.takeOverAfter(zone.TermAt(r.Now()+ahead*1000))
 		restoreFirst := losePowerEverywhere(first, 0)
 		r.pass(time.Second)
 		restoreSecond()

@@ -117,7 +117,7 @@ func TestNoPriceIsDatedByALogThatItsTwinHoldsBack(t *testing.T) {
 func TestNoTakeoverGoesByATwinsTimeFromBeforeTheLeaderWasPaused(t *testing.T) {
 	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
 		defer east.leaderOf(0).pauseInCutAndLeadOn()()
-		least := zone.Table{}.Seize(east.id, r.Now()).Top()
+		least := zone.TermAt(r.Now())
 		takeOverByMistake(east, 0)
 		r.pass(12 * time.Second)
 		if got := east.awaitPrice(cells[0]); zone.Term(got.Epoch>>32) < least {
@@ -129,7 +129,7 @@ func TestNoTakeoverGoesByATwinsTimeFromBeforeTheLeaderWasPaused(t *testing.T) {
 func TestNoTakeoverGoesByALogThatItsTwinHoldsBack(t *testing.T) {
 	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
 		mend := east.leaderOf(0).pauseBesideOneSlowTwinAndLeadOn()
-		least := zone.Table{}.Seize(east.id, r.Now()).Top()
+		least := zone.TermAt(r.Now())
 		takeOverByMistake(east, 0)
 		r.pass(12 * time.Second)
 		mend()

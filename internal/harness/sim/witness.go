@@ -56,7 +56,6 @@ func (s *thirdSite) holdsBound(region event.Region) bool {
 
 func (s *thirdSite) Receive(from actor.Addr, msg any) {
 	answer, r := s.witness.Answer(msg.(*witnesspb.Ask), s.env.Uptime()), s.run
-	answer.ClockMs = int64(s.env.Now())
 	if answer.Fenced {
 		r.Note("the witness fences shard %d of the %v", from.Shard, from.Region.Twin())
 		r.Reached["region fenced"]++

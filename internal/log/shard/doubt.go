@@ -9,7 +9,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
-	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 )
 
 // The twin asks for what is past its position. That is all that it lacks only if it got there along this
@@ -73,9 +72,6 @@ func (l *leader) settleDoubt(p *proposal) (err error) {
 	case at < since && !l.foreign(at) && l.forgot == 0 && next.RepeatsUntil < int64(since):
 		after = 0
 	default:
-		if max(next.RepeatsUntil, next.OverriddenAt) < int64(since) {
-			next.Relapses, next.RelapseEra = next.Relapses+1, l.group.Era()
-		}
 		if next.RepeatsUntil < int64(since) && next.RepeatsUntil <= int64(after) { // those of the last doubt have crossed
 			next.RepeatsAfter = 0
 		}
@@ -184,32 +180,6 @@ func covering(a, b *shardpb.Stretch) *shardpb.Stretch {
 // wentBack reports whether the twin holds events or prices that this log has lost, though no operator gave them up. Its prices would go on from old ones.
 func (l *leader) wentBack() bool {
 	return max(l.forgot, l.tip.pairing.Forgot) != shardpb.Loss_LOSS_NONE && l.tip.pairing.OverriddenAt == 0 && !l.newlyOverridden()
-}
-
-// breaks returns how often the log is known to have lost entries, as of p, and the era of the last time.
-// Those may have given out leases, so a relapse raises the terms as an override does.
-func (l *leader) breaks(p *proposal) (count, era uint64) {
-	count, era = l.group.Overrides()
-	pairing := cmp.Or(p.Pairing, l.tip.pairing)
-	return count + pairing.GetRelapses(), max(era, pairing.GetRelapseEra())
-}
-
-// tradeTermFloors has the twin remember this log's overrides, and takes its word for those that a later one has lost.
-// That word comes in the greeting that lets the region publish, so with the link up no clock has to order two overrides.
-func (l *leader) tradeTermFloors(p *proposal) {
-	ours, theirs := cmp.Or(p.Pairing, l.tip.pairing), l.theirs
-	if theirs.GetIncarnation() != ours.TwinIncarnation || theirs.GetTwinIncarnation() != ours.Incarnation || !l.view.Allows(3) {
-		return
-	}
-	count, era := l.breaks(p)
-	var lost uint64
-	if theirs.TwinTermFloor > lease.TermFloor(count, era) {
-		lost = lease.OverridesPast(theirs.TwinTermFloor) - count
-	}
-	if floor := lease.TermFloor(count+lost, era); floor != ours.TermFloor || theirs.TermFloor > ours.TwinTermFloor {
-		p.Pairing = proto.CloneOf(ours)
-		p.Pairing.Relapses, p.Pairing.TermFloor, p.Pairing.TwinTermFloor = ours.Relapses+lost, floor, max(ours.TwinTermFloor, theirs.TermFloor)
-	}
 }
 
 // awaitsRepeats reports whether events that either region logs again have yet to cross.

@@ -59,7 +59,7 @@ func (l *leader) recordIntegrity(p *proposal) {
 
 // doubtsDisks reports whether the log has given entries up or been shown to lack some, which no operator's word outweighs.
 func (l *leader) doubtsDisks(p *shardpb.Pairing) bool {
-	return p.Unconfirmed || l.newlyOverridden() || max(l.forgot, p.Forgot) != shardpb.Loss_LOSS_NONE || l.behindWitness || l.discord == disowned
+	return p.Unconfirmed || l.newlyOverridden() || max(l.forgot, p.Forgot) != shardpb.Loss_LOSS_NONE || l.discord == disowned
 }
 
 // checkKept notes the loss of a step that a range has in its history. The twin may never have had it, and so can't show that.

@@ -9,7 +9,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
-	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -39,9 +38,7 @@ func (l *leader) obey(from actor.Addr, msg *shardpb.Order) {
 		outcome.Done, outcome.Refused = l.prepareRebuild(msg)
 	} else if i := slices.IndexFunc(l.orders, func(o *order) bool { return o.Id == msg.Id }); i >= 0 {
 		outcome.Done = l.orders[i].committed && l.settled(msg) && (!msg.GetTakeOver() || l.fence.claimedSince(l.orders[i].proposedAt))
-		if outcome.Term = uint32(l.ledger.ownership.TopZoneTerm()); msg.GetAbandon() != nil {
-			outcome.Term = uint32(l.ledger.ownership.LastTerm())
-		}
+		outcome.Term = uint32(l.ledger.ownership.TopZoneTerm())
 	} else if outcome.Refused = l.objection(msg); outcome.Refused == "" && l.ripe(msg) {
 		l.orders = append(l.orders[max(len(l.orders)-maxOrders, 0):], &order{Order: msg, came: l.env.Uptime()})
 	}
@@ -57,6 +54,8 @@ func (l *leader) objection(msg *shardpb.Order) string {
 		if l.discord == disowned {
 			return "the other region knows a later life of this one; ask there, and see 'twinsurge status'"
 		}
+	case *shardpb.Order_TakeOver:
+		return l.takeoverObjection(msg)
 	case *shardpb.Order_ResumePricing:
 		if msg.LatestDisks && l.doubtsDisks(l.tip.pairing) {
 			return "it has lost entries, or has gone on without a replica, so its disks can't be taken for the latest; see 'twinsurge status'"
@@ -83,14 +82,14 @@ func (l *leader) objection(msg *shardpb.Order) string {
 // has merged our last price, so after a cut or an outage nobody would for a long time.
 func (l *leader) ripe(msg *shardpb.Order) bool {
 	_, handsOver := msg.What.(*shardpb.Order_HandOver)
-	return !handsOver || l.settled(msg) || l.twinCanPrice()
+	return !handsOver || l.settled(msg) || l.level() && l.twinCanPrice()
 }
 
 // due holds back an order whose terms are the time of day, while that is in doubt, and until
 // it is past any that the twin can have taken, unheard, in the last moment before it died.
 // Beside a twin that objects, a takeover waits only for old answers to lapse, or it could be obeyed hours after it was given.
 func (l *leader) due(o *order) bool {
-	byClock, wait := o.GetTakeOver() || o.GetRebuildTwin(), zone.TermEvery+timing.Skew
+	byClock, wait := (o.GetTakeOver() || o.GetRebuildTwin()) && l.afterOutage(), zone.TermEvery+timing.Skew
 	if o.GetTakeOver() && l.heldFarBack() {
 		wait += agreementLasts
 	}
@@ -125,17 +124,16 @@ func (l *leader) carryOut(p *proposal) {
 			continue
 		}
 		o.proposedAt, p.after = event.Millis(p.Closed), append(p.after, func() { o.committed = true })
-		l.change().NowMs = l.termTime(p)
 		switch what := o.What.(type) {
 		case *shardpb.Order_HandOver:
-			l.ownership.HandOver = append(l.ownership.HandOver, what.HandOver)
-		case *shardpb.Order_TakeOver:
-			l.ownership.TakeOver, p.Pricing, p.byOperator = true, true, true
-			if o.AfterTerm != 0 {
-				l.ownership.Learned = lease.MergeZones(l.ownership.Learned, lease.EncodeZones(zone.Past(zone.Term(o.AfterTerm))))
+			if l.level() { // else the order stays unsettled, and is given again
+				l.change().HandOver = append(l.change().HandOver, what.HandOver)
 			}
+		case *shardpb.Order_TakeOver:
+			l.takeOver(p, o.Order)
 		case *shardpb.Order_ResumePricing:
-			p.Pricing, p.byOperator, p.attests = true, true, p.attests || o.LatestDisks
+			l.resume(p)
+			p.attests = p.attests || o.LatestDisks
 		case *shardpb.Order_RebuildTwin:
 			if l.twinStartedOver() {
 				l.adopt(p)
@@ -156,13 +154,12 @@ func (s *Shard) noteTakeover(before zone.Term) {
 // abandon is the one order that is for a log with no leader.
 func (s *Shard) abandon(from actor.Addr, order *shardpb.Order) {
 	what, planned := order.GetAbandon(), order.Planned
-	if s.ledger.ownership.OutOfOverrides(uint64(order.AfterTerm)) {
+	if s.ledger.ownership.OutOfOverrides() {
 		if status := s.group.Status(); len(status.WaitingFor) > 0 || status.LostEntries || status.AheadAlone {
 			s.env.Send(from, &shardpb.Outcome{Id: order.Id, Refused: outOfOverrides})
 		}
 		return
 	}
-	s.carriedTerm = uint64(order.AfterTerm)
 	if len(what.Names) > 0 {
 		s.group.Abandon(what.Names, planned)
 	}
@@ -211,10 +208,6 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 			msg.Done(ErrUnfinished)
 			return
 		}
-		if msg.Order.AfterTerm != 0 && !h.view.Allows(3) {
-			msg.Done(refusal.New(refusal.Invalid, "no term can be given until every node of both regions is upgraded"))
-			return
-		}
 		if msg.Order.LatestDisks && !h.view.Allows(3) {
 			msg.Done(refusal.New(refusal.Invalid, "no disks can be vouched for until every node of both regions is upgraded, and nothing waits for that"))
 			return
@@ -232,7 +225,9 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 			return
 		}
 		e.Term = max(e.Term, msg.Term)
-		if e.done[from.Shard] = e.done[from.Shard] || msg.Done; msg.Refused != "" {
+		if e.done[from.Shard] = e.done[from.Shard] || msg.Done; msg.Refused == NeedsAfter {
+			h.finish(msg.Id, refusal.New(refusal.Invalid, NeedsAfter))
+		} else if msg.Refused != "" {
 			h.finish(msg.Id, refusal.New(refusal.Unavailable, "log shard %d: %s", from.Shard, msg.Refused))
 		} else if !slices.Contains(e.done, false) {
 			e.Reply = msg.Reply

@@ -10,7 +10,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
-	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -53,8 +52,7 @@ type twin struct {
 	theirsThrough    event.Millis   // see Greeting.priced_through
 	learned          *leasepb.Zones // not yet in an entry
 	answered         bool           // they or the witness have sent their zones since hearing from this leader
-	behindWitness    bool           // see fellBehind
-	lostUntil        event.Millis   // see mayBePassedOver
+	twinTerms        twinTerms
 
 	briefing briefing
 
@@ -65,13 +63,10 @@ type twin struct {
 
 func (l *leader) greeting() *shardpb.Greeting {
 	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.pairingToShow(), Nonce: l.nonce, Echo: l.echo, RegisterDigest: l.ledger.register.Digest(),
-		ZonesDigest: l.ledger.ownership.ZonesDigest(), ZonesAt: int64(l.zonesAt()), Held: l.held, Draining: l.draining(), Succeeds: l.theirs.GetTwinIncarnation()}
+		Held: l.held, Draining: l.draining(), Succeeds: l.theirs.GetTwinIncarnation()}
 	g.WholeAt, g.PricedThrough = int64(l.wholeAt()), int64(l.twinThrough)
-	g.Ask, g.Answer = l.support.Greet(l.ledger.ownership, l.env.Uptime())
+	l.offerTerms(g)
 	g.Limits, g.Along = l.budgets.ours, l.along
-	if g.ZonesDigest != l.theirZones {
-		g.Zones = l.ledger.ownership.Zones()
-	}
 	return g
 }
 
@@ -106,7 +101,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	if !known || theirs.TwinIncarnation != ours.Incarnation {
 		return false
 	}
-	l.theirNonce, l.theirZones, l.theirsHeld = g.Nonce, g.ZonesDigest, g.Held
+	l.theirNonce, l.theirsHeld = g.Nonce, g.Held
 	l.theirsThrough = event.Millis(g.PricedThrough)
 	if g.Draining {
 		l.twinDrainsUntil = l.env.Uptime() + drainLasts
@@ -115,18 +110,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	l.hearOwed(theirs)
 	l.hearSide(g.Along)
 	l.budgets.theirs = g.Limits
-	same := g.ZonesDigest == l.ledger.ownership.ZonesDigest()
-	if l.support.TwinAsked(g.Ask, l.env.Uptime()); same || g.Zones != nil {
-		l.answered = l.answered || g.Echo == l.nonce && l.twinHasSaid // or a relapse might not be known yet
-		l.support.TwinAnswered(g.Answer)
-	}
-	if !same && g.Zones != nil {
-		zones := g.Zones
-		if l.tip.twinClosed < event.Millis(g.ZonesAt) { // a zone that is handed to us travels behind its last price
-			zones = lease.Withhold(zones, l.ledger.region)
-		}
-		l.learned = lease.MergeZones(l.learned, zones) // greetings can overtake each other
-	}
+	l.hearTerms(g)
 	return true
 }
 
@@ -187,9 +171,10 @@ func (l *leader) adopt(p *proposal) {
 	}
 	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, 0, 0, 0
 	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinOwes, p.Pairing.TwinSettled, p.Pairing.TwinSide = 0, nil, nil, nil
-	p.Pairing.TwinTermFloor, p.Pairing.TwinTermLeadMs, p.Pairing.LeftOut = 0, 0, 0
+	p.Pairing.LeftOut = 0
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
-	l.change().TwinRebuilt, l.stranded = true, false
+	l.stranded = false
+	l.renewForRebuild(p)
 	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over
 	l.reconciler.forget()
 	l.inbox, l.outbox = inbox{received: event.Millis(p.TwinClosed)}, outbox{reading: l.reading}

@@ -287,13 +287,11 @@ func TestAResendReachesTheTwinAfterAnOverrideHasUndoneAnother(t *testing.T) {
 }
 
 // goOnAlone starts a replica, and has it abandon the others, which must be down.
-func (w *twins) goOnAlone(n *testNode) { w.goOnAloneAfter(n, 0) }
-
-func (w *twins) goOnAloneAfter(n *testNode, term uint64) {
+func (w *twins) goOnAlone(n *testNode) {
 	w.start(n)
 	w.Run(time.Second)
 	others := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == n.addr.Node })
-	n.Receive(n.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: others}}, AfterTerm: uint32(term)})
+	n.Receive(n.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: others}}})
 	w.Run(5 * time.Second)
 }
 

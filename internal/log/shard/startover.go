@@ -90,8 +90,7 @@ func (l *leader) prepareRebuild(msg *shardpb.Order) (done bool, refused string) 
 // startOver keeps the leases and zones, so that terms go on rising.
 func (l *leader) startOver() {
 	l.env.Logger().Warn("starting the log over, to be rebuilt from the other region")
-	next := &shardpb.Pairing{Incarnation: l.env.Rand().Uint64() | 1, TwinIncarnation: l.tip.pairing.TwinIncarnation, OverrideEra: l.tip.pairing.OverrideEra,
-		Relapses: l.tip.pairing.Relapses, RelapseEra: l.tip.pairing.RelapseEra, AwaitsRefill: true}
+	next := &shardpb.Pairing{Incarnation: l.env.Rand().Uint64() | 1, TwinIncarnation: l.tip.pairing.TwinIncarnation, OverrideEra: l.tip.pairing.OverrideEra, AwaitsRefill: true}
 	l.inbox, l.outbox, l.drain = inbox{}, outbox{reading: l.reading}, drain{}
 	l.fence.offers, l.salvage, l.handback = nil, salvage{}, handback{}
 	l.contested = 0

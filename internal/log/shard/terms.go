@@ -1,71 +1,168 @@
 package shard
 
 import (
-	"cmp"
-	"time"
-
-	"google.golang.org/protobuf/proto"
-
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
-	"github.com/twinsurge/twinsurge/internal/timing"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 )
 
-// This file keeps new terms clear of those that a log can't know of. With the link up, tradeTermFloors does that too.
+// This file decides when a log's terms rise; ownership/lease/terms.go has by how much. Counters alone keep epochs in order.
+// Where no log has run throughout, the disks may be a backup of any age, so a new term is also no lower than the time of day.
 
-// clearLostTerms goes beyond the term that an operator has carried to an override. And as a witness or an operator can let a region
-// resume on disks that nobody knows to be old, it passes over as many terms as would fit in the time that they were down.
-func (l *leader) clearLostTerms(p *proposal) {
-	if l.newlyOverridden() && l.carriedTerm != 0 {
-		l.relapsePast(p, l.carriedTerm)
+// NeedsAfter is why a region that has been down refuses a takeover that names no term.
+const NeedsAfter = "this region has been down since it last heard the other, which may have taken over meanwhile; " +
+	"give --after the term that the last takeover printed, or --after 0 if there has been none"
+
+// twinTerms is what the twin's greetings have told one leader.
+type twinTerms struct {
+	last *leasepb.Terms
+	// Greetings overtake each other, so these only rise.
+	ceiling, floor    zone.Term
+	outage, unguarded bool
+}
+
+// dormant is a placeholder until logs have lives.
+func (l *leader) dormant() bool { return false }
+
+// afterOutage reports whether the log has been down since it was last level with its twin, which may then have taken over.
+func (l *leader) afterOutage() bool { return l.dormant() || !l.unmuted || l.fence.leases.AfterOutage() }
+
+// level reports whether the twin is open, and has committed the same zones and floor as this log.
+func (l *leader) level() bool {
+	table, theirs := l.fence.leases, l.twinTerms.last
+	return l.answered && !l.dormant() && !theirs.GetDormant() && l.theirZones == table.ZonesDigest() && zone.Term(theirs.GetFloor()) == table.Floor()
+}
+
+// offerTerms fills in a greeting's zones and support. A dormant log gives no support, as it may have forgotten a takeover.
+func (l *leader) offerTerms(g *shardpb.Greeting) {
+	table := l.ledger.ownership
+	g.Terms = &leasepb.Terms{Ceiling: uint32(max(table.Top(), table.Proposed())), Floor: uint32(table.Floor()),
+		Dormant: l.dormant(), Outage: l.afterOutage(), Bound: !table.Exempt()}
+	g.ZonesDigest = table.ZonesDigest()
+	g.ZonesAt = int64(l.zonesAt())
+	if g.ZonesDigest != l.theirZones {
+		g.Zones = table.Zones()
 	}
-	if l.unmuted || l.fence.leases.LastTerm() == 0 || !l.view.Allows(3) {
+	if !l.dormant() {
+		g.Ask, g.Answer = l.support.Greet(table, l.env.Uptime())
+	}
+}
+
+// hearTerms takes the zones and support of a greeting from the recorded twin.
+func (l *leader) hearTerms(g *shardpb.Greeting) {
+	heard := &l.twinTerms
+	heard.last = g.Terms
+	heard.ceiling = max(heard.ceiling, zone.Term(g.Terms.GetCeiling()))
+	heard.floor = max(heard.floor, zone.Term(g.Terms.GetFloor()))
+	heard.outage = heard.outage || g.Terms.GetOutage()
+	heard.unguarded = heard.unguarded || heard.outage || g.Terms.GetBound()
+
+	l.theirZones = g.ZonesDigest
+	if g.Zones != nil && g.ZonesDigest != l.ledger.ownership.ZonesDigest() {
+		zones := g.Zones
+		if l.tip.twinClosed < event.Millis(g.ZonesAt) { // a zone that is handed to us travels behind its last price
+			zones = l.fence.leases.Withhold(zones)
+		}
+		l.learned = lease.MergeZones(l.learned, zones)
+	}
+	if l.dormant() || g.Terms.GetDormant() {
 		return
 	}
-	switch pairing := cmp.Or(p.Pairing, l.tip.pairing); {
-	case l.HasWitness && l.tip.closed == l.ledFrom:
-		l.passOverTerms(p, l.ledFrom)
-	case !l.HasWitness && p.byOperator && pairing.Unheard:
-		l.passOverTerms(p, event.Millis(pairing.IntactThrough))
+	if l.support.TwinAsked(g.Ask, l.env.Uptime()); l.showsZones(g) {
+		l.answered = l.answered || g.Echo == l.nonce && l.twinHasSaid
+		l.support.TwinAnswered(g.Answer)
 	}
 }
 
-// passOverTerms leaves room for all that the ranges could have used since a commit time.
-func (l *leader) passOverTerms(p *proposal, since event.Millis) {
-	if term, fits := l.fence.leases.TermsWithin(time.Duration(p.Closed-int64(since)) * time.Millisecond); fits {
-		l.change().TermsAfter = term
-	} else {
-		l.relapsePast(p, l.fence.leases.LastTerm())
+// showsZones reports whether a greeting tells this log the twin's whole zone table.
+func (l *leader) showsZones(g *shardpb.Greeting) bool {
+	return g.Zones != nil || g.ZonesDigest == l.ledger.ownership.ZonesDigest()
+}
+
+// keepTerms is for every entry with a commit time, also a dormant log's. It comes before the entry's orders and admissions.
+func (l *leader) keepTerms(p *proposal) {
+	const longestPause = 1000 // between the entries of a log that runs
+	table := l.fence.leases
+	if gap := p.Closed - int64(l.tip.closed); gap > longestPause && l.tip.closed != 0 && (l.dormant() || table.AfterOutage()) {
+		l.change().DowntimeMs = gap
+		l.change().Opens = !l.dormant() // the log's time may catch up with the clocks only after it has opened
+	}
+	if l.twinTerms.floor > table.Floor() {
+		l.change().Floor = uint32(l.twinTerms.floor)
+	}
+	if table.AwaitsLevel() && l.level() {
+		l.change().Level = true
 	}
 }
 
-// relapsePast counts as many losses of entries as will put the terms beyond any that followed that one.
-func (l *leader) relapsePast(p *proposal, term uint64) {
-	if count, _ := l.breaks(p); count < lease.OverridesPast(term) {
-		p.Pairing = proto.CloneOf(cmp.Or(p.Pairing, l.tip.pairing))
-		p.Pairing.Relapses, p.Pairing.RelapseEra = p.Pairing.Relapses+lease.OverridesPast(term)-count, l.group.Era()
-		l.change() // so that this entry raises the terms
+// nextFloor returns a term beyond any that either log can have used or proposed.
+func (l *leader) nextFloor(after zone.Term) zone.Term {
+	return max(after, l.fence.leases.Top(), l.fence.leases.Proposed(), l.twinTerms.ceiling) + lease.LifeStride
+}
+
+// proposeFloor puts the floor of a new life in an entry. The twin may be asked to record it once that is committed.
+func (l *leader) proposeFloor(p *proposal) uint32 {
+	floor := l.nextFloor(0)
+	if l.twinTerms.outage {
+		floor = max(floor, zone.TermAt(event.Millis(p.Closed)))
+	}
+	l.change().Proposed = uint32(floor)
+	return uint32(floor)
+}
+
+// recordFloor notes the floor of the twin's new life. No zone rises to it until the twin has opened.
+func (l *leader) recordFloor(floor uint32) { l.change().TwinLife = floor }
+
+// openAdmitted moves past the terms of any entries that the log has lost unawares.
+//
+// Beside a twin that can't have been taken over, and with no override, those entries hold only range terms. The zones then keep
+// their terms, so that an earlier copy of the disks, if it is ever resumed, can still pass this life's epochs.
+func (l *leader) openAdmitted(_ *proposal, overridden bool) {
+	change := l.change()
+	change.Opens = true
+	change.Life = uint32(l.fence.leases.Proposed())
+	change.Renew = overridden || l.twinTerms.unguarded
+	l.support = nil // the twin's silence counts from now
+	l.renewSupport()
+}
+
+// resume lets the region publish on an operator's word.
+func (l *leader) resume(p *proposal) {
+	p.Pricing = true
+	p.byOperator = true
+	if l.dormant() || !l.unmuted {
+		l.change().Opens = true
 	}
 }
 
-// tradeTermLeads notes that a takeover under wrong clocks has left the zones' terms ahead of the time, and what the twin has found.
-// Until that time came, the clocks would order no two takeovers.
-func (l *leader) tradeTermLeads(p *proposal) {
-	ours, theirs := cmp.Or(p.Pairing, l.tip.pairing), l.theirs
-	lead, twinLead := ours.TermLeadMs, ours.TwinTermLeadMs
-	if found := int64(l.fence.leases.TopZoneTerm().Lead(event.Millis(p.Closed))); found > lead+timing.Stuck.Milliseconds() {
-		lead = found
+func (l *leader) takeoverObjection(order *shardpb.Order) string {
+	if order.AfterTerm == nil && l.afterOutage() {
+		return NeedsAfter
 	}
-	if theirs.GetIncarnation() == ours.TwinIncarnation {
-		twinLead = max(twinLead, theirs.GetTermLeadMs())
-	}
-	if (lead != ours.TermLeadMs || twinLead != ours.TwinTermLeadMs) && l.view.Allows(3) {
-		p.Pairing = proto.CloneOf(ours)
-		p.Pairing.TermLeadMs, p.Pairing.TwinTermLeadMs = lead, twinLead
-	}
+	return ""
 }
 
-// termTime returns the time that an entry's zone terms go by. Both regions add the lesser lead, so one whose clocks are slow misleads neither.
-func (l *leader) termTime(p *proposal) int64 {
-	return p.Closed + min(l.tip.pairing.TermLeadMs, l.tip.pairing.TwinTermLeadMs)
+func (l *leader) takeOver(p *proposal, order *shardpb.Order) {
+	change := l.change()
+	change.TakeOver = true
+	change.After = max(change.After, order.GetAfterTerm(), uint32(l.restoreFloor(p)))
+	l.resume(p)
+}
+
+// renewForRebuild raises every zone past the terms of the twin that is replaced.
+func (l *leader) renewForRebuild(p *proposal) {
+	change := l.change()
+	change.TwinRebuilt = true
+	change.Life = uint32(l.nextFloor(l.restoreFloor(p)))
+	change.Renew = true
+}
+
+// restoreFloor returns the term of the time of day if this log may be a restored backup, and otherwise zero.
+func (l *leader) restoreFloor(p *proposal) zone.Term {
+	if !l.afterOutage() {
+		return 0
+	}
+	return zone.TermAt(event.Millis(p.Closed))
 }

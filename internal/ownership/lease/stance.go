@@ -23,6 +23,9 @@ func (t *Table) TwinStance() *leasepb.Stance { return t.twinStance }
 // Borrowed reports whether the twin's zones were taken by the witness's leave, and have yet to be handed back.
 func (t *Table) Borrowed() bool { return t.borrowed }
 
+// handedBack is not final before the tables are level: a twin that is admitted meanwhile renews the zones as it last knew them.
+func (t *Table) handedBack() bool { return t.borrowed && !t.Keeps(zone.AllOf(t.region.Twin())) }
+
 // TwinOwnsAny reports whether a takeover would gain anything.
 func (t *Table) TwinOwnsAny() bool {
 	zones := append(t.zones.Zones(), zone.AllOf(event.East), zone.AllOf(event.West))
@@ -38,6 +41,9 @@ func (t *Table) applyStances(c *leasepb.Change) {
 	t.stance, t.twinStance = cmp.Or(c.Stance, t.stance), cmp.Or(c.TwinStance, t.twinStance)
 	if c.TwinRebuilt {
 		t.twinStance = nil
+	}
+	if c.Level && t.handedBack() {
+		t.borrowed = false
 	}
 	// What an operator takes over stays until the operator moves it.
 	if c.TakeOver || c.Borrow || slices.Contains(c.HandOver, uint64(zone.AllOf(t.region.Twin()))) {

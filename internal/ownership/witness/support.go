@@ -114,13 +114,15 @@ func (s *Support) AskWitness(committed *lease.Table, now time.Duration) *witness
 		return nil
 	}
 	s.askedAt = now
+	life, twinLife := committed.Lives()
 	return &witnesspb.Ask{Ticket: s.ticket(now), Stance: committed.Stance(), Pair: s.Pair, Region: uint32(s.Region), PeriodMs: s.Period.Milliseconds(),
-		Zones: committed.Zones(), ActedOn: s.committed.answered, WantsFence: s.wouldTakeOver(committed, now), TwinStance: committed.TwinStance()}
+		Zones: committed.Zones(), ActedOn: s.committed.answered, WantsFence: s.wouldTakeOver(committed, now), Life: uint32(life), TwinLife: uint32(twinLife)}
 }
 
 // Check returns an ask for the twin's zones alone, which the twin or the witness may answer.
-func (s *Support) Check(seq uint64) *witnesspb.Ask {
-	return &witnesspb.Ask{Ticket: &witnesspb.Ticket{Issuer: s.Nonce, Number: int64(seq)}, Pair: s.Pair, Region: uint32(s.Region), OnlyZones: true}
+func (s *Support) Check(committed *lease.Table, seq uint64) *witnesspb.Ask {
+	life, _ := committed.Lives()
+	return &witnesspb.Ask{Ticket: &witnesspb.Ticket{Issuer: s.Nonce, Number: int64(seq)}, Pair: s.Pair, Region: uint32(s.Region), Life: uint32(life), OnlyZones: true}
 }
 
 // WitnessAnswered reports whether the answer gives support. If so, its zones must go in the next entry.
@@ -152,7 +154,7 @@ func (s *Support) use(from *supporter, answer *witnesspb.Answer, now time.Durati
 }
 
 func (s *Support) wouldTakeOver(table *lease.Table, now time.Duration) bool {
-	return now-s.twinHeardAt > s.Period && bound(s.twinStance) && table.TwinOwnsAny()
+	return now-s.twinHeardAt > s.Period && bound(s.twinStance) && table.TwinOwnsAny() && table.MayBorrow()
 }
 
 // lacks waits half a period, so that the other supporter can be asked for an exemption in the rest.
@@ -176,7 +178,7 @@ func (s *Support) Decide(table *lease.Table, change *leasepb.Change, commit even
 	}
 	change.Stance = s.nextStance(table.Stance(), commit, byOperator, now)
 	if s.fenced && s.wouldTakeOver(table, now) {
-		change.Borrow, change.NowMs = true, int64(commit)
+		change.Borrow = change.TwinLife == 0 // table has yet to show a life that this entry records
 	}
 	s.fenced = false
 	return s.next

@@ -9,6 +9,8 @@
 // support and can't be taken over, until it binds itself again. So two faults in turn
 // stop nothing, and a cluster without a witness is simply exempt for ever.
 //
+// A dormant log neither asks for support nor gives any, and the witness refuses a life that a later one has replaced.
+//
 // Witness is the third site's part, and Support that of a log's leader, which is both
 // asker and supporter. Neither does any I/O. models/witness.pml checks the rules.
 package witness
@@ -29,6 +31,8 @@ const (
 	maxPairs = 1024
 	// A pair that has been silent this long is forgotten, which to it is a restart of the witness.
 	forgetAfter = time.Hour
+	// So is one that has been silent this long but for lives that were replaced.
+	forgetReplacedAfter = 10 * time.Second
 )
 
 // Witness keeps everything in memory. One that has just started knows neither what its predecessor
@@ -40,14 +44,22 @@ type Witness struct {
 }
 
 type pairKey struct {
-	shard      uint32
-	east, west uint64
+	shard        uint32
+	incarnations [2]uint64 // by region
+}
+
+func keyOf(name *witnesspb.Pair) pairKey {
+	return pairKey{name.GetShard(), [2]uint64{event.East: name.GetEastIncarnation(), event.West: name.GetWestIncarnation()}}
 }
 
 type pair struct {
 	issuer  uint64
 	answers int64
 	regions [2]record
+}
+
+func (p *pair) silence(now time.Duration) time.Duration {
+	return now - max(p.regions[event.East].heardAt, p.regions[event.West].heardAt)
 }
 
 // record is what the witness knows of one region's log.
@@ -61,8 +73,8 @@ type record struct {
 	// leader issued the last ask, and ledFrom is the first answer that it was given.
 	leader  uint64
 	ledFrom int64
-	// reached is how far the log is known to have come. One that restarts without that entry is on an old copy of its disks.
-	reached int64
+	// life is the floor of the latest life that either log has said to be admitted. An earlier one has been replaced.
+	life uint32
 }
 
 // settled reports whether the record shows every takeover that the region has made or may yet make. An echo comes only
@@ -70,11 +82,9 @@ type record struct {
 func (r *record) settled() bool { return r.actedOn >= max(r.lastFence, 1) }
 
 // vouches reports whether the record will do for a twin that was dead, and was first answered again at restart.
-// An operator's takeover needs no fence, so only a later echo shows that there was none. A region that
-// fell silent while bound, by all that either site heard, is taken for dead, or its twin could never resume alone.
-func (r *record) vouches(restart int64, told *leasepb.Stance, silent bool) bool {
-	return r.actedOn > restart || silent && bound(later(r.stance, told))
-}
+// An operator's takeover needs no fence, so only a later echo shows that there was none. Silence doesn't:
+// a region that has lost the witness may be running, and may have been told to take over.
+func (r *record) vouches(restart int64) bool { return r.actedOn > restart }
 
 // check tells the twin every zone that the region has taken by now, if that is known. It promises nothing, and so changes nothing.
 func (r *record) check(ask *witnesspb.Ask) *witnesspb.Answer {
@@ -98,22 +108,27 @@ func (w *Witness) Answer(ask *witnesspb.Ask, now time.Duration) *witnesspb.Answe
 		return nil
 	}
 	asker, twin := &p.regions[ask.Region], &p.regions[1-ask.Region]
+	if ask.Life < asker.life {
+		return w.refuse(ask, p, now)
+	}
 	if ask.OnlyZones {
 		return twin.check(ask)
 	}
-	asker.heardAt, asker.stance, asker.zones = now, later(asker.stance, ask.Stance), lease.MergeZones(asker.zones, ask.Zones)
-	if twin.reached = max(twin.reached, ask.TwinClosedMs); !ask.Restarted {
-		asker.reached = max(asker.reached, ask.ClosedMs)
+	if ask.Life > asker.life {
+		asker.life = ask.Life
+		w.forgetEarlierPairs(ask)
 	}
+	twin.life = max(twin.life, ask.TwinLife)
+	asker.heardAt, asker.stance, asker.zones = now, later(asker.stance, ask.Stance), lease.MergeZones(asker.zones, ask.Zones)
 	if ask.ActedOn.GetIssuer() == p.issuer {
 		asker.actedOn = max(asker.actedOn, ask.ActedOn.Number)
 	}
 	if p.answers++; asker.leader != ask.Ticket.GetIssuer() {
 		asker.leader, asker.ledFrom = ask.Ticket.GetIssuer(), p.answers
 	}
-	answer := &witnesspb.Answer{Ask: ask.Ticket, Ticket: &witnesspb.Ticket{Issuer: p.issuer, Number: p.answers}, ReachedMs: asker.reached}
+	answer := &witnesspb.Answer{Ask: ask.Ticket, Ticket: &witnesspb.Ticket{Issuer: p.issuer, Number: p.answers}}
 	silent := now-twin.heardAt > time.Duration(ask.PeriodMs)*time.Millisecond
-	if !twin.settled() || ask.Restarted && !twin.vouches(asker.ledFrom, ask.TwinStance, silent) {
+	if !twin.settled() || ask.Restarted && !twin.vouches(asker.ledFrom) {
 		return answer
 	}
 	answer.Supports, answer.StanceSinceMs, answer.Zones = true, asker.stance.GetSinceMs(), twin.zones
@@ -123,12 +138,28 @@ func (w *Witness) Answer(ask *witnesspb.Ask, now time.Duration) *witnesspb.Answe
 	return answer
 }
 
+// refuse answers a life that has been replaced, and counts it as silent. A pair of which no later life is
+// heard any more is forgotten, which is always safe, so that a cluster restored from a backup gets its witness back.
+func (w *Witness) refuse(ask *witnesspb.Ask, p *pair, now time.Duration) *witnesspb.Answer {
+	if p.silence(now) > forgetReplacedAfter {
+		delete(w.pairs, keyOf(ask.Pair))
+	}
+	return &witnesspb.Answer{Ask: ask.Ticket, OnlyZones: ask.OnlyZones}
+}
+
+// forgetEarlierPairs drops the pairs that the asker's log was in before its twin was rebuilt.
+// The replaced twin may yet wake, and would otherwise be supported on the asker's old record.
+func (w *Witness) forgetEarlierPairs(ask *witnesspb.Ask) {
+	present, r := keyOf(ask.Pair), ask.Region
+	maps.DeleteFunc(w.pairs, func(key pairKey, p *pair) bool {
+		return key.shard == present.shard && key.incarnations[r] == present.incarnations[r] && p.regions[r].life < ask.Life
+	})
+}
+
 func (w *Witness) pair(name *witnesspb.Pair, now time.Duration) *pair {
-	key := pairKey{name.GetShard(), name.GetEastIncarnation(), name.GetWestIncarnation()}
+	key := keyOf(name)
 	if w.pairs[key] == nil {
-		maps.DeleteFunc(w.pairs, func(_ pairKey, p *pair) bool {
-			return now-max(p.regions[0].heardAt, p.regions[1].heardAt) > forgetAfter
-		})
+		maps.DeleteFunc(w.pairs, func(_ pairKey, p *pair) bool { return p.silence(now) > forgetAfter })
 		if len(w.pairs) < maxPairs {
 			w.pairs[key] = &pair{issuer: w.random.Uint64() | 1}
 		}

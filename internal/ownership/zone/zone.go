@@ -87,60 +87,60 @@ func (t Table) Give(zone event.Cell, home, r event.Region) Table {
 	return nil
 }
 
-// Seize returns the table in which r owns every zone. It raises terms no further
-// than it must: were they to run ahead of the clock, a later takeover by a
-// region that never heard of this one would come out lower.
-func (t Table) Seize(r event.Region, now event.Millis) Table {
-	term := (t.beyond(now) - 1).next(r)
+// Seize returns the table in which r owns every zone, under its first term from the one given, which must be at least Top.
+func (t Table) Seize(r event.Region, from Term) Table {
+	term := (from - 1).next(r)
 	return t.Merge(Table{AllOf(event.East): term, AllOf(event.West): term})
 }
 
-// MaxCarried is the highest term that Past takes. It is beyond any that a clock gives, and leaves room for those after it.
+// MaxCarried is the highest term that an operator may give a takeover. It is beyond any that a clock gives, and leaves room for those after it.
 const MaxCarried Term = 3 << 30
 
-// Past returns the raise after which Seize goes beyond a term that an operator has carried from the twin.
-func Past(term Term) Table { return Table{AllOf(event.East): min(term, MaxCarried) + 1} }
-
-// Top returns the highest term in the table.
-func (t Table) Top() (top Term) {
+// Top returns the highest term of any zone.
+func (t Table) Top() Term {
+	top := t.Term(AllOf(event.West), event.West)
 	for _, term := range t {
 		top = max(top, term)
 	}
 	return top
 }
 
-// Renew returns the table in which every zone has its present owner and a term
-// beyond any that a lost region can have used.
-func (t Table) Renew(home func(event.Cell) event.Region, now event.Millis) Table {
-	beyond := t.beyond(now)
+// Renew returns the table in which every zone has its present owner, and a term no lower than floor. It raises none beyond floor + 3.
+func (t Table) Renew(home func(event.Cell) event.Region, floor Term) Table {
 	renewed := Table{}
 	for _, r := range []event.Region{event.East, event.West} {
-		renewed[AllOf(r)] = beyond.next(t.Term(AllOf(r), r).Owner())
+		renewed[AllOf(r)] = (floor - 1).next(t.Term(AllOf(r), r).Owner())
 	}
 	for zone := range t {
 		if zone > AllOf(event.West) {
-			renewed[zone] = (beyond + 2).next(t.Term(zone, home(zone)).Owner())
+			renewed[zone] = (floor + 1).next(t.Term(zone, home(zone)).Owner())
 		}
 	}
-	return renewed
+	return t.Merge(renewed)
 }
 
-// TermEvery is how long it takes until Seize and Renew give a higher term by the clock alone.
+// Claim returns what r says as it begins to publish: the terms that are its own, and as exceptions,
+// those of the twin's zones that one of its terms for all of a home would otherwise cover.
+func (t Table) Claim(r event.Region, home func(event.Cell) event.Region) Table {
+	claim := t.OwnedBy(r)
+	for zone, term := range t {
+		if zone <= AllOf(event.West) {
+			continue
+		}
+		if all := claim[AllOf(home(zone))]; all != 0 && term > all {
+			claim[zone] = term
+		}
+	}
+	return claim
+}
+
+// TermEvery is how long it takes until TermAt gives a higher term.
 const TermEvery = time.Second
 
-// beyond returns a term no lower than any in the table. A region that is dead may
-// have taken terms that nobody heard of, and only a clock can order those, so it
-// is also no lower than the seconds since 2026. A wrong clock can't make terms collide.
-func (t Table) beyond(now event.Millis) Term { return max(termAt(now), t.Top()) }
-
-func termAt(now event.Millis) Term {
+// TermAt returns the term of a time of day, which is the seconds since 2026. Only a clock can say how old a backup is.
+func TermAt(now event.Millis) Term {
 	const year2026 = 1767225600
 	return Term(min(max(now.Second()-year2026, 2), 1<<31))
-}
-
-// Lead returns how long it is from now until the clock gives that term.
-func (t Term) Lead(now event.Millis) event.Millis {
-	return event.Millis(int64(t)-int64(termAt(now))) * event.Millis(TermEvery/time.Millisecond)
 }
 
 // Zones returns the zones with a raised term, in order.

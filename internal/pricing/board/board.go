@@ -110,7 +110,7 @@ func (b *Board) Apply(s *Step) {
 	if s.Claims() {
 		defer b.overruleAll(b.yielding(s))
 		b.forget(func(e *entry) bool { return b.Yields(e.Cell.Zone(), s) })
-		b.zones, b.claims = b.zones.Merge(s.Claim), b.claims+1
+		b.zones, b.claims = b.zones.Merge(s.Claim.OwnedBy(s.Region)), b.claims+1
 	}
 	var z event.Cell
 	var term zone.Term

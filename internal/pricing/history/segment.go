@@ -286,9 +286,9 @@ func eachInSteps(steps []*leasepb.Step, only event.Cell, fn func(*Record)) error
 	return nil
 }
 
-// eachClaimed passes fn a step's claim. One that carries quotes is left out, since it covers zones that stay with their owner.
+// eachClaimed passes fn a step's claim. One that carries quotes or has exceptions is left out, since it covers zones that stay with their owner.
 func eachClaimed(step *board.Step, only event.Cell, fn func(*Record)) {
-	if len(step.Claim) == 0 || len(step.Carried) > 0 {
+	if len(step.Claim) == 0 || len(step.Carried) > 0 || step.Claim.OwnedBy(step.Region.Twin()) != nil {
 		return
 	}
 	for _, z := range step.Claim.Zones() {

@@ -35,7 +35,7 @@ func randomStep(random *rand.Rand, r *priced, now event.Millis) *leasepb.Step {
 	const first = event.Cell(0x892a1000003ffff)
 	step, term := &board.Step{}, r.ZoneTerm(first.Zone())
 	if random.IntN(150) == 0 {
-		step.Claim = r.Zones().Seize(event.Region(random.IntN(2)), now)
+		step.Claim = r.Zones().Seize(event.Region(random.IntN(2)), max(r.Zones().Top(), zone.TermAt(now)))
 		term = step.Claim.Term(first.Zone(), event.East)
 	}
 	for _, i := range random.Perm(100)[:random.IntN(4)] {

@@ -40,7 +40,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	// An override may have left the range's four replicas with different prices.
 	s.Afresh = lease.Overridden(r.Term(p.region), tenure.Term)
 	if own := tenure.Zones.OwnedBy(p.region); s.Afresh || own.Above(r.Zones()) != nil {
-		s.Claim = own
+		s.Claim = tenure.Zones.Claim(p.region, p.Cluster.Home)
 	}
 	if now := (premises{books.Book, len(books.earlier), books.unready, tenure.Digest, r.Claims()}); now != r.premises || s.Claims() {
 		r.premises = now

@@ -879,17 +879,8 @@ type Pairing struct {
 	TwinSettled []*Era `protobuf:"bytes,84,rep,name=twin_settled,json=twinSettled,proto3" json:"twin_settled,omitempty"`
 	// How many of this log's events the twin may lack, and can't take for their age: see shard/leftout.go.
 	LeftOut uint64 `protobuf:"varint,85,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
-	// How often the twin has shown that this log went back with no override that it remembers, and the era of the last time.
-	Relapses   uint64 `protobuf:"varint,36,opt,name=relapses,proto3" json:"relapses,omitempty"`
-	RelapseEra uint64 `protobuf:"varint,37,opt,name=relapse_era,json=relapseEra,proto3" json:"relapse_era,omitempty"`
-	// Where this log's range terms began after it last lost entries, and the highest that the twin has said of its own.
-	TermFloor     uint64 `protobuf:"varint,40,opt,name=term_floor,json=termFloor,proto3" json:"term_floor,omitempty"`
-	TwinTermFloor uint64 `protobuf:"varint,41,opt,name=twin_term_floor,json=twinTermFloor,proto3" json:"twin_term_floor,omitempty"`
 	// Identities of events at these times are not forgotten, since the twin was overridden: see shard/spared.go.
 	Spared []*Stretch `protobuf:"bytes,51,rep,name=spared,proto3" json:"spared,omitempty"`
-	// The most by which this log has found the zones' terms ahead of its time, and the same of the twin's. See shard/terms.go.
-	TermLeadMs     int64 `protobuf:"varint,42,opt,name=term_lead_ms,json=termLeadMs,proto3" json:"term_lead_ms,omitempty"`
-	TwinTermLeadMs int64 `protobuf:"varint,43,opt,name=twin_term_lead_ms,json=twinTermLeadMs,proto3" json:"twin_term_lead_ms,omitempty"`
 	// The log has started over, or has been refused. Its data is the twin's, so it founds nothing with one that is empty too.
 	AwaitsRefill bool `protobuf:"varint,70,opt,name=awaits_refill,json=awaitsRefill,proto3" json:"awaits_refill,omitempty"`
 	// The end of the twin's hole, once the log holds all that the ranges have of it: see shard/handback.go.
@@ -1163,53 +1154,11 @@ func (x *Pairing) GetLeftOut() uint64 {
 	return 0
 }
 
-func (x *Pairing) GetRelapses() uint64 {
-	if x != nil {
-		return x.Relapses
-	}
-	return 0
-}
-
-func (x *Pairing) GetRelapseEra() uint64 {
-	if x != nil {
-		return x.RelapseEra
-	}
-	return 0
-}
-
-func (x *Pairing) GetTermFloor() uint64 {
-	if x != nil {
-		return x.TermFloor
-	}
-	return 0
-}
-
-func (x *Pairing) GetTwinTermFloor() uint64 {
-	if x != nil {
-		return x.TwinTermFloor
-	}
-	return 0
-}
-
 func (x *Pairing) GetSpared() []*Stretch {
 	if x != nil {
 		return x.Spared
 	}
 	return nil
-}
-
-func (x *Pairing) GetTermLeadMs() int64 {
-	if x != nil {
-		return x.TermLeadMs
-	}
-	return 0
-}
-
-func (x *Pairing) GetTwinTermLeadMs() int64 {
-	if x != nil {
-		return x.TwinTermLeadMs
-	}
-	return 0
 }
 
 func (x *Pairing) GetAwaitsRefill() bool {
@@ -1447,7 +1396,8 @@ type Greeting struct {
 	WholeAt int64   `protobuf:"varint,50,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"`
 	Limits  *Limits `protobuf:"bytes,60,opt,name=limits,proto3" json:"limits,omitempty"`
 	// Only if the twin has been overridden, and this leader has taken a shipment. From cluster version 3.
-	Along         *Along `protobuf:"bytes,80,opt,name=along,proto3" json:"along,omitempty"`
+	Along         *Along         `protobuf:"bytes,80,opt,name=along,proto3" json:"along,omitempty"`
+	Terms         *leasepb.Terms `protobuf:"bytes,90,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1597,6 +1547,13 @@ func (x *Greeting) GetLimits() *Limits {
 func (x *Greeting) GetAlong() *Along {
 	if x != nil {
 		return x.Along
+	}
+	return nil
+}
+
+func (x *Greeting) GetTerms() *leasepb.Terms {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -2724,8 +2681,8 @@ type Order struct {
 	What isOrder_What `protobuf_oneof:"what"`
 	// Where the sender's plan has the receiving shard's log. The receiver's own may be as old as its disk.
 	Planned []string `protobuf:"bytes,7,rep,name=planned,proto3" json:"planned,omitempty"`
-	// A zone term that a takeover must go beyond, or a range term that an abandonment must. From cluster version 3.
-	AfterTerm uint32 `protobuf:"varint,10,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	// A zone term that a takeover must go beyond. A log that has been down needs one, if only zero.
+	AfterTerm *uint32 `protobuf:"varint,10,opt,name=after_term,json=afterTerm,proto3,oneof" json:"after_term,omitempty"`
 	// With resume_pricing: see Pairing.attested. From cluster version 3.
 	LatestDisks   bool `protobuf:"varint,11,opt,name=latest_disks,json=latestDisks,proto3" json:"latest_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2856,8 +2813,8 @@ func (x *Order) GetPlanned() []string {
 }
 
 func (x *Order) GetAfterTerm() uint32 {
-	if x != nil {
-		return x.AfterTerm
+	if x != nil && x.AfterTerm != nil {
+		return *x.AfterTerm
 	}
 	return 0
 }
@@ -3115,7 +3072,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xb9\r\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xfa\v\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -3157,22 +3114,13 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"doubt_eras\x18S \x03(\v2\x14.twinsurge.shard.EraR\tdoubtEras\x127\n" +
 	"\ftwin_settled\x18T \x03(\v2\x14.twinsurge.shard.EraR\vtwinSettled\x12\x19\n" +
-	"\bleft_out\x18U \x01(\x04R\aleftOut\x12\x1a\n" +
-	"\brelapses\x18$ \x01(\x04R\brelapses\x12\x1f\n" +
-	"\vrelapse_era\x18% \x01(\x04R\n" +
-	"relapseEra\x12\x1d\n" +
-	"\n" +
-	"term_floor\x18( \x01(\x04R\ttermFloor\x12&\n" +
-	"\x0ftwin_term_floor\x18) \x01(\x04R\rtwinTermFloor\x120\n" +
-	"\x06spared\x183 \x03(\v2\x18.twinsurge.shard.StretchR\x06spared\x12 \n" +
-	"\fterm_lead_ms\x18* \x01(\x03R\n" +
-	"termLeadMs\x12)\n" +
-	"\x11twin_term_lead_ms\x18+ \x01(\x03R\x0etwinTermLeadMs\x12#\n" +
+	"\bleft_out\x18U \x01(\x04R\aleftOut\x120\n" +
+	"\x06spared\x183 \x03(\v2\x18.twinsurge.shard.StretchR\x06spared\x12#\n" +
 	"\rawaits_refill\x18F \x01(\bR\fawaitsRefill\x12\x1f\n" +
 	"\vhanded_back\x18G \x01(\x03R\n" +
 	"handedBack\x12\x1b\n" +
 	"\tmended_at\x18H \x01(\x03R\bmendedAt\x124\n" +
-	"\bgiven_up\x18\xad\x01 \x03(\v2\x18.twinsurge.shard.StretchR\agivenUp\"3\n" +
+	"\bgiven_up\x18\xad\x01 \x03(\v2\x18.twinsurge.shard.StretchR\agivenUpJ\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10,\"3\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"g\n" +
@@ -3183,7 +3131,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04done\x18\x04 \x01(\bR\x04done\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\"\xe3\x04\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\x91\x05\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
@@ -3201,7 +3149,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bsucceeds\x18\x15 \x01(\x04R\bsucceeds\x12\x19\n" +
 	"\bwhole_at\x182 \x01(\x03R\awholeAt\x12/\n" +
 	"\x06limits\x18< \x01(\v2\x17.twinsurge.shard.LimitsR\x06limits\x12,\n" +
-	"\x05along\x18P \x01(\v2\x16.twinsurge.shard.AlongR\x05along\"F\n" +
+	"\x05along\x18P \x01(\v2\x16.twinsurge.shard.AlongR\x05along\x12,\n" +
+	"\x05terms\x18Z \x01(\v2\x16.twinsurge.lease.TermsR\x05terms\"F\n" +
 	"\x05Along\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x03R\breceived\x12!\n" +
 	"\foverride_era\x18\x02 \x01(\x04R\voverrideEra\"\x97\x03\n" +
@@ -3308,7 +3257,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\x129\n" +
 	"\n" +
 	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12.\n" +
-	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\"\xb5\x03\n" +
+	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\"\xc9\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -3320,12 +3269,13 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"start_over\x18\t \x01(\bH\x00R\tstartOver\x129\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RequestH\x00R\bregister\x12\x18\n" +
-	"\aplanned\x18\a \x03(\tR\aplanned\x12\x1d\n" +
+	"\aplanned\x18\a \x03(\tR\aplanned\x12\"\n" +
 	"\n" +
 	"after_term\x18\n" +
-	" \x01(\rR\tafterTerm\x12!\n" +
+	" \x01(\rH\x01R\tafterTerm\x88\x01\x01\x12!\n" +
 	"\flatest_disks\x18\v \x01(\bR\vlatestDisksB\x06\n" +
-	"\x04what\"F\n" +
+	"\x04whatB\r\n" +
+	"\v_after_term\"F\n" +
 	"\vAbandonment\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
 	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"\x8c\x01\n" +
@@ -3397,10 +3347,11 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*leasepb.Zones)(nil),      // 33: twinsurge.lease.Zones
 	(*witnesspb.Ask)(nil),      // 34: twinsurge.witness.Ask
 	(*witnesspb.Answer)(nil),   // 35: twinsurge.witness.Answer
-	(*digestpb.Samples)(nil),   // 36: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 37: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 38: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 39: twinsurge.register.Reply
+	(*leasepb.Terms)(nil),      // 36: twinsurge.lease.Terms
+	(*digestpb.Samples)(nil),   // 37: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 38: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 39: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 40: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	9,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
@@ -3432,34 +3383,35 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	35, // 26: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
 	7,  // 27: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
 	15, // 28: twinsurge.shard.Greeting.along:type_name -> twinsurge.shard.Along
-	14, // 29: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	17, // 30: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	18, // 31: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	32, // 32: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	31, // 33: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	14, // 34: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	14, // 35: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	36, // 36: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	32, // 37: twinsurge.shard.Bequest.register:type_name -> twinsurge.register.Records
-	16, // 38: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	19, // 39: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	20, // 40: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	34, // 41: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	35, // 42: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	10, // 43: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	37, // 44: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	30, // 45: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	32, // 46: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	8,  // 47: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 48: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	27, // 49: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	38, // 50: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	39, // 51: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	36, // 29: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
+	14, // 30: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	17, // 31: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	18, // 32: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	32, // 33: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	31, // 34: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	14, // 35: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	14, // 36: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	37, // 37: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	32, // 38: twinsurge.shard.Bequest.register:type_name -> twinsurge.register.Records
+	16, // 39: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	19, // 40: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	20, // 41: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	34, // 42: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	35, // 43: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	10, // 44: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	38, // 45: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	30, // 46: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	32, // 47: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	8,  // 48: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 49: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	27, // 50: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	39, // 51: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	40, // 52: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }

@@ -522,15 +522,32 @@ type Change struct {
 	// How many times an operator has overridden the log, and the era that the last time opened.
 	Overrides   uint64 `protobuf:"varint,7,opt,name=overrides,proto3" json:"overrides,omitempty"`
 	OverrideEra uint64 `protobuf:"varint,9,opt,name=override_era,json=overrideEra,proto3" json:"override_era,omitempty"`
-	// The leader's time of day.
+	// Only formats up to 3 set this: the leader's time of day, from which a takeover or a rebuild took its terms.
 	NowMs int64 `protobuf:"varint,8,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	// Set when they change.
 	Stance     *Stance `protobuf:"bytes,10,opt,name=stance,proto3" json:"stance,omitempty"`
 	TwinStance *Stance `protobuf:"bytes,11,opt,name=twin_stance,json=twinStance,proto3" json:"twin_stance,omitempty"`
 	// A takeover by the witness's leave, which lasts only until the twin is back.
 	Borrow bool `protobuf:"varint,12,opt,name=borrow,proto3" json:"borrow,omitempty"`
-	// Every range's term is to be beyond this one. From cluster version 3.
-	TermsAfter    uint64 `protobuf:"varint,13,opt,name=terms_after,json=termsAfter,proto3" json:"terms_after,omitempty"`
+	// Only format 3 set this: every range's term is to be beyond it.
+	TermsAfter uint64 `protobuf:"varint,13,opt,name=terms_after,json=termsAfter,proto3" json:"terms_after,omitempty"`
+	// With take_over: a term to go beyond, besides those of the table.
+	After uint32 `protobuf:"varint,14,opt,name=after,proto3" json:"after,omitempty"`
+	// Hands the borrowed zones over. They count as borrowed until the twin has them.
+	HandBack bool `protobuf:"varint,15,opt,name=hand_back,json=handBack,proto3" json:"hand_back,omitempty"`
+	// The twin is open, and has committed the same zones and floor.
+	Level bool `protobuf:"varint,16,opt,name=level,proto3" json:"level,omitempty"`
+	// Each raises the field of that name in Counters.
+	Proposed uint32 `protobuf:"varint,17,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	Floor    uint32 `protobuf:"varint,18,opt,name=floor,proto3" json:"floor,omitempty"`
+	Life     uint32 `protobuf:"varint,19,opt,name=life,proto3" json:"life,omitempty"`
+	TwinLife uint32 `protobuf:"varint,20,opt,name=twin_life,json=twinLife,proto3" json:"twin_life,omitempty"`
+	// Adds to that in Counters.
+	DowntimeMs int64 `protobuf:"varint,21,opt,name=downtime_ms,json=downtimeMs,proto3" json:"downtime_ms,omitempty"`
+	// The log may publish again after an outage. Unless it renews, range terms pass over the downtime.
+	Opens bool `protobuf:"varint,22,opt,name=opens,proto3" json:"opens,omitempty"`
+	// Every zone rises to the floor of this log's life, and keeps its owner.
+	Renew         bool `protobuf:"varint,23,opt,name=renew,proto3" json:"renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +673,263 @@ func (x *Change) GetTermsAfter() uint64 {
 	return 0
 }
 
+func (x *Change) GetAfter() uint32 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Change) GetHandBack() bool {
+	if x != nil {
+		return x.HandBack
+	}
+	return false
+}
+
+func (x *Change) GetLevel() bool {
+	if x != nil {
+		return x.Level
+	}
+	return false
+}
+
+func (x *Change) GetProposed() uint32 {
+	if x != nil {
+		return x.Proposed
+	}
+	return 0
+}
+
+func (x *Change) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Change) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Change) GetTwinLife() uint32 {
+	if x != nil {
+		return x.TwinLife
+	}
+	return 0
+}
+
+func (x *Change) GetDowntimeMs() int64 {
+	if x != nil {
+		return x.DowntimeMs
+	}
+	return 0
+}
+
+func (x *Change) GetOpens() bool {
+	if x != nil {
+		return x.Opens
+	}
+	return false
+}
+
+func (x *Change) GetRenew() bool {
+	if x != nil {
+		return x.Renew
+	}
+	return false
+}
+
+// Counters is what a log remembers so that terms can rise by fixed strides: see internal/ownership/lease/terms.go.
+type Counters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last floor that this log has asked its twin to record.
+	Proposed uint32 `protobuf:"varint,1,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	// The highest floor of either log that the other has recorded.
+	Floor uint32 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The floors of this log's last admitted life, and of the twin's.
+	Life     uint32 `protobuf:"varint,3,opt,name=life,proto3" json:"life,omitempty"`
+	TwinLife uint32 `protobuf:"varint,4,opt,name=twin_life,json=twinLife,proto3" json:"twin_life,omitempty"`
+	// The next three are cleared when the tables are level. This is the term of an operator's last takeover here.
+	Forced uint32 `protobuf:"varint,5,opt,name=forced,proto3" json:"forced,omitempty"`
+	// A life of either log has been admitted.
+	NewLife bool `protobuf:"varint,6,opt,name=new_life,json=newLife,proto3" json:"new_life,omitempty"`
+	// This log has been down.
+	Outage bool `protobuf:"varint,7,opt,name=outage,proto3" json:"outage,omitempty"`
+	// Time that the log has no entries for, and whose range terms it has yet to pass over.
+	DowntimeMs    int64 `protobuf:"varint,8,opt,name=downtime_ms,json=downtimeMs,proto3" json:"downtime_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Counters) Reset() {
+	*x = Counters{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Counters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Counters) ProtoMessage() {}
+
+func (x *Counters) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Counters.ProtoReflect.Descriptor instead.
+func (*Counters) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Counters) GetProposed() uint32 {
+	if x != nil {
+		return x.Proposed
+	}
+	return 0
+}
+
+func (x *Counters) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Counters) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Counters) GetTwinLife() uint32 {
+	if x != nil {
+		return x.TwinLife
+	}
+	return 0
+}
+
+func (x *Counters) GetForced() uint32 {
+	if x != nil {
+		return x.Forced
+	}
+	return 0
+}
+
+func (x *Counters) GetNewLife() bool {
+	if x != nil {
+		return x.NewLife
+	}
+	return false
+}
+
+func (x *Counters) GetOutage() bool {
+	if x != nil {
+		return x.Outage
+	}
+	return false
+}
+
+func (x *Counters) GetDowntimeMs() int64 {
+	if x != nil {
+		return x.DowntimeMs
+	}
+	return 0
+}
+
+// Terms is what a greeting tells the twin of a log's Counters.
+type Terms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No term, floor or proposal of the log is higher.
+	Ceiling uint32 `protobuf:"varint,1,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Floor   uint32 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	Dormant bool   `protobuf:"varint,3,opt,name=dormant,proto3" json:"dormant,omitempty"`
+	// With either of these the log may have been taken over unawares: by an operator, or by the witness's leave.
+	Outage        bool `protobuf:"varint,4,opt,name=outage,proto3" json:"outage,omitempty"`
+	Bound         bool `protobuf:"varint,5,opt,name=bound,proto3" json:"bound,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Terms) Reset() {
+	*x = Terms{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms) ProtoMessage() {}
+
+func (x *Terms) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms.ProtoReflect.Descriptor instead.
+func (*Terms) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Terms) GetCeiling() uint32 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
+}
+
+func (x *Terms) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Terms) GetDormant() bool {
+	if x != nil {
+		return x.Dormant
+	}
+	return false
+}
+
+func (x *Terms) GetOutage() bool {
+	if x != nil {
+		return x.Outage
+	}
+	return false
+}
+
+func (x *Terms) GetBound() bool {
+	if x != nil {
+		return x.Bound
+	}
+	return false
+}
+
 // Stance is how a log stands toward its twin and the witness. See internal/ownership/witness.
 type Stance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -668,7 +942,7 @@ type Stance struct {
 
 func (x *Stance) Reset() {
 	*x = Stance{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +954,7 @@ func (x *Stance) String() string {
 func (*Stance) ProtoMessage() {}
 
 func (x *Stance) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +967,7 @@ func (x *Stance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stance.ProtoReflect.Descriptor instead.
 func (*Stance) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Stance) GetMode() Mode {
@@ -720,7 +994,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +1006,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +1019,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Expiry) GetSession() uint64 {
@@ -775,14 +1049,15 @@ type Table struct {
 	TwinStance *Stance  `protobuf:"bytes,8,opt,name=twin_stance,json=twinStance,proto3" json:"twin_stance,omitempty"`
 	Borrowed   bool     `protobuf:"varint,9,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
 	// The log goes back to version 1, which gave prices and stored none.
-	FromVersionOne bool `protobuf:"varint,12,opt,name=from_version_one,json=fromVersionOne,proto3" json:"from_version_one,omitempty"`
+	FromVersionOne bool      `protobuf:"varint,12,opt,name=from_version_one,json=fromVersionOne,proto3" json:"from_version_one,omitempty"`
+	Counters       *Counters `protobuf:"bytes,13,opt,name=counters,proto3" json:"counters,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +1069,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +1082,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Table) GetSessions() []*Renewal {
@@ -880,6 +1155,13 @@ func (x *Table) GetFromVersionOne() bool {
 	return false
 }
 
+func (x *Table) GetCounters() *Counters {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
 // Step is what a range's holder publishes at one time. The log fences it, and knows nothing of its body.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -905,7 +1187,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1199,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1212,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Step) GetRange() uint32 {
@@ -1012,7 +1294,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1306,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1319,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recall) GetRange() uint32 {
@@ -1090,7 +1372,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1384,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1397,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Recalled) GetRecall() *Recall {
@@ -1164,7 +1446,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1458,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1471,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Proposal) GetZonesSeen() uint64 {
@@ -1237,7 +1519,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1531,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1544,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Committed) GetSteps() []*Step {
@@ -1286,7 +1568,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1580,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1593,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Kept) GetCommitMs() int64 {
@@ -1350,7 +1632,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1644,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1657,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Question) GetSession() uint64 {
@@ -1423,7 +1705,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1717,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1730,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Confirmation) GetQuestion() *Question {
@@ -1529,7 +1811,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05steps\x18\x06 \x01(\x04R\x05stepsJ\x04\b\x05\x10\x06\"3\n" +
 	"\x05Zones\x12\x14\n" +
 	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xfe\x03\n" +
+	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xf7\x05\n" +
 	"\x06Change\x123\n" +
 	"\bexpiries\x18\x01 \x03(\v2\x17.twinsurge.lease.ExpiryR\bexpiries\x124\n" +
 	"\brenewals\x18\x02 \x03(\v2\x18.twinsurge.lease.RenewalR\brenewals\x120\n" +
@@ -1546,13 +1828,40 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"twinStance\x12\x16\n" +
 	"\x06borrow\x18\f \x01(\bR\x06borrow\x12\x1f\n" +
 	"\vterms_after\x18\r \x01(\x04R\n" +
-	"termsAfter\"N\n" +
+	"termsAfter\x12\x14\n" +
+	"\x05after\x18\x0e \x01(\rR\x05after\x12\x1b\n" +
+	"\thand_back\x18\x0f \x01(\bR\bhandBack\x12\x14\n" +
+	"\x05level\x18\x10 \x01(\bR\x05level\x12\x1a\n" +
+	"\bproposed\x18\x11 \x01(\rR\bproposed\x12\x14\n" +
+	"\x05floor\x18\x12 \x01(\rR\x05floor\x12\x12\n" +
+	"\x04life\x18\x13 \x01(\rR\x04life\x12\x1b\n" +
+	"\ttwin_life\x18\x14 \x01(\rR\btwinLife\x12\x1f\n" +
+	"\vdowntime_ms\x18\x15 \x01(\x03R\n" +
+	"downtimeMs\x12\x14\n" +
+	"\x05opens\x18\x16 \x01(\bR\x05opens\x12\x14\n" +
+	"\x05renew\x18\x17 \x01(\bR\x05renew\"\xd9\x01\n" +
+	"\bCounters\x12\x1a\n" +
+	"\bproposed\x18\x01 \x01(\rR\bproposed\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\rR\x05floor\x12\x12\n" +
+	"\x04life\x18\x03 \x01(\rR\x04life\x12\x1b\n" +
+	"\ttwin_life\x18\x04 \x01(\rR\btwinLife\x12\x16\n" +
+	"\x06forced\x18\x05 \x01(\rR\x06forced\x12\x19\n" +
+	"\bnew_life\x18\x06 \x01(\bR\anewLife\x12\x16\n" +
+	"\x06outage\x18\a \x01(\bR\x06outage\x12\x1f\n" +
+	"\vdowntime_ms\x18\b \x01(\x03R\n" +
+	"downtimeMs\"\x7f\n" +
+	"\x05Terms\x12\x18\n" +
+	"\aceiling\x18\x01 \x01(\rR\aceiling\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\rR\x05floor\x12\x18\n" +
+	"\adormant\x18\x03 \x01(\bR\adormant\x12\x16\n" +
+	"\x06outage\x18\x04 \x01(\bR\x06outage\x12\x14\n" +
+	"\x05bound\x18\x05 \x01(\bR\x05bound\"N\n" +
 	"\x06Stance\x12)\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x15.twinsurge.lease.ModeR\x04mode\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"4\n" +
 	"\x06Expiry\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xb9\x03\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xf0\x03\n" +
 	"\x05Table\x124\n" +
 	"\bsessions\x18\x01 \x03(\v2\x18.twinsurge.lease.RenewalR\bsessions\x124\n" +
 	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12\x1b\n" +
@@ -1564,7 +1873,8 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\vtwin_stance\x18\b \x01(\v2\x17.twinsurge.lease.StanceR\n" +
 	"twinStance\x12\x1a\n" +
 	"\bborrowed\x18\t \x01(\bR\bborrowed\x12(\n" +
-	"\x10from_version_one\x18\f \x01(\bR\x0efromVersionOne\"\xf7\x01\n" +
+	"\x10from_version_one\x18\f \x01(\bR\x0efromVersionOne\x125\n" +
+	"\bcounters\x18\r \x01(\v2\x19.twinsurge.lease.CountersR\bcounters\"\xf7\x01\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -1630,7 +1940,7 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_lease_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(Mode)(0),            // 0: twinsurge.lease.Mode
 	(*Renewal)(nil),      // 1: twinsurge.lease.Renewal
@@ -1639,48 +1949,51 @@ var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(*Holding)(nil),      // 4: twinsurge.lease.Holding
 	(*Zones)(nil),        // 5: twinsurge.lease.Zones
 	(*Change)(nil),       // 6: twinsurge.lease.Change
-	(*Stance)(nil),       // 7: twinsurge.lease.Stance
-	(*Expiry)(nil),       // 8: twinsurge.lease.Expiry
-	(*Table)(nil),        // 9: twinsurge.lease.Table
-	(*Step)(nil),         // 10: twinsurge.lease.Step
-	(*Recall)(nil),       // 11: twinsurge.lease.Recall
-	(*Recalled)(nil),     // 12: twinsurge.lease.Recalled
-	(*Proposal)(nil),     // 13: twinsurge.lease.Proposal
-	(*Committed)(nil),    // 14: twinsurge.lease.Committed
-	(*Kept)(nil),         // 15: twinsurge.lease.Kept
-	(*Question)(nil),     // 16: twinsurge.lease.Question
-	(*Confirmation)(nil), // 17: twinsurge.lease.Confirmation
+	(*Counters)(nil),     // 7: twinsurge.lease.Counters
+	(*Terms)(nil),        // 8: twinsurge.lease.Terms
+	(*Stance)(nil),       // 9: twinsurge.lease.Stance
+	(*Expiry)(nil),       // 10: twinsurge.lease.Expiry
+	(*Table)(nil),        // 11: twinsurge.lease.Table
+	(*Step)(nil),         // 12: twinsurge.lease.Step
+	(*Recall)(nil),       // 13: twinsurge.lease.Recall
+	(*Recalled)(nil),     // 14: twinsurge.lease.Recalled
+	(*Proposal)(nil),     // 15: twinsurge.lease.Proposal
+	(*Committed)(nil),    // 16: twinsurge.lease.Committed
+	(*Kept)(nil),         // 17: twinsurge.lease.Kept
+	(*Question)(nil),     // 18: twinsurge.lease.Question
+	(*Confirmation)(nil), // 19: twinsurge.lease.Confirmation
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
 	4,  // 1: twinsurge.lease.Grant.holdings:type_name -> twinsurge.lease.Holding
 	5,  // 2: twinsurge.lease.Grant.zones:type_name -> twinsurge.lease.Zones
 	5,  // 3: twinsurge.lease.Grant.leaving:type_name -> twinsurge.lease.Zones
-	8,  // 4: twinsurge.lease.Change.expiries:type_name -> twinsurge.lease.Expiry
+	10, // 4: twinsurge.lease.Change.expiries:type_name -> twinsurge.lease.Expiry
 	1,  // 5: twinsurge.lease.Change.renewals:type_name -> twinsurge.lease.Renewal
 	5,  // 6: twinsurge.lease.Change.learned:type_name -> twinsurge.lease.Zones
-	7,  // 7: twinsurge.lease.Change.stance:type_name -> twinsurge.lease.Stance
-	7,  // 8: twinsurge.lease.Change.twin_stance:type_name -> twinsurge.lease.Stance
+	9,  // 7: twinsurge.lease.Change.stance:type_name -> twinsurge.lease.Stance
+	9,  // 8: twinsurge.lease.Change.twin_stance:type_name -> twinsurge.lease.Stance
 	0,  // 9: twinsurge.lease.Stance.mode:type_name -> twinsurge.lease.Mode
 	1,  // 10: twinsurge.lease.Table.sessions:type_name -> twinsurge.lease.Renewal
 	4,  // 11: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
 	5,  // 12: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
 	5,  // 13: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
-	7,  // 14: twinsurge.lease.Table.stance:type_name -> twinsurge.lease.Stance
-	7,  // 15: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
-	5,  // 16: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
-	11, // 17: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
-	10, // 18: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
-	5,  // 19: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
-	10, // 20: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
-	16, // 21: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
-	4,  // 22: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
-	5,  // 23: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 14: twinsurge.lease.Table.stance:type_name -> twinsurge.lease.Stance
+	9,  // 15: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
+	7,  // 16: twinsurge.lease.Table.counters:type_name -> twinsurge.lease.Counters
+	5,  // 17: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
+	13, // 18: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
+	12, // 19: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
+	5,  // 20: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
+	12, // 21: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
+	18, // 22: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
+	4,  // 23: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
+	5,  // 24: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_lease_lease_proto_init() }
@@ -1695,7 +2008,7 @@ func file_twinsurge_lease_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

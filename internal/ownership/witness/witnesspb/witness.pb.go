@@ -162,15 +162,13 @@ type Ask struct {
 	ActedOn *Ticket `protobuf:"bytes,8,opt,name=acted_on,json=actedOn,proto3" json:"acted_on,omitempty"`
 	// The asker would take over, if it were let.
 	WantsFence bool `protobuf:"varint,9,opt,name=wants_fence,json=wantsFence,proto3" json:"wants_fence,omitempty"`
-	// The asker's region has been wholly down, and has had no support since. An earlier witness ignores this and the next.
+	// The asker's region has been wholly down, and has had no support since.
 	Restarted bool `protobuf:"varint,10,opt,name=restarted,proto3" json:"restarted,omitempty"`
-	// As the asker last heard it.
-	TwinStance *leasepb.Stance `protobuf:"bytes,11,opt,name=twin_stance,json=twinStance,proto3" json:"twin_stance,omitempty"`
-	// The asker's last commit time, and the last of the twin's that it has merged. An earlier witness ignores them.
-	ClosedMs     int64 `protobuf:"varint,13,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
-	TwinClosedMs int64 `protobuf:"varint,14,opt,name=twin_closed_ms,json=twinClosedMs,proto3" json:"twin_closed_ms,omitempty"`
+	// As in lease.Counters.
+	Life     uint32 `protobuf:"varint,15,opt,name=life,proto3" json:"life,omitempty"`
+	TwinLife uint32 `protobuf:"varint,16,opt,name=twin_life,json=twinLife,proto3" json:"twin_life,omitempty"`
 	// The asker wants no support, but the twin's zones as they are now, for a read. It gives the twin or the witness only
-	// a ticket, the pair and its region. From cluster version 3; an earlier witness refuses it for want of a period.
+	// a ticket, the pair, its region and its life.
 	OnlyZones     bool `protobuf:"varint,12,opt,name=only_zones,json=onlyZones,proto3" json:"only_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -276,23 +274,16 @@ func (x *Ask) GetRestarted() bool {
 	return false
 }
 
-func (x *Ask) GetTwinStance() *leasepb.Stance {
+func (x *Ask) GetLife() uint32 {
 	if x != nil {
-		return x.TwinStance
-	}
-	return nil
-}
-
-func (x *Ask) GetClosedMs() int64 {
-	if x != nil {
-		return x.ClosedMs
+		return x.Life
 	}
 	return 0
 }
 
-func (x *Ask) GetTwinClosedMs() int64 {
+func (x *Ask) GetTwinLife() uint32 {
 	if x != nil {
-		return x.TwinClosedMs
+		return x.TwinLife
 	}
 	return 0
 }
@@ -317,10 +308,6 @@ type Answer struct {
 	Zones *leasepb.Zones `protobuf:"bytes,5,opt,name=zones,proto3" json:"zones,omitempty"`
 	// The twin has no support from the witness, and gets none until the asker has acted on this answer or a later one.
 	Fenced bool `protobuf:"varint,6,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	// The latest commit time that the asker's log is known to have had while it could publish.
-	ReachedMs int64 `protobuf:"varint,8,opt,name=reached_ms,json=reachedMs,proto3" json:"reached_ms,omitempty"`
-	// The witness's time of day. An earlier witness leaves it out.
-	ClockMs int64 `protobuf:"varint,9,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// As in the ask. Then zones is all that the twin or the witness adds, and the witness leaves it out if it isn't sure.
 	OnlyZones     bool `protobuf:"varint,7,opt,name=only_zones,json=onlyZones,proto3" json:"only_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -399,20 +386,6 @@ func (x *Answer) GetFenced() bool {
 	return false
 }
 
-func (x *Answer) GetReachedMs() int64 {
-	if x != nil {
-		return x.ReachedMs
-	}
-	return 0
-}
-
-func (x *Answer) GetClockMs() int64 {
-	if x != nil {
-		return x.ClockMs
-	}
-	return 0
-}
-
 func (x *Answer) GetOnlyZones() bool {
 	if x != nil {
 		return x.OnlyZones
@@ -432,7 +405,7 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\x04Pair\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
 	"\x10east_incarnation\x18\x02 \x01(\x06R\x0feastIncarnation\x12)\n" +
-	"\x10west_incarnation\x18\x03 \x01(\x06R\x0fwestIncarnation\"\xab\x04\n" +
+	"\x10west_incarnation\x18\x03 \x01(\x06R\x0fwestIncarnation\"\xf1\x03\n" +
 	"\x03Ask\x121\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x19.twinsurge.witness.TicketR\x06ticket\x12/\n" +
 	"\x06stance\x18\x02 \x01(\v2\x17.twinsurge.lease.StanceR\x06stance\x12\x1f\n" +
@@ -446,13 +419,11 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\vwants_fence\x18\t \x01(\bR\n" +
 	"wantsFence\x12\x1c\n" +
 	"\trestarted\x18\n" +
-	" \x01(\bR\trestarted\x128\n" +
-	"\vtwin_stance\x18\v \x01(\v2\x17.twinsurge.lease.StanceR\n" +
-	"twinStance\x12\x1b\n" +
-	"\tclosed_ms\x18\r \x01(\x03R\bclosedMs\x12$\n" +
-	"\x0etwin_closed_ms\x18\x0e \x01(\x03R\ftwinClosedMs\x12\x1d\n" +
+	" \x01(\bR\trestarted\x12\x12\n" +
+	"\x04life\x18\x0f \x01(\rR\x04life\x12\x1b\n" +
+	"\ttwin_life\x18\x10 \x01(\rR\btwinLife\x12\x1d\n" +
 	"\n" +
-	"only_zones\x18\f \x01(\bR\tonlyZones\"\xcb\x02\n" +
+	"only_zones\x18\f \x01(\bR\tonlyZonesJ\x04\b\v\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"\x9d\x02\n" +
 	"\x06Answer\x12+\n" +
 	"\x03ask\x18\x01 \x01(\v2\x19.twinsurge.witness.TicketR\x03ask\x12\x1a\n" +
 	"\bsupports\x18\x02 \x01(\bR\bsupports\x12&\n" +
@@ -461,10 +432,8 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\x05zones\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x16\n" +
 	"\x06fenced\x18\x06 \x01(\bR\x06fenced\x12\x1d\n" +
 	"\n" +
-	"reached_ms\x18\b \x01(\x03R\treachedMs\x12\x19\n" +
-	"\bclock_ms\x18\t \x01(\x03R\aclockMs\x12\x1d\n" +
-	"\n" +
-	"only_zones\x18\a \x01(\bR\tonlyZonesBEZCgithub.com/twinsurge/twinsurge/internal/ownership/witness/witnesspbb\x06proto3"
+	"only_zones\x18\a \x01(\bR\tonlyZonesJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"BEZCgithub.com/twinsurge/twinsurge/internal/ownership/witness/witnesspbb\x06proto3"
 
 var (
 	file_twinsurge_witness_witness_proto_rawDescOnce sync.Once
@@ -493,15 +462,14 @@ var file_twinsurge_witness_witness_proto_depIdxs = []int32{
 	1, // 2: twinsurge.witness.Ask.pair:type_name -> twinsurge.witness.Pair
 	5, // 3: twinsurge.witness.Ask.zones:type_name -> twinsurge.lease.Zones
 	0, // 4: twinsurge.witness.Ask.acted_on:type_name -> twinsurge.witness.Ticket
-	4, // 5: twinsurge.witness.Ask.twin_stance:type_name -> twinsurge.lease.Stance
-	0, // 6: twinsurge.witness.Answer.ask:type_name -> twinsurge.witness.Ticket
-	0, // 7: twinsurge.witness.Answer.ticket:type_name -> twinsurge.witness.Ticket
-	5, // 8: twinsurge.witness.Answer.zones:type_name -> twinsurge.lease.Zones
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0, // 5: twinsurge.witness.Answer.ask:type_name -> twinsurge.witness.Ticket
+	0, // 6: twinsurge.witness.Answer.ticket:type_name -> twinsurge.witness.Ticket
+	5, // 7: twinsurge.witness.Answer.zones:type_name -> twinsurge.lease.Zones
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_witness_witness_proto_init() }
