@@ -1,7 +1,6 @@
 package test
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -50,65 +49,6 @@ func TestTheBackupGuide(t *testing.T) {
 	c.send(l, west, after)
 	c.verify(l)
 	c.startReaders().awaitOwner(east, regions...)
-}
-
-func TestTheUpgradingGuide(t *testing.T) {
-	long(t)
-	t.Parallel()
-	dir := clusterDir(t)
-	steps := shellBlocks(t, "upgrading.md", 4, "/tmp/rehearsal/cluster", dir, "/tmp/rehearsal", dir)
-	defer exec.Command(binary, "cluster", "down", "--dir", dir).Run()
-	event := fmt.Sprintf(`n=$((n + 1)); echo '{"time_ms": '$(date +%%s)'000, "cell": "%s", "kind": "RIDE_REQUEST", "actor": '$n'}' | twinsurge send -`+"\n", cells[0])
-	out := shell(t, strings.Join(steps, event)+"twinsurge get "+cells[0], "OLD="+buildCommit(t, versionTwo), "NEW="+binary, "n=0")
-	contains(t, out, "at cluster version 2") // held, though every node has the new release
-	must(t, unless(regexp.MustCompile(`all time +0 +0 +3 `).MatchString(out), "three events were sent:\n%s", out))
-	eventually(t, "both regions have the new version", func() error {
-		status := run(t, "status", "--dir", dir)
-		return unless(strings.Count(status, "at cluster version 3") == 2, "%s", status)
-	})
-}
-
-func TestTheClusterVersionRisesOnlyWithTheLastNode(t *testing.T) {
-	t.Parallel()
-	old, next := buildCommit(t, versionTwo), binary
-	c := &cluster{t: t, dir: clusterDir(t), binary: filepath.Join(t.TempDir(), "twinsurge")}
-	restartAs := func(program string, names ...string) {
-		c.kill(names...)
-		os.Remove(c.binary)
-		must(t, os.Symlink(program, c.binary))
-		c.start(names...)
-	}
-	refuses := func(name string, words ...string) {
-		eventually(t, name+" exits", func() error { return unless(!c.Node(name).Running, "it runs") })
-		log, _ := os.ReadFile(c.Node(name).Log)
-		contains(t, string(log), words...)
-	}
-	restartAs(old)
-	c.launch()
-	oldDisk := c.backUp("west-3")
-
-	restartAs(next, "east-1", "east-2", "east-3", "west-1", "west-2")
-	c.waitUntilHealthy()
-	eventually(t, "status names the node", func() error {
-		status := c.run("status")
-		return unless(strings.Contains(status, "stays at version 2 for west-3") && strings.Count(status, "at cluster version 2") == 2, "%s", status)
-	})
-	restartAs(old, "east-1") // which it would refuse, had the others gone ahead
-	c.waitUntilHealthy()
-
-	restartAs(next, "east-1", "west-3")
-	for _, region := range regions {
-		c.waitForStatus(region, "the version rises", func(s status) bool { return s.ClusterVersion == 3 })
-	}
-	restartAs(old, "east-1")
-	refuses("east-1", "owner.version-3", "reads versions 1 to 2")
-	c.wipe("east-1")
-	c.start("east-1")
-	refuses("east-1", "the cluster has moved to version 3")
-	c.kill("west-3")
-	oldDisk()
-	c.start("west-3")
-	refuses("west-3", "the cluster has moved to version 3")
 }
 
 // The guide's first steps are to leave the east nothing to price while it is stopped.

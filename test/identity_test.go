@@ -62,39 +62,3 @@ func TestAnotherClustersDirectoryIsRefusedAndNothingChanges(t *testing.T) {
 	c.waitUntilHealthy()
 	c.verify(l)
 }
-
-func TestAClusterThatIsUpgradedInACutGetsOneName(t *testing.T) {
-	t.Parallel()
-	c, l := &cluster{t: t, dir: clusterDir(t), binary: filepath.Join(t.TempDir(), "twinsurge")}, new(ledger)
-	must(t, os.Symlink(buildCommit(t, versionTwo), c.binary))
-	c.launch()
-	c.send(l, east, randomBatch(2000, cells...))
-	c.kill("west-3")
-	older := filepath.Join(t.TempDir(), "west-3")
-	must(t, os.CopyFS(older, os.DirFS(c.Node("west-3").DataDir)))
-	c.start("west-3")
-	c.waitUntilHealthy()
-
-	c.Cut()
-	must(t, os.Remove(c.binary))
-	must(t, os.Symlink(binary, c.binary))
-	for _, region := range regions {
-		c.send(l, region, randomBatch(2000, cells...))
-		c.kill(c.names(region)...)
-		c.start(c.names(region)...)
-		c.send(l, region, randomBatch(2000, cells...))
-	}
-	c.Heal()
-	name := c.name()
-
-	// A disk from before the upgrade is known by its plan.
-	c.waitUntilHealthy()
-	c.kill("west-3")
-	c.wipe("west-3")
-	must(t, os.Rename(older, c.Node("west-3").DataDir))
-	c.start("west-3")
-	must(t, unless(c.name() == name, "the name has changed"))
-	c.waitUntilHealthy()
-	contains(t, c.run("status"), "in cluster "+name)
-	c.verify(l)
-}

@@ -163,14 +163,3 @@ func TestAFileCountsOnceIfAnEarlierReleaseSentItBeyondACut(t *testing.T) {
 		bug.Errorf("the file has 10 ride requests, and the cluster counts %d", got)
 	}
 }
-
-func TestAFileWithDeadLettersCanBeSentBeforeVersion3(t *testing.T) {
-	bug := known.Bug(t, "EDGE-17")
-	long(t)
-	t.Parallel()
-	c := startCluster(t, "--hold-version", "2")
-	if o := newEarlierSending(cells[0]).again(c); o.err != nil {
-		must(t, unless(strings.Contains(o.stderr, "finish the upgrade"), "it failed for another reason: %s", o.stderr))
-		bug.Errorf("the file is refused: %s", o.stderr)
-	}
-}

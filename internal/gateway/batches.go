@@ -18,11 +18,6 @@ import (
 
 const bytesPerStoredBatch = 128
 
-var (
-	errNoListYet        = refusal.New(refusal.Conflict, "batches can't be listed until the cluster's version has risen to 3")
-	errNoReservationYet = refusal.New(refusal.Conflict, "pages can't be reserved until the cluster's version has risen to 3")
-)
-
 // listBatches asks the leader of the page's log.
 func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
 	v, here := visitOf(ctx), g.placement(g.Region)
@@ -32,8 +27,6 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 		return nil, refused
 	case !v.grant.MayWriteAs(req.Source):
 		return nil, refusal.New(refusal.Forbidden, "source: this token may write only as sources that begin with %q", v.grant.SourcePrefix)
-	case here.plan.ClusterVersion() < 3:
-		return nil, errNoListYet
 	}
 	type answer = *relaypb.ListBatchesResponse
 	var found *apiv1.ListBatchesResponse

@@ -61,9 +61,6 @@ func (g *Gateway) partsOf(client admission.Client, req *apiv1.SendRequest) (part
 		}
 		*scratch = events
 		if batch.GetReserved() && len(events) == 0 {
-			if g.placement(g.Region).plan.ClusterVersion() < 3 {
-				return nil, errNoReservationYet
-			}
 			add(b, event.Span{Source: batch.Source, FirstSeq: batch.FirstSeq, Block: event.AppendBlock(nil, nil), Reserved: true})
 		}
 		for seq, page := range event.Pages(batch.FirstSeq, events) {

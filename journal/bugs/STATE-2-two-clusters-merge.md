@@ -29,4 +29,4 @@ With [the flag](STATE-1-boot-without-volumes.md) it refuses that cluster's call,
 **Why there is no fix without it.** In one run the node is A's, its disk was replaced, and its seeds are gone; in the other it is B's, and its seeds are down. It has the same name, address and empty disk, gets no answer from its seeds, and the same call from A's planner.
 A sees the same too. The first must rejoin with no operator, as a node on an empty disk is promised to, and the second must not. Waiting for a seed would only break the one promise for the other.
 
-**Tests.** `TestAnEmptyNodeThatKnowsItsClusterAnswersOnlyItsCall`, `TestClustersThatTouchStayApart`, `TestClustersShareTheUsersEtcd`, `TestAClusterThatIsUpgradedInACutGetsOneName`, and those of internal/cluster/identity.
+**Tests.** `TestAnEmptyNodeThatKnowsItsClusterAnswersOnlyItsCall`, `TestClustersThatTouchStayApart`, `TestClustersShareTheUsersEtcd`, and those of internal/cluster/identity.

@@ -14,7 +14,7 @@ type Bug struct {
 }
 
 var unconfirmed = Bug{"a read isn't confirmed", "ownership/lease/confirm.go",
-	"!h.view.Allows(confirmVersion)", "true", "went back:"}
+	"case c.OnlyCaps:", "case true:\nc.Done(Unasked)\ncase c.OnlyCaps:", "went back:"}
 
 // Bugs starts with the seven that any such system should be asked about.
 var Bugs = []Bug{

@@ -35,7 +35,7 @@ func (n Notice) Completes() (r event.Range, policy uint64, ok bool) {
 	return event.Range(n.Word), uint64(n.Cell), n.Side == completeSide
 }
 
-// Retract is the Notice by which a range takes back every word about its cells. It needs cluster version 3.
+// Retract is the Notice by which a range takes back every word about its cells.
 func Retract(r event.Range) Notice { return Notice{Side: retractSide, Word: uint16(r)} }
 
 // Retracts returns the argument of Retract, if that made n.

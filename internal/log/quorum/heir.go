@@ -37,7 +37,7 @@ func (g *Group) owes(theirs rival) bool {
 	ours := g.log.State().Lineage
 	overridden := theirs.Term > ours.Term && theirs.Overrides > 0 && theirs.chosenOver(ours) && g.astrayOf(theirs.Lineage)
 	wentOn := g.running() || g.heir != nil || g.electedSince(theirs)
-	return overridden && wentOn && g.machine.Standing() >= quorumpb.Standing_STANDING_PAIRED && g.machine.Bequeaths()
+	return overridden && wentOn && g.machine.Standing() >= quorumpb.Standing_STANDING_PAIRED
 }
 
 // electedSince reports whether this log may have had one that an override knows nothing of. The fork of a further override
@@ -97,7 +97,7 @@ func (g *Group) join(theirs rival) {
 // herald shows a leader to the planned nodes that its roster lacks. One that is in another running log would never ask.
 func (g *Group) herald() {
 	now := g.env.Uptime()
-	if now-g.heralded < timing.Report || !g.machine.Bequeaths() {
+	if now-g.heralded < timing.Report {
 		return
 	}
 	g.heralded = now

@@ -15,8 +15,7 @@ import (
 func (g *Group) mostLackApplied(c *campaign) bool {
 	holders := 1
 	for _, node := range c.electors {
-		// An older program doesn't say where its log ends.
-		if answer := c.answers[node]; !answer.GetEmpty() && (answer.GetLastIndex() == 0 || answer.GetLastIndex() >= g.applied) {
+		if answer := c.answers[node]; !answer.GetEmpty() && (answer == nil || answer.LastIndex >= g.applied) {
 			holders++
 		}
 	}

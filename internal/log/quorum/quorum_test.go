@@ -39,7 +39,6 @@ func (d *diary) Failed(error)   {}
 
 func (d *diary) MustCross([]byte) bool       { return true }
 func (d *diary) Crossed() bool               { return false }
-func (d *diary) Bequeaths() bool             { return true }
 func (d *diary) StrandsReaders() bool        { return d.strands }
 func (d *diary) TwinRebuiltAt() int64        { return 0 }
 func (d *diary) RebuiltAt() int64            { return 0 }

@@ -19,7 +19,7 @@ type rollCall struct {
 
 // Confirm calls done once a majority has said, after now, that this replica still leads. So no
 // other leader had applied anything by now, whatever the clocks read. Nothing waits for a disk.
-// If it stops leading or is swamped, done is never called. Voters answer only from cluster version 3.
+// If it stops leading or is swamped, done is never called.
 func (g *Group) Confirm(done func()) {
 	if g.leading && len(g.rollCall.next) < maxAwaitingRollCall {
 		g.rollCall.next = append(g.rollCall.next, done)

@@ -38,9 +38,6 @@ type bequest struct {
 	offerDue     time.Duration
 }
 
-// Bequeaths implements quorum.Machine.
-func (s *Shard) Bequeaths() bool { return s.view.Allows(3) }
-
 // bequeath repeats the offer that is on its way, or reads the next.
 func (s *Shard) bequeath() {
 	heir := s.group.Heir()

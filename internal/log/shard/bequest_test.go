@@ -51,7 +51,7 @@ func newTwoLogs(t *testing.T, seed uint64, cut bool, options ...func(*twins)) *t
 
 // place tells the running nodes of both regions where the east's log is to be.
 func (w *twoLogs) place(nodes ...string) {
-	plans := [2]*plan.Plan{{Raised: w.version, Shards: []plan.Shard{{Nodes: nodes}}}, {Raised: w.version, Shards: []plan.Shard{{Nodes: names}}}}
+	plans := [2]*plan.Plan{{Shards: []plan.Shard{{Nodes: nodes}}}, {Shards: []plan.Shard{{Nodes: names}}}}
 	for _, n := range slices.Concat(w.nodes[:]...) {
 		if n.Shard != nil {
 			w.Tell(n.addr, &plan.View{Local: plans[n.addr.Region], Twin: plans[n.addr.Region.Twin()]})

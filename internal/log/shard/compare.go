@@ -36,11 +36,7 @@ func (l *leader) recordFindings(p *proposal) {
 	if p.Pairing != nil { // the entry adopts a twin
 		return
 	}
-	v := l.judge.Verdict()
-	if v != nil && !l.view.Allows(integrityVersion) {
-		v.EqualMs = 0
-	}
-	if v != nil && !proto.Equal(v, l.tip.verdict) {
+	if v := l.judge.Verdict(); v != nil && !proto.Equal(v, l.tip.verdict) {
 		p.Verdict = v
 	}
 	ours, theirs := l.tip.pairing, l.theirs

@@ -100,7 +100,7 @@ func (l *leader) sendBy(near, far string, d *shardpb.Detour) {
 // scout tries the way from each of our replicas to a different one of the twin's, and next time to the next.
 func (l *leader) scout() {
 	theirs := l.twinReplicas()
-	if len(theirs) == 0 || !l.view.Allows(3) {
+	if len(theirs) == 0 {
 		return
 	}
 	l.detours.tried++

@@ -26,7 +26,7 @@ import (
 func (l *leader) twinPosition() event.Millis { return max(l.twinHas, l.tip.twinSaw) }
 
 func (l *leader) inDoubt(p *shardpb.Pairing) bool {
-	if p.GetPhase() != shardpb.Phase_PHASE_OPEN || p.Era == 0 && !l.view.Allows(3) {
+	if p.GetPhase() != shardpb.Phase_PHASE_OPEN {
 		return false
 	}
 	at := l.twinPosition()
@@ -198,7 +198,7 @@ func (l *leader) breaks(p *proposal) (count, era uint64) {
 // That word comes in the greeting that lets the region publish, so with the link up no clock has to order two overrides.
 func (l *leader) tradeTermFloors(p *proposal) {
 	ours, theirs := cmp.Or(p.Pairing, l.tip.pairing), l.theirs
-	if theirs.GetIncarnation() != ours.TwinIncarnation || theirs.GetTwinIncarnation() != ours.Incarnation || !l.view.Allows(3) {
+	if theirs.GetIncarnation() != ours.TwinIncarnation || theirs.GetTwinIncarnation() != ours.Incarnation {
 		return
 	}
 	count, era := l.breaks(p)

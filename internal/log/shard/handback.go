@@ -78,7 +78,7 @@ func (l *leader) handsOverOwn() bool { return l.superseded() || l.contestedHole(
 
 func (l *leader) handedBack() bool {
 	_, through, known := l.twinsHole()
-	return !l.view.Allows(3) || known && (through == 0 || through == l.ledger.pairing.GetHandedBack())
+	return known && (through == 0 || through == l.ledger.pairing.GetHandedBack())
 }
 
 // recall asks for each range's next pages. It is called for as long as an operator waits for the drain.

@@ -427,7 +427,7 @@ func TestStatusNamesAnOverrideThatIsLeftOver(t *testing.T) {
 	w.awaitVote(c)
 
 	w.swap(c, old)
-	moved := &plan.Plan{Version: 1, Raised: w.version, Shards: []plan.Shard{{Nodes: []string{"a", "b", "d"}}}}
+	moved := &plan.Plan{Version: 1, Shards: []plan.Shard{{Nodes: []string{"a", "b", "d"}}}}
 	for _, n := range w.nodes[east] {
 		w.Tell(n.addr, &plan.View{Local: moved, Twin: moved})
 	}

@@ -21,14 +21,8 @@ import (
 // So counts and prices are held in the same way after a unanimous election, unless a replica has been running throughout.
 // An operator who knows the disks to be the latest can release them. The log stays unheard, so the twin still finds any hole.
 
-// integrityVersion is the cluster version from which a Pairing says where a hole may be.
-const integrityVersion = 3
-
 // recordIntegrity must follow recordFindings in an entry.
 func (l *leader) recordIntegrity(p *proposal) {
-	if !l.view.Allows(integrityVersion) {
-		return
-	}
 	was, is := l.tip.pairing, cmp.Or(p.Pairing, l.tip.pairing)
 	overridden := is.OverriddenAt != was.OverriddenAt
 	// A receipt counts only once any loss that it shows is committed. A twin that was adopted has nothing to show.

@@ -12,7 +12,7 @@ import (
 
 // recordLeftOut must follow settleDoubt in an entry.
 func (l *leader) recordLeftOut(p *proposal) {
-	if l.leftOut > 0 && l.view.Allows(3) {
+	if l.leftOut > 0 {
 		p.Pairing = proto.CloneOf(cmp.Or(p.Pairing, l.tip.pairing))
 		p.Pairing.LeftOut += l.leftOut
 	}

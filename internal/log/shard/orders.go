@@ -211,14 +211,6 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 			msg.Done(ErrUnfinished)
 			return
 		}
-		if msg.Order.AfterTerm != 0 && !h.view.Allows(3) {
-			msg.Done(refusal.New(refusal.Invalid, "no term can be given until every node of both regions is upgraded"))
-			return
-		}
-		if msg.Order.LatestDisks && !h.view.Allows(3) {
-			msg.Done(refusal.New(refusal.Invalid, "no disks can be vouched for until every node of both regions is upgraded, and nothing waits for that"))
-			return
-		}
 		msg.Order.Id = h.env.Rand().Uint64()
 		done := make([]bool, len(h.view.Local.Shards))
 		for s := range done {

@@ -182,7 +182,7 @@ func (l *leader) twinStartedOver() bool {
 func (l *leader) adopt(p *proposal) {
 	p.Pairing = proto.CloneOf(l.tip.pairing)
 	p.Pairing.TwinIncarnation, p.Pairing.TwinRebuiltAt = l.theirs.Incarnation, p.Closed
-	if p.Pairing.Forgot != shardpb.Loss_LOSS_NONE && l.view.Allows(3) {
+	if p.Pairing.Forgot != shardpb.Loss_LOSS_NONE {
 		p.Pairing.MendedAt = p.Closed
 	}
 	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, 0, 0, 0

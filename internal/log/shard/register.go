@@ -81,7 +81,7 @@ func (s *Shard) relayBack(answer *shardpb.Outcome) {
 // amend carries the petitions out in an entry, and answers once that is committed. A policy
 // with a head start is answered only at its commit time, since the 2 s in which it must bind run from the answer.
 func (l *leader) amend(p *proposal) {
-	at := register.Stamp{Region: l.ledger.region, Commit: event.Millis(p.Closed), Settled: min(l.tip.closed, l.tip.twinClosed), Version2: !l.view.Allows(3)}
+	at := register.Stamp{Region: l.ledger.region, Commit: event.Millis(p.Closed), Settled: min(l.tip.closed, l.tip.twinClosed)}
 	l.petitions = slices.DeleteFunc(l.petitions, func(w *petition) bool {
 		request := w.order.GetRegister()
 		if w.reply == nil {

@@ -69,7 +69,7 @@ func (l *leader) agreesWithTwin() bool {
 func (l *leader) recordRelease(p *proposal) {
 	// The twin has not compared what it passed over until it has merged the repeats.
 	repeated := int64(l.twinReleased) >= l.tip.pairing.RepeatsUntil
-	if l.view.Allows(3) && l.agreesWithTwin() && repeated && min(int64(l.twinReleased), p.Checkpointed) > p.TwinSaw {
+	if l.agreesWithTwin() && repeated && min(int64(l.twinReleased), p.Checkpointed) > p.TwinSaw {
 		p.Released = int64(l.twinReleased)
 	}
 }
@@ -135,5 +135,5 @@ func (l *leader) commitOrRest() {
 // as it soon couldn't anyway. A short log goes on: something else has filled the disks, and a trim would not help.
 func (l *leader) mustRest() bool {
 	return l.group.Free() < l.DiskReserve/2 && l.disk.Used*int64(l.replicasHere) > l.DiskReserve/2 &&
-		l.env.Uptime()-max(l.heardAt, l.ledAt) > timing.Stuck && l.view.Allows(3)
+		l.env.Uptime()-max(l.heardAt, l.ledAt) > timing.Stuck
 }

@@ -21,7 +21,6 @@ import (
 var errUnreadable error = refusal.New(refusal.Unavailable, "the log can't read its copy of these events just now; resend them")
 
 // twinMayLack reports whether this region accepted a span that the twin may have passed over, and that is yet to be logged again.
-// Before cluster version 3 nothing is, and that goes for all from before an override.
 func (l *leader) twinMayLack(r dedupe.Record) bool {
 	var since event.Millis
 	if p := l.tip.pairing; l.newlyOverridden() && !l.inDoubt(p) {

@@ -68,7 +68,7 @@ func (a *accountant) estimate(client admission.Client, s *event.Span, at event.M
 // tellSiblings passes on what has been found since the last time. It does so even if that is nothing, so that they know who leads.
 func (a *accountant) tellSiblings() {
 	defer clear(a.found)
-	if !a.view.Allows(3) || a.memory().Limit == 0 {
+	if a.memory().Limit == 0 {
 		return
 	}
 	told := &shardpb.Survey{Salt: a.survey().Salt(), Levels: a.survey().Levels()}

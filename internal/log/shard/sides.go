@@ -26,7 +26,7 @@ type sides struct {
 func (l *leader) heeds(node string, g *shardpb.Greeting) bool {
 	ours, theirs, now := l.tip.pairing, g.GetPairing(), l.env.Uptime()
 	switch era := theirs.GetOverrideEra(); {
-	case !l.view.Allows(3) || theirs.GetIncarnation() != ours.GetTwinIncarnation() || theirs.GetTwinIncarnation() != ours.GetIncarnation():
+	case theirs.GetIncarnation() != ours.GetTwinIncarnation() || theirs.GetTwinIncarnation() != ours.GetIncarnation():
 		return true
 	case era < l.heeded && now-l.heededAt < timing.Silence:
 		return false
@@ -40,7 +40,7 @@ func (l *leader) heeds(node string, g *shardpb.Greeting) bool {
 // noteSide follows a shipment that has moved the position. A twin that was never overridden has one side, and is told nothing.
 func (l *leader) noteSide(s *shardpb.Shipment) {
 	era := s.Greeting.GetPairing().GetOverrideEra()
-	if l.along = nil; l.view.Allows(3) && (era != 0 || l.tip.pairing.GetTwinOverriddenAt() != 0) {
+	if l.along = nil; era != 0 || l.tip.pairing.GetTwinOverriddenAt() != 0 {
 		l.along = &shardpb.Along{Received: int64(l.received), OverrideEra: era}
 	}
 }

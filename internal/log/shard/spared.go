@@ -28,7 +28,7 @@ func (l *leader) wholeAt() event.Millis {
 func (l *leader) spareIdentities(p *proposal) {
 	was, is := l.tip.pairing, cmp.Or(p.Pairing, l.tip.pairing)
 	switch {
-	case is.TwinOverriddenAt > was.TwinOverriddenAt && l.view.Allows(3):
+	case is.TwinOverriddenAt > was.TwinOverriddenAt:
 		latest := max(p.Closed, is.TwinOverriddenAt) + int64(millis(l.Cluster.MaxAhead)+2*ageSlack)
 		p.Pairing.Spared = append(p.Pairing.Spared, &shardpb.Stretch{From: int64(l.tip.horizon(l.Cluster)), Through: latest})
 	case len(is.Spared) > 0 && (is.TwinIncarnation != was.TwinIncarnation || l.twinWholeAt >= is.TwinOverriddenAt):

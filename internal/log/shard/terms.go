@@ -19,7 +19,7 @@ func (l *leader) clearLostTerms(p *proposal) {
 	if l.newlyOverridden() && l.carriedTerm != 0 {
 		l.relapsePast(p, l.carriedTerm)
 	}
-	if l.unmuted || l.fence.leases.LastTerm() == 0 || !l.view.Allows(3) {
+	if l.unmuted || l.fence.leases.LastTerm() == 0 {
 		return
 	}
 	switch pairing := cmp.Or(p.Pairing, l.tip.pairing); {
@@ -59,7 +59,7 @@ func (l *leader) tradeTermLeads(p *proposal) {
 	if theirs.GetIncarnation() == ours.TwinIncarnation {
 		twinLead = max(twinLead, theirs.GetTermLeadMs())
 	}
-	if (lead != ours.TermLeadMs || twinLead != ours.TwinTermLeadMs) && l.view.Allows(3) {
+	if lead != ours.TermLeadMs || twinLead != ours.TwinTermLeadMs {
 		p.Pairing = proto.CloneOf(ours)
 		p.Pairing.TermLeadMs, p.Pairing.TwinTermLeadMs = lead, twinLead
 	}

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -119,26 +118,6 @@ func TestADeposedLeaderOfARefillSettlesNoDoubt(t *testing.T) {
 	}
 	w.cut, w.Lose = false, nil
 	w.await("the next leader's answer", 2*time.Second, ours.linked)
-}
-
-func TestShippingGoesOnWhileTheVersionRises(t *testing.T) {
-	t.Parallel()
-	for _, first := range []event.Region{east, west} {
-		w := newTwins(t, 1, func(w *twins) { w.version = 2 })
-		if w.leader(first).ticket() != 0 {
-			t.Fatal("version 2 has tickets")
-		}
-		p := &plan.Plan{Raised: 3, Shards: []plan.Shard{{Nodes: names, Founders: names}}}
-		for _, region := range []event.Region{first, first.Twin()} {
-			for _, n := range w.nodes[region] {
-				w.Tell(n.addr, &plan.View{Local: p, Twin: p})
-			}
-			for range 4 {
-				w.merged(east, time.Second)
-				w.merged(west, time.Second)
-			}
-		}
-	}
 }
 
 // What is on its way under the old ticket will be refused, so the sender need not wait to be told of the gap.

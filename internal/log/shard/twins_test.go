@@ -16,7 +16,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
-	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -33,7 +32,6 @@ type twins struct {
 	memory  budget.Memory
 	nodes   [2][]*testNode
 	cut     bool
-	version format.Version
 }
 
 type testNode struct {
@@ -43,7 +41,7 @@ type testNode struct {
 }
 
 func newTwins(t testing.TB, seed uint64, options ...func(*twins)) *twins {
-	w := &twins{World: actortest.NewWorld(seed), t: t, cluster: settings.Default(), tuning: DefaultTuning(), version: format.Directory.Newest}
+	w := &twins{World: actortest.NewWorld(seed), t: t, cluster: settings.Default(), tuning: DefaultTuning()}
 	w.cluster.Shards, w.cluster.Ranges = 1, 1
 	w.Lose = func(from, to actor.Addr, _ proto.Message) bool { return w.cut && from.Region != to.Region }
 	for _, option := range options {
@@ -66,7 +64,7 @@ func (w *twins) start(n *testNode) {
 			Quoteless: func(s *leasepb.Step) bool { return len(s.Body) == 0 }})
 		return n.Shard
 	})
-	p := &plan.Plan{Raised: w.version, Shards: slices.Repeat([]plan.Shard{{Nodes: names, Founders: names}}, w.cluster.Shards)}
+	p := &plan.Plan{Shards: slices.Repeat([]plan.Shard{{Nodes: names, Founders: names}}, w.cluster.Shards)}
 	w.Tell(n.addr, &plan.View{Local: p, Twin: p})
 }
 

@@ -26,8 +26,5 @@ func (s *Shard) vouchedLessUptime() event.Millis {
 func (l *leader) vouch(p *proposal, now time.Duration) {
 	closed := event.Millis(p.Closed)
 	limit := max(l.vouchOffset+millis(now), l.received+vouchSlack)
-	if !l.view.Allows(3) {
-		limit = max(limit, closed)
-	}
 	l.vouchOffset, p.Unvouched = min(limit, closed+vouchSlack)-millis(now), int64(max(closed-limit, 0))
 }

@@ -33,9 +33,6 @@ func (p *Publisher) reportKept(id event.Range, r *priced, locked replica.Locked)
 }
 
 func (p *Publisher) tellLog(kept *leasepb.Kept) {
-	if !p.view.Allows(3) {
-		return
-	}
 	s := event.Range(kept.Range).LeaseShard(p.Cluster.Shards)
 	for _, node := range p.view.Local.LogNodes(s) {
 		p.env.Send(p.env.Self().Sibling(actor.Log, s).At(node), kept)

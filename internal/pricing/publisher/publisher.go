@@ -225,7 +225,7 @@ type draft struct {
 }
 
 func (p *Publisher) propose(s event.Shard, d *draft) {
-	if len(d.surges) > 0 && p.view.Allows(3) {
+	if len(d.surges) > 0 {
 		p.vet(d, func() { p.send(s, d) })
 	} else if d.Proposal != nil {
 		p.send(s, d)

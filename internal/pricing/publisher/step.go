@@ -48,7 +48,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		locked.Windows().WatchRides(books.Reads&rule.Rides != 0)
 		locked.Windows().WatchFreeDrivers(books.Reads.Has(rule.FreeDrivers))
 	}
-	if p.notices = p.notices[:0]; s.Afresh && p.view.Allows(3) {
+	if p.notices = p.notices[:0]; s.Afresh {
 		p.announceAfresh(id, r)
 	}
 	policy, declaring := r.mustDeclare(id)
@@ -61,7 +61,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if s.Claims() {
 		owned := func(z event.Cell) bool { _, ok := p.owns(z, tenure); return ok }
 		p.restate(s, r, owned)
-	} else if p.view.Allows(3) {
+	} else {
 		p.reaffirm(s, r, tenure)
 	}
 	forgotten := r.Zones().Above(tenure.Zones)
@@ -69,7 +69,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		r.checked, r.checkedAt = lookAt(books, locked.Watermark()), s.Watermark
 		return
 	}
-	if latest := min(locked.Watermark(), books.through); latest > s.Watermark && !s.Claims() && p.view.Allows(3) {
+	if latest := min(locked.Watermark(), books.through); latest > s.Watermark && !s.Claims() {
 		s.Policy, s.PolicyWatermark = books.Version, latest
 	}
 	if d.Proposal == nil {

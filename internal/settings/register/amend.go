@@ -24,8 +24,6 @@ type Stamp struct {
 	Commit event.Millis
 	// Settled is a time up to which the Register has every change of both regions.
 	Settled event.Millis
-	// Version2 says that some node may not know Horizon.FirstPolicy.
-	Version2 bool
 }
 
 // Amend carries out a request that has passed Check. One that it has carried out
@@ -118,7 +116,7 @@ func (r *Register) forgetEnded(at Stamp) *Register {
 // forgetPolicies drops the earliest policies once they have too many rules, but never the one before that in force.
 // It goes by a record, and not by a rule of mergePolicies, so that every release replays a log to the same digest.
 func (r *Register) forgetPolicies(at Stamp) *Register {
-	for i, rules := 1, 0; i < len(r.policies)-1 && !at.Version2; i++ {
+	for i, rules := 1, 0; i < len(r.policies)-1; i++ {
 		if rules += len(r.policies[i].Rules); rules > maxPastRules {
 			return r.Apply(&pb.Records{Horizon: &pb.Horizon{FirstPolicy: r.policies[i].Version}})
 		}

@@ -36,7 +36,7 @@ func TestPoliciesOfEmptyRulesTakeLittleMemory(t *testing.T) {
 }
 
 func TestPoliciesWithTooManyRulesAreForgottenByEveryCopy(t *testing.T) {
-	var east, west, old *Register
+	var east, west *Register
 	var follower Copy
 	rules := slices.Repeat([]*apiv1.Rule{{}}, maxRules)
 	for i := range uint64(10) {
@@ -47,11 +47,9 @@ func TestPoliciesWithTooManyRulesAreForgottenByEveryCopy(t *testing.T) {
 		if !follower.Update(east.UpdateFor(follower.Have(), at.Commit, 0)) {
 			t.Fatal("a copy can't follow")
 		}
-		at.Version2 = true
-		old, _ = old.Amend(putPolicy(1+i, nil, rules...), at)
 	}
-	if n := len(east.Policies()); n != 2+maxPastRules/maxRules || len(old.Policies()) != 10 {
-		t.Errorf("%d policies are kept, and %d at version 2", n, len(old.Policies()))
+	if n := len(east.Policies()); n != 2+maxPastRules/maxRules {
+		t.Errorf("%d policies are kept", n)
 	}
 	if east.Merge(west.Records()) != east || west.Merge(east.Records()).Digest() != east.Digest() {
 		t.Error("the regions differ over the policies that are forgotten")
