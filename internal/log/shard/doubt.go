@@ -25,7 +25,7 @@ import (
 func (l *leader) twinPosition() event.Millis { return max(l.twinHas, l.tip.twinSaw) }
 
 func (l *leader) inDoubt(p *shardpb.Pairing) bool {
-	if p.GetPhase() != shardpb.Phase_PHASE_OPEN || p.Era == 0 && !l.view.Allows(3) {
+	if p.GetPhase() != shardpb.Phase_PHASE_OPEN {
 		return false
 	}
 	at := l.twinPosition()
