@@ -146,7 +146,7 @@ func TestALaterRenewalDefeatsAnExpiry(t *testing.T) {
 func TestARebuildKeepsOwnersAndRaisesTerms(t *testing.T) {
 	home := func(z event.Cell) event.Region { return event.Region(z & 1) }
 	before := zone.Table{10: 2, 11: 7, 12: 3, zone.AllOf(event.West): 4}
-	after := before.Renew(home, 0)
+	after := before.Renew(home, before.Top()+1)
 	for z := event.Cell(10); z < 16; z++ {
 		if was, is := before.Term(z, home(z)), after.Term(z, home(z)); is.Owner() != was.Owner() || is <= 7 {
 			t.Errorf("zone %d went from term %d to %d", z, was, is)
