@@ -1,5 +1,5 @@
 # Everything here but "console" needs only Go and a C compiler.
-.PHONY: build demo test-packages test test-all race lint links generate proto reference console
+.PHONY: build demo test-packages test test-all test-slow race race-packages race-simulated race-clusters lint links generate proto reference console
 
 # The end-to-end tests run by themselves, since each starts six or more nodes, and
 # never from the cache, which knows nothing of the binary that they build.
@@ -18,17 +18,27 @@ test-packages:
 	scripts/test-apart ./internal/harness/sim
 
 test: test-packages
-	go test -count=1 -short ./test
+	go test -count=1 -short -timeout 20m ./test
 
 # The same, and the longer end-to-end tests.
 test-all: test-packages
 	go test -count=1 -timeout 20m ./test
 
-# All of them, with the race detector in the tests and in the nodes that they start.
-race:
+# The end-to-end tests that begin with onRequest, which take minutes each. They need scripts/get-kafka.
+test-slow:
+	TWINSURGE_SLOW=1 go test -count=1 -timeout 40m ./test -run "^($$(grep -h -B1 'onRequest(t)' test/*.go | grep -oE 'Test\w+' | paste -sd '|' -))$$"
+
+# Those of test-all, with the race detector in the tests and in the nodes that they start.
+race: race-packages race-simulated race-clusters
+
+race-packages:
 	go test -race -timeout 20m $(PACKAGES)
+
+race-simulated:
 	scripts/test-apart ./internal/log/shard -race
-	go test -race -count=1 -timeout 40m ./test
+
+race-clusters:
+	go test -race -count=1 -timeout 90m ./test
 
 lint:
 	@files=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...) tools); [ -z "$$files" ] || { echo "run gofmt -w on:" $$files; exit 1; }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -16,8 +17,8 @@ import (
 
 func TestChaosCatches(t *testing.T) {
 	t.Parallel()
-	clusters := make(chan struct{}, 4) // each is six processes under load
-	var runs sync.WaitGroup            // not t.Parallel, with which those that wait would keep the simulator's from starting
+	clusters := make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 4)) // each is six processes under load
+	var runs sync.WaitGroup                                          // not t.Parallel, with which those that wait would keep the simulator's from starting
 	defer runs.Wait()
 	for _, bug := range ChaosBugs {
 		clusters <- struct{}{}
@@ -30,7 +31,7 @@ func TestChaosCatches(t *testing.T) {
 
 func catchByChaos(t *testing.T, bug ChaosBug) {
 	binary := filepath.Join(t.TempDir(), "twinsurge")
-	if out, err := exec.Command("go", "build", "-overlay", overlay(t, bug.edits()...), "-o", binary, "../../../cmd/twinsurge").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-ldflags=-w", "-overlay", overlay(t, bug.edits()...), "-o", binary, "../../../cmd/twinsurge").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	sign := strings.Replace(bug.Symptom, string(check.NotLinearizable), string(check.WentBack), 1) // Porcupine speaks only at the end
