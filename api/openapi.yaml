@@ -1516,6 +1516,23 @@ components:
                 events_left_out:
                     type: string
                     description: At most so many acknowledged events are in this log alone, and too old for the other region to take. The log's files are set aside.
+                life:
+                    type: string
+                    description: The log's present life, in hex. A new life begins whenever the replicas can't prove that they continue the last.
+                dormant:
+                    type: string
+                    description: |-
+                        Unless empty, the log acknowledges nothing and gives no prices, and this is what it waits for. From the leader only, as are the next two.
+                         "refused": a rebuild, or its latest disks. "settling": dormant_left_ms. "voters": a second voter. "twin": word from the other region.
+                         "twin_refused": a rebuild of the other region. "admission": the other region's answer. "clock": its clocks to pass the other region's time.
+                dormant_left_ms:
+                    type: string
+                resumable:
+                    type: boolean
+                    description: The log is dormant, and "twinsurge region resume" would open it.
+                resumed:
+                    type: boolean
+                    description: The log serves on an operator's word, and the other region has yet to admit it.
             description: One replica's view of a log shard.
         Shards:
             type: object

@@ -738,6 +738,17 @@ type ShardStatus struct {
 	DetourTo string `protobuf:"bytes,130,opt,name=detour_to,json=detourTo,proto3" json:"detour_to,omitempty"`
 	// At most so many acknowledged events are in this log alone, and too old for the other region to take. The log's files are set aside.
 	EventsLeftOut uint64 `protobuf:"varint,180,opt,name=events_left_out,json=eventsLeftOut,proto3" json:"events_left_out,omitempty"`
+	// The log's present life, in hex. A new life begins whenever the replicas can't prove that they continue the last.
+	Life string `protobuf:"bytes,230,opt,name=life,proto3" json:"life,omitempty"`
+	// Unless empty, the log acknowledges nothing and gives no prices, and this is what it waits for. From the leader only, as are the next two.
+	// "refused": a rebuild, or its latest disks. "settling": dormant_left_ms. "voters": a second voter. "twin": word from the other region.
+	// "twin_refused": a rebuild of the other region. "admission": the other region's answer. "clock": its clocks to pass the other region's time.
+	Dormant       string `protobuf:"bytes,231,opt,name=dormant,proto3" json:"dormant,omitempty"`
+	DormantLeftMs int64  `protobuf:"varint,232,opt,name=dormant_left_ms,json=dormantLeftMs,proto3" json:"dormant_left_ms,omitempty"`
+	// The log is dormant, and "twinsurge region resume" would open it.
+	Resumable bool `protobuf:"varint,233,opt,name=resumable,proto3" json:"resumable,omitempty"`
+	// The log serves on an operator's word, and the other region has yet to admit it.
+	Resumed       bool `protobuf:"varint,234,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,6 +1145,41 @@ func (x *ShardStatus) GetEventsLeftOut() uint64 {
 		return x.EventsLeftOut
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetLife() string {
+	if x != nil {
+		return x.Life
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetDormant() string {
+	if x != nil {
+		return x.Dormant
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetDormantLeftMs() int64 {
+	if x != nil {
+		return x.DormantLeftMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetResumable() bool {
+	if x != nil {
+		return x.Resumable
+	}
+	return false
+}
+
+func (x *ShardStatus) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
+	}
+	return false
 }
 
 // A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
@@ -2266,7 +2312,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xa8\x0e\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xbb\x0f\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2328,7 +2374,12 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\fevents_ahead\x18] \x01(\bR\veventsAhead\x12*\n" +
 	"\x10leap_unconfirmed\x18\xbe\x01 \x01(\bR\x0fleapUnconfirmed\x12\x1c\n" +
 	"\tdetour_to\x18\x82\x01 \x01(\tR\bdetourTo\x12'\n" +
-	"\x0fevents_left_out\x18\xb4\x01 \x01(\x04R\reventsLeftOut\"\xa1\x01\n" +
+	"\x0fevents_left_out\x18\xb4\x01 \x01(\x04R\reventsLeftOut\x12\x13\n" +
+	"\x04life\x18\xe6\x01 \x01(\tR\x04life\x12\x19\n" +
+	"\adormant\x18\xe7\x01 \x01(\tR\adormant\x12'\n" +
+	"\x0fdormant_left_ms\x18\xe8\x01 \x01(\x03R\rdormantLeftMs\x12\x1d\n" +
+	"\tresumable\x18\xe9\x01 \x01(\bR\tresumable\x12\x19\n" +
+	"\aresumed\x18\xea\x01 \x01(\bR\aresumed\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +

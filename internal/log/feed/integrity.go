@@ -13,13 +13,13 @@ type Integrity struct {
 	// TwinIntactThrough is the same in the twin's log. After it, the twin may have
 	// acknowledged a resend of a lost event, and passed nothing on, taking this region to have it.
 	TwinIntactThrough event.Millis
-	// Unconfirmed holds from an override until the twin has said what it has.
+	// Unconfirmed holds while the log is dormant or refused.
 	Unconfirmed bool
-	// Unheard does from a restart of the whole log, before which a disk that knew of an override or a rebuild may have gone.
+	// Unheard holds until the twin has admitted the log's life, even if an operator has resumed it.
 	Unheard bool
-	// Outlived says that this restart was longer ago than prices are kept.
+	// Outlived says that the resumed life has lasted as long as prices are kept.
 	Outlived bool
-	// Attested is an operator's word that it was on the latest disks.
+	// Attested is an operator's word that the resumed life began on the latest disks.
 	Attested bool
 	// The twin has events, or prices, that the log has lost. Only a rebuild ends that.
 	LacksEvents, LacksPrices bool
@@ -32,16 +32,6 @@ type Integrity struct {
 	Agreed event.Millis
 	// Vouched, unless zero, is where the region's watermark may safely stay, since the log's time has leapt and may be wrong.
 	Vouched event.Millis
-	// Some of what the twin committed after OwedAfter was passed over, and comes with its entries up to OwedUntil.
-	OwedAfter, OwedUntil event.Millis
-}
-
-// TwinWatermark returns how far a range has all that the twin committed, if it has read that far in the twin's log.
-func (i Integrity) TwinWatermark(read event.Millis) event.Millis {
-	if read < i.OwedUntil {
-		return min(read, i.OwedAfter)
-	}
-	return read
 }
 
 // unknownIntegrity is for a range that is past the replica which answers. The log may have had a hole anywhere, for all that one knows.
@@ -57,9 +47,10 @@ func (i Integrity) MayLackEvents() bool { return i.Unconfirmed || i.mayBeOnOldDi
 func (i Integrity) MayLackPrices() bool { return i.Unconfirmed || i.mayBeOnOldDisks() || i.LacksPrices }
 
 // MayLackKeptPrices leaves out those that have expired, which no scan need wait for.
-func (i Integrity) MayLackKeptPrices() bool {
-	return i.Unconfirmed || i.mayBeOnOldDisks() && !i.Outlived || i.LacksPrices
-}
+func (i Integrity) MayLackKeptPrices() bool { return i.AwaitsTwin() || i.LacksPrices }
+
+// AwaitsTwin reports whether scans wait for the twin to say what the log has lost.
+func (i Integrity) AwaitsTwin() bool { return i.Unconfirmed || i.mayBeOnOldDisks() && !i.Outlived }
 
 // forReaderAt keeps the hole open for a range that has yet to read the entries that fill it.
 func (i Integrity) forReaderAt(at event.Millis) Integrity {
@@ -69,7 +60,7 @@ func (i Integrity) forReaderAt(at event.Millis) Integrity {
 
 func (i Integrity) proto() *feedpb.Integrity {
 	return &feedpb.Integrity{IntactThrough: int64(i.IntactThrough), TwinIntactThrough: int64(i.TwinIntactThrough), Unconfirmed: i.Unconfirmed,
-		Unheard: i.Unheard, Outlived: i.Outlived, Attested: i.Attested, OwedAfter: int64(i.OwedAfter), OwedUntil: int64(i.OwedUntil),
+		Unheard: i.Unheard, Outlived: i.Outlived, Attested: i.Attested,
 		LacksEvents: i.LacksEvents, LacksPrices: i.LacksPrices, Abstains: i.Abstains, Agreed: int64(i.Agreed), Vouched: int64(i.Vouched)}
 }
 
@@ -77,18 +68,24 @@ func integrityOf(pb *feedpb.Integrity) Integrity {
 	return Integrity{IntactThrough: event.Millis(pb.GetIntactThrough()), TwinIntactThrough: event.Millis(pb.GetTwinIntactThrough()), Unconfirmed: pb.GetUnconfirmed(),
 		Unheard: pb.GetUnheard(), Outlived: pb.GetOutlived(), Attested: pb.GetAttested(),
 		LacksEvents: pb.GetLacksEvents(), LacksPrices: pb.GetLacksPrices(), Abstains: pb.GetAbstains(), Agreed: event.Millis(pb.GetAgreed()),
-		Vouched: event.Millis(pb.GetVouched()), OwedAfter: event.Millis(pb.GetOwedAfter()), OwedUntil: event.Millis(pb.GetOwedUntil())}
+		Vouched: event.Millis(pb.GetVouched())}
 }
 
 // contests reports whether a position may be in another history, even if this log has an entry at its commit time.
 func (e *Extent) contests(at Position) bool {
-	bothRan := e.ContestedFrom <= at.Closed && at.Closed <= e.ContestedThrough
 	neverHad := at.Closed <= e.Head.Closed && at.Overridden > e.Head.Overridden // astray can't see that at the last entry that was trimmed
-	return at.Closed != 0 && at.Incarnation == e.Head.Incarnation && (bothRan || neverHad)
+	return at.Closed != 0 && at.Incarnation == e.Head.Incarnation && neverHad
 }
 
 // astray reports whether a position in this log is at an entry that it has gone on without.
+// Replicas that an override left out may have closed the same commit times, while they were dormant.
 func (s *Server) astray(at Position) bool {
 	next, ok := s.log.Next(at.Closed - 1)
-	return ok && at.Incarnation == next.Incarnation && (next.Closed != at.Closed || at.Overridden != 0 && next.Overridden != at.Overridden)
+	return ok && at.Incarnation == next.Incarnation && (next.Closed != at.Closed || next.Overridden != at.Overridden)
+}
+
+// lacks reports whether this log has gone on without an entry at a commit time of that incarnation.
+func (s *Server) lacks(incarnation uint64, closed event.Millis) bool {
+	next, ok := s.log.Next(closed - 1)
+	return ok && next.Incarnation == incarnation && next.Closed != closed
 }

@@ -56,8 +56,6 @@ type Extent struct {
 	// Whole says that the log is not known to have lost entries. A position that is none of its own is then of another
 	// history, such as a restore has given up. Otherwise every copy of a range may be at one, and a rebuild is the cure.
 	Whole bool
-	// Another history was being read between these commit times, both included, and may have had the same ones.
-	ContestedFrom, ContestedThrough event.Millis
 
 	Leader    string             // if known
 	Register  *register.Register // as of Head
@@ -243,7 +241,7 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []
 	for _, cursor := range pull.Cursors {
 		at := positionOf(cursor.At)
 		astray := s.astray(at) || extent.contests(at)
-		elsewhere := astray || at.Foreseen != 0 && s.astray(Position{Incarnation: at.Incarnation, Closed: at.Foreseen})
+		elsewhere := astray || at.Foreseen != 0 && s.lacks(at.Incarnation, at.Foreseen)
 		at.Foreseen = 0
 		for _, r := range cursor.Ranges {
 			switch {

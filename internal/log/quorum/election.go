@@ -144,7 +144,7 @@ func (g *Group) quorumIsEmpty(c *campaign) bool {
 
 func (g *Group) seekElection() {
 	now := g.env.Uptime()
-	if now < g.nextSurvey || g.heir != nil {
+	if now < g.nextSurvey {
 		return
 	}
 	maps.DeleteFunc(g.callers, func(_ string, at time.Duration) bool { return now-at > timing.Restart })

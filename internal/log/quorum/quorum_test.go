@@ -45,7 +45,8 @@ func (d *diary) Unbroken() bool { return false }
 func (d *diary) Failed(error)   {}
 
 func (d *diary) MustCross([]byte) bool       { return true }
-func (d *diary) Crossed() bool               { return false }
+func (d *diary) Crossed(uint64) bool         { return !d.holdsOn }
+func (d *diary) Admitted() bool              { return d.Life().Cause == quorumpb.Cause_CAUSE_OVERRIDDEN }
 func (d *diary) StrandsReaders() bool        { return d.strands }
 func (d *diary) TwinRebuiltAt() int64        { return 0 }
 func (d *diary) RebuiltAt() int64            { return 0 }
@@ -61,13 +62,9 @@ func (d *diary) Apply(c Committed) error {
 	return nil
 }
 
-// tick stands for a machine that hands its entries over at once, unless it is told to hold on.
 func (d *diary) tick() {
-	if d.frozen {
-		return
-	}
-	if d.Tick(); d.Heir().Leader != "" && !d.holdsOn {
-		d.Bequeathed()
+	if !d.frozen {
+		d.Tick()
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -18,8 +17,8 @@ import (
 // up its log only to one that is in force, as its leader or a majority says, and that an operator has
 // chosen, by an override or a rebuild. Until then the two are deaf to each other, as in a partition,
 // and status names both. A log that has acknowledged nothing gives way to any that is in force and has.
-// So does an override that the region has done without, but only if the twin has confirmed all that it acknowledged. See models/lineage.pml.
-// A log that may have acknowledged entries since an operator replaced it first hands them over: see heir.go.
+// If both sides of an override have been elected since, the twin chooses. A replica then gives way only to a leader that
+// the twin has admitted, and only once the twin has all that the replica's own log acknowledged. See models/lineage.pml.
 
 // rival is the last that a replica of another lineage said.
 type rival struct {
@@ -28,6 +27,7 @@ type rival struct {
 	standing quorumpb.Standing
 	heard    time.Duration
 	said     *quorumpb.Ancestry // nil if it didn't
+	admitted bool               // it leads, and see Machine.Admitted
 }
 
 // chosenOver reports whether an operator has put the rival's log in the place of one of that lineage.
@@ -52,14 +52,14 @@ func (g *Group) standing() quorumpb.Standing {
 func (g *Group) sameLineage(from string, e *quorumpb.Envelope) bool {
 	in := e.Lineage
 	theirs := rival{wal.Lineage{Term: in.GetTerm(), Parent: in.GetParent(), Overrides: in.GetOverrides(),
-		Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}, e.Leads, e.Standing, g.env.Uptime(), e.Ancestry}
+		Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}, e.Leads, e.Standing, g.env.Uptime(), e.Ancestry, e.Admitted}
 	if theirs.Term != g.log.State().Lineage.Term && theirs.Term <= maxTerm {
 		g.rivals[from] = theirs
 		g.meet(from, theirs)
 	}
 	if theirs.Term == g.log.State().Lineage.Term {
 		delete(g.rivals, from)
-		return !g.stopped() && g.heir == nil
+		return !g.stopped()
 	}
 	if e.Body != nil || e.Leads != 0 && theirs.Term < g.log.State().Lineage.Term { // see herald
 		g.send(from, &quorumpb.Envelope{})
@@ -71,13 +71,15 @@ func (g *Group) meet(from string, theirs rival) {
 	state := g.log.State()
 	blank := g.machine.Standing() < quorumpb.Standing_STANDING_PAIRED && state.Floor == wal.ID{}
 	switch {
-	case g.owes(theirs):
-		if g.displacedBy(theirs) {
-			g.standAside(from, theirs)
+	case g.wentOnBeside(theirs):
+		if g.yieldsTo(theirs, 0) {
+			g.join(theirs)
 		}
-	case g.running() || g.heir != nil: // no other stranger's word ends a log that is running
+	case g.outlivedBy(theirs) && g.yieldsTo(theirs, state.Lineage.Fork.Index): // the entries up to the fork were the rival's to acknowledge
+		g.giveWay(wal.State{Lineage: theirs.Lineage})
+	case g.running(): // no other stranger's word ends a log that is running
 	case theirs.Term < state.Lineage.Term:
-		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && (blank && g.inForce(theirs) || g.outlivedBy(theirs) && g.dispensable(theirs)) {
+		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && blank && g.inForce(theirs) {
 			g.giveWay(wal.State{Lineage: theirs.Lineage})
 		}
 	case !g.astrayOf(theirs.Lineage):
@@ -104,23 +106,41 @@ func (g *Group) astrayOf(later wal.Lineage) bool {
 	return !torn && (later.Fork.Before(last) || later.Parent != state.Lineage.Term)
 }
 
-// outlivedBy reports whether this log is an override that never got back to its full number of disks, while the
-// log that it replaced has been elected again since, and runs. That took this node's pledge, on another disk.
-// A log in which this node has no vote may have run beside this one instead, and this node's ranges couldn't tell their commit times apart.
-func (g *Group) outlivedBy(earlier rival) bool {
+// wentOnBeside reports whether a rival is an override of this log, and this log has gone on since: it is running, or has been elected again.
+// Abandoned replicas can do that if their roster no longer has the node that the override went on from.
+func (g *Group) wentOnBeside(theirs rival) bool {
 	ours := g.log.State().Lineage
-	short := ours.Overrides > earlier.Overrides && g.VoterNodes() < plan.Copies
-	return short && ours.Parent == earlier.Term && earlier.leads/eraTerms > ours.Fork.Term/eraTerms && earlier.said.GetReceiverVotes()
+	overridden := theirs.Term > ours.Term && theirs.Overrides > 0 && theirs.chosenOver(ours) && g.astrayOf(theirs.Lineage)
+	return overridden && (g.running() || g.electedSince(theirs)) && g.machine.Standing() >= quorumpb.Standing_STANDING_PAIRED
 }
 
-// dispensable reports whether the twin has all that this log may have acknowledged. That takes
-// in the entries that are not applied, since the disk is the last to hear of a commit.
-// A twin that has since been rebuilt from the earlier log may have lost what it confirmed.
-func (g *Group) dispensable(earlier rival) bool {
-	if earlier.said.GetTwinRebuiltAt() > g.machine.TwinRebuiltAt() || g.log.Damaged() || !g.machine.Crossed() {
+// electedSince reports whether this log may have had a unanimous election that an override knows nothing of. The fork of a
+// further override doesn't show that, but its ancestry may. An override from an empty disk knows of no election at all.
+func (g *Group) electedSince(theirs rival) bool {
+	era := g.log.Last().Term / eraTerms
+	if theirs.Parent == g.log.State().Lineage.Term {
+		return era > theirs.Fork.Term/eraTerms
+	}
+	return !slices.ContainsFunc(decodeAncestry(theirs.said.GetStarts()), func(start wal.ID) bool { return start.Term/eraTerms == era })
+}
+
+// outlivedBy reports whether this log is an override of the one that a rival leads.
+func (g *Group) outlivedBy(earlier rival) bool {
+	ours := g.log.State().Lineage
+	return ours.Overrides > earlier.Overrides && ours.Parent == earlier.Term && earlier.leads/eraTerms > ours.Fork.Term/eraTerms
+}
+
+// yieldsTo reports whether the twin has chosen a rival's log over this one, and has all that this log may have acknowledged
+// after an index. That takes in the entries that are not applied, since the disk is the last to hear of a commit.
+// A twin that has since been rebuilt from the rival's log may have lost what it confirmed.
+func (g *Group) yieldsTo(theirs rival, after uint64) bool {
+	if !theirs.admitted || g.running() && g.machine.Admitted() {
 		return false
 	}
-	for index := g.applied + 1; index <= g.log.Last().Index; index++ {
+	if theirs.said.GetTwinRebuiltAt() > g.machine.TwinRebuiltAt() || g.log.Damaged() || !g.machine.Crossed(after) {
+		return false
+	}
+	for index := max(g.applied, after) + 1; index <= g.log.Last().Index; index++ {
 		if e, err := g.log.Entry(index); err != nil || !e.Roster && g.machine.MustCross(e.Data) {
 			return false
 		}
@@ -152,6 +172,11 @@ func (g *Group) contradictedBy(m *raftpb.Message) bool {
 	return differs(m.GetIndex(), m.GetLogTerm()) || slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return differs(e.GetIndex(), e.GetTerm()) })
 }
 
+// join gives this replica's log up for a later lineage's.
+func (g *Group) join(theirs rival) {
+	g.giveWay(wal.State{Term: min(g.log.State().Term, theirs.Term), Lineage: theirs.Lineage, Floor: theirs.Fork})
+}
+
 // giveWay starts this replica again from nothing, in another history.
 func (g *Group) giveWay(state wal.State) {
 	if g.log.Last() != (wal.ID{}) {
@@ -161,14 +186,10 @@ func (g *Group) giveWay(state wal.State) {
 		}
 	}
 	clear(g.strays)
-	g.heir, g.heirAt = nil, ""
 	g.wipe(state)
 }
 
 func (g *Group) forgetRivals() {
-	if g.heir != nil && g.env.Uptime()-g.heir.heard > timing.Failover {
-		g.heir, g.heirAt = nil, ""
-	}
 	maps.DeleteFunc(g.rivals, func(_ string, r rival) bool { return g.env.Uptime()-r.heard > timing.Failover })
 	maps.DeleteFunc(g.strays, func(_ string, s stray) bool { return g.env.Uptime()-s.heard > timing.Failover })
 }
@@ -195,4 +216,19 @@ func (g *Group) earlierHistories() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.rivals)), func(node string) bool {
 		return g.wanted() || g.rivals[node].leads == 0 || g.rivals[node].Term >= g.log.State().Lineage.Term
 	})
+}
+
+// herald shows a leader to the planned nodes that its roster lacks. One that is in another running log would never ask.
+func (g *Group) herald() {
+	now := g.env.Uptime()
+	if now-g.heralded < timing.Report {
+		return
+	}
+	g.heralded = now
+	for _, node := range g.others(g.wish.Nodes, g.wish.Leaving) {
+		s, asked := g.strangers[node]
+		if !slices.Contains(g.roster.nodes(true), node) && (!asked || now-s.heard > timing.Silence) {
+			g.send(node, &quorumpb.Envelope{})
+		}
+	}
 }

@@ -36,8 +36,6 @@ type pendingAck struct {
 	Ack
 	err  error
 	done func(Ack, error)
-
-	inherited bool // see Append
 }
 
 // progress is how far a request has come.
@@ -61,6 +59,8 @@ func (l *leader) refusing() error {
 		return refusal.New(refusal.Unavailable, "the other region knows an earlier life of this one; send there, and see 'twinsurge status'")
 	case !l.open():
 		return refusal.New(refusal.Unavailable, "this region is still %s with the other; resend, or send there", l.opening())
+	case l.dormant():
+		return refusal.New(refusal.Unavailable, "%s; send to the other region, and see 'twinsurge status'", l.whyDormant())
 	case l.draining():
 		return refusal.New(refusal.Unavailable, "this region is about to be rebuilt; send to the other")
 	case l.aheadBy() > 0:
@@ -129,6 +129,9 @@ func (l *leader) regulate() {
 
 // accept moves waiting requests into an entry, less the events already stored.
 func (l *leader) accept(p *proposal) {
+	for l.dormant() && !l.waiting.empty() { // the log was refused while they waited
+		l.waiting.pop(l.next()).Done(Ack{}, l.refusing())
+	}
 	if l.mayAccept() {
 		p.Accepted = make([]byte, 0, min(l.waiting.bytes, maxAcceptedPerEntry))
 	}
@@ -140,9 +143,9 @@ func (l *leader) accept(p *proposal) {
 			request.Done(Ack{}, refusal.New(refusal.Unavailable, "the log's time is far from the events' times, so a clock is wrong; resend later"))
 			continue
 		}
-		accepted, reshipped, work := len(p.Accepted), len(p.Reshipped), l.workDone()
+		accepted, work := len(p.Accepted), l.workDone()
 		judged := l.acceptSpans(p, request, until)
-		stored := weighAll(p.Accepted[accepted:]) + weighAll(p.Reshipped[reshipped:])
+		stored := weighAll(p.Accepted[accepted:])
 		cost := stored + max(judged-stored, 0)/duplicateDiscount
 		l.charge(request.Client, cost, max(cost, (l.workDone()-work)/workPerByte))
 	}
@@ -168,7 +171,7 @@ func (l *leader) timely(spans []event.Span, commit event.Millis) bool {
 func (l *leader) acceptSpans(p *proposal, request *Append, until int) (judged int) {
 	at, tab := request.begun, l.budgets.openTab(request.Client)
 	if at == nil {
-		at = &progress{pendingAck: pendingAck{done: request.Done, inherited: request.inherited}, left: make([]int, len(request.Spans))}
+		at = &progress{pendingAck: pendingAck{done: request.Done}, left: make([]int, len(request.Spans))}
 		for i := range at.left {
 			at.left[i] = i
 		}
@@ -226,9 +229,6 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 		sift = dedupe.SiftAfterClash
 	}
 	verdicts := sift(s.FirstSeq, events, overlaps)
-	if ack.inherited { // no sender hears of a refusal
-		p.noteClashes(s, verdicts)
-	}
 	for from, to := range dedupe.Runs(verdicts) {
 		switch first := s.FirstSeq + uint64(from); verdicts[from] {
 		case dedupe.New:
@@ -246,9 +246,6 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 			ack.err = refusal.New(refusal.IdentityReused, "source %q already sent other events as seq %d to %d; "+
 				"use new seqs, or a new source", s.Source, first, first+uint64(to-from-1))
 		}
-	}
-	if slices.ContainsFunc(overlaps, l.twinMayLack) {
-		l.shipAgain(p, tab, s, events, overlaps)
 	}
 }
 

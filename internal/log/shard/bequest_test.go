@@ -349,22 +349,3 @@ func TestADiskThatHandsOverAfterARebuildStrandsNoRange(t *testing.T) {
 		t.Error("a range that has read only the rebuilt log can't go on")
 	}
 }
-
-// They lose power just after their first entry since the override. A range may have read it, though no disk knows that it was committed.
-func TestTheLastEntryOfAbandonedNodesIsContestedToo(t *testing.T) {
-	t.Parallel()
-	w := newTwoLogs(t, 1, true)
-	for _, n := range w.nodes[east] {
-		w.kill(n)
-	}
-	w.goOnAlone(w.survivor)
-	w.restartAbandoned()
-	w.sendTo(w.abandoned, span("s", 0, 10))
-	var read event.Millis
-	w.on(w.abandoned, func() { read = w.leader(east).ledger.closed })
-	w.restartAbandoned()
-	w.awaitOneLog()
-	if log := w.survivor.history.Extent(); log.ContestedThrough < read {
-		t.Errorf("a range at %d in their log may go on in the survivor's, which contests up to %d", read, log.ContestedThrough)
-	}
-}

@@ -218,11 +218,6 @@ func (a *accountant) store(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
 	}
 }
 
-// reship adds a span of stored events to an entry, for the twin alone.
-func (a *accountant) reship(p *proposal, t *tab, key dedupe.Key, s *event.Span) {
-	p.Reshipped = a.record(p.Reshipped, t, key, s, event.Millis(p.Closed))
-}
-
 // record appends a span to an entry's spans, remembers its identities, and charges the tab for both.
 func (a *accountant) record(spans []byte, t *tab, key dedupe.Key, s *event.Span, commit event.Millis) []byte {
 	longer := appendSpan(spans, s)

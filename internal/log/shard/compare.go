@@ -1,14 +1,13 @@
 package shard
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
 
@@ -49,32 +48,37 @@ func (l *leader) recordFindings(p *proposal) {
 	if _, era := l.group.Overrides(); l.newlyOverridden() {
 		change().OverrideEra, change().OverriddenAt = era, p.Closed
 	}
-	if l.superseded() { // no receipt will show it
-		l.forgot = shardpb.Loss_LOSS_EVENTS
+	if loss := l.loss(); loss > ours.Forgot {
+		change().Forgot = loss
 	}
-	if l.forgot > ours.Forgot {
-		change().Forgot = l.forgot
+	if loss := l.twinsLoss(); loss != ours.TwinForgot {
+		change().TwinForgot = loss
 	}
-	if p.salvaged && ours.TwinForgot < shardpb.Loss_LOSS_EVENTS {
-		change().TwinForgot = shardpb.Loss_LOSS_EVENTS
-	}
-	if theirs.GetIncarnation() != ours.TwinIncarnation {
-		return
-	}
-	if theirs.OverriddenAt > ours.TwinOverriddenAt {
+	if paired(ours, theirs) && theirs.OverriddenAt > ours.TwinOverriddenAt {
 		change().TwinOverriddenAt = theirs.OverriddenAt
 	}
-	if theirs.RepeatsUntil > ours.TwinRepeatsUntil {
-		change().TwinRepeatsUntil = theirs.RepeatsUntil
+}
+
+// loss returns the worst that this leader has found the log to lack.
+func (l *leader) loss() shardpb.Loss {
+	switch refusal := l.life.State().Refusal; {
+	case refusal.GetLacksOwnEvents():
+		return shardpb.Loss_LOSS_EVENTS
+	case refusal != nil || l.lostPrices:
+		return shardpb.Loss_LOSS_PRICES
 	}
-	if eras := newlySettled(ours, theirs); len(eras) > 0 {
-		change().TwinSettled = slices.Concat(ours.TwinSettled, eras)
+	return shardpb.Loss_LOSS_NONE
+}
+
+// twinsLoss goes by the twin's last word, since it may have been given its right disks back.
+func (l *leader) twinsLoss() shardpb.Loss {
+	switch {
+	case l.life.State().Record.GetOutdated():
+		return shardpb.Loss_LOSS_EVENTS
+	case paired(l.tip.pairing, l.theirs):
+		return l.theirs.Forgot
 	}
-	// A further override may have lost our own record of it.
-	if theirs.TwinIncarnation == ours.Incarnation && (theirs.Forgot > ours.TwinForgot || theirs.TwinForgot > ours.Forgot) {
-		next := change()
-		next.Forgot, next.TwinForgot = max(next.Forgot, theirs.TwinForgot), max(next.TwinForgot, theirs.Forgot)
-	}
+	return l.tip.pairing.TwinForgot
 }
 
 // describeFindings adds to a status what the log has recorded of the regions' agreement.
@@ -82,7 +86,7 @@ func (l *ledger) describeFindings(status *apiv1.ShardStatus) {
 	status.ComparedMs, status.DifferingRanges = l.verdict.GetComparedMs(), l.verdict.GetDiffering()
 	status.OverriddenMs, status.TwinOverriddenMs = l.pairing.GetOverriddenAt(), l.pairing.GetTwinOverriddenAt()
 	status.EventsLeftOut = l.pairing.GetLeftOut()
-	status.Unconfirmed = l.pairing.GetUnconfirmed() || l.pairing.GetUnheard() && !l.pairing.GetOutlived() && !l.pairing.GetAttested()
+	status.Unconfirmed = l.recovery.GetStage() != recovery.Refused && l.integrity().AwaitsTwin()
 	differs := [2]bool{l.verdict.GetInEast(), l.verdict.GetInWest()}
 	var forgot [2]shardpb.Loss
 	forgot[l.region], forgot[l.region.Twin()] = l.pairing.GetForgot(), l.pairing.GetTwinForgot()

@@ -151,7 +151,7 @@ func (rc *reconciler) coming(events int) seqSet {
 		return nil
 	}
 	for _, e := range rc.inbox.queue[min(1, len(rc.inbox.queue)):] {
-		if eachSpan(e.Spans, add) != nil || eachSpan(e.Reshipped, add) != nil {
+		if eachSpan(e.Spans, add) != nil {
 			break
 		}
 	}
@@ -164,7 +164,7 @@ func (rc *reconciler) readCopies(stamp event.Millis, accepted event.Region) erro
 	if err != nil {
 		return err
 	}
-	lists, work := [][]byte{e.Accepted, e.Reshipped}, entryWork
+	lists, work := [][]byte{e.Accepted}, entryWork
 	if accepted != rc.ledger.region {
 		lists = nil
 		for _, m := range e.Merged {

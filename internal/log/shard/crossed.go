@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -15,7 +16,7 @@ func (s *Shard) mustCross(e *shardpb.Entry) bool {
 	prices := func(step *leasepb.Step) bool {
 		return lease.IsReturned(step) || s.Quoteless == nil || !s.Quoteless(step)
 	}
-	return len(ownSpans(e)) > 0 || e.Register != nil || slices.ContainsFunc(slices.Concat(e.Steps, e.Copies), prices)
+	return len(e.Accepted) > 0 || e.Register != nil || slices.ContainsFunc(e.Steps, prices)
 }
 
 // MustCross implements quorum.Machine.
@@ -25,8 +26,8 @@ func (s *Shard) MustCross(data []byte) bool {
 }
 
 // Crossed implements quorum.Machine. The twin has merged whatever is trimmed.
-func (s *Shard) Crossed() bool {
-	at := max(s.ledger.confirmed(), s.history.Extent().Trimmed)
+func (s *Shard) Crossed(afterIndex uint64) bool {
+	at := max(s.ledger.twinSaw, event.Millis(s.ledger.pairing.GetSalvagedThrough()), s.history.Extent().Trimmed, s.history.closedAt(afterIndex))
 	if s.ledger.lastAmended > at {
 		return false
 	}

@@ -202,15 +202,6 @@ func TestAResendToTheTwinCountsOnceWhereAnOlderHistoryHoldsItToo(t *testing.T) {
 	}
 }
 
-// An older program's bear no ticket, and so are taken.
-func TestLateShipmentsOfADeadHistoryHideNothing(t *testing.T) {
-	w := newTwins(t, 1)
-	if w.deliverLate(func(s *shardpb.Shipment) { s.Ticket = 0 }) < 3000 {
-		t.Fatal("the late shipments did not move the twin")
-	}
-	w.wantInWest(10)
-}
-
 func TestLateShipmentsOfADeadHistoryDoNotMoveTheTwin(t *testing.T) {
 	w := newTwins(t, 1)
 	if moved := w.deliverLate(func(*shardpb.Shipment) {}); moved != 0 {
@@ -264,7 +255,7 @@ func TestARegionThatRestartsLogsNothingAgain(t *testing.T) {
 	for _, n := range w.nodes[east] {
 		w.swap(n, n.disk)
 	}
-	if w.wantInWest(10); w.leader(east).ledger.pairing.RepeatsUntil != 0 {
+	if w.wantInWest(10); !w.leader(east).Admitted() {
 		t.Fatal("the twin's position was not believed")
 	}
 }
@@ -346,12 +337,9 @@ func (w *twins) wantNoWatermarkOver(n int) {
 	start := history.Extent().Head
 	w.wantInWest(n)
 	for at, _ := history.Next(start.Closed); len(w.recount(west, at.Closed)) > 0; at, _ = history.Next(at.Closed) {
-		if mark := history.Extent().Integrity.TwinWatermark(at.TwinClosed); mark >= start.TwinClosed {
+		if mark := at.TwinClosed; mark >= start.TwinClosed {
 			w.t.Fatalf("a range that lacks acknowledged events has a watermark %d ms past that of the cut", mark-start.TwinClosed)
 		}
-	}
-	if log := history.Extent(); log.Integrity.TwinWatermark(log.Head.TwinClosed) != log.Head.TwinClosed {
-		w.t.Fatal("the watermark is still held")
 	}
 }
 
@@ -378,7 +366,7 @@ func TestAStrandedLogShipsAfterASecondElection(t *testing.T) {
 	w.restart(west)
 	w.Run(2 * time.Second)
 	w.restartEast(old)
-	w.await("a doubt that is told the position", 10*time.Second, func() bool { return w.leader(west).prober == w.leader(east).nonce })
+	w.await("a doubt that is told the position", 10*time.Second, func() bool { return w.leader(west).theirNonce == w.leader(east).nonce })
 	w.Run(time.Second)
 
 	probes = true
@@ -386,30 +374,6 @@ func TestAStrandedLogShipsAfterASecondElection(t *testing.T) {
 	w.Run(3 * time.Second)
 	probes, shipments = false, false
 	w.merged(west, 10*time.Second)
-}
-
-// Status tells of the loss from the moment that the east settles its doubt.
-func TestTheTwinHoldsItsWatermarkBeforeItsAnswerIsHeard(t *testing.T) {
-	t.Parallel()
-	w := newTwins(t, 1)
-	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
-	w.kill(c)
-	w.Run(20 * time.Second)
-	w.cut = true
-	w.kill(a)
-	w.kill(b)
-	w.Skew = -15 * time.Second
-	w.goOnAlone(c)
-	w.send(east, []event.Span{span("s", 0, 10)})
-	acked := w.leader(east).ledger.closed
-	w.Skew = 0
-	w.Run(5 * time.Second)
-	w.cut = false
-	w.await("the answer", time.Minute, func() bool { return w.leader(east).twinHasSaid })
-	if log := w.leader(west).history.Extent(); log.Integrity.TwinWatermark(log.Head.TwinClosed) >= acked {
-		t.Fatal("the west's watermark is still past events that it lacks")
-	}
-	w.wantNoWatermarkOver(10)
 }
 
 // Its successor may have taken late shipments that it knows nothing of.
@@ -426,73 +390,12 @@ func TestALeaderThatCannotCommitSettlesNoDoubt(t *testing.T) {
 		}
 		return from == deposed || to == deposed
 	}
-	if w.Run(5 * time.Second); theirs.prober != ours.nonce {
+	if w.Run(5 * time.Second); theirs.theirNonce != ours.nonce {
 		t.Fatal("the old leader heard no probe")
-	} else if ours.twinHasSaid {
+	} else if !ours.dormant() {
 		t.Fatal("its position was believed")
 	}
 	w.cut, w.Lose = false, nil
 	w.send(east, []event.Span{span("s", 0, 10)})
 	w.wantInWest(10)
-}
-
-func TestGreetingsHaveTheErasOnlyWhileTheyAreNeeded(t *testing.T) {
-	t.Parallel()
-	w := newTwins(t, 1)
-	eras := []*shardpb.Era{{Number: 1, Since: 1}, {Number: 2, Since: 2}, {Number: 3, Since: 3}}
-	ours, theirs := w.leader(east), w.leader(west)
-	w.await("room for an entry", time.Second, ours.canPropose)
-	p := ours.begin()
-	p.Pairing = proto.CloneOf(ours.tip.pairing)
-	p.Pairing.DoubtEras = eras
-	ours.propose(p)
-	w.Run(2 * time.Second)
-	if got := len(ours.greeting().Pairing.DoubtEras) + len(theirs.greeting().Pairing.TwinSettled); got != 1 {
-		t.Errorf("the greetings still have %d eras", got)
-	}
-	w.cut = true
-	w.restart(east)
-	w.Run(5 * time.Second)
-	w.cut = false
-	if w.settle(); len(w.leader(east).twinSettled) != len(eras) {
-		t.Errorf("a log in doubt was told of %v", w.leader(east).twinSettled)
-	}
-	if w.Run(time.Second); len(theirs.ledger.pairing.TwinSettled) != len(eras) {
-		t.Errorf("an era without steps is kept: %v", theirs.ledger.pairing.TwinSettled)
-	}
-}
-
-// The lists used to hold 128, and an era that they had no room for counted as shipped.
-func TestNoEraWithStepsIsForgotten(t *testing.T) {
-	t.Parallel()
-	const eras = 130
-	w := newTwins(t, 1)
-	w.cut = true
-	priceInANewEra := func() {
-		w.restart(east)
-		ours := w.leader(east)
-		w.await("the era's record", time.Second, func() bool { return ours.ledger.pairing.Era == ours.group.Era() && ours.canPropose() })
-		w.commitStep("a price")
-	}
-	priceInANewEra()
-	ours := w.leader(east)
-	w.await("room for an entry", time.Second, ours.canPropose)
-	p := ours.begin()
-	p.Pairing = proto.CloneOf(ours.tip.pairing)
-	for i := range eras - 3 { // so many restarts would take too long
-		p.Pairing.DoubtEras = slices.Insert(p.Pairing.DoubtEras, i, &shardpb.Era{Number: uint64(i), Since: int64(i)})
-	}
-	ours.propose(p)
-	w.Run(time.Second)
-	priceInANewEra()
-	priceInANewEra()
-	made := w.leader(east).ledger.pairing.DoubtEras
-	if len(made) != eras {
-		t.Errorf("the east remembers %d of its %d eras", len(made), eras)
-	}
-	w.cut = false
-	w.settle()
-	if settled := w.leader(west).ledger.pairing.TwinSettled; len(settled) < eras || !hasEra(settled, made[0]) {
-		t.Errorf("the west remembers %d of the east's %d eras", len(settled), eras)
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -19,8 +20,7 @@ import (
 // So before a log drains, its leader has the replicas of each range read what they have from the twin's hole, and commits that as steps
 // of its own. They reach the twin's ranges as any step does, so a drained log has left them on three of the twin's disks.
 //
-// A superseded log ships no steps, so it hands over in the same way what it has published itself. See salvage.go.
-// So does a log beside which abandoned replicas ran, as only the ranges have what those published. See bequest.go.
+// The region's own prices go the same way if they can't be shipped, as one of the logs is refused, or if only the ranges have them.
 
 // handback is a leader's progress in that. Its successor begins again, which does no harm.
 type handback struct {
@@ -47,66 +47,61 @@ type recall struct {
 // patience is how often a replica is asked before it counts as silent.
 const patience = int(timing.Gone / timing.Silence)
 
-// twinsHole returns the twin's commit times between which it may have lost steps that this log merged, unless it has yet to find out.
-// If this log is superseded, they are its own instead: from the last that the twin confirmed to its last step.
-// The twin's position says nothing of those, as it is in the log that replaced this one.
-func (l *leader) twinsHole() (after, through int64, known bool) {
-	if l.superseded() {
-		if l.history.volumeAfter(l.ledger.confirmed()).steps == 0 {
-			return 0, 0, true
-		}
-		return int64(l.ledger.confirmed()), int64(l.drainFrom), l.draining()
+// hole is commit times, in (after, through], at which the twin's ranges may lack steps. The zero value is none.
+type hole struct{ after, through int64 }
+
+// twinsHole is in the twin's log: it may have lost steps that this log merged.
+func (l *leader) twinsHole() hole {
+	if l.superseded || l.theirs.GetForgot() == shardpb.Loss_LOSS_NONE {
+		return hole{}
 	}
-	t := l.theirs
-	if c := l.contestedHole(); c != nil {
-		after, through = c.From-1, c.Through
-	} else if t.GetForgot() != shardpb.Loss_LOSS_NONE {
-		after, through = t.IntactThrough, max(t.OverriddenAt, t.RepeatsUntil) // the second for a slow clock, or an override that it has forgotten
+	if l.twinRefused() || l.life.Stage() == recovery.Refused { // so the position stands still
+		return hole{l.theirs.IntactThrough, max(l.theirs.OverriddenAt, int64(l.received))}
 	}
-	return after, through, !t.GetUnconfirmed() && !t.GetUnheard() && t.GetDoubtAfter() == 0
+	return hole{l.theirs.IntactThrough, l.theirs.OverriddenAt}
 }
 
-// contestedHole returns when abandoned replicas ran beside this log, if those are the steps to hand over. A hole of the twin's comes first.
-func (l *leader) contestedHole() *shardpb.Stretch {
-	if l.theirs.GetForgot() != shardpb.Loss_LOSS_NONE {
-		return nil
+// ownHole is in this log. The twin's position doesn't show which steps it lacks, as that may be in another history.
+func (l *leader) ownHole() hole {
+	p, after := l.ledger.pairing, int64(l.unconfirmed())
+	if p.Forgot != shardpb.Loss_LOSS_NONE {
+		after = min(after, p.IntactThrough)
 	}
-	return l.ledger.pairing.GetContested()
+	switch {
+	case l.salvages():
+		return hole{after, int64(l.drainFrom)}
+	case p.Forgot != shardpb.Loss_LOSS_NONE:
+		return hole{after, p.OverriddenAt}
+	}
+	return hole{}
 }
 
-func (l *leader) handsOverOwn() bool { return l.superseded() || l.contestedHole() != nil }
+// holesEnd identifies the present holes, or is zero if there are none.
+func (l *leader) holesEnd() int64 { return max(l.twinsHole().through, l.ownHole().through) }
 
 func (l *leader) handedBack() bool {
-	_, through, known := l.twinsHole()
-	return known && (through == 0 || through == l.ledger.pairing.GetHandedBack())
+	return l.holesEnd() == 0 || l.holesEnd() == l.ledger.pairing.HandedBack
 }
 
 // recall asks for each range's next pages. It is called for as long as an operator waits for the drain.
 func (l *leader) recall() {
 	l.handback.askedAt = l.env.Uptime()
-	after, through, known := l.twinsHole()
-	if !known || !l.holds(event.Millis(through)) {
-		return
+	own, twins := l.ownHole(), l.twinsHole()
+	if int64(l.ledger.closed) < own.through || int64(l.ledger.twinClosed) < min(twins.through, int64(l.received)) {
+		return // until the log has committed all the steps that it will have of them
 	}
-	if l.holeEnd != through {
-		l.beginHandback(after, through)
+	if l.holeEnd != l.holesEnd() {
+		l.handback = handback{askedAt: l.env.Uptime(), holeEnd: l.holesEnd(), pagedAt: l.pagedAt}
+		l.beginRecall(own, true)
+		l.beginRecall(twins, false)
 	}
 	l.recollected = slices.DeleteFunc(l.recollected, l.recollect)
 }
 
-// holds reports whether the log has committed all the steps that it will have of a hole.
-func (l *leader) holds(holeEnd event.Millis) bool {
-	if l.handsOverOwn() {
-		return l.ledger.closed >= holeEnd
-	}
-	return l.ledger.twinClosed >= min(holeEnd, l.received)
-}
-
-func (l *leader) beginHandback(after, through int64) {
-	l.holeEnd, l.recollected, l.pages = through, nil, nil
-	for id := range event.Range(l.Cluster.Ranges) {
-		if id.LeaseShard(l.Cluster.Shards) == l.env.Self().Shard {
-			first := &leasepb.Recall{Range: uint32(id), AfterMs: after, ThroughMs: through, ReadMs: int64(l.ledger.closed), Own: l.handsOverOwn()}
+func (l *leader) beginRecall(h hole, own bool) {
+	for id := range event.Range(len(l.view.Local.Ranges)) {
+		if h.after < h.through && id.LeaseShard(l.Cluster.Shards) == l.env.Self().Shard {
+			first := &leasepb.Recall{Range: uint32(id), AfterMs: h.after, ThroughMs: h.through, ReadMs: int64(l.ledger.closed), Own: own}
 			l.recollected = append(l.recollected, &recollection{first: first, replicas: map[string]*recall{}})
 		}
 	}
@@ -153,11 +148,8 @@ func (l *leader) takeRecalled(node string, msg *leasepb.Recalled) {
 
 // handbackAwaits says what holds up a rebuild that an operator is waiting for, if anything does.
 func (l *leader) handbackAwaits() string {
-	if l.handback.askedAt == 0 || l.env.Uptime()-l.handback.askedAt > timing.SlowCall || l.handedBack() {
+	if l.handback.askedAt == 0 || l.env.Uptime()-l.handback.askedAt > timing.SlowCall || !l.open() || l.handedBack() {
 		return ""
-	}
-	if _, _, known := l.twinsHole(); !known && !l.superseded() {
-		return "the other region has yet to find out whether it has lost prices"
 	}
 	for _, c := range l.recollected {
 		for _, node := range l.view.Local.Ranges[c.first.Range].Replicas {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -65,13 +66,13 @@ func (h *History) reset(at *frontier) {
 func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	spans, steps := ownSpans(e), stepsOf(e)
+	spans, steps := e.Accepted, stepsOf(e)
 	h.lines = append(h.lines, line{at.closed, at.twinClosed, event.Millis(at.pairing.GetOverriddenAt()), index, h.accepted,
-		len(spans)+len(e.Merged)+len(steps)+len(e.Copies) == 0, len(steps) > 0, steps})
+		len(spans)+len(e.Merged)+len(steps) == 0, len(steps) > 0, steps})
 	if old := len(h.lines) - 1 - recentStepEntries; old >= 0 {
 		h.lines[old].steps = nil
 	}
-	h.accepted.bytes += int64(len(spans) + weighSteps(e.Steps) + weighSteps(e.Copies))
+	h.accepted.bytes += int64(len(spans) + weighSteps(e.Steps))
 	h.accepted.steps += int64(len(e.Steps))
 	h.accepted.weight += int64(weighAll(spans))
 	for _, m := range e.Merged {
@@ -88,8 +89,7 @@ func (h *History) moveHead(at *frontier) {
 	h.extent.Head = feed.Position{Incarnation: p.GetIncarnation(), Closed: at.closed, TwinClosed: at.twinClosed, Overridden: event.Millis(p.GetOverriddenAt())}
 	h.extent.Trimmed = max(h.extent.Trimmed, event.Millis(p.GetShadowFrom()))
 	h.extent.Rebuilding = p.GetPhase() == shardpb.Phase_PHASE_SHADOWING
-	h.extent.Whole = p.GetEra() != 0 && p.OverriddenAt == 0 && p.RepeatsUntil == 0
-	h.extent.ContestedFrom, h.extent.ContestedThrough = event.Millis(p.GetContested().GetFrom()), event.Millis(p.GetContested().GetThrough())
+	h.extent.Whole = at.recovery != nil && at.recovery.Stage != recovery.Refused && p.GetPhase() == shardpb.Phase_PHASE_OPEN && p.OverriddenAt == 0 && p.MendedAt == 0
 	if p.GetShadowFrom() != 0 {
 		h.extent.Borrowed = feed.Position{Incarnation: p.TwinIncarnation, Closed: event.Millis(p.ShadowTo)}
 	}
@@ -129,14 +129,15 @@ func (h *History) after(t event.Millis) int {
 	return i
 }
 
-// indexAfter returns the index of the first entry after t, if one is applied.
-func (h *History) indexAfter(t event.Millis) (uint64, bool) {
+// closedAt returns the commit time of the last entry up to an index, or zero if that is trimmed.
+func (h *History) closedAt(index uint64) event.Millis {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if i := h.after(t); i < len(h.lines) {
-		return h.lines[i].index, true
+	i, _ := slices.BinarySearchFunc(h.lines, index+1, func(l line, index uint64) int { return cmp.Compare(l.index, index) })
+	if i == 0 {
+		return 0
 	}
-	return 0, false
+	return h.lines[i-1].closed
 }
 
 // acceptedAfter returns the size of what this region accepted after t.

@@ -8,52 +8,39 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// An override may leave a hole in a log, and only the twin can tell whether it did. So the first entry after one
-// says that the log is unconfirmed, and the ranges give no watermark past the hole until an entry says that there is none.
-//
-// No disk need remember the override: to those from before it, or from before a rebuild, coming back is a plain restart.
-// So counts and prices are held in the same way after a unanimous election, unless a replica has been running throughout.
-// An operator who knows the disks to be the latest can release them. The log stays unheard, so the twin still finds any hole.
+// A new life may have a hole in its log, and only the twin can tell. So until the life is admitted, the ranges give no
+// watermark past what the twin had confirmed. An operator who knows the disks to be the latest can release them.
 
 // recordIntegrity must follow recordFindings in an entry.
 func (l *leader) recordIntegrity(p *proposal) {
-	was, is := l.tip.pairing, cmp.Or(p.Pairing, l.tip.pairing)
+	was := l.tip.pairing
+	is := cmp.Or(p.Pairing, was)
 	overridden := is.OverriddenAt != was.OverriddenAt
-	// A receipt counts only once any loss that it shows is committed. A twin that was adopted has nothing to show.
-	silent := !l.confirmed && is.TwinIncarnation == was.TwinIncarnation
-	restarted := was.Era != l.group.Era() && !l.unmuted
-	unconfirmed, unheard := (overridden || is.Unconfirmed) && silent, (restarted || is.Unheard) && silent
-	attested := unheard && (p.attests || is.Attested && !restarted) && !l.doubtsDisks(is)
-	abstains := (is.Forgot == shardpb.Loss_LOSS_EVENTS || l.stranded) && l.twinIsThere(is.Abstains)
-	// No clock says how long ago a restart was, as the first commit times after it may be those of the disks.
-	outlived := unheard && was.Era == l.group.Era() && (is.Outlived || l.env.Uptime()-l.ledAt > l.Cluster.PriceHistory)
-	if !overridden && unconfirmed == is.Unconfirmed && unheard == is.Unheard && outlived == is.Outlived && attested == is.Attested && abstains == is.Abstains {
+	abstains := (is.Forgot == shardpb.Loss_LOSS_EVENTS || l.stranded()) && l.twinIsThere(is.Abstains)
+	// If the log was in doubt already, that earlier hole comes first.
+	newHole := !l.tip.integrity().Unheard && was.Forgot == shardpb.Loss_LOSS_NONE && (overridden || l.life.Stage() != recovery.Admitted)
+	if !overridden && !newHole && abstains == is.Abstains {
 		return
 	}
 	p.Pairing = proto.CloneOf(is)
-	p.Pairing.Unconfirmed, p.Pairing.Unheard, p.Pairing.Outlived, p.Pairing.Abstains = unconfirmed, unheard, outlived, abstains
-	p.Pairing.Attested = attested
+	p.Pairing.Abstains = abstains
 	if overridden {
 		if was.WentOnFrom != 0 {
 			p.Pairing.GivenUp = append(p.Pairing.GivenUp, &shardpb.Stretch{From: was.WentOnFrom + 1, Through: was.OverriddenAt - 1})
 		}
 		p.Pairing.WentOnFrom = int64(l.tip.closed)
 	}
-	if (overridden || unheard) && !was.Unconfirmed && !was.Unheard && was.Forgot == shardpb.Loss_LOSS_NONE { // else an earlier hole comes first
-		// Our entries after those that the twin had merged may be of another history than it has.
-		p.Pairing.IntactThrough, p.Pairing.TwinIntactThrough = int64(l.tip.twinSaw), int64(l.tip.twinClosed)
+	if newHole { // our entries after those that the twin had merged may be of another history than it has
+		p.Pairing.IntactThrough = int64(l.tip.twinSaw)
+		p.Pairing.TwinIntactThrough = int64(l.tip.twinClosed)
 	}
-}
-
-// doubtsDisks reports whether the log has given entries up or been shown to lack some, which no operator's word outweighs.
-func (l *leader) doubtsDisks(p *shardpb.Pairing) bool {
-	return p.Unconfirmed || l.newlyOverridden() || max(l.forgot, p.Forgot) != shardpb.Loss_LOSS_NONE || l.discord == disowned
 }
 
 // checkKept notes the loss of a step that a range has in its history. The twin may never have had it, and so can't show that.
@@ -61,7 +48,7 @@ func (l *leader) checkKept(from actor.Addr, kept *leasepb.Kept) {
 	switch lost := kept.Missed || l.gaveUp(kept.CommitMs); {
 	case !l.open() || l.newlyOverridden() || l.ledger.pairing.GetOverriddenAt() != l.tip.pairing.OverriddenAt:
 	case lost && l.ledger.pairing.GetForgot() == shardpb.Loss_LOSS_NONE:
-		l.forgot = max(l.forgot, shardpb.Loss_LOSS_PRICES)
+		l.lostPrices = true
 	case !kept.Missed:
 		l.env.Send(from, kept)
 	}
@@ -89,9 +76,14 @@ func (f *frontier) integrity() feed.Integrity {
 		loss = shardpb.Loss_LOSS_EVENTS
 	}
 	i := feed.Integrity{IntactThrough: event.Millis(p.GetIntactThrough()), TwinIntactThrough: event.Millis(p.GetTwinIntactThrough()),
-		Unconfirmed: p.GetUnconfirmed(), Unheard: p.GetUnheard(), Abstains: p.GetAbstains(), LacksEvents: loss >= shardpb.Loss_LOSS_EVENTS, LacksPrices: loss >= shardpb.Loss_LOSS_PRICES}
-	i.MendedAt, i.Outlived, i.Attested = event.Millis(p.GetMendedAt()), p.GetOutlived(), p.GetAttested()
-	i.OwedAfter, i.OwedUntil = event.Millis(p.GetTwinOwes().GetFrom()), event.Millis(p.GetTwinOwes().GetThrough())
+		Abstains: p.GetAbstains(), LacksEvents: loss >= shardpb.Loss_LOSS_EVENTS, LacksPrices: loss >= shardpb.Loss_LOSS_PRICES}
+	i.MendedAt = event.Millis(p.GetMendedAt())
+	if life := f.recovery; life != nil && p.GetPhase() == shardpb.Phase_PHASE_OPEN { // a refill has only the twin's entries
+		i.Unconfirmed = !recovery.Open(life)
+		i.Unheard = life.Stage != recovery.Admitted
+		i.Attested = life.LatestDisks
+		i.Outlived = life.Outlived
+	}
 	if f.unvouched > 0 {
 		i.Vouched = max(f.vouched(), 1)
 	}

@@ -96,7 +96,7 @@ func TestDisksThatWentOnAloneAreNotTakenForTheLatest(t *testing.T) {
 	}
 	w.goOnAlone(w.nodes[east][2])
 	w.attest()
-	if l := w.leader(east); l.unmuted || l.ledger.pairing.Attested || !l.history.Extent().Integrity.MayLackEvents() {
+	if l := w.leader(east); l.unmuted || l.ledger.recovery.LatestDisks || !l.history.Extent().Integrity.MayLackEvents() {
 		t.Errorf("the order was taken: %v", l.ledger.pairing)
 	}
 }
@@ -135,7 +135,7 @@ func TestDisksFromBeforeARebuildAreNotTakenForTheLatest(t *testing.T) {
 	w.restartEast(backup)
 	w.Run(5 * time.Second)
 	w.attest()
-	if l := w.leader(east); l.discord != disowned || l.unmuted || l.ledger.pairing.Attested {
+	if l := w.leader(east); l.discord != disowned || l.unmuted || l.ledger.recovery.LatestDisks {
 		t.Errorf("the log is %q, and has %v", l.discord, l.ledger.pairing)
 	}
 }

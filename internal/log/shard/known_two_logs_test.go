@@ -15,7 +15,7 @@ func TestNoWatermarkPassesWhatAbandonedNodesAcknowledge(t *testing.T) {
 	w.sendTo(w.abandoned, span("s", 0, 10))
 	acked := w.Now()
 	w.Run(5 * time.Second)
-	if log := w.leader(west).history.Extent(); log.Integrity.TwinWatermark(log.Head.TwinClosed) > acked && len(w.recount(west, 0)) == 0 {
+	if log := w.leader(west).history.Extent(); log.Head.TwinClosed > acked && len(w.recount(west, 0)) == 0 {
 		bug.Errorf("the west's watermark has passed events that it lacks")
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
+	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -31,6 +32,7 @@ const ageSlack event.Millis = 30_000
 type frontier struct {
 	closed, twinClosed, twinSaw, checkpointed, seeded event.Millis
 	pairing                                           *shardpb.Pairing
+	recovery                                          *recoverypb.State
 	verdict                                           *digestpb.Verdict
 	register                                          *register.Register
 
@@ -40,7 +42,7 @@ type frontier struct {
 }
 
 // latest has the twin's commit times of its last entry with events, and of its last with steps.
-// By them it finds out whether an override has lost something that we have.
+// By them it finds out whether its log has lost something that we have.
 type latest struct{ events, steps event.Millis }
 
 func (l *latest) note(closed event.Millis, spanBytes, steps int) {
@@ -75,6 +77,7 @@ func (f *frontier) advance(e *shardpb.Entry) {
 		f.pairing = e.Pairing
 	}
 	f.verdict = cmp.Or(e.Verdict, f.verdict)
+	f.recovery = cmp.Or(e.Recovery, f.recovery)
 }
 
 // ledger is the state that a shard replicates.
@@ -122,7 +125,7 @@ func (l *ledger) Apply(c quorum.Committed) error {
 	for _, m := range e.Merged {
 		err = errors.Join(err, l.remember(m.Fresh, l.region.Twin(), stamp), l.remember(m.Echoes, l.region.Twin(), stamp))
 	}
-	if err = errors.Join(err, l.remember(ownSpans(e), l.region, stamp)); err == nil {
+	if err = errors.Join(err, l.remember(e.Accepted, l.region, stamp)); err == nil {
 		_, err = l.enter(c, e)
 	}
 	return err
@@ -187,9 +190,7 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	if e.Closed != 0 {
 		l.history.add(c.Index, &l.frontier, e)
 	}
-	if !l.awaitsRepeats() {
-		l.dedupe.Forget(l.horizon(l.cluster), spared(l.pairing)...)
-	}
+	l.dedupe.Forget(l.horizon(l.cluster), spared(l.pairing)...)
 	return notify, l.dedupe.Load(e.Seed.GetRecords())
 }
 
@@ -201,7 +202,7 @@ func (f *frontier) horizon(cluster *settings.Cluster) event.Millis {
 
 func (l *ledger) snapshot() *shardpb.Ledger {
 	return &shardpb.Ledger{Closed: int64(l.closed), TwinClosed: int64(l.twinClosed), TwinSaw: int64(l.twinSaw),
-		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Verdict: l.verdict,
+		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Recovery: l.recovery, Verdict: l.verdict,
 		TwinLastEvents: int64(l.twinLast.events), TwinLastSteps: int64(l.twinLast.steps), Unvouched: int64(l.unvouched),
 		CellsSeen: l.cellsSeen(), TwinIdentityBytes: l.twinIdentityBytes,
 		Ownership: l.ownership.Snapshot(), Holdings: l.holdings.snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records()}
@@ -243,7 +244,7 @@ func (l *ledger) restoreHead(snapshot []byte) ([]byte, error) {
 		snapshot = snapshot[n+int(size):]
 	}
 	l.frontier = frontier{event.Millis(at.Closed), event.Millis(at.TwinClosed), event.Millis(at.TwinSaw),
-		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Verdict, register.Of(at.Register),
+		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Recovery, at.Verdict, register.Of(at.Register),
 		latest{event.Millis(at.TwinLastEvents), event.Millis(at.TwinLastSteps)}, event.Millis(at.Unvouched)}
 	l.ownership = lease.NewTable(l.region, l.cluster, at.Ownership)
 	l.clashes, l.lastClash, l.released, l.lastAmended = at.Clashes, at.LastClash, 0, 0

@@ -24,15 +24,8 @@ type inbox struct {
 	queue       []*shardpb.Shipped // an empty one only moves the twin's closed time
 	queuedBytes int
 	received    event.Millis
-	receivedEra uint64         // the twin's, when it shipped that
-	prober      uint64         // the nonce of the last probe
-	probers     uint64         // how often that has changed: see ticket
-	proberWaits bool           // it has shipped nothing since
-	calledFor   uint64         // the prober since whose probe the voters have answered a roll call
-	last        latest         // of what is received
-	along       *shardpb.Along // see sides.go
+	last        latest // of what is received
 	salvaging   *salvaging
-	owed        *shardpb.Stretch // see Pairing.twin_owes; not yet in an entry
 
 	pace    event.Millis
 	backlog backlog
@@ -58,18 +51,17 @@ func (l *leader) enqueue(s *shardpb.Shipment) bool {
 		if event.Millis(e.Closed) > l.received {
 			l.queue, l.queuedBytes, l.received = append(l.queue, e), l.queuedBytes+sizeOf(e), event.Millis(e.Closed)
 			l.last.note(l.received, len(e.Spans), len(e.Steps))
-			l.noteSide(s)
 		}
 	}
 	return true
 }
 
-func sizeOf(e *shardpb.Shipped) int { return len(e.Spans) + len(e.Reshipped) + weighSteps(e.Steps) }
+func sizeOf(e *shardpb.Shipped) int { return len(e.Spans) + weighSteps(e.Steps) }
 
 func wellFormed(s *shardpb.Shipment) bool {
 	check := func(s *event.Span) error { return event.CheckBlock(s.Block) }
 	for _, e := range s.Entries {
-		if e.Salvaged || eachSpan(e.Spans, check) != nil || eachSpan(e.Reshipped, check) != nil {
+		if e.Salvaged || eachSpan(e.Spans, check) != nil {
 			return false
 		}
 	}
@@ -108,7 +100,7 @@ func (l *leader) merge(p *proposal, elapsed time.Duration) error {
 		if ready, err := l.prepareNext(); !ready {
 			return err
 		}
-		weight := weighAll(l.queue[0].Spans) + weighAll(l.queue[0].Reshipped)
+		weight := weighAll(l.queue[0].Spans)
 		if !l.throttle.merge(weight) {
 			l.pace = event.Millis(p.TwinClosed) // or it would all come at once afterwards
 			break
@@ -136,12 +128,20 @@ func (l *leader) prepareNext() (bool, error) {
 	return l.reconciler.prepare(l.queue[0], l.knownTo(l.queue[0]))
 }
 
+// knownTo returns how far the twin knew our events when it made an entry, and so would have turned a copy away.
+func (l *leader) knownTo(theirs *shardpb.Shipped) event.Millis {
+	if theirs.Salvaged { // its position may be in another history of this log
+		return 0
+	}
+	return event.Millis(max(theirs.Saw, l.tip.pairing.ShadowFrom))
+}
+
 // mergeEntry merges the entry that prepareNext has found ready.
 func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) {
 	steps := l.fence.twinSteps(theirs, event.Millis(p.TwinSaw))
 	p.TwinClosed, p.TwinSaw = theirs.Closed, max(p.TwinSaw, theirs.Saw)
 	merged := &shardpb.Merged{Closed: theirs.Closed, Fresh: make([]byte, 0, len(theirs.Spans)), Steps: steps}
-	if len(theirs.Spans)+len(theirs.Reshipped)+len(steps) > 0 {
+	if len(theirs.Spans)+len(steps) > 0 {
 		p.Merged = append(p.Merged, merged)
 	}
 	if l.reconciler.reconcile(p, merged); theirs.Salvaged {

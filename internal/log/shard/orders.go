@@ -39,7 +39,7 @@ func (l *leader) obey(from actor.Addr, msg *shardpb.Order) {
 	} else if i := slices.IndexFunc(l.orders, func(o *order) bool { return o.Id == msg.Id }); i >= 0 {
 		outcome.Done = l.orders[i].committed && l.settled(msg) && (!msg.GetTakeOver() || l.fence.claimedSince(l.orders[i].proposedAt))
 		outcome.Term = uint32(l.ledger.ownership.TopZoneTerm())
-	} else if outcome.Refused = l.objection(msg); outcome.Refused == "" && l.ripe(msg) {
+	} else if outcome.Refused = l.objection(msg); outcome.Refused == "" && l.ripe(msg) && l.mayOpenFor(msg) {
 		l.orders = append(l.orders[max(len(l.orders)-maxOrders, 0):], &order{Order: msg, came: l.env.Uptime()})
 	}
 	l.env.Send(from, outcome)
@@ -49,6 +49,9 @@ func (l *leader) objection(msg *shardpb.Order) string {
 	if !l.open() {
 		return "this region is not paired with the other yet; see 'twinsurge status'"
 	}
+	if err := l.lifeObjection(msg); err != nil {
+		return err.Error()
+	}
 	switch msg.What.(type) {
 	case *shardpb.Order_Register:
 		if l.discord == disowned {
@@ -56,10 +59,6 @@ func (l *leader) objection(msg *shardpb.Order) string {
 		}
 	case *shardpb.Order_TakeOver:
 		return l.takeoverObjection(msg)
-	case *shardpb.Order_ResumePricing:
-		if msg.LatestDisks && l.doubtsDisks(l.tip.pairing) {
-			return "it has lost entries, or has gone on without a replica, so its disks can't be taken for the latest; see 'twinsurge status'"
-		}
 	case *shardpb.Order_HandOver:
 		if !l.linked() && l.env.Uptime()-l.heardAt > 3*timing.LinkSilence && l.heardAt > 0 {
 			return "the other region can't be reached, so nobody would price the zone; try again once the link is back"
@@ -119,6 +118,8 @@ func (l *leader) settled(msg *shardpb.Order) bool {
 
 // carryOut puts the new orders in an entry.
 func (l *leader) carryOut(p *proposal) {
+	// The log may have been refused since it took an order on. Whoever gave the order asks again, and is told.
+	l.orders = slices.DeleteFunc(l.orders, func(o *order) bool { return o.proposedAt == 0 && l.lifeObjection(o.Order) != nil })
 	for _, o := range l.orders {
 		if o.proposedAt != 0 || !l.due(o) {
 			continue
@@ -131,9 +132,10 @@ func (l *leader) carryOut(p *proposal) {
 			}
 		case *shardpb.Order_TakeOver:
 			l.takeOver(p, o.Order)
+			l.life.Resume(false)
 		case *shardpb.Order_ResumePricing:
 			l.resume(p)
-			p.attests = p.attests || o.LatestDisks
+			l.life.Resume(o.LatestDisks)
 		case *shardpb.Order_RebuildTwin:
 			if l.twinStartedOver() {
 				l.adopt(p)
@@ -190,7 +192,7 @@ type Dispatcher struct {
 
 type dispatch struct {
 	*Command
-	done []bool // by shard
+	answered, done []bool // by shard
 }
 
 // NewDispatcher returns an idle Dispatcher.
@@ -213,7 +215,7 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 		for s := range done {
 			done[s] = msg.Order.GetRegister() != nil && event.Shard(s) != register.Shard
 		}
-		h.pending[msg.Order.Id] = &dispatch{msg, done}
+		h.pending[msg.Order.Id] = &dispatch{Command: msg, answered: slices.Clone(done), done: done}
 		h.repeat(msg.Order.Id, h.env.Uptime()+msg.Timeout)
 	case *shardpb.Outcome:
 		e := h.pending[msg.Id]
@@ -221,6 +223,7 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 			return
 		}
 		e.Term = max(e.Term, msg.Term)
+		e.answered[from.Shard] = true
 		if e.done[from.Shard] = e.done[from.Shard] || msg.Done; msg.Refused == NeedsAfter {
 			h.finish(msg.Id, refusal.New(refusal.Invalid, NeedsAfter))
 		} else if msg.Refused != "" {
@@ -246,6 +249,7 @@ func (h *Dispatcher) repeat(id uint64, deadline time.Duration) {
 			continue
 		}
 		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, LatestDisks: e.Order.LatestDisks, Planned: h.view.Local.LogNodes(event.Shard(s))}
+		order.Tentative = slices.Contains(e.answered, false)
 		for _, node := range order.Planned {
 			h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), order)
 		}

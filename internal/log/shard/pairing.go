@@ -9,6 +9,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
+	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -37,12 +39,12 @@ const maxSeedBytes = 4 << 20
 
 // twin is what a leader has heard from the other region.
 type twin struct {
-	theirs   *shardpb.Pairing
-	succeeds uint64 // see Greeting.succeeds
-	heardAt  time.Duration
-	discord  string
-	forgot   shardpb.Loss // see Pairing.forgot; not yet in an entry
-	stranded bool         // we have lost events of theirs that they have trimmed since
+	theirs     *shardpb.Pairing
+	succeeds   uint64 // see Greeting.succeeds
+	heardAt    time.Duration
+	discord    string
+	superseded bool // a rebuild has replaced this log, or the one that it knows as its twin
+	lostPrices bool // see checkKept; not yet in an entry
 
 	twinWholeAt int64 // see Greeting.whole_at
 
@@ -54,38 +56,35 @@ type twin struct {
 	answered         bool           // they or the witness have sent their zones since hearing from this leader
 	twinTerms        twinTerms
 
-	briefing briefing
-
 	seed     *shardpb.Seed
 	seededAt time.Duration
 	seedSent event.Millis
 }
 
 func (l *leader) greeting() *shardpb.Greeting {
-	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.pairingToShow(), Nonce: l.nonce, Echo: l.echo, RegisterDigest: l.ledger.register.Digest(),
+	g := &shardpb.Greeting{Settings: l.settings, Pairing: l.ledger.pairing, Nonce: l.nonce, Echo: l.echo, RegisterDigest: l.ledger.register.Digest(),
 		Held: l.held, Draining: l.draining(), Succeeds: l.theirs.GetTwinIncarnation()}
 	g.WholeAt, g.PricedThrough = int64(l.wholeAt()), int64(l.twinThrough)
 	l.offerTerms(g)
-	g.Limits, g.Along = l.budgets.ours, l.along
+	g.Limits = l.budgets.ours
+	g.Recovery = l.lifeGreeting()
 	return g
 }
 
-// zonesAt returns the commit time of an entry by which all steps under earlier zone tables are shipped, also those that go as copies.
-func (l *leader) zonesAt() event.Millis {
-	if p := l.tip.pairing; p.GetCopied() != nil {
-		return max(l.fence.zonesAt, event.Millis(p.RepeatsUntil))
-	}
-	return l.fence.zonesAt
-}
-
-// greeted notes a greeting, and reports whether it is from our recorded twin,
-// which has recorded us.
-func (l *leader) greeted(g *shardpb.Greeting) bool {
+// greeted notes the greeting of a leader in the other region, and reports whether the two may exchange entries.
+func (l *leader) greeted(node string, g *shardpb.Greeting) bool {
 	ours, theirs := l.tip.pairing, g.GetPairing()
 	if ours == nil || theirs.GetIncarnation() == 0 || g.Settings != l.settings {
 		return false
 	}
+	if paired(ours, theirs) && !l.life.Heeds(g.Recovery, l.env.Uptime()) {
+		return false
+	}
 	l.theirs, l.succeeds, l.heardAt, l.discord = theirs, g.Succeeds, l.env.Uptime(), ""
+	l.noteHeir(node, g)
+	if l.superseded = supersedes(theirs, ours); l.superseded {
+		l.life.Refuse(&recoverypb.Refusal{LacksOwnEvents: true})
+	}
 	known := theirs.Incarnation == ours.TwinIncarnation
 	switch {
 	case supersedes(ours, theirs):
@@ -98,20 +97,24 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	case ours.Phase == shardpb.Phase_PHASE_PAIRING && theirs.Phase == shardpb.Phase_PHASE_PAIRING && (ours.AwaitsRefill || theirs.AwaitsRefill):
 		l.discord = bothEmpty
 	}
-	if !known || theirs.TwinIncarnation != ours.Incarnation {
+	if !paired(ours, theirs) {
 		return false
 	}
+	l.life.Hear(g.Recovery, testedLog{l}, l.env.Uptime())
 	l.theirNonce, l.theirsHeld = g.Nonce, g.Held
 	l.theirsThrough = event.Millis(g.PricedThrough)
 	if g.Draining {
 		l.twinDrainsUntil = l.env.Uptime() + drainLasts
 	}
 	l.twinRegister, l.twinWholeAt = g.RegisterDigest, g.WholeAt
-	l.hearOwed(theirs)
-	l.hearSide(g.Along)
 	l.budgets.theirs = g.Limits
 	l.hearTerms(g)
-	return true
+	return l.exchanging()
+}
+
+// paired reports whether each of two logs has recorded the other's incarnation.
+func paired(a, b *shardpb.Pairing) bool {
+	return a.GetIncarnation() == b.GetTwinIncarnation() && b.GetIncarnation() == a.GetTwinIncarnation()
 }
 
 // learnZones puts the twin's zones in an entry. The region may publish from
@@ -120,7 +123,7 @@ func (l *leader) learnZones(p *proposal) {
 	if l.learned != nil {
 		l.change().Learned, l.learned = l.learned, nil
 	}
-	p.Pricing, p.echo = p.Pricing || l.answered && !l.wentBack(), l.theirNonce
+	p.Pricing, p.echo = p.Pricing || l.answered && !l.dormant(), l.theirNonce
 }
 
 func (l *leader) opening() string {
@@ -146,7 +149,7 @@ func (l *leader) nextPairing() *shardpb.Pairing {
 		return nil
 	case theirs.TwinIncarnation == next.Incarnation && theirs.TwinRebuiltAt != 0:
 		next.Phase, next.ShadowFrom = shardpb.Phase_PHASE_SEEDING, theirs.TwinRebuiltAt
-	case theirs.TwinIncarnation == next.Incarnation:
+	case theirs.TwinIncarnation == next.Incarnation && l.life.Stage() != recovery.Dormant:
 		next.Phase = shardpb.Phase_PHASE_OPEN
 	case next.TwinIncarnation == theirs.Incarnation:
 		return nil
@@ -169,12 +172,13 @@ func (l *leader) adopt(p *proposal) {
 	if p.Pairing.Forgot != shardpb.Loss_LOSS_NONE {
 		p.Pairing.MendedAt = p.Closed
 	}
-	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot, l.forgot = 0, 0, 0, 0
-	p.Pairing.TwinRepeatsUntil, p.Pairing.TwinOwes, p.Pairing.TwinSettled, p.Pairing.TwinSide = 0, nil, nil, nil
+	p.Pairing.TwinOverriddenAt, p.Pairing.Forgot, p.Pairing.TwinForgot = 0, 0, 0
 	p.Pairing.LeftOut = 0
+	p.Pairing.SalvagedThrough = 0
+	l.lostPrices = false
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
-	l.stranded = false
 	l.renewForRebuild(p)
+	l.life.Survive()
 	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over
 	l.reconciler.forget()
 	l.inbox, l.outbox = inbox{received: event.Millis(p.TwinClosed)}, outbox{reading: l.reading}
@@ -227,7 +231,7 @@ func (l *leader) commitShadow() {
 		l.propose(p)
 	}
 	from := event.Millis(l.tip.pairing.ShadowFrom) // the last life may have vouched for a little more: see vouchSlack
-	if l.tip.checkpointed >= from && l.tip.closed > max(l.now()-levelWithin, from+timing.Ahead) && l.canPropose() {
+	if l.tip.checkpointed >= from && l.tip.closed > max(l.now()-levelWithin, from+timing.Ahead) && l.life.EndsRefill(l.lifeFacts()) && l.canPropose() {
 		p := l.begin()
 		p.Pairing = proto.CloneOf(l.tip.pairing)
 		p.Pairing.Phase, p.Pairing.ShadowTo = shardpb.Phase_PHASE_OPEN, int64(l.tip.closed)

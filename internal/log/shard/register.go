@@ -81,6 +81,9 @@ func (s *Shard) relayBack(answer *shardpb.Outcome) {
 // amend carries the petitions out in an entry, and answers once that is committed. A policy
 // with a head start is answered only at its commit time, since the 2 s in which it must bind run from the answer.
 func (l *leader) amend(p *proposal) {
+	if l.dormant() {
+		l.petitions = nil // each is asked again, and then refused
+	}
 	at := register.Stamp{Region: l.ledger.region, Commit: event.Millis(p.Closed), Settled: min(l.tip.closed, l.tip.twinClosed)}
 	l.petitions = slices.DeleteFunc(l.petitions, func(w *petition) bool {
 		request := w.order.GetRegister()

@@ -51,8 +51,7 @@ func (h *History) unclashed(t event.Millis) event.Millis {
 
 // release returns how far the twin can do without its log, or zero.
 func (l *leader) release() event.Millis {
-	// Until it has merged the repeats, its position may be past a version that it has not seen.
-	if !l.agreesWithTwin() || int64(l.acked) < l.tip.pairing.RepeatsUntil {
+	if !l.agreesWithTwin() {
 		return 0
 	}
 	return l.history.unclashed(l.acked)
@@ -60,16 +59,12 @@ func (l *leader) release() event.Millis {
 
 // agreesWithTwin reports whether each log is known to hold all that the other has merged of it. Otherwise one's comparison doesn't stand for the other's.
 func (l *leader) agreesWithTwin() bool {
-	p := l.tip.pairing
-	return l.open() && l.linked() && l.confirmed && l.discord == "" && !l.inDoubt(p) &&
-		max(l.forgot, p.Forgot, p.TwinForgot) == shardpb.Loss_LOSS_NONE
+	return l.open() && l.linked() && l.discord == ""
 }
 
 // recordRelease tells the other replicas, if it is the twin that keeps them from trimming.
 func (l *leader) recordRelease(p *proposal) {
-	// The twin has not compared what it passed over until it has merged the repeats.
-	repeated := int64(l.twinReleased) >= l.tip.pairing.RepeatsUntil
-	if l.agreesWithTwin() && repeated && min(int64(l.twinReleased), p.Checkpointed) > p.TwinSaw {
+	if l.agreesWithTwin() && min(int64(l.twinReleased), p.Checkpointed) > p.TwinSaw {
 		p.Released = int64(l.twinReleased)
 	}
 }
@@ -78,7 +73,7 @@ func (l *leader) recordRelease(p *proposal) {
 // make room a little at a time, and there are none from before a restart.
 func (s *Shard) trimReleased() {
 	limit := min(s.ledger.checkpointed-millis(s.TrimSlack), s.ledger.released)
-	if limit <= s.ledger.confirmed() {
+	if limit <= s.ledger.twinSaw {
 		return
 	}
 	index, closed := s.history.lastBy(limit)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -15,16 +17,17 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// A region may start on its disks from before a rebuild, its own or its twin's. To it that is a restart in a cut, so it acknowledges
-// events and caps until it hears the twin. It then takes no more, and gives the twin its register and
-// all the events that were never confirmed, a shipment at a time. Only after that does it count as drained.
+// A refused log may hold acknowledged events and caps that the twin lacks: an operator resumed it on old disks, or it is on disks
+// that were given up and have returned. It gives the twin its register and all the events that were never confirmed, a shipment
+// at a time. Only after that does it count as drained. A log that is to be rebuilt from a refused twin drains in the same way.
 //
 // The twin merges them as that region's, and drops those that it has, so it needs no record of how far this has come.
-// Its position stays where it is: that belongs to the log which replaced this one, and which may return.
+// Its position stays where it is: that belongs to the life which it has recorded, and which may return.
 
-// salvage is a superseded leader's progress in that.
+// salvage is a leader's progress in that.
 type salvage struct {
-	heir            string // the twin's leader; empty unless this log is superseded
+	heir            string // the twin's leader; empty unless the twin could take salvage
+	heirLife        uint64 // another life may lack what this one took
 	salvagedThrough event.Millis
 	salvagedDigest  uint64 // of the register
 
@@ -42,30 +45,53 @@ func supersedes(later, earlier *shardpb.Pairing) bool {
 // lastRebuild returns the commit time at which either region was last rebuilt, or zero.
 func lastRebuild(p *shardpb.Pairing) int64 { return max(p.GetShadowFrom(), p.GetTwinRebuiltAt()) }
 
-func (l *leader) superseded() bool { return l.heir != "" }
+// salvages reports whether the log's events go to the twin in that way.
+func (l *leader) salvages() bool {
+	return l.heir != "" && l.open() && (l.ledger.recovery.GetStage() == recovery.Refused || l.twinRefused() && l.draining())
+}
 
 func (l *leader) noteHeir(node string, g *shardpb.Greeting) {
-	if g.GetSettings() == l.settings && supersedes(g.GetPairing(), l.tip.pairing) {
-		l.heir = node
-	} else {
+	ours, theirs := l.tip.pairing, g.Pairing
+	switch life := g.Recovery.GetLife(); {
+	case life == 0 || theirs.Phase != shardpb.Phase_PHASE_OPEN || !paired(ours, theirs) && !supersedes(theirs, ours):
 		l.salvage = salvage{}
+	case life != l.heirLife:
+		l.salvage = salvage{heir: node, heirLife: life}
+	default:
+		l.heir = node
 	}
 }
 
-// unsalvaged returns the commit time after which the twin may lack our events.
-func (l *leader) unsalvaged() event.Millis {
-	return max(l.salvagedThrough, l.ledger.confirmed(), l.history.Extent().Trimmed)
+// unconfirmed returns the commit time after which the twin may lack our entries. It may have lost some that it once confirmed.
+func (l *leader) unconfirmed() event.Millis {
+	if twin := l.life.Twin(); twin != nil && !l.superseded {
+		return min(l.ledger.twinSaw, event.Millis(twin.Position))
+	}
+	return l.ledger.twinSaw
 }
 
-// salvaged reports whether the twin has all that is committed.
+func (l *leader) unsalvaged() event.Millis {
+	return max(l.salvagedThrough, l.unconfirmed(), l.history.Extent().Trimmed)
+}
+
+// salvaged reports whether the twin has all that is committed. In a drain, the twin must also have answered since that began.
 func (l *leader) salvaged() bool {
-	return l.history.volumeAfter(l.unsalvaged()).weight == 0 && l.pagedAt <= l.unsalvaged() && l.salvagedDigest == l.ledger.register.Digest()
+	return l.history.volumeAfter(l.unsalvaged()).weight == 0 && l.salvagedDigest == l.ledger.register.Digest() &&
+		(!l.draining() || l.salvagedThrough >= max(l.drainFrom, l.pagedAt))
+}
+
+// recordSalvaged lets the replicas know that they may give way to another history: see Crossed.
+func (l *leader) recordSalvaged(p *proposal) {
+	if l.life.Stage() == recovery.Refused && l.tip.pairing.SalvagedThrough == 0 && l.salvages() && l.salvaged() {
+		p.Pairing = proto.CloneOf(cmp.Or(p.Pairing, l.tip.pairing))
+		p.Pairing.SalvagedThrough = int64(l.ledger.closed)
+	}
 }
 
 // offerSalvage repeats the shipment that is on its way, or reads the next.
 func (l *leader) offerSalvage() {
 	switch now := l.env.Uptime(); {
-	case !l.superseded() || l.reading:
+	case !l.salvages() || l.reading:
 	case l.offer != nil && now >= l.offerDue:
 		s := proto.CloneOf(l.offer)
 		s.Greeting, l.offerDue = l.greeting(), now+timing.Failover
@@ -82,8 +108,8 @@ func (l *leader) readSalvage() {
 		s.Register = l.ledger.register.Records()
 	}
 	l.reading = true
-	l.env.Go(func() { l.history.fill(s, from, nil) }, func() {
-		if l.reading = false; l.active() && l.superseded() {
+	l.env.Go(func() { l.history.fill(s, from) }, func() {
+		if l.reading = false; l.active() && l.salvages() {
 			l.offer, l.offerDigest, l.offerDue = s, digest, 0
 			l.offerSalvage()
 		}
@@ -98,7 +124,7 @@ func (l *leader) onSalvaged(r *shardpb.Receipt) {
 	}
 }
 
-// salvaging is the shipment of a superseded log that is in the inbox.
+// salvaging is the shipment of salvage that is in the inbox.
 type salvaging struct {
 	from    actor.Addr
 	id      uint64
@@ -106,18 +132,19 @@ type salvaging struct {
 	leftOut uint64
 }
 
-// takeSalvage puts a superseded log's shipment in the inbox, unless another is there, or it is from this log's future.
+// takeSalvage puts a shipment of salvage in the inbox, unless another is there, or it is from this log's future.
 func (l *leader) takeSalvage(from actor.Addr, s *shardpb.Shipment) {
 	early := func(e *shardpb.Shipped) bool { return event.Millis(e.Closed)-l.tip.closed > timing.Ahead }
-	if s.Greeting.GetSettings() != l.settings || !supersedes(l.tip.pairing, s.Greeting.GetPairing()) ||
-		l.salvaging != nil || !wellFormed(s) || slices.ContainsFunc(s.Entries, early) {
+	theirs := s.Greeting.GetPairing()
+	related := l.open() && paired(l.tip.pairing, theirs) || supersedes(l.tip.pairing, theirs)
+	if s.Greeting.GetSettings() != l.settings || !related || l.salvaging != nil || !wellFormed(s) || slices.ContainsFunc(s.Entries, early) {
 		return
 	}
 	l.draft = l.draft.Merge(s.Register)
-	// Whatever it acknowledged since the log that replaced it was last heard is younger than this.
-	ours := &memory{oldest: l.received - millis(l.Cluster.MaxAge) - 2*ageSlack}
+	// Whatever it acknowledged since the recorded life was last heard is younger than this.
+	ours := &memory{oldest: l.received - millis(l.Cluster.MaxAge) - 2*ageSlack, spared: spared(l.tip.pairing)}
 	for _, e := range append(slices.Clip(s.Entries), new(shardpb.Shipped)) {
-		e = &shardpb.Shipped{Closed: int64(l.received), Spans: ours.known(e.Spans), Reshipped: ours.known(e.Reshipped), Steps: pagesOf(e.Steps), Salvaged: true}
+		e = &shardpb.Shipped{Closed: int64(l.received), Spans: ours.known(e.Spans), Steps: pagesOf(e.Steps), Salvaged: true}
 		l.queue, l.queuedBytes, l.salvaging = append(l.queue, e), l.queuedBytes+sizeOf(e), &salvaging{from, s.Salvage, e, ours.leftOut}
 	}
 }
@@ -150,7 +177,9 @@ func appendRuns(spans []byte, s *event.Span, events []event.Event, verdicts []de
 // mergedSalvage follows the merge of one of that shipment's entries.
 func (l *leader) mergedSalvage(p *proposal, theirs *shardpb.Shipped, merged *shardpb.Merged) {
 	merged.Closed = 0 // or a range that stands at the twin's position would pass over it
-	p.salvaged = p.salvaged || len(merged.Fresh)+len(merged.Echoes)+len(merged.Steps) > 0
+	if len(merged.Fresh)+len(merged.Echoes)+len(merged.Steps) > 0 {
+		l.life.OutdateTwin()
+	}
 	if s := l.salvaging; theirs == s.end {
 		l.salvaging = nil
 		p.after = append(p.after, func() {

@@ -111,7 +111,7 @@ func TestALateGreetingFromAnEarlierRebuildIsNotAdopted(t *testing.T) {
 		defer func() { w.cut = false }()
 		for range timing.Failover / timing.Heartbeat {
 			l := w.leader(east)
-			l.greeted(greeting)
+			l.greeted(names[0], greeting)
 			w.Tell(l.env.Self(), &shardpb.Order{Id: id, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}})
 			w.Run(timing.Heartbeat)
 		}

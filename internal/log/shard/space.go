@@ -42,7 +42,7 @@ func (s *Shard) checkDisk() {
 
 // leftForCopies keeps a log that waits for checkpoints from taking the room that they wait for.
 func (s *Shard) leftForCopies() int64 {
-	if s.Awaited == nil || s.ledger.checkpointed > s.ledger.confirmed() {
+	if s.Awaited == nil || s.ledger.checkpointed > s.ledger.twinSaw {
 		return 0
 	}
 	return s.Awaited()
@@ -69,7 +69,7 @@ func (s *Shard) trim() {
 		}
 		s.marks = append(s.marks, mark{s.group.TrimPoint(), s.ledger.snapshot()})
 	}
-	limit := min(s.ledger.checkpointed-millis(s.TrimSlack), s.ledger.confirmed())
+	limit := min(s.ledger.checkpointed-millis(s.TrimSlack), s.ledger.twinSaw)
 	for len(s.marks) > 1 && event.Millis(s.marks[1].ledger.Closed) <= limit {
 		s.marks = s.marks[1:]
 	}

@@ -14,11 +14,11 @@ import (
 
 // The entries that an override gave up return if the disk that went on is lost, however much later. Their events may have been
 // resent meanwhile, and only the twin's identities can tell which. So the twin spares those of that stretch of
-// event time from being forgotten, until the log is on three disks again and has logged again what it must.
+// event time from being forgotten, until the log is admitted and on three disks again.
 
 // wholeAt returns the commit time of a log from which no one lost disk can bring back another history, or zero.
 func (l *leader) wholeAt() event.Millis {
-	if l.ledger.pairing.GetEra() == 0 || l.inDoubt(l.ledger.pairing) || l.group.VoterNodes() < plan.Copies {
+	if !l.Admitted() || l.group.VoterNodes() < plan.Copies {
 		return 0
 	}
 	return l.ledger.closed

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/wire"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -41,44 +42,54 @@ func (l *leader) keepDraining() {
 }
 
 func (l *leader) drained() bool {
-	if l.superseded() {
-		return l.waiting.bytes == 0 && len(l.petitions) == 0 && l.leftOut == 0 && l.handedBack() && l.salvaged() && l.draft.Digest() == l.salvagedDigest &&
-			!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(ownSpans(p.Entry))+len(p.Steps) > 0 })
+	holdsMore := func(p *proposal) bool { return len(p.Accepted)+len(p.Steps) > 0 }
+	if !l.draining() || l.env.Uptime() < l.twinDrainsUntil || !l.handedBack() || l.waiting.bytes > 0 || slices.ContainsFunc(l.proposed, holdsMore) {
+		return false
 	}
-	return l.draining() && l.env.Uptime() >= l.twinDrainsUntil && l.acked >= l.drainFrom && !l.inDoubt(l.ledger.pairing) &&
-		l.handedBack() && l.waiting.bytes == 0 && l.history.acceptedAfter(l.acked) == 0 &&
-		!slices.ContainsFunc(l.proposed, func(p *proposal) bool { return len(ownSpans(p.Entry))+len(p.Steps) > 0 })
+	if l.salvages() {
+		return l.salvaged() && len(l.petitions) == 0 && l.leftOut == 0 && l.draft.Digest() == l.salvagedDigest
+	}
+	return l.linked() && l.acked >= l.drainFrom && l.history.acceptedAfter(l.acked) == 0
+}
+
+// twinKeepsUp reports whether a drain could end soon.
+func (l *leader) twinKeepsUp() bool {
+	if l.life.Stage() == recovery.Refused || l.twinRefused() {
+		return l.heir != "" && l.env.Uptime()-l.heardAt < timing.Failover
+	}
+	return l.twinMerges() && l.ledger.closed-l.acked <= timing.Backlog
 }
 
 // prepareRebuild carries out an order to drain or to start over.
 func (l *leader) prepareRebuild(msg *shardpb.Order) (done bool, refused string) {
 	switch {
-	case l.shadowing() && l.stranded: // it has gone back into a rebuild that can't end, and has nothing to drain
+	case !l.open() && l.stranded(): // it has gone back into a rebuild that can't end, and has nothing to drain
 		if msg.GetStartOver() && l.canPropose() {
 			l.startOver()
 		}
 		return msg.GetDrain(), ""
 	case !l.open():
 		return l.ledger.pairing.GetPhase() != shardpb.Phase_PHASE_OPEN, ""
-	case l.discord == disowned && !l.superseded():
+	case l.discord == disowned && !l.superseded:
 		return false, "the other region knows a later life of this one; stop all its nodes, and start them on empty disks"
 	case l.env.Uptime() < l.twinDrainsUntil:
 		return false, "the other region is about to be rebuilt too, and only one can be"
 	case l.aheadBy() > 0:
 		return false, "its time is ahead of the clocks, which takes empty disks to cure; see 'twinsurge status' first"
-	case !l.superseded() && (!l.twinMerges() || l.ledger.closed-l.acked > timing.Backlog):
+	case l.life.Stage() == recovery.Dormant && !l.twinRefused():
+		return false, l.whyDormant()
+	case !l.twinKeepsUp():
 		return false, "the other region must first catch up with this one; see its status"
 	case len(l.group.Status().Voters) < plan.Copies:
 		return false, "a rebuild ends only once it is on three disks; start or add nodes first"
-	case msg.GetDrain() && !l.handedBack():
-		if l.superseded() { // it must stop publishing first
+	case msg.GetDrain():
+		if !l.exchanging() || l.handedBack() { // a log whose own prices are recalled must stop publishing first
 			l.keepDraining()
 		}
-		l.recall()
-		return false, l.handbackAwaits()
-	case msg.GetDrain():
-		l.keepDraining()
-		return l.drained(), ""
+		if !l.handedBack() {
+			l.recall()
+		}
+		return l.drained(), l.handbackAwaits()
 	case !l.drained():
 		return false, "it has events that the other region lacks"
 	case l.canPropose():
@@ -93,10 +104,10 @@ func (l *leader) startOver() {
 	next := &shardpb.Pairing{Incarnation: l.env.Rand().Uint64() | 1, TwinIncarnation: l.tip.pairing.TwinIncarnation, OverrideEra: l.tip.pairing.OverrideEra, AwaitsRefill: true}
 	l.inbox, l.outbox, l.drain = inbox{}, outbox{reading: l.reading}, drain{}
 	l.fence.offers, l.salvage, l.handback = nil, salvage{}, handback{}
-	l.contested = 0
 	l.reconciler.forget()
-	l.theirs, l.stranded, l.forgot, l.trimmable, l.judge = nil, false, 0, 0, l.newJudge(nil)
-	l.propose(&proposal{Entry: &shardpb.Entry{Pairing: next, Pricing: l.unmuted}})
+	l.theirs, l.lostPrices, l.trimmable, l.judge = nil, false, 0, l.newJudge(nil)
+	l.life.StartOver()
+	l.propose(&proposal{Entry: &shardpb.Entry{Pairing: next}})
 }
 
 // startsOver reports whether an entry ends the incarnation that f is in.

@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"fmt"
+
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
 
@@ -38,6 +41,8 @@ func (s *Shard) publishStatus() {
 	status.CapsInForce = uint32(l.register.InForce(l.closed))
 	l.describeFindings(status)
 	s.describeTime(status)
+	status.Life = fmt.Sprintf("%016x", l.recovery.GetLife())
+	status.Resumed = l.recovery.GetStage() == recovery.Resumed
 	status.Pairing = phaseNames[l.pairing.GetPhase()]
 	status.PricingMuted = !s.unmuted && l.pairing.GetPhase() == shardpb.Phase_PHASE_OPEN
 	if group.Voter {

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -105,21 +104,18 @@ func (f *fence) claimedSince(t event.Millis) bool {
 
 // twinSteps returns a twin's entry's steps as this log is to keep them. saw is how far the twin had
 // merged this log before that entry; our zone table reaches it no later than the entry at zonesAt does.
-// A step from before the entry is a copy, which was made in a cut: see stepsagain.go.
 func (f *fence) twinSteps(theirs *shardpb.Shipped, saw event.Millis) []*leasepb.Step {
 	var overruled *leasepb.Zones
-	if len(theirs.Steps) > 0 && (saw < f.zonesAt || commitOf(theirs.Steps[0], theirs) < theirs.Closed) {
+	if len(theirs.Steps) > 0 && saw < f.zonesAt {
 		overruled = f.leases.OwnZones()
 	}
 	steps := make([]*leasepb.Step, len(theirs.Steps))
 	for i, s := range theirs.Steps {
 		steps[i] = &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body, Returned: s.Returned,
-			Region: uint32(f.ledger.region.Twin()), CommitMs: commitOf(s, theirs), Overruled: overruled}
+			Region: uint32(f.ledger.region.Twin()), CommitMs: theirs.Closed, Overruled: overruled}
 	}
 	return steps
 }
-
-func commitOf(s *leasepb.Step, in *shardpb.Shipped) int64 { return cmp.Or(s.CommitMs, in.Closed) }
 
 // stepsToShip returns an entry's own steps as the twin needs them.
 func stepsToShip(e *shardpb.Entry) []*leasepb.Step {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -29,12 +28,11 @@ type study struct {
 // twinSpan is a span of the twin's. Its events and verdicts are nil if it meets nothing here.
 type twinSpan struct {
 	event.Span
-	key       dedupe.Key
-	reshipped bool
+	key dedupe.Key
 
 	events []event.Event
-	// The verdicts by what the twin has shipped before, or nil. It ships an event again if it
-	// lost the end of its log, when a replica was abandoned, and then took the resend for new.
+	// The verdicts by what the twin has shipped before, or nil. A refused log's
+	// salvage repeats the events that crossed unconfirmed, and any resends that it took for new.
 	repeated []dedupe.Verdict
 	// The verdicts by what we accepted.
 	contested []dedupe.Verdict
@@ -52,13 +50,11 @@ type match struct {
 
 func newStudy(theirs *shardpb.Shipped) (*study, error) {
 	st := &study{theirs: theirs}
-	list := func(spans []byte, reshipped bool) error {
-		return eachSpan(spans, func(s *event.Span) error {
-			st.spans = append(st.spans, twinSpan{Span: *s, key: dedupe.KeyOf(s.Source, s.FirstSeq), reshipped: reshipped})
-			return nil
-		})
-	}
-	return st, errors.Join(list(theirs.Spans, false), list(theirs.Reshipped, true))
+	err := eachSpan(theirs.Spans, func(s *event.Span) error {
+		st.spans = append(st.spans, twinSpan{Span: *s, key: dedupe.KeyOf(s.Source, s.FirstSeq)})
+		return nil
+	})
+	return st, err
 }
 
 // prepare studies the twin's next entry for as long as this step allows, and reports whether it can be merged.
@@ -104,26 +100,17 @@ func compareMatches(a, b match) int {
 func (rc *reconciler) fromTwin(r dedupe.Record) bool { return r.Region != rc.ledger.region }
 
 func (rc *reconciler) lookUp(s *twinSpan, known event.Millis) {
-	if s.reshipped { // the twin accepted it before it knew any
-		known = 0
-	}
 	before := rc.ledger.dedupe.Work()
 	overlaps := rc.ledger.dedupe.Overlaps(s.key, &s.Span)
 	rc.work -= rc.ledger.dedupe.Work() - before
 	overlaps = slices.DeleteFunc(overlaps, func(r dedupe.Record) bool { return !rc.fromTwin(r) && r.Stamp <= known })
-	again := s.reshipped && rc.study.lookedUp().meets(&s.Span) // no other kind can repeat a span of its own entry
-	if len(overlaps) == 0 && !again {
+	if len(overlaps) == 0 {
 		return
 	}
 	s.events, _ = event.DecodeBlock(nil, s.Block)
 	s.contested, rc.work = make([]dedupe.Verdict, s.Count), rc.work-s.Count
-	if again || slices.ContainsFunc(overlaps, rc.fromTwin) {
+	if slices.ContainsFunc(overlaps, rc.fromTwin) {
 		s.repeated = make([]dedupe.Verdict, s.Count)
-	}
-	for i := 0; again && i < s.Count; i++ {
-		if rc.study.index.hasAny(s.Source, s.FirstSeq+uint64(i), 1) {
-			s.repeated[i] = dedupe.Duplicate
-		}
 	}
 	for _, r := range overlaps {
 		rc.study.todo, s.latest = append(rc.study.todo, match{r, s}), max(s.latest, r.Stamp)
@@ -153,7 +140,7 @@ func (rc *reconciler) noteProposed(e *shardpb.Entry) {
 		return
 	}
 	studied := rc.study.lookedUp()
-	_ = eachSpan(ownSpans(e), func(s *event.Span) error {
+	_ = eachSpan(e.Accepted, func(s *event.Span) error {
 		if studied.meets(s) {
 			rc.study = nil
 		}

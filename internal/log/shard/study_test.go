@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -215,20 +214,6 @@ func TestAStudyStartsOverIfItsEventsAreTakenWhileItIsHeldUp(t *testing.T) {
 	}
 	w.settle()
 	w.wantEachOnce(60)
-}
-
-func TestAnEntryThatShipsAnEventTwiceCountsItOnce(t *testing.T) {
-	w := newTwins(t, 1)
-	w.cut = true
-	w.Run(time.Second)
-	l, first, again := w.leader(east), span("s", 0, 10), span("s", 5, 15)
-	theirs := &shardpb.Shipped{Closed: int64(l.received + 1), Spans: appendSpan(nil, &first), Reshipped: appendSpan(appendSpan(nil, &again), &again)}
-	l.enqueue(&shardpb.Shipment{After: int64(l.received), Through: theirs.Closed, Entries: []*shardpb.Shipped{theirs}})
-	w.Run(time.Second)
-	counts := w.recount(east, 0)
-	if len(counts) != 15 || slices.ContainsFunc(slices.Collect(maps.Values(counts)), func(c taken) bool { return c != taken{west: 1} }) {
-		t.Fatalf("the east counts %v", counts)
-	}
 }
 
 // Senders repeat overlapping batches to both regions at once, while the link flaps and leaders die.

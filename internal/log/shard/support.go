@@ -77,6 +77,5 @@ func (l *leader) describeSupport(status *apiv1.ShardStatus) {
 	if now, table := l.env.Uptime(), l.ledger.ownership; l.open() {
 		status.Witness, status.BorrowedZones = l.support.State(table, now), table.Borrowed()
 		status.Unsupported = l.support.Left(table, now) == 0
-		status.WentBack = !l.unmuted && l.wentBack()
 	}
 }

@@ -23,9 +23,6 @@ type twinTerms struct {
 	outage, unguarded bool
 }
 
-// dormant is a placeholder until logs have lives.
-func (l *leader) dormant() bool { return false }
-
 // afterOutage reports whether the log has been down since it was last level with its twin, which may then have taken over.
 func (l *leader) afterOutage() bool { return l.dormant() || !l.unmuted || l.fence.leases.AfterOutage() }
 
@@ -41,7 +38,7 @@ func (l *leader) offerTerms(g *shardpb.Greeting) {
 	g.Terms = &leasepb.Terms{Ceiling: uint32(max(table.Top(), table.Proposed())), Floor: uint32(table.Floor()),
 		Dormant: l.dormant(), Outage: l.afterOutage(), Bound: !table.Exempt()}
 	g.ZonesDigest = table.ZonesDigest()
-	g.ZonesAt = int64(l.zonesAt())
+	g.ZonesAt = int64(l.fence.zonesAt)
 	if g.ZonesDigest != l.theirZones {
 		g.Zones = table.Zones()
 	}
@@ -71,7 +68,7 @@ func (l *leader) hearTerms(g *shardpb.Greeting) {
 		return
 	}
 	if l.support.TwinAsked(g.Ask, l.env.Uptime()); l.showsZones(g) {
-		l.answered = l.answered || g.Echo == l.nonce && l.twinHasSaid
+		l.answered = l.answered || g.Echo == l.nonce
 		l.support.TwinAnswered(g.Answer)
 	}
 }

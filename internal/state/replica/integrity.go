@@ -64,8 +64,7 @@ func (r *running) vouch(here event.Region, mayLack func(feed.Integrity) bool) Wa
 	}
 	w := r.reached(here)
 	w[here] = min(w[here], r.vouched())
-	for s, log := range r.integrity {
-		w[here.Twin()] = min(w[here.Twin()], log.TwinWatermark(r.at[s].TwinClosed))
+	for _, log := range r.integrity {
 		if mayLack(log) {
 			w[here] = min(w[here], max(log.IntactThrough, 1)) // zero is for a log that has yet to begin
 			w[here.Twin()] = min(w[here.Twin()], max(log.TwinIntactThrough, 1))

@@ -424,8 +424,6 @@ type Integrity struct {
 	Agreed            int64                  `protobuf:"varint,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	TwinIntactThrough int64                  `protobuf:"varint,7,opt,name=twin_intact_through,json=twinIntactThrough,proto3" json:"twin_intact_through,omitempty"`
 	Vouched           int64                  `protobuf:"varint,20,opt,name=vouched,proto3" json:"vouched,omitempty"`
-	OwedAfter         int64                  `protobuf:"varint,40,opt,name=owed_after,json=owedAfter,proto3" json:"owed_after,omitempty"`
-	OwedUntil         int64                  `protobuf:"varint,41,opt,name=owed_until,json=owedUntil,proto3" json:"owed_until,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -533,20 +531,6 @@ func (x *Integrity) GetTwinIntactThrough() int64 {
 func (x *Integrity) GetVouched() int64 {
 	if x != nil {
 		return x.Vouched
-	}
-	return 0
-}
-
-func (x *Integrity) GetOwedAfter() int64 {
-	if x != nil {
-		return x.OwedAfter
-	}
-	return 0
-}
-
-func (x *Integrity) GetOwedUntil() int64 {
-	if x != nil {
-		return x.OwedUntil
 	}
 	return 0
 }
@@ -1030,7 +1014,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\arepeats\x18\f \x03(\v2\x17.twinsurge.feed.RepeatsR\arepeats\x127\n" +
 	"\tintegrity\x18\x15 \x01(\v2\x19.twinsurge.feed.IntegrityR\tintegrity\x12\x16\n" +
 	"\x06astray\x18\x16 \x03(\rR\x06astray\x12\x14\n" +
-	"\x05dated\x18\x17 \x01(\bR\x05dated\"\xaa\x03\n" +
+	"\x05dated\x18\x17 \x01(\bR\x05dated\"\xf8\x02\n" +
 	"\tIntegrity\x12%\n" +
 	"\x0eintact_through\x18\x01 \x01(\x03R\rintactThrough\x12 \n" +
 	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\x12!\n" +
@@ -1042,11 +1026,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\battested\x18\x97\x01 \x01(\bR\battested\x12\x16\n" +
 	"\x06agreed\x18\x06 \x01(\x03R\x06agreed\x12.\n" +
 	"\x13twin_intact_through\x18\a \x01(\x03R\x11twinIntactThrough\x12\x18\n" +
-	"\avouched\x18\x14 \x01(\x03R\avouched\x12\x1d\n" +
-	"\n" +
-	"owed_after\x18( \x01(\x03R\towedAfter\x12\x1d\n" +
-	"\n" +
-	"owed_until\x18) \x01(\x03R\towedUntil\"K\n" +
+	"\avouched\x18\x14 \x01(\x03R\avouchedJ\x04\b(\x10)J\x04\b)\x10*\"K\n" +
 	"\aRepeats\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\rR\x06events\x12\x14\n" +

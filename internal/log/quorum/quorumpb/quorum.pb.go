@@ -151,6 +151,8 @@ type Envelope struct {
 	Standing Standing `protobuf:"varint,11,opt,name=standing,proto3,enum=twinsurge.quorum.Standing" json:"standing,omitempty"`
 	// The term that it leads, if any.
 	Leads uint64 `protobuf:"varint,10,opt,name=leads,proto3" json:"leads,omitempty"`
+	// It leads a life that the twin has admitted.
+	Admitted bool `protobuf:"varint,15,opt,name=admitted,proto3" json:"admitted,omitempty"`
 	// With any body but Raft's and a roll call, which pass only between members. An older program neither sends nor heeds it.
 	Ancestry *Ancestry `protobuf:"bytes,30,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -243,6 +245,13 @@ func (x *Envelope) GetLeads() uint64 {
 		return x.Leads
 	}
 	return 0
+}
+
+func (x *Envelope) GetAdmitted() bool {
+	if x != nil {
+		return x.Admitted
+	}
+	return false
 }
 
 func (x *Envelope) GetAncestry() *Ancestry {
@@ -509,8 +518,6 @@ type Ancestry struct {
 	RebuiltAt int64 `protobuf:"varint,3,opt,name=rebuilt_at,json=rebuiltAt,proto3" json:"rebuilt_at,omitempty"`
 	// See Machine.TwinRebuiltAt.
 	TwinRebuiltAt int64 `protobuf:"varint,4,opt,name=twin_rebuilt_at,json=twinRebuiltAt,proto3" json:"twin_rebuilt_at,omitempty"`
-	// The receiver's node has a vote in the sender's roster.
-	ReceiverVotes bool `protobuf:"varint,5,opt,name=receiver_votes,json=receiverVotes,proto3" json:"receiver_votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,13 +578,6 @@ func (x *Ancestry) GetTwinRebuiltAt() int64 {
 		return x.TwinRebuiltAt
 	}
 	return 0
-}
-
-func (x *Ancestry) GetReceiverVotes() bool {
-	if x != nil {
-		return x.ReceiverVotes
-	}
-	return false
 }
 
 type TermStart struct {
@@ -1152,7 +1152,7 @@ var File_twinsurge_quorum_quorum_proto protoreflect.FileDescriptor
 
 const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xe8\x04\n" +
+	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\x84\x05\n" +
 	"\bEnvelope\x123\n" +
 	"\alineage\x18\x01 \x01(\v2\x19.twinsurge.quorum.LineageR\alineage\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
@@ -1161,7 +1161,8 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tuptime_ms\x18\t \x01(\x03R\buptimeMs\x126\n" +
 	"\bstanding\x18\v \x01(\x0e2\x1a.twinsurge.quorum.StandingR\bstanding\x12\x14\n" +
 	"\x05leads\x18\n" +
-	" \x01(\x04R\x05leads\x126\n" +
+	" \x01(\x04R\x05leads\x12\x1a\n" +
+	"\badmitted\x18\x0f \x01(\bR\badmitted\x126\n" +
 	"\bancestry\x18\x1e \x01(\v2\x1a.twinsurge.quorum.AncestryR\bancestry\x12\x14\n" +
 	"\x04raft\x18\x04 \x01(\fH\x00R\x04raft\x12/\n" +
 	"\x05hello\x18\x05 \x01(\v2\x17.twinsurge.quorum.HelloH\x00R\x05hello\x12;\n" +
@@ -1181,14 +1182,13 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tfork_term\x18\x03 \x01(\x04R\bforkTerm\x12\x1d\n" +
 	"\n" +
 	"fork_index\x18\x04 \x01(\x04R\tforkIndex\x12\x16\n" +
-	"\x06parent\x18\x05 \x01(\x04R\x06parent\"\xc7\x01\n" +
+	"\x06parent\x18\x05 \x01(\x04R\x06parent\"\xa6\x01\n" +
 	"\bAncestry\x123\n" +
 	"\x06starts\x18\x01 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1d\n" +
 	"\n" +
 	"rebuilt_at\x18\x03 \x01(\x03R\trebuiltAt\x12&\n" +
-	"\x0ftwin_rebuilt_at\x18\x04 \x01(\x03R\rtwinRebuiltAt\x12%\n" +
-	"\x0ereceiver_votes\x18\x05 \x01(\bR\rreceiverVotes\"5\n" +
+	"\x0ftwin_rebuilt_at\x18\x04 \x01(\x03R\rtwinRebuiltAtJ\x04\b\x05\x10\x06\"5\n" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x17\n" +

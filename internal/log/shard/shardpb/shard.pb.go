@@ -8,6 +8,7 @@ package shardpb
 
 import (
 	digestpb "github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
+	recoverypb "github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	witnesspb "github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	registerpb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
@@ -147,8 +148,10 @@ type Entry struct {
 	// Every range has checkpoints on three disks at or past this commit time.
 	Checkpointed int64 `protobuf:"varint,6,opt,name=checkpointed,proto3" json:"checkpointed,omitempty"`
 	// Set when it changes.
-	Pairing   *Pairing        `protobuf:"bytes,7,opt,name=pairing,proto3" json:"pairing,omitempty"`
-	Ownership *leasepb.Change `protobuf:"bytes,8,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	Pairing *Pairing `protobuf:"bytes,7,opt,name=pairing,proto3" json:"pairing,omitempty"`
+	// Set when it changes.
+	Recovery  *recoverypb.State `protobuf:"bytes,14,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Ownership *leasepb.Change   `protobuf:"bytes,8,opt,name=ownership,proto3" json:"ownership,omitempty"`
 	// The region may publish: see Shard.unmuted.
 	Pricing   bool   `protobuf:"varint,9,opt,name=pricing,proto3" json:"pricing,omitempty"`
 	Clashes   uint64 `protobuf:"varint,10,opt,name=clashes,proto3" json:"clashes,omitempty"`
@@ -163,10 +166,6 @@ type Entry struct {
 	Register *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	// What clients were charged since the last entry that said.
 	Charges []*Charge `protobuf:"bytes,25,rep,name=charges,proto3" json:"charges,omitempty"`
-	// Resent spans that this region accepted before an override. They are shipped again, and not counted again.
-	Reshipped []byte `protobuf:"bytes,26,opt,name=reshipped,proto3" json:"reshipped,omitempty"`
-	// Earlier steps of this region's, with the commit times that they are to have in the twin. They are only shipped. From cluster version 3.
-	Copies []*leasepb.Step `protobuf:"bytes,80,rep,name=copies,proto3" json:"copies,omitempty"`
 	// How far before closed the region's own watermark must stay. From cluster version 3.
 	Unvouched int64 `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	// What has joined that sample since the last entry that said.
@@ -258,6 +257,13 @@ func (x *Entry) GetPairing() *Pairing {
 	return nil
 }
 
+func (x *Entry) GetRecovery() *recoverypb.State {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 func (x *Entry) GetOwnership() *leasepb.Change {
 	if x != nil {
 		return x.Ownership
@@ -317,20 +323,6 @@ func (x *Entry) GetRegister() *registerpb.Records {
 func (x *Entry) GetCharges() []*Charge {
 	if x != nil {
 		return x.Charges
-	}
-	return nil
-}
-
-func (x *Entry) GetReshipped() []byte {
-	if x != nil {
-		return x.Reshipped
-	}
-	return nil
-}
-
-func (x *Entry) GetCopies() []*leasepb.Step {
-	if x != nil {
-		return x.Copies
 	}
 	return nil
 }
@@ -742,7 +734,7 @@ func (x *Holdings) GetAmounts() []int64 {
 // One entry of the twin's, split by whether we had accepted the same events.
 type Merged struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero if it is from a log that a rebuild has replaced.
+	// Zero if it came as salvage.
 	Closed int64 `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
 	// A span of which we had accepted only some events is whole in here, with those marked as echoes in its block.
 	Fresh  []byte          `protobuf:"bytes,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
@@ -843,42 +835,12 @@ type Pairing struct {
 	IntactThrough int64 `protobuf:"varint,20,opt,name=intact_through,json=intactThrough,proto3" json:"intact_through,omitempty"`
 	// The twin had merged none of that by this commit time of its own.
 	TwinIntactThrough int64 `protobuf:"varint,23,opt,name=twin_intact_through,json=twinIntactThrough,proto3" json:"twin_intact_through,omitempty"`
-	// The twin has yet to say whether it holds entries that the latest override lost.
-	Unconfirmed bool `protobuf:"varint,21,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The region leaves pricing to its twin, which has events that this log has lost, and is heard.
 	Abstains bool `protobuf:"varint,22,opt,name=abstains,proto3" json:"abstains,omitempty"`
-	// The twin has yet to say whether it holds events that the log has lost unawares, while all its replicas were down.
-	Unheard bool `protobuf:"varint,50,opt,name=unheard,proto3" json:"unheard,omitempty"`
-	// With unheard: the log has run for as long as prices are kept, so any that it had lost have expired.
-	Outlived bool `protobuf:"varint,150,opt,name=outlived,proto3" json:"outlived,omitempty"`
-	// With unheard: an operator has stated since the last restart that the disks are the latest.
-	Attested bool `protobuf:"varint,151,opt,name=attested,proto3" json:"attested,omitempty"`
-	// The rest is from cluster version 3; see shard/doubt.go.
-	// The era of the latest unanimous election. Only at one of those can a log's history change.
-	Era uint64 `protobuf:"varint,30,opt,name=era,proto3" json:"era,omitempty"`
-	// Unless zero, the twin may have passed over entries after doubt_after. doubt_since is the first commit time of that doubt.
-	DoubtAfter int64 `protobuf:"varint,31,opt,name=doubt_after,json=doubtAfter,proto3" json:"doubt_after,omitempty"`
-	DoubtSince int64 `protobuf:"varint,32,opt,name=doubt_since,json=doubtSince,proto3" json:"doubt_since,omitempty"`
-	// The twin's position when the last doubt was settled.
-	SettledAt int64 `protobuf:"varint,33,opt,name=settled_at,json=settledAt,proto3" json:"settled_at,omitempty"`
-	// The last entry in which events were logged again for that; and the twin's, as last heard.
-	RepeatsUntil     int64 `protobuf:"varint,34,opt,name=repeats_until,json=repeatsUntil,proto3" json:"repeats_until,omitempty"`
-	TwinRepeatsUntil int64 `protobuf:"varint,35,opt,name=twin_repeats_until,json=twinRepeatsUntil,proto3" json:"twin_repeats_until,omitempty"`
-	// Unless zero, what is logged again was first committed after this time.
-	RepeatsAfter int64 `protobuf:"varint,80,opt,name=repeats_after,json=repeatsAfter,proto3" json:"repeats_after,omitempty"`
-	// The twin's repeats_after and repeats_until. Its commit times between the two are no watermark.
-	TwinOwes *Stretch `protobuf:"bytes,81,opt,name=twin_owes,json=twinOwes,proto3" json:"twin_owes,omitempty"`
-	// Commit times at which abandoned replicas were running too, so that a range's position may be in their log. From cluster version 3.
-	Contested *Stretch `protobuf:"bytes,160,opt,name=contested,proto3" json:"contested,omitempty"`
-	// The side of an override from which the twin's log was last received, without the position. From cluster version 3.
-	TwinSide *Along `protobuf:"bytes,161,opt,name=twin_side,json=twinSide,proto3" json:"twin_side,omitempty"`
-	// Set once the twin has passed over steps: see shard/stepsagain.go.
-	Copied *Copied `protobuf:"bytes,82,opt,name=copied,proto3" json:"copied,omitempty"`
-	// The eras of the latest doubt that have steps, and those that the twin was heard to have settled. A greeting may leave them out.
-	DoubtEras   []*Era `protobuf:"bytes,83,rep,name=doubt_eras,json=doubtEras,proto3" json:"doubt_eras,omitempty"`
-	TwinSettled []*Era `protobuf:"bytes,84,rep,name=twin_settled,json=twinSettled,proto3" json:"twin_settled,omitempty"`
 	// How many of this log's events the twin may lack, and can't take for their age: see shard/leftout.go.
 	LeftOut uint64 `protobuf:"varint,85,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// This log is refused, and the twin has taken its events and caps up to this commit time: see shard/salvage.go.
+	SalvagedThrough int64 `protobuf:"varint,86,opt,name=salvaged_through,json=salvagedThrough,proto3" json:"salvaged_through,omitempty"`
 	// Identities of events at these times are not forgotten, since the twin was overridden: see shard/spared.go.
 	Spared []*Stretch `protobuf:"bytes,51,rep,name=spared,proto3" json:"spared,omitempty"`
 	// The log has started over, or has been refused. Its data is the twin's, so it founds nothing with one that is empty too.
@@ -1021,13 +983,6 @@ func (x *Pairing) GetTwinIntactThrough() int64 {
 	return 0
 }
 
-func (x *Pairing) GetUnconfirmed() bool {
-	if x != nil {
-		return x.Unconfirmed
-	}
-	return false
-}
-
 func (x *Pairing) GetAbstains() bool {
 	if x != nil {
 		return x.Abstains
@@ -1035,121 +990,16 @@ func (x *Pairing) GetAbstains() bool {
 	return false
 }
 
-func (x *Pairing) GetUnheard() bool {
-	if x != nil {
-		return x.Unheard
-	}
-	return false
-}
-
-func (x *Pairing) GetOutlived() bool {
-	if x != nil {
-		return x.Outlived
-	}
-	return false
-}
-
-func (x *Pairing) GetAttested() bool {
-	if x != nil {
-		return x.Attested
-	}
-	return false
-}
-
-func (x *Pairing) GetEra() uint64 {
-	if x != nil {
-		return x.Era
-	}
-	return 0
-}
-
-func (x *Pairing) GetDoubtAfter() int64 {
-	if x != nil {
-		return x.DoubtAfter
-	}
-	return 0
-}
-
-func (x *Pairing) GetDoubtSince() int64 {
-	if x != nil {
-		return x.DoubtSince
-	}
-	return 0
-}
-
-func (x *Pairing) GetSettledAt() int64 {
-	if x != nil {
-		return x.SettledAt
-	}
-	return 0
-}
-
-func (x *Pairing) GetRepeatsUntil() int64 {
-	if x != nil {
-		return x.RepeatsUntil
-	}
-	return 0
-}
-
-func (x *Pairing) GetTwinRepeatsUntil() int64 {
-	if x != nil {
-		return x.TwinRepeatsUntil
-	}
-	return 0
-}
-
-func (x *Pairing) GetRepeatsAfter() int64 {
-	if x != nil {
-		return x.RepeatsAfter
-	}
-	return 0
-}
-
-func (x *Pairing) GetTwinOwes() *Stretch {
-	if x != nil {
-		return x.TwinOwes
-	}
-	return nil
-}
-
-func (x *Pairing) GetContested() *Stretch {
-	if x != nil {
-		return x.Contested
-	}
-	return nil
-}
-
-func (x *Pairing) GetTwinSide() *Along {
-	if x != nil {
-		return x.TwinSide
-	}
-	return nil
-}
-
-func (x *Pairing) GetCopied() *Copied {
-	if x != nil {
-		return x.Copied
-	}
-	return nil
-}
-
-func (x *Pairing) GetDoubtEras() []*Era {
-	if x != nil {
-		return x.DoubtEras
-	}
-	return nil
-}
-
-func (x *Pairing) GetTwinSettled() []*Era {
-	if x != nil {
-		return x.TwinSettled
-	}
-	return nil
-}
-
 func (x *Pairing) GetLeftOut() uint64 {
 	if x != nil {
 		return x.LeftOut
+	}
+	return 0
+}
+
+func (x *Pairing) GetSalvagedThrough() int64 {
+	if x != nil {
+		return x.SalvagedThrough
 	}
 	return 0
 }
@@ -1189,131 +1039,6 @@ func (x *Pairing) GetGivenUp() []*Stretch {
 	return nil
 }
 
-// An era of a doubt. Two histories that both have it share the entries before it.
-type Era struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// Its first commit time in that doubt.
-	Since         int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Era) Reset() {
-	*x = Era{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Era) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Era) ProtoMessage() {}
-
-func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Era.ProtoReflect.Descriptor instead.
-func (*Era) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Era) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Era) GetSince() int64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
-// The entries whose steps are shipped as Entry.copies.
-type Copied struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Commit times, both included.
-	From    int64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Through int64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
-	// The next copy's commit time must be past this.
-	CommitMs      int64 `protobuf:"varint,3,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
-	Done          bool  `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Copied) Reset() {
-	*x = Copied{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Copied) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Copied) ProtoMessage() {}
-
-func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Copied.ProtoReflect.Descriptor instead.
-func (*Copied) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Copied) GetFrom() int64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *Copied) GetThrough() int64 {
-	if x != nil {
-		return x.Through
-	}
-	return 0
-}
-
-func (x *Copied) GetCommitMs() int64 {
-	if x != nil {
-		return x.CommitMs
-	}
-	return 0
-}
-
-func (x *Copied) GetDone() bool {
-	if x != nil {
-		return x.Done
-	}
-	return false
-}
-
 // Event times, both included, unless a field says otherwise.
 type Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1325,7 +1050,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1062,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1075,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Stretch) GetFrom() int64 {
@@ -1372,6 +1097,8 @@ type Greeting struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Settings uint64                 `protobuf:"varint,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	Pairing  *Pairing               `protobuf:"bytes,2,opt,name=pairing,proto3" json:"pairing,omitempty"`
+	// Left out until the sender has committed an entry in its present life.
+	Recovery *recoverypb.Greeting `protobuf:"bytes,14,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// A leader's random number, and the latest one that it heard from the twin.
 	Nonce       uint64 `protobuf:"varint,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Echo        uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
@@ -1393,10 +1120,8 @@ type Greeting struct {
 	// The twin's Pairing.twin_incarnation, as last heard. A new log can only name one that came before it.
 	Succeeds uint64 `protobuf:"varint,21,opt,name=succeeds,proto3" json:"succeeds,omitempty"`
 	// The commit time, if the log has three voters and no doubt of the twin's position. From cluster version 3.
-	WholeAt int64   `protobuf:"varint,50,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"`
-	Limits  *Limits `protobuf:"bytes,60,opt,name=limits,proto3" json:"limits,omitempty"`
-	// Only if the twin has been overridden, and this leader has taken a shipment. From cluster version 3.
-	Along         *Along         `protobuf:"bytes,80,opt,name=along,proto3" json:"along,omitempty"`
+	WholeAt       int64          `protobuf:"varint,50,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"`
+	Limits        *Limits        `protobuf:"bytes,60,opt,name=limits,proto3" json:"limits,omitempty"`
 	Terms         *leasepb.Terms `protobuf:"bytes,90,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1404,7 +1129,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1141,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1154,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Greeting) GetSettings() uint64 {
@@ -1442,6 +1167,13 @@ func (x *Greeting) GetSettings() uint64 {
 func (x *Greeting) GetPairing() *Pairing {
 	if x != nil {
 		return x.Pairing
+	}
+	return nil
+}
+
+func (x *Greeting) GetRecovery() *recoverypb.Greeting {
+	if x != nil {
+		return x.Recovery
 	}
 	return nil
 }
@@ -1544,71 +1276,11 @@ func (x *Greeting) GetLimits() *Limits {
 	return nil
 }
 
-func (x *Greeting) GetAlong() *Along {
-	if x != nil {
-		return x.Along
-	}
-	return nil
-}
-
 func (x *Greeting) GetTerms() *leasepb.Terms {
 	if x != nil {
 		return x.Terms
 	}
 	return nil
-}
-
-// Along says how far the twin's log has been received, and from which side of an override: see shard/sides.go.
-type Along struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Received      int64                  `protobuf:"varint,1,opt,name=received,proto3" json:"received,omitempty"`
-	OverrideEra   uint64                 `protobuf:"varint,2,opt,name=override_era,json=overrideEra,proto3" json:"override_era,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Along) Reset() {
-	*x = Along{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Along) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Along) ProtoMessage() {}
-
-func (x *Along) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Along.ProtoReflect.Descriptor instead.
-func (*Along) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *Along) GetReceived() int64 {
-	if x != nil {
-		return x.Received
-	}
-	return 0
-}
-
-func (x *Along) GetOverrideEra() uint64 {
-	if x != nil {
-		return x.OverrideEra
-	}
-	return 0
 }
 
 // Shipment holds every event that the sender accepted in (after, through].
@@ -1623,24 +1295,19 @@ type Shipment struct {
 	// Asks for a Receipt at once, and carries nothing. Its `after` is how far the sender has sent, or zero if it doesn't say.
 	Probe bool  `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
 	Seed  *Seed `protobuf:"bytes,7,opt,name=seed,proto3" json:"seed,omitempty"`
-	// In a probe: the sender has dropped its events up to here.
-	Trimmed int64 `protobuf:"varint,8,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// How often the sender has gone back. A gap makes the twin refuse all that is on its way, and by this the sender heeds only the first refusal.
 	Rewinds uint32 `protobuf:"varint,9,opt,name=rewinds,proto3" json:"rewinds,omitempty"`
 	// What the twin's register lacks of ours, unless this is a probe, or earlier shipments have carried it.
 	Register *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
-	// Unless zero, this is from a log that a rebuild has replaced, and the number is for its receipt: see shard/salvage.go.
-	// An older program takes nothing from such a log.
-	Salvage uint64 `protobuf:"varint,21,opt,name=salvage,proto3" json:"salvage,omitempty"`
-	// That of the last receipt that the sender heeded.
-	Ticket        uint64 `protobuf:"varint,22,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Unless zero, one of the two logs is refused, and the number is for its receipt: see shard/salvage.go.
+	Salvage       uint64 `protobuf:"varint,21,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1319,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1332,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Shipment) GetGreeting() *Greeting {
@@ -1717,13 +1384,6 @@ func (x *Shipment) GetSeed() *Seed {
 	return nil
 }
 
-func (x *Shipment) GetTrimmed() int64 {
-	if x != nil {
-		return x.Trimmed
-	}
-	return 0
-}
-
 func (x *Shipment) GetRewinds() uint32 {
 	if x != nil {
 		return x.Rewinds
@@ -1745,22 +1405,13 @@ func (x *Shipment) GetSalvage() uint64 {
 	return 0
 }
 
-func (x *Shipment) GetTicket() uint64 {
-	if x != nil {
-		return x.Ticket
-	}
-	return 0
-}
-
 type Shipped struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Closed int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
 	Saw    int64                  `protobuf:"varint,2,opt,name=saw,proto3" json:"saw,omitempty"`
 	Spans  []byte                 `protobuf:"bytes,3,opt,name=spans,proto3" json:"spans,omitempty"`
 	Steps  []*leasepb.Step        `protobuf:"bytes,8,rep,name=steps,proto3" json:"steps,omitempty"`
-	// See Entry.reshipped.
-	Reshipped []byte `protobuf:"bytes,9,opt,name=reshipped,proto3" json:"reshipped,omitempty"`
-	// Set by the receiver, for an entry of a log that a rebuild has replaced.
+	// Set by the receiver, for an entry that came as salvage.
 	Salvaged      bool `protobuf:"varint,10,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1768,7 +1419,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1431,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1444,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shipped) GetClosed() int64 {
@@ -1824,13 +1475,6 @@ func (x *Shipped) GetSteps() []*leasepb.Step {
 	return nil
 }
 
-func (x *Shipped) GetReshipped() []byte {
-	if x != nil {
-		return x.Reshipped
-	}
-	return nil
-}
-
 func (x *Shipped) GetSalvaged() bool {
 	if x != nil {
 		return x.Salvaged
@@ -1853,7 +1497,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1509,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1522,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Seed) GetAfter() int64 {
@@ -1928,9 +1572,6 @@ type Receipt struct {
 	// As in that shipment.
 	Rewinds uint32 `protobuf:"varint,9,opt,name=rewinds,proto3" json:"rewinds,omitempty"`
 	Seeded  int64  `protobuf:"varint,5,opt,name=seeded,proto3" json:"seeded,omitempty"`
-	// The commit times of the last entry with events, and of the last with steps, up to `received`.
-	LastEvents int64 `protobuf:"varint,6,opt,name=last_events,json=lastEvents,proto3" json:"last_events,omitempty"`
-	LastSteps  int64 `protobuf:"varint,8,opt,name=last_steps,json=lastSteps,proto3" json:"last_steps,omitempty"`
 	// How many milliseconds the region's ranges are behind its log.
 	Lag int64 `protobuf:"varint,7,opt,name=lag,proto3" json:"lag,omitempty"`
 	// The shipment with this `salvage` is durable. Such a receipt says nothing else.
@@ -1938,17 +1579,14 @@ type Receipt struct {
 	// How many of that shipment's events were too old to be taken.
 	LeftOut uint64 `protobuf:"varint,80,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// Entries up to here are merged, and have no clash with any that their sender has yet to merge. See shard/release.go.
-	Released int64 `protobuf:"varint,130,opt,name=released,proto3" json:"released,omitempty"`
-	// Shipments with another ticket are refused. It changes with the leader, and with prober, the nonce of the last probe. From cluster version 3.
-	Ticket        uint64 `protobuf:"varint,30,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Prober        uint64 `protobuf:"varint,31,opt,name=prober,proto3" json:"prober,omitempty"`
+	Released      int64 `protobuf:"varint,130,opt,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +1598,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +1611,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Receipt) GetGreeting() *Greeting {
@@ -2018,20 +1656,6 @@ func (x *Receipt) GetSeeded() int64 {
 	return 0
 }
 
-func (x *Receipt) GetLastEvents() int64 {
-	if x != nil {
-		return x.LastEvents
-	}
-	return 0
-}
-
-func (x *Receipt) GetLastSteps() int64 {
-	if x != nil {
-		return x.LastSteps
-	}
-	return 0
-}
-
 func (x *Receipt) GetLag() int64 {
 	if x != nil {
 		return x.Lag
@@ -2060,20 +1684,6 @@ func (x *Receipt) GetReleased() int64 {
 	return 0
 }
 
-func (x *Receipt) GetTicket() uint64 {
-	if x != nil {
-		return x.Ticket
-	}
-	return 0
-}
-
-func (x *Receipt) GetProber() uint64 {
-	if x != nil {
-		return x.Prober
-	}
-	return 0
-}
-
 // Comparison passes a node's samples on to the twin.
 type Comparison struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2085,7 +1695,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +1707,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +1720,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Comparison) GetGreeting() *Greeting {
@@ -2125,130 +1735,6 @@ func (x *Comparison) GetSamples() *digestpb.Samples {
 		return x.Samples
 	}
 	return nil
-}
-
-// Bequest is some of what an abandoned replica may have acknowledged since, for the leader of the log that replaced it. From cluster version 3.
-type Bequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The term in which the receiver's lineage began.
-	Lineage  uint64              `protobuf:"varint,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	Spans    []byte              `protobuf:"bytes,3,opt,name=spans,proto3" json:"spans,omitempty"`
-	Register *registerpb.Records `protobuf:"bytes,4,opt,name=register,proto3" json:"register,omitempty"`
-	// The latest commit time that the sender has found in its log, applied or not.
-	Closed        int64 `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Bequest) Reset() {
-	*x = Bequest{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Bequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Bequest) ProtoMessage() {}
-
-func (x *Bequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
-func (*Bequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *Bequest) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Bequest) GetLineage() uint64 {
-	if x != nil {
-		return x.Lineage
-	}
-	return 0
-}
-
-func (x *Bequest) GetSpans() []byte {
-	if x != nil {
-		return x.Spans
-	}
-	return nil
-}
-
-func (x *Bequest) GetRegister() *registerpb.Records {
-	if x != nil {
-		return x.Register
-	}
-	return nil
-}
-
-func (x *Bequest) GetClosed() int64 {
-	if x != nil {
-		return x.Closed
-	}
-	return 0
-}
-
-// Inherited says that a Bequest is committed.
-type Inherited struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Inherited) Reset() {
-	*x = Inherited{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Inherited) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Inherited) ProtoMessage() {}
-
-func (x *Inherited) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Inherited.ProtoReflect.Descriptor instead.
-func (*Inherited) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Inherited) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
 }
 
 // Detour carries a message from one leader to the other by way of their followers. From cluster version 3.
@@ -2280,7 +1766,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +1778,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +1791,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Detour) GetFrom() string {
@@ -2421,7 +1907,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +1919,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +1932,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Knock) GetBack() bool {
@@ -2499,6 +1985,7 @@ type Ledger struct {
 	TwinSaw           int64                  `protobuf:"varint,3,opt,name=twin_saw,json=twinSaw,proto3" json:"twin_saw,omitempty"`
 	Checkpointed      int64                  `protobuf:"varint,4,opt,name=checkpointed,proto3" json:"checkpointed,omitempty"`
 	Pairing           *Pairing               `protobuf:"bytes,5,opt,name=pairing,proto3" json:"pairing,omitempty"`
+	Recovery          *recoverypb.State      `protobuf:"bytes,14,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Ownership         *leasepb.Table         `protobuf:"bytes,6,opt,name=ownership,proto3" json:"ownership,omitempty"`
 	Clashes           uint64                 `protobuf:"varint,7,opt,name=clashes,proto3" json:"clashes,omitempty"`
 	LastClash         string                 `protobuf:"bytes,8,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
@@ -2517,7 +2004,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2016,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2029,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ledger) GetClosed() int64 {
@@ -2576,6 +2063,13 @@ func (x *Ledger) GetCheckpointed() int64 {
 func (x *Ledger) GetPairing() *Pairing {
 	if x != nil {
 		return x.Pairing
+	}
+	return nil
+}
+
+func (x *Ledger) GetRecovery() *recoverypb.State {
+	if x != nil {
+		return x.Recovery
 	}
 	return nil
 }
@@ -2683,15 +2177,17 @@ type Order struct {
 	Planned []string `protobuf:"bytes,7,rep,name=planned,proto3" json:"planned,omitempty"`
 	// A zone term that a takeover must go beyond. A log that has been down needs one, if only zero.
 	AfterTerm *uint32 `protobuf:"varint,10,opt,name=after_term,json=afterTerm,proto3,oneof" json:"after_term,omitempty"`
-	// With resume_pricing: see Pairing.attested. From cluster version 3.
-	LatestDisks   bool `protobuf:"varint,11,opt,name=latest_disks,json=latestDisks,proto3" json:"latest_disks,omitempty"`
+	// With resume_pricing: see recovery.State.latest_disks.
+	LatestDisks bool `protobuf:"varint,11,opt,name=latest_disks,json=latestDisks,proto3" json:"latest_disks,omitempty"`
+	// Some log has yet to answer this order, and may refuse it. Until then, it opens no dormant log.
+	Tentative     bool `protobuf:"varint,12,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2199,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2212,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2826,6 +2322,13 @@ func (x *Order) GetLatestDisks() bool {
 	return false
 }
 
+func (x *Order) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
+	}
+	return false
+}
+
 type isOrder_What interface {
 	isOrder_What()
 }
@@ -2889,7 +2392,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +2404,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +2417,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -2946,7 +2449,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +2461,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +2474,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{26}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -3013,7 +2516,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xf6\x06\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xec\x06\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -3023,6 +2526,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\btwin_saw\x18\x05 \x01(\x03R\atwinSaw\x12\"\n" +
 	"\fcheckpointed\x18\x06 \x01(\x03R\fcheckpointed\x122\n" +
 	"\apairing\x18\a \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x125\n" +
+	"\brecovery\x18\x0e \x01(\v2\x19.twinsurge.recovery.StateR\brecovery\x125\n" +
 	"\townership\x18\b \x01(\v2\x17.twinsurge.lease.ChangeR\townership\x12\x18\n" +
 	"\apricing\x18\t \x01(\bR\apricing\x12\x18\n" +
 	"\aclashes\x18\n" +
@@ -3034,13 +2538,11 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x127\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x121\n" +
 	"\acharges\x18\x19 \x03(\v2\x17.twinsurge.shard.ChargeR\acharges\x12\x1c\n" +
-	"\treshipped\x18\x1a \x01(\fR\treshipped\x12-\n" +
-	"\x06copies\x18P \x03(\v2\x15.twinsurge.lease.StepR\x06copies\x12\x1c\n" +
 	"\tunvouched\x18( \x01(\x03R\tunvouched\x129\n" +
 	"\n" +
 	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12\x1b\n" +
-	"\breleased\x18\x82\x01 \x01(\x03R\breleased\":\n" +
+	"\breleased\x18\x82\x01 \x01(\x03R\breleasedJ\x04\b\x1a\x10\x1bJ\x04\bP\x10Q\":\n" +
 	"\x06Charge\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x18\n" +
 	"\aamounts\x18\x02 \x03(\x03R\aamounts\"K\n" +
@@ -3072,7 +2574,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xfa\v\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xff\a\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -3091,50 +2593,23 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vtwin_forgot\x18\v \x01(\x0e2\x15.twinsurge.shard.LossR\n" +
 	"twinForgot\x12%\n" +
 	"\x0eintact_through\x18\x14 \x01(\x03R\rintactThrough\x12.\n" +
-	"\x13twin_intact_through\x18\x17 \x01(\x03R\x11twinIntactThrough\x12 \n" +
-	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x12\x1a\n" +
-	"\babstains\x18\x16 \x01(\bR\babstains\x12\x18\n" +
-	"\aunheard\x182 \x01(\bR\aunheard\x12\x1b\n" +
-	"\boutlived\x18\x96\x01 \x01(\bR\boutlived\x12\x1b\n" +
-	"\battested\x18\x97\x01 \x01(\bR\battested\x12\x10\n" +
-	"\x03era\x18\x1e \x01(\x04R\x03era\x12\x1f\n" +
-	"\vdoubt_after\x18\x1f \x01(\x03R\n" +
-	"doubtAfter\x12\x1f\n" +
-	"\vdoubt_since\x18  \x01(\x03R\n" +
-	"doubtSince\x12\x1d\n" +
-	"\n" +
-	"settled_at\x18! \x01(\x03R\tsettledAt\x12#\n" +
-	"\rrepeats_until\x18\" \x01(\x03R\frepeatsUntil\x12,\n" +
-	"\x12twin_repeats_until\x18# \x01(\x03R\x10twinRepeatsUntil\x12#\n" +
-	"\rrepeats_after\x18P \x01(\x03R\frepeatsAfter\x125\n" +
-	"\ttwin_owes\x18Q \x01(\v2\x18.twinsurge.shard.StretchR\btwinOwes\x127\n" +
-	"\tcontested\x18\xa0\x01 \x01(\v2\x18.twinsurge.shard.StretchR\tcontested\x124\n" +
-	"\ttwin_side\x18\xa1\x01 \x01(\v2\x16.twinsurge.shard.AlongR\btwinSide\x12/\n" +
-	"\x06copied\x18R \x01(\v2\x17.twinsurge.shard.CopiedR\x06copied\x123\n" +
-	"\n" +
-	"doubt_eras\x18S \x03(\v2\x14.twinsurge.shard.EraR\tdoubtEras\x127\n" +
-	"\ftwin_settled\x18T \x03(\v2\x14.twinsurge.shard.EraR\vtwinSettled\x12\x19\n" +
-	"\bleft_out\x18U \x01(\x04R\aleftOut\x120\n" +
+	"\x13twin_intact_through\x18\x17 \x01(\x03R\x11twinIntactThrough\x12\x1a\n" +
+	"\babstains\x18\x16 \x01(\bR\babstains\x12\x19\n" +
+	"\bleft_out\x18U \x01(\x04R\aleftOut\x12)\n" +
+	"\x10salvaged_through\x18V \x01(\x03R\x0fsalvagedThrough\x120\n" +
 	"\x06spared\x183 \x03(\v2\x18.twinsurge.shard.StretchR\x06spared\x12#\n" +
 	"\rawaits_refill\x18F \x01(\bR\fawaitsRefill\x12\x1f\n" +
 	"\vhanded_back\x18G \x01(\x03R\n" +
 	"handedBack\x12\x1b\n" +
 	"\tmended_at\x18H \x01(\x03R\bmendedAt\x124\n" +
-	"\bgiven_up\x18\xad\x01 \x03(\v2\x18.twinsurge.shard.StretchR\agivenUpJ\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10,\"3\n" +
-	"\x03Era\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x03R\x05since\"g\n" +
-	"\x06Copied\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x1b\n" +
-	"\tcommit_ms\x18\x03 \x01(\x03R\bcommitMs\x12\x12\n" +
-	"\x04done\x18\x04 \x01(\bR\x04done\"7\n" +
+	"\bgiven_up\x18\xad\x01 \x03(\v2\x18.twinsurge.shard.StretchR\agivenUpJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\"\x91\x05\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\xa3\x05\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
-	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x12\x14\n" +
+	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x128\n" +
+	"\brecovery\x18\x0e \x01(\v2\x1c.twinsurge.recovery.GreetingR\brecovery\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12!\n" +
 	"\fzones_digest\x18\x05 \x01(\x04R\vzonesDigest\x12,\n" +
@@ -3149,11 +2624,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bsucceeds\x18\x15 \x01(\x04R\bsucceeds\x12\x19\n" +
 	"\bwhole_at\x182 \x01(\x03R\awholeAt\x12/\n" +
 	"\x06limits\x18< \x01(\v2\x17.twinsurge.shard.LimitsR\x06limits\x12,\n" +
-	"\x05along\x18P \x01(\v2\x16.twinsurge.shard.AlongR\x05along\x12,\n" +
-	"\x05terms\x18Z \x01(\v2\x16.twinsurge.lease.TermsR\x05terms\"F\n" +
-	"\x05Along\x12\x1a\n" +
-	"\breceived\x18\x01 \x01(\x03R\breceived\x12!\n" +
-	"\foverride_era\x18\x02 \x01(\x04R\voverrideEra\"\x97\x03\n" +
+	"\x05terms\x18Z \x01(\v2\x16.twinsurge.lease.TermsR\x05termsJ\x04\bP\x10Q\"\xf1\x02\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
@@ -3162,55 +2633,39 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aentries\x18\x05 \x03(\v2\x18.twinsurge.shard.ShippedR\aentries\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12)\n" +
 	"\x04seed\x18\a \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x12\x18\n" +
-	"\atrimmed\x18\b \x01(\x03R\atrimmed\x12\x18\n" +
 	"\arewinds\x18\t \x01(\rR\arewinds\x127\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12\x18\n" +
-	"\asalvage\x18\x15 \x01(\x04R\asalvage\x12\x16\n" +
-	"\x06ticket\x18\x16 \x01(\x04R\x06ticket\"\xb0\x01\n" +
+	"\asalvage\x18\x15 \x01(\x04R\asalvageJ\x04\b\b\x10\tJ\x04\b\x16\x10\x17\"\x98\x01\n" +
 	"\aShipped\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x10\n" +
 	"\x03saw\x18\x02 \x01(\x03R\x03saw\x12\x14\n" +
 	"\x05spans\x18\x03 \x01(\fR\x05spans\x12+\n" +
-	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\x1c\n" +
-	"\treshipped\x18\t \x01(\fR\treshipped\x12\x1a\n" +
+	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\x1a\n" +
 	"\bsalvaged\x18\n" +
-	" \x01(\bR\bsalvaged\"\x89\x01\n" +
+	" \x01(\bR\bsalvagedJ\x04\b\t\x10\n" +
+	"\"\x89\x01\n" +
 	"\x04Seed\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
-	"last_clash\x18\x05 \x01(\tR\tlastClash\"\x96\x03\n" +
+	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xbe\x02\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
 	"\breceived\x18\x03 \x01(\x03R\breceived\x12\x18\n" +
 	"\arestart\x18\x04 \x01(\bR\arestart\x12\x18\n" +
 	"\arewinds\x18\t \x01(\rR\arewinds\x12\x16\n" +
-	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\x12\x1f\n" +
-	"\vlast_events\x18\x06 \x01(\x03R\n" +
-	"lastEvents\x12\x1d\n" +
-	"\n" +
-	"last_steps\x18\b \x01(\x03R\tlastSteps\x12\x10\n" +
+	"\x06seeded\x18\x05 \x01(\x03R\x06seeded\x12\x10\n" +
 	"\x03lag\x18\a \x01(\x03R\x03lag\x12\x1a\n" +
 	"\bsalvaged\x18\x15 \x01(\x04R\bsalvaged\x12\x19\n" +
 	"\bleft_out\x18P \x01(\x04R\aleftOut\x12\x1b\n" +
-	"\breleased\x18\x82\x01 \x01(\x03R\breleased\x12\x16\n" +
-	"\x06ticket\x18\x1e \x01(\x04R\x06ticket\x12\x16\n" +
-	"\x06prober\x18\x1f \x01(\x04R\x06prober\"x\n" +
+	"\breleased\x18\x82\x01 \x01(\x03R\breleasedJ\x04\b\x06\x10\aJ\x04\b\b\x10\tJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"x\n" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
-	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"\x9a\x01\n" +
-	"\aBequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\alineage\x18\x02 \x01(\x04R\alineage\x12\x14\n" +
-	"\x05spans\x18\x03 \x01(\fR\x05spans\x127\n" +
-	"\bregister\x18\x04 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12\x16\n" +
-	"\x06closed\x18\x05 \x01(\x03R\x06closed\"\x1b\n" +
-	"\tInherited\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xc4\x03\n" +
+	"\asamples\x18\x02 \x01(\v2\x19.twinsurge.digest.SamplesR\asamples\"\xc4\x03\n" +
 	"\x06Detour\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x12\n" +
 	"\x04near\x18\x02 \x01(\tR\x04near\x12\x10\n" +
@@ -3235,14 +2690,15 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x19\n" +
 	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12\x19\n" +
 	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\x12\x1b\n" +
-	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs\"\xbb\x05\n" +
+	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs\"\xf2\x05\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
 	"twinClosed\x12\x19\n" +
 	"\btwin_saw\x18\x03 \x01(\x03R\atwinSaw\x12\"\n" +
 	"\fcheckpointed\x18\x04 \x01(\x03R\fcheckpointed\x122\n" +
-	"\apairing\x18\x05 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x124\n" +
+	"\apairing\x18\x05 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x125\n" +
+	"\brecovery\x18\x0e \x01(\v2\x19.twinsurge.recovery.StateR\brecovery\x124\n" +
 	"\townership\x18\x06 \x01(\v2\x16.twinsurge.lease.TableR\townership\x12\x18\n" +
 	"\aclashes\x18\a \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
@@ -3257,7 +2713,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\x129\n" +
 	"\n" +
 	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12.\n" +
-	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\"\xc9\x03\n" +
+	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\"\xe7\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -3273,7 +2729,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"after_term\x18\n" +
 	" \x01(\rH\x01R\tafterTerm\x88\x01\x01\x12!\n" +
-	"\flatest_disks\x18\v \x01(\bR\vlatestDisksB\x06\n" +
+	"\flatest_disks\x18\v \x01(\bR\vlatestDisks\x12\x1c\n" +
+	"\ttentative\x18\f \x01(\bR\ttentativeB\x06\n" +
 	"\x04whatB\r\n" +
 	"\v_after_term\"F\n" +
 	"\vAbandonment\x12\x14\n" +
@@ -3309,109 +2766,100 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
-	(Phase)(0),                 // 0: twinsurge.shard.Phase
-	(Loss)(0),                  // 1: twinsurge.shard.Loss
-	(*Entry)(nil),              // 2: twinsurge.shard.Entry
-	(*Charge)(nil),             // 3: twinsurge.shard.Charge
-	(*CellsSeen)(nil),          // 4: twinsurge.shard.CellsSeen
-	(*Survey)(nil),             // 5: twinsurge.shard.Survey
-	(*Findings)(nil),           // 6: twinsurge.shard.Findings
-	(*Limits)(nil),             // 7: twinsurge.shard.Limits
-	(*Holdings)(nil),           // 8: twinsurge.shard.Holdings
-	(*Merged)(nil),             // 9: twinsurge.shard.Merged
-	(*Pairing)(nil),            // 10: twinsurge.shard.Pairing
-	(*Era)(nil),                // 11: twinsurge.shard.Era
-	(*Copied)(nil),             // 12: twinsurge.shard.Copied
-	(*Stretch)(nil),            // 13: twinsurge.shard.Stretch
-	(*Greeting)(nil),           // 14: twinsurge.shard.Greeting
-	(*Along)(nil),              // 15: twinsurge.shard.Along
-	(*Shipment)(nil),           // 16: twinsurge.shard.Shipment
-	(*Shipped)(nil),            // 17: twinsurge.shard.Shipped
-	(*Seed)(nil),               // 18: twinsurge.shard.Seed
-	(*Receipt)(nil),            // 19: twinsurge.shard.Receipt
-	(*Comparison)(nil),         // 20: twinsurge.shard.Comparison
-	(*Bequest)(nil),            // 21: twinsurge.shard.Bequest
-	(*Inherited)(nil),          // 22: twinsurge.shard.Inherited
-	(*Detour)(nil),             // 23: twinsurge.shard.Detour
-	(*Knock)(nil),              // 24: twinsurge.shard.Knock
-	(*Ledger)(nil),             // 25: twinsurge.shard.Ledger
-	(*Order)(nil),              // 26: twinsurge.shard.Order
-	(*Abandonment)(nil),        // 27: twinsurge.shard.Abandonment
-	(*Outcome)(nil),            // 28: twinsurge.shard.Outcome
-	(*leasepb.Change)(nil),     // 29: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),   // 30: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),       // 31: twinsurge.lease.Step
-	(*registerpb.Records)(nil), // 32: twinsurge.register.Records
-	(*leasepb.Zones)(nil),      // 33: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),      // 34: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),   // 35: twinsurge.witness.Answer
-	(*leasepb.Terms)(nil),      // 36: twinsurge.lease.Terms
-	(*digestpb.Samples)(nil),   // 37: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 38: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 39: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 40: twinsurge.register.Reply
+	(Phase)(0),                  // 0: twinsurge.shard.Phase
+	(Loss)(0),                   // 1: twinsurge.shard.Loss
+	(*Entry)(nil),               // 2: twinsurge.shard.Entry
+	(*Charge)(nil),              // 3: twinsurge.shard.Charge
+	(*CellsSeen)(nil),           // 4: twinsurge.shard.CellsSeen
+	(*Survey)(nil),              // 5: twinsurge.shard.Survey
+	(*Findings)(nil),            // 6: twinsurge.shard.Findings
+	(*Limits)(nil),              // 7: twinsurge.shard.Limits
+	(*Holdings)(nil),            // 8: twinsurge.shard.Holdings
+	(*Merged)(nil),              // 9: twinsurge.shard.Merged
+	(*Pairing)(nil),             // 10: twinsurge.shard.Pairing
+	(*Stretch)(nil),             // 11: twinsurge.shard.Stretch
+	(*Greeting)(nil),            // 12: twinsurge.shard.Greeting
+	(*Shipment)(nil),            // 13: twinsurge.shard.Shipment
+	(*Shipped)(nil),             // 14: twinsurge.shard.Shipped
+	(*Seed)(nil),                // 15: twinsurge.shard.Seed
+	(*Receipt)(nil),             // 16: twinsurge.shard.Receipt
+	(*Comparison)(nil),          // 17: twinsurge.shard.Comparison
+	(*Detour)(nil),              // 18: twinsurge.shard.Detour
+	(*Knock)(nil),               // 19: twinsurge.shard.Knock
+	(*Ledger)(nil),              // 20: twinsurge.shard.Ledger
+	(*Order)(nil),               // 21: twinsurge.shard.Order
+	(*Abandonment)(nil),         // 22: twinsurge.shard.Abandonment
+	(*Outcome)(nil),             // 23: twinsurge.shard.Outcome
+	(*recoverypb.State)(nil),    // 24: twinsurge.recovery.State
+	(*leasepb.Change)(nil),      // 25: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),    // 26: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),        // 27: twinsurge.lease.Step
+	(*registerpb.Records)(nil),  // 28: twinsurge.register.Records
+	(*recoverypb.Greeting)(nil), // 29: twinsurge.recovery.Greeting
+	(*leasepb.Zones)(nil),       // 30: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),       // 31: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),    // 32: twinsurge.witness.Answer
+	(*leasepb.Terms)(nil),       // 33: twinsurge.lease.Terms
+	(*digestpb.Samples)(nil),    // 34: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),       // 35: twinsurge.lease.Table
+	(*registerpb.Request)(nil),  // 36: twinsurge.register.Request
+	(*registerpb.Reply)(nil),    // 37: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	9,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	10, // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	29, // 2: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
-	18, // 3: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	30, // 4: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	31, // 5: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	32, // 6: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
-	3,  // 7: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
-	31, // 8: twinsurge.shard.Entry.copies:type_name -> twinsurge.lease.Step
+	24, // 2: twinsurge.shard.Entry.recovery:type_name -> twinsurge.recovery.State
+	25, // 3: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	15, // 4: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
+	26, // 5: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	27, // 6: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	28, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	3,  // 8: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
 	4,  // 9: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
 	6,  // 10: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
-	31, // 11: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	27, // 11: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
 	0,  // 12: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
 	1,  // 13: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
 	1,  // 14: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
-	13, // 15: twinsurge.shard.Pairing.twin_owes:type_name -> twinsurge.shard.Stretch
-	13, // 16: twinsurge.shard.Pairing.contested:type_name -> twinsurge.shard.Stretch
-	15, // 17: twinsurge.shard.Pairing.twin_side:type_name -> twinsurge.shard.Along
-	12, // 18: twinsurge.shard.Pairing.copied:type_name -> twinsurge.shard.Copied
-	11, // 19: twinsurge.shard.Pairing.doubt_eras:type_name -> twinsurge.shard.Era
-	11, // 20: twinsurge.shard.Pairing.twin_settled:type_name -> twinsurge.shard.Era
-	13, // 21: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
-	13, // 22: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
-	10, // 23: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	33, // 24: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	34, // 25: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	35, // 26: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	7,  // 27: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	15, // 28: twinsurge.shard.Greeting.along:type_name -> twinsurge.shard.Along
-	36, // 29: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
-	14, // 30: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	17, // 31: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	18, // 32: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	32, // 33: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	31, // 34: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	14, // 35: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	14, // 36: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	37, // 37: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	32, // 38: twinsurge.shard.Bequest.register:type_name -> twinsurge.register.Records
-	16, // 39: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	19, // 40: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	20, // 41: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	34, // 42: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	35, // 43: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	10, // 44: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	38, // 45: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	30, // 46: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	32, // 47: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	8,  // 48: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 49: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	27, // 50: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	39, // 51: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	40, // 52: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	11, // 15: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
+	11, // 16: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
+	10, // 17: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	29, // 18: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
+	30, // 19: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	31, // 20: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	32, // 21: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	7,  // 22: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	33, // 23: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
+	12, // 24: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	14, // 25: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	15, // 26: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	28, // 27: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	27, // 28: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	12, // 29: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	12, // 30: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	34, // 31: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	13, // 32: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	16, // 33: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	17, // 34: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	31, // 35: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	32, // 36: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	10, // 37: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	24, // 38: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	35, // 39: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	26, // 40: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	28, // 41: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	8,  // 42: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 43: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	22, // 44: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	36, // 45: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	37, // 46: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -3419,7 +2867,7 @@ func file_twinsurge_shard_shard_proto_init() {
 	if File_twinsurge_shard_shard_proto != nil {
 		return
 	}
-	file_twinsurge_shard_shard_proto_msgTypes[24].OneofWrappers = []any{
+	file_twinsurge_shard_shard_proto_msgTypes[19].OneofWrappers = []any{
 		(*Order_HandOver)(nil),
 		(*Order_TakeOver)(nil),
 		(*Order_ResumePricing)(nil),
@@ -3435,7 +2883,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,147 @@
+package recovery
+
+import (
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// leastVoters keeps anything that is acknowledged, or that the twin records, from resting on one disk.
+const leastVoters = 2
+
+// Facts is what the leader knows at one moment.
+type Facts struct {
+	Uptime time.Duration
+	Age    time.Duration // for at least so long, the life has been in the log
+	Voters int           // nodes, not Raft IDs
+
+	Closed event.Millis // the last committed time; zero if the log has never had an entry with one
+	// OwnsTime is false in a founding or a refill, when the log makes no commit times of its own.
+	OwnsTime bool
+	Now      event.Millis // the time by the clocks of both regions
+	// Received is how far the twin's log has been taken in, merged or not.
+	Received event.Millis
+}
+
+// Terms keeps the zone terms of one life above those of the lives before it. Each call goes with the entry that will hold the new State.
+type Terms interface {
+	// Propose returns the floor that this life asks for.
+	Propose() uint32
+	// Record takes the floor of the twin's new life.
+	Record(floor uint32)
+	// Open is called as this life is admitted.
+	Open(overridden bool)
+}
+
+// Step moves the handshake on, both as the twin's recorder and as its applicant. It is called for each entry.
+func (l *Life) Step(f Facts, terms Terms) {
+	if l.state.Stage == Refused { // its record of the twin may be out of date too
+		return
+	}
+	if l.mayRecord(f) {
+		terms.Record(l.twin.Request.TermFloor)
+		l.change(func(s *recoverypb.State) { s.Record = &recoverypb.Record{Life: l.twin.Life, AtMs: int64(f.Now)} })
+	}
+	if l.Awaits(f) != apiv1.DormantAdmission {
+		return
+	}
+	if l.recordedByTwin() {
+		l.open(terms)
+	} else {
+		l.request(terms)
+	}
+}
+
+// mayRecord relies on Heeds for the silence of the life that is replaced.
+func (l *Life) mayRecord(f Facts) bool {
+	record, request := l.state.Record, l.twin.GetRequest()
+	return request != nil && l.hearsTwin(f) && l.twin.Life != record.GetLife() && !record.GetOutdated() &&
+		request.Succeeds == record.GetLife() && int64(f.Received) <= request.Position
+}
+
+// request is also for an admitted life, if the twin has lost the entry that recorded it, or is being rebuilt.
+func (l *Life) request(terms Terms) {
+	succeeds, position := l.twin.Record.GetLife(), l.twin.Position
+	if r := l.state.Request; r != nil && r.Succeeds == succeeds && r.Position >= position {
+		return
+	}
+	request := &recoverypb.Request{Succeeds: succeeds, Position: position}
+	if l.state.Stage != Admitted {
+		request.TermFloor = terms.Propose()
+	}
+	l.change(func(s *recoverypb.State) { s.Request = request })
+}
+
+func (l *Life) open(terms Terms) {
+	if l.state.Stage != Admitted {
+		terms.Open(l.state.Overridden)
+	} else if l.state.Request == nil {
+		return
+	}
+	l.change(func(s *recoverypb.State) {
+		s.Stage = Admitted
+		s.Ancestors = s.Ancestors[max(len(s.Ancestors)-keptAncestors, 0):]
+		s.Request = nil
+		s.Overridden = false
+		s.Minority = false
+		s.LatestDisks = false
+		s.Outlived = false
+	})
+}
+
+// Awaits returns the first thing that keeps the twin from admitting this life, as one of the apiv1.Dormant values.
+func (l *Life) Awaits(f Facts) string {
+	switch {
+	case l.state.Stage == Refused:
+		return apiv1.DormantRefused
+	case l.SettlesIn(f) > 0:
+		return apiv1.DormantSettling
+	case f.Voters < leastVoters:
+		return apiv1.DormantVoters
+	case !l.hearsTwin(f):
+		return apiv1.DormantTwin
+	case l.twin.Stage == Refused && !l.recordedByTwin():
+		return apiv1.DormantTwinRefused
+	case f.OwnsTime && int64(f.Closed) < l.notBefore():
+		return apiv1.DormantClock
+	}
+	return apiv1.DormantAdmission
+}
+
+// notBefore returns a commit time that no watermark of an earlier life is past.
+func (l *Life) notBefore() int64 {
+	if !l.recordedByTwin() {
+		return l.twin.Position
+	}
+	return max(l.twin.Position, min(l.twin.Record.AtMs, l.twin.NowMs))
+}
+
+func (l *Life) hearsTwin(f Facts) bool {
+	return l.twin != nil && f.Uptime-l.twinHeardAt < timing.Failover
+}
+
+// SettlesIn returns how long the life must still wait before it asks to be recorded.
+//
+// An earlier life may have given watermarks up to timing.Ahead past the twin's time. And the
+// replicas that an override left out can go on with the earlier life if they return within timing.Lapse.
+func (l *Life) SettlesIn(f Facts) time.Duration {
+	switch {
+	case l.state.Stage == Admitted || f.Closed == 0:
+		return 0
+	case l.state.Overridden:
+		return max(timing.Lapse-f.Age, 0)
+	}
+	return max(time.Duration(timing.Ahead)*time.Millisecond-f.Age, 0)
+}
+
+// Greet returns the part of a greeting that comes from the committed State. It is nil until this life's first
+// entry is committed, so that a new life is never taken for the one before it.
+func (l *Life) Greet(committed *recoverypb.State) *recoverypb.Greeting {
+	if committed.GetLife() != l.state.Life {
+		return nil
+	}
+	return &recoverypb.Greeting{Life: committed.Life, Stage: committed.Stage, Refusal: committed.Refusal, Request: committed.Request, Record: committed.Record}
+}

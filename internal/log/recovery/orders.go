@@ -1,0 +1,77 @@
+package recovery
+
+import (
+	"errors"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// Why an operator can't open a life. Each names the next step.
+var (
+	ErrRefused  = errors.New("it doesn't continue what the other region has seen of it; start its nodes on their latest disks, or rebuild this region")
+	ErrMinority = errors.New("it went on without most of its replicas, so only the other region can tell what it lost; restore the link, " +
+		"or if that region is gone for good, start it on empty disks and rebuild it")
+	ErrAlone = errors.New("it is on one disk; start or add a node first")
+)
+
+// MayResume returns why an operator can't open this life without the twin, or nil.
+func (l *Life) MayResume(f Facts) error {
+	switch {
+	case l.state.Stage == Refused:
+		return ErrRefused
+	case l.state.Minority:
+		return ErrMinority
+	}
+	return l.MaySurvive(f)
+}
+
+// MaySurvive returns why the twin can't be rebuilt from this life, or nil.
+func (l *Life) MaySurvive(f Facts) error {
+	if !Open(l.state) && f.Voters < leastVoters {
+		return ErrAlone
+	}
+	return nil
+}
+
+// ResumesNow is false while the replicas that an override left out could still go on by themselves.
+func (l *Life) ResumesNow(f Facts) bool {
+	return Open(l.state) || !l.state.Overridden || l.SettlesIn(f) == 0
+}
+
+// Resume opens a dormant life on an operator's word, which may also be that the disks are the latest.
+func (l *Life) Resume(latestDisks bool) {
+	if l.state.Stage == Admitted {
+		return
+	}
+	if l.state.Minority {
+		panic("recovery: a minority was resumed")
+	}
+	l.change(func(s *recoverypb.State) {
+		s.Stage = Resumed
+		s.LatestDisks = s.LatestDisks || latestDisks
+	})
+}
+
+// Outlive notes when a resumed life has lasted for as long as prices are kept.
+func (l *Life) Outlive(f Facts, pricesKeptFor time.Duration) {
+	if l.state.Stage == Resumed && !l.state.Outlived && f.Age > pricesKeptFor {
+		l.change(func(s *recoverypb.State) { s.Outlived = true })
+	}
+}
+
+// Survive admits this life as an operator has the twin rebuilt from it. Its history is now the only one.
+func (l *Life) Survive() {
+	l.state = &recoverypb.State{Life: l.state.Life, Stage: Admitted}
+	l.twin = nil
+}
+
+// EndsRefill reports whether a log that is level with its twin may open. The log that it replaces can go on by itself for timing.Lapse.
+func (l *Life) EndsRefill(f Facts) bool { return l.state.Stage == Admitted && f.Age >= timing.Lapse }
+
+// StartOver forgets both histories, as the log is emptied to be rebuilt from its twin.
+func (l *Life) StartOver() {
+	l.state = &recoverypb.State{Life: l.state.Life}
+	l.twin = nil
+}
