@@ -13,21 +13,17 @@ import (
 const pagesPerRequest = 1024
 
 // ListBatches returns what a region remembers of one page of a source's seqs.
-// It fails with Conflict until the cluster's version has risen to 3.
+// It fails with Conflict while the other region has yet to be upgraded from cluster version 1 or 2.
 func (c *Client) ListBatches(ctx context.Context, source string, page uint64) (*apiv1.ListBatchesResponse, error) {
 	req := &apiv1.ListBatchesRequest{Source: source, Page: page}
 	shard := event.ShardOf(source, page<<event.PageBits, len(c.table.Load().own.shards))
 	return ask(ctx, c, shardRoute(int(shard)), 0, func(ctx context.Context, n *node) (*apiv1.ListBatchesResponse, error) {
-		res, err := message(n.api().ListBatches(ctx, connect.NewRequest(req)))
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			return nil, &Error{Reason: Conflict, Message: "the node is of a release that can't list batches", Node: n.url}
-		}
-		return res, err
+		return message(n.api().ListBatches(ctx, connect.NewRequest(req)))
 	})
 }
 
 // Reserve has the cluster refuse new events among a source's first seqs, unless their Batch is Reserved. That lasts
-// for as long as an event that is sent in the next 20 s could be sent again. It takes cluster version 3, as ListBatches does.
+// for as long as an event that is sent in the next 20 s could be sent again.
 func (c *Client) Reserve(ctx context.Context, source string, seqs uint64) error {
 	var pages []*apiv1.Batch
 	for seq := uint64(0); seq < seqs; seq += 1 << event.PageBits {

@@ -23,7 +23,7 @@ type Batch struct {
 	Source   string
 	FirstSeq uint64
 	Events   []Event
-	// Reserved lets the events into a page that Reserve has closed to others. A node of version 2 refuses it.
+	// Reserved lets the events into a page that Reserve has closed to others.
 	Reserved bool
 }
 

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
@@ -17,6 +19,15 @@ import (
 )
 
 const bytesPerStoredBatch = 128
+
+var errTwinTooOld = refusal.New(refusal.Conflict, "batches can't be listed until the other region has been upgraded from cluster version 1 or 2")
+
+// twinMayHideBatches reports whether the twin was last heard at a version whose `twinsurge send` numbered files otherwise.
+// A list that lacked that program's batches would let today's store the same events again.
+func (g *Gateway) twinMayHideBatches() bool {
+	twin := g.placement(g.Region.Twin()).plan
+	return twin != nil && slices.ContainsFunc(twin.Members, func(m plan.Member) bool { return m.Reads < 3 })
+}
 
 // listBatches asks the leader of the page's log.
 func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
@@ -27,6 +38,8 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 		return nil, refused
 	case !v.grant.MayWriteAs(req.Source):
 		return nil, refusal.New(refusal.Forbidden, "source: this token may write only as sources that begin with %q", v.grant.SourcePrefix)
+	case g.twinMayHideBatches():
+		return nil, errTwinTooOld
 	}
 	type answer = *relaypb.ListBatchesResponse
 	var found *apiv1.ListBatchesResponse

@@ -2,11 +2,15 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 )
 
-func TestTheLeaderListsBatches(t *testing.T) {
+func TestTheLeaderListsBatchesUnlessTheTwinIsOfVersion2(t *testing.T) {
 	w := newWorld(t)
 	expect := func(query string, status int, words string) {
 		t.Helper()
@@ -16,6 +20,19 @@ func TestTheLeaderListsBatches(t *testing.T) {
 			}
 		}
 	}
+	twinAt := func(version format.Version) {
+		twin := *w.view[1]
+		twin.Members = slices.Clone(twin.Members)
+		for i := range twin.Members {
+			twin.Members[i].Reads = version
+		}
+		for _, n := range w.nodes[0] {
+			n.SetView(&plan.View{Local: w.view[0], Twin: &twin})
+		}
+	}
+	twinAt(2)
+	expect("source=s", http.StatusConflict, "has been upgraded")
+	twinAt(3)
 	w.set(func() { w.leader[0] = 2 })
 	expect("source=s&page=2", http.StatusOK, `"batches":[{"first_seq":"131072","count":65536,"digest":7}]`)
 	expect("page=2", http.StatusBadRequest, "source")

@@ -176,9 +176,8 @@ type upload struct {
 	goesOn  bool // past mistimed events
 	pending sync.WaitGroup
 
-	mayUseReserved bool   // the cluster has reservations, and one may be left by a run with another mapping
-	toReserve      uint64 // so many seqs from the first
-	reservedAt     time.Time
+	toReserve  uint64 // so many seqs from the first
+	reservedAt time.Time
 
 	mu       sync.Mutex
 	result   Result
@@ -192,7 +191,8 @@ func (u *upload) queue(ctx context.Context, records []Record) error {
 	if err := u.reserve(ctx); err != nil {
 		return err
 	}
-	batch := client.Batch{Source: u.result.Source, FirstSeq: records[0].Place, Events: make([]event.Event, len(records)), Reserved: u.mayUseReserved}
+	// A run with another mapping may have left a reservation, even if this run makes none.
+	batch := client.Batch{Source: u.result.Source, FirstSeq: records[0].Place, Events: make([]event.Event, len(records)), Reserved: true}
 	for i, r := range records {
 		batch.Events[i] = r.Event
 	}

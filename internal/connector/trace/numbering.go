@@ -32,14 +32,13 @@ func (l Load) chooseNumbering(ctx context.Context, u *upload, file io.ReaderAt, 
 	_, err := u.client.ListBatches(ctx, source, 0)
 	switch cannotSay := client.ReasonOf(err) == client.Conflict; {
 	case cannotSay && hasGaps:
-		return 0, fmt.Errorf("the file has dead letters or skipped records, so it must be known whether an earlier release has sent it (%w); "+
-			"finish the upgrade, or send it with the earlier release's program", err)
+		return 0, fmt.Errorf("the file has dead letters or skipped records, so some events would count twice if an earlier release has sent it; "+
+			"send it once both regions are upgraded (%w)", err)
 	case cannotSay:
 		return byRecord, nil
 	case err != nil:
 		return 0, err
 	}
-	u.mayUseReserved = true
 	n, adds, err := l.askNumbering(ctx, u.client, source, file, survey)
 	if err != nil || !adds || !hasGaps {
 		return n, err
