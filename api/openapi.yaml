@@ -367,7 +367,7 @@ paths:
                     format: uint32
                 - name: after
                   in: query
-                  description: The cell of the previous page's last row, in hex.
+                  description: The cell of the previous page's last row, in decimal as the row has it, or in hex.
                   schema:
                     type: string
                 - name: limit
@@ -600,17 +600,9 @@ components:
                 lost_entries:
                     type: boolean
                     description: Also go on without entries that no replica holds any more; see ShardStatus.lost_entries and ahead_alone.
-                after_term:
-                    type: integer
-                    description: The term of this region's last abandonment, if the nodes that go on may not have heard of that. Otherwise only the twin puts the two in order.
-                    format: uint32
         AbandonReplicasResponse:
             type: object
-            properties:
-                term:
-                    type: integer
-                    description: 'The highest term that a range now has: the lower 32 bits of an epoch.'
-                    format: uint32
+            properties: {}
         Batch:
             type: object
             properties:
@@ -1524,6 +1516,23 @@ components:
                 events_left_out:
                     type: string
                     description: At most so many acknowledged events are in this log alone, and too old for the other region to take. The log's files are set aside.
+                life:
+                    type: string
+                    description: The log's present life, in hex. A new life begins whenever the replicas can't prove that they continue the last.
+                dormant:
+                    type: string
+                    description: |-
+                        Unless empty, the log acknowledges nothing and gives no prices, and this is what it waits for. From the leader only, as are the next two.
+                         "refused": a rebuild, or its latest disks. "settling": dormant_left_ms. "voters": a second voter. "twin": word from the other region.
+                         "twin_refused": a rebuild of the other region. "admission": the other region's answer. "clock": its clocks to pass the other region's time.
+                dormant_left_ms:
+                    type: string
+                resumable:
+                    type: boolean
+                    description: The log is dormant, and "twinsurge region resume" would open it.
+                resumed:
+                    type: boolean
+                    description: The log serves on an operator's word, and the other region has yet to admit it.
             description: One replica's view of a log shard.
         Shards:
             type: object
@@ -1636,7 +1645,9 @@ components:
             properties:
                 after_term:
                     type: integer
-                    description: The term of the other region's last takeover, if this one may not have heard of that. Otherwise only the clocks put the two in order.
+                    description: |-
+                        The term that the last takeover returned, or zero if there has been none.
+                         A region that has been down since it last heard the other refuses a takeover without it.
                     format: uint32
         TakeOverResponse:
             type: object

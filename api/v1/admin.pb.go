@@ -738,6 +738,17 @@ type ShardStatus struct {
 	DetourTo string `protobuf:"bytes,130,opt,name=detour_to,json=detourTo,proto3" json:"detour_to,omitempty"`
 	// At most so many acknowledged events are in this log alone, and too old for the other region to take. The log's files are set aside.
 	EventsLeftOut uint64 `protobuf:"varint,180,opt,name=events_left_out,json=eventsLeftOut,proto3" json:"events_left_out,omitempty"`
+	// The log's present life, in hex. A new life begins whenever the replicas can't prove that they continue the last.
+	Life string `protobuf:"bytes,230,opt,name=life,proto3" json:"life,omitempty"`
+	// Unless empty, the log acknowledges nothing and gives no prices, and this is what it waits for. From the leader only, as are the next two.
+	// "refused": a rebuild, or its latest disks. "settling": dormant_left_ms. "voters": a second voter. "twin": word from the other region.
+	// "twin_refused": a rebuild of the other region. "admission": the other region's answer. "clock": its clocks to pass the other region's time.
+	Dormant       string `protobuf:"bytes,231,opt,name=dormant,proto3" json:"dormant,omitempty"`
+	DormantLeftMs int64  `protobuf:"varint,232,opt,name=dormant_left_ms,json=dormantLeftMs,proto3" json:"dormant_left_ms,omitempty"`
+	// The log is dormant, and "twinsurge region resume" would open it.
+	Resumable bool `protobuf:"varint,233,opt,name=resumable,proto3" json:"resumable,omitempty"`
+	// The log serves on an operator's word, and the other region has yet to admit it.
+	Resumed       bool `protobuf:"varint,234,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,6 +1145,41 @@ func (x *ShardStatus) GetEventsLeftOut() uint64 {
 		return x.EventsLeftOut
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetLife() string {
+	if x != nil {
+		return x.Life
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetDormant() string {
+	if x != nil {
+		return x.Dormant
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetDormantLeftMs() int64 {
+	if x != nil {
+		return x.DormantLeftMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetResumable() bool {
+	if x != nil {
+		return x.Resumable
+	}
+	return false
+}
+
+func (x *ShardStatus) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
+	}
+	return false
 }
 
 // A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
@@ -1613,8 +1659,9 @@ func (x *MoveZoneResponse) GetDone() bool {
 
 type TakeOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The term of the other region's last takeover, if this one may not have heard of that. Otherwise only the clocks put the two in order.
-	AfterTerm     uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	// The term that the last takeover returned, or zero if there has been none.
+	// A region that has been down since it last heard the other refuses a takeover without it.
+	AfterTerm     *uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3,oneof" json:"after_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1650,8 +1697,8 @@ func (*TakeOverRequest) Descriptor() ([]byte, []int) {
 }
 
 func (x *TakeOverRequest) GetAfterTerm() uint32 {
-	if x != nil {
-		return x.AfterTerm
+	if x != nil && x.AfterTerm != nil {
+		return *x.AfterTerm
 	}
 	return 0
 }
@@ -1931,9 +1978,7 @@ type AbandonReplicasRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Also go on without entries that no replica holds any more; see ShardStatus.lost_entries and ahead_alone.
-	LostEntries bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
-	// The term of this region's last abandonment, if the nodes that go on may not have heard of that. Otherwise only the twin puts the two in order.
-	AfterTerm     uint32 `protobuf:"varint,3,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	LostEntries   bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1982,17 +2027,8 @@ func (x *AbandonReplicasRequest) GetLostEntries() bool {
 	return false
 }
 
-func (x *AbandonReplicasRequest) GetAfterTerm() uint32 {
-	if x != nil {
-		return x.AfterTerm
-	}
-	return 0
-}
-
 type AbandonReplicasResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The highest term that a range now has: the lower 32 bits of an epoch.
-	Term          uint32 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2027,17 +2063,10 @@ func (*AbandonReplicasResponse) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *AbandonReplicasResponse) GetTerm() uint32 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
 type ScanRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
-	// The cell of the previous page's last row, in hex.
+	// The cell of the previous page's last row, in decimal as the row has it, or in hex.
 	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2283,7 +2312,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xa8\x0e\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xbb\x0f\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2345,7 +2374,12 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\fevents_ahead\x18] \x01(\bR\veventsAhead\x12*\n" +
 	"\x10leap_unconfirmed\x18\xbe\x01 \x01(\bR\x0fleapUnconfirmed\x12\x1c\n" +
 	"\tdetour_to\x18\x82\x01 \x01(\tR\bdetourTo\x12'\n" +
-	"\x0fevents_left_out\x18\xb4\x01 \x01(\x04R\reventsLeftOut\"\xa1\x01\n" +
+	"\x0fevents_left_out\x18\xb4\x01 \x01(\x04R\reventsLeftOut\x12\x13\n" +
+	"\x04life\x18\xe6\x01 \x01(\tR\x04life\x12\x19\n" +
+	"\adormant\x18\xe7\x01 \x01(\tR\adormant\x12'\n" +
+	"\x0fdormant_left_ms\x18\xe8\x01 \x01(\x03R\rdormantLeftMs\x12\x1d\n" +
+	"\tresumable\x18\xe9\x01 \x01(\bR\tresumable\x12\x19\n" +
+	"\aresumed\x18\xea\x01 \x01(\bR\aresumed\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +
@@ -2384,10 +2418,11 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fMoveZoneRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\"&\n" +
 	"\x10MoveZoneResponse\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done\"0\n" +
-	"\x0fTakeOverRequest\x12\x1d\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\"D\n" +
+	"\x0fTakeOverRequest\x12\"\n" +
 	"\n" +
-	"after_term\x18\x01 \x01(\rR\tafterTerm\"&\n" +
+	"after_term\x18\x01 \x01(\rH\x00R\tafterTerm\x88\x01\x01B\r\n" +
+	"\v_after_term\"&\n" +
 	"\x10TakeOverResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\rR\x04term\"9\n" +
 	"\x14ResumePricingRequest\x12!\n" +
@@ -2396,14 +2431,12 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10StartOverRequest\"\x13\n" +
 	"\x11StartOverResponse\"\x14\n" +
 	"\x12RebuildTwinRequest\"\x15\n" +
-	"\x13RebuildTwinResponse\"p\n" +
+	"\x13RebuildTwinResponse\"c\n" +
 	"\x16AbandonReplicasRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12!\n" +
-	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\x12\x1d\n" +
-	"\n" +
-	"after_term\x18\x03 \x01(\rR\tafterTerm\"-\n" +
-	"\x17AbandonReplicasResponse\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\rR\x04term\"T\n" +
+	"\flost_entries\x18\x02 \x01(\bR\vlostEntriesJ\x04\b\x03\x10\x04R\n" +
+	"after_term\"%\n" +
+	"\x17AbandonReplicasResponseJ\x04\b\x01\x10\x02R\x04term\"T\n" +
 	"\x10ScanRangeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -2519,6 +2552,7 @@ func file_twinsurge_v1_admin_proto_init() {
 		return
 	}
 	file_twinsurge_v1_surge_proto_init()
+	file_twinsurge_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

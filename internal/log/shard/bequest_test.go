@@ -51,7 +51,7 @@ func newTwoLogs(t *testing.T, seed uint64, cut bool, options ...func(*twins)) *t
 
 // place tells the running nodes of both regions where the east's log is to be.
 func (w *twoLogs) place(nodes ...string) {
-	plans := [2]*plan.Plan{{Raised: w.version, Shards: []plan.Shard{{Nodes: nodes}}}, {Raised: w.version, Shards: []plan.Shard{{Nodes: names}}}}
+	plans := [2]*plan.Plan{{Shards: []plan.Shard{{Nodes: nodes}}}, {Shards: []plan.Shard{{Nodes: names}}}}
 	for _, n := range slices.Concat(w.nodes[:]...) {
 		if n.Shard != nil {
 			w.Tell(n.addr, &plan.View{Local: plans[n.addr.Region], Twin: plans[n.addr.Region.Twin()]})
@@ -347,24 +347,5 @@ func TestADiskThatHandsOverAfterARebuildStrandsNoRange(t *testing.T) {
 	w.swap(a, old)
 	if w.wantInWest(10); !w.feeds(c, read) {
 		t.Error("a range that has read only the rebuilt log can't go on")
-	}
-}
-
-// They lose power just after their first entry since the override. A range may have read it, though no disk knows that it was committed.
-func TestTheLastEntryOfAbandonedNodesIsContestedToo(t *testing.T) {
-	t.Parallel()
-	w := newTwoLogs(t, 1, true)
-	for _, n := range w.nodes[east] {
-		w.kill(n)
-	}
-	w.goOnAlone(w.survivor)
-	w.restartAbandoned()
-	w.sendTo(w.abandoned, span("s", 0, 10))
-	var read event.Millis
-	w.on(w.abandoned, func() { read = w.leader(east).ledger.closed })
-	w.restartAbandoned()
-	w.awaitOneLog()
-	if log := w.survivor.history.Extent(); log.ContestedThrough < read {
-		t.Errorf("a range at %d in their log may go on in the survivor's, which contests up to %d", read, log.ContestedThrough)
 	}
 }

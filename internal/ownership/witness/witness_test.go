@@ -32,6 +32,12 @@ func newSites(t *testing.T) *sites {
 		s.tables[r] = lease.NewTable(event.Region(r), new(settings.Default()), nil)
 		s.elect(event.Region(r))
 	}
+	s.meet(t)
+	return s
+}
+
+// meet passes messages until both regions are bound.
+func (s *sites) meet(t *testing.T) {
 	for range 6 {
 		for _, r := range []event.Region{event.East, event.West} {
 			s.greet(r)
@@ -41,7 +47,6 @@ func newSites(t *testing.T) *sites {
 	if state := s.leaders[event.West].State(s.tables[event.West], s.now); state != apiv1.WitnessReady {
 		t.Fatalf("the witness is %s", state)
 	}
-	return s
 }
 
 func (s *sites) elect(r event.Region) {
@@ -64,8 +69,14 @@ func (s *sites) greet(from event.Region) {
 }
 
 func (s *sites) ask(r event.Region) *witnesspb.Answer {
+	return s.askAs(r, func(*witnesspb.Ask) {})
+}
+
+func (s *sites) askAs(r event.Region, amend func(*witnesspb.Ask)) *witnesspb.Answer {
 	s.now += period / asksPerPeriod
-	return s.witness.Answer(s.leaders[r].AskWitness(s.tables[r], s.now), s.now)
+	ask := s.leaders[r].AskWitness(s.tables[r], s.now)
+	amend(ask)
+	return s.witness.Answer(ask, s.now)
 }
 
 func (s *sites) hear(r event.Region, answer *witnesspb.Answer) {
@@ -123,5 +134,69 @@ func TestALogThatWentBackIsNotExemptByItsOldStance(t *testing.T) {
 	s.hear(event.East, s.ask(event.East))
 	if left := s.leaders[event.East].Left(s.tables[event.East], s.now+period); left > 0 {
 		t.Errorf("it may publish for %v past its support", left)
+	}
+}
+
+// The west may be running without the witness, and have been told to take over.
+func TestARegionThatWasDownGetsNoSupportWhileItsTwinIsSilent(t *testing.T) {
+	s := newSites(t)
+	s.now += 2 * period
+	s.elect(event.East)
+	restarted := func() *witnesspb.Answer {
+		return s.askAs(event.East, func(ask *witnesspb.Ask) { ask.Restarted = true })
+	}
+	if restarted().Supports {
+		t.Error("it was supported on the west's old record")
+	}
+	s.hear(event.West, s.ask(event.West))
+	if s.ask(event.West); !restarted().Supports {
+		t.Error("it got no support once the west had spoken")
+	}
+}
+
+func TestAReplacedLifeIsRefusedAndCountsAsSilent(t *testing.T) {
+	s := newSites(t)
+	s.tables[event.West].Apply(&leasepb.Change{TwinLife: 34}, s.now)
+	s.tables[event.West].Apply(&leasepb.Change{Level: true}, s.now)
+	s.ask(event.West)
+	s.now += 2 * period
+	if answer := s.ask(event.East); answer.Supports || answer.Fenced {
+		t.Errorf("the old life got %v", answer)
+	}
+	if answer := s.witness.Answer(s.leaders[event.East].Check(s.tables[event.East], 1), s.now); answer.Zones != nil {
+		t.Error("a read of the old life was confirmed")
+	}
+	if !s.ask(event.West).Fenced {
+		t.Error("the old life holds off a takeover")
+	}
+}
+
+func TestALogThatARebuildReplacedIsRefused(t *testing.T) {
+	s := newSites(t)
+	s.askAs(event.West, func(ask *witnesspb.Ask) { ask.Pair, ask.Life = &witnesspb.Pair{EastIncarnation: 7}, 34 })
+	s.now += 2 * period
+	if answer := s.ask(event.East); answer.Supports || answer.Fenced {
+		t.Errorf("the old log got %v", answer)
+	}
+}
+
+func TestAClusterThatWasRestoredGetsItsWitnessBack(t *testing.T) {
+	s := newSites(t)
+	s.askAs(event.West, func(ask *witnesspb.Ask) { ask.Life, ask.TwinLife = 34, 66 })
+	s.now += forgetReplacedAfter
+	s.meet(t)
+}
+
+func TestANewLifeIsNotTakenOverUntilTheTablesAreLevel(t *testing.T) {
+	s := newSites(t)
+	west := s.tables[event.West]
+	west.Apply(&leasepb.Change{TwinLife: 34}, s.now)
+	s.now += period
+	if s.hear(event.West, s.ask(event.West)); west.Borrowed() {
+		t.Error("it was taken over from a floor that it may not know")
+	}
+	west.Apply(&leasepb.Change{Level: true}, s.now)
+	if s.hear(event.West, s.ask(event.West)); !west.Borrowed() {
+		t.Error("it was not taken over afterwards")
 	}
 }

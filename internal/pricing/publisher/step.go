@@ -40,7 +40,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	// An override may have left the range's four replicas with different prices.
 	s.Afresh = lease.Overridden(r.Term(p.region), tenure.Term)
 	if own := tenure.Zones.OwnedBy(p.region); s.Afresh || own.Above(r.Zones()) != nil {
-		s.Claim = own
+		s.Claim = tenure.Zones.Claim(p.region, p.Cluster.Home)
 	}
 	if now := (premises{books.Book, len(books.earlier), books.unready, tenure.Digest, r.Claims()}); now != r.premises || s.Claims() {
 		r.premises = now
@@ -48,7 +48,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		locked.Windows().WatchRides(books.Reads&rule.Rides != 0)
 		locked.Windows().WatchFreeDrivers(books.Reads.Has(rule.FreeDrivers))
 	}
-	if p.notices = p.notices[:0]; s.Afresh && p.view.Allows(3) {
+	if p.notices = p.notices[:0]; s.Afresh {
 		p.announceAfresh(id, r)
 	}
 	policy, declaring := r.mustDeclare(id)
@@ -61,7 +61,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if s.Claims() {
 		owned := func(z event.Cell) bool { _, ok := p.owns(z, tenure); return ok }
 		p.restate(s, r, owned)
-	} else if p.view.Allows(3) {
+	} else {
 		p.reaffirm(s, r, tenure)
 	}
 	forgotten := r.Zones().Above(tenure.Zones)
@@ -69,7 +69,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		r.checked, r.checkedAt = lookAt(books, locked.Watermark()), s.Watermark
 		return
 	}
-	if latest := min(locked.Watermark(), books.through); latest > s.Watermark && !s.Claims() && p.view.Allows(3) {
+	if latest := min(locked.Watermark(), books.through); latest > s.Watermark && !s.Claims() {
 		s.Policy, s.PolicyWatermark = books.Version, latest
 	}
 	if d.Proposal == nil {
