@@ -427,7 +427,7 @@ func TestTakeoversAreInOrderOnceTheClocksAreRightAgain(t *testing.T) {
 			const year = 365 * 24 * 3600 * 1000
 			first, second := r.regions[id], r.regions[id.Twin()]
 			r.prices.Unordered = true // the east takes over from a living twin, so that both know of it
-			east.takeOverAfter(zone.TermAt(r.Now()+year))
+			east.takeOverAfter(zone.TermAt(r.Now() + year))
 			heal, restoreSecond := cutRegions(first, 0), losePowerEverywhere(second, 0)
 			term := first.takeOverAfter(0)
 			restoreFirst := losePowerEverywhere(first, 0)
@@ -448,7 +448,7 @@ func TestATermThatTheOperatorCarriesOrdersTwoTakeovers(t *testing.T) {
 		const ahead = 24 * 3600
 		second := first.twin()
 		heal, restoreSecond := cutRegions(first, 0), losePowerEverywhere(second, 0)
-		term := first.takeOverAfter(zone.TermAt(r.Now()+ahead*1000))
+		term := first.takeOverAfter(zone.TermAt(r.Now() + ahead*1000))
 		restoreFirst := losePowerEverywhere(first, 0)
 		r.pass(time.Second)
 		restoreSecond()

@@ -95,8 +95,7 @@ func (g *region) returnOneOf(copies map[*server]diskCopy, d time.Duration) {
 	})
 }
 
-// overrideInCut goes on from a replica that is behind the twin, and whose clock is too. What it acknowledges behind the
-// watermarks that were given out before is owed only from the next on: see TestAnOverrideInACutCommitsPastEveryWatermark.
+// overrideInCut goes on from a replica that is behind the twin, and whose clock is too.
 func overrideInCut(g *region, _ time.Duration) func() {
 	r := g.run
 	if !g.mayForfeit() || r.shape.wildClocks || slices.ContainsFunc(g.nodes, (*server).clockIsWrong) {
@@ -111,7 +110,7 @@ func overrideInCut(g *region, _ time.Duration) func() {
 	if r.pass(missed); !g.mayForfeit() || g.plan == nil || !slices.Contains(g.plan.Shards[0].Nodes, survivor.Name) {
 		return release
 	}
-	g.givenOut = r.Now() + event.Millis(r.shape.skew/ms)
+	g.wentOnAlone = true
 	end := survivor.goOnInCut(missed + world.Pick(r.World, time.Second, 3*time.Second, time.Hour))
 	release()
 	r.pass(4 * time.Second) // for the override

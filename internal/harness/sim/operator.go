@@ -49,9 +49,6 @@ func (r *run) attend() {
 				}
 			}
 		}
-		if g.bad != nil && g.bad.Running() {
-			g.alone = slices.ContainsFunc(g.bad.shards(), func(s *apiv1.ShardStatus) bool { return slices.Equal(s.Voters, []string{g.bad.Name}) })
-		}
 		g.attendHistories()
 		g.attendStrangers()
 		g.attendRebuild()
@@ -108,7 +105,7 @@ func (n *server) lacksLog(shard uint32) bool {
 func (g *region) attendHistories() {
 	r := g.run
 	split := func(s *apiv1.ShardStatus) bool { return len(s.LaterHistoryOn)+len(s.EarlierHistoryOn) > 0 }
-	if !g.restored && g.givenOut == 0 || g.bad == nil || !g.bad.Running() || !slices.ContainsFunc(g.shards(), split) {
+	if !g.restored && !g.wentOnAlone || g.bad == nil || !g.bad.Running() || !slices.ContainsFunc(g.shards(), split) {
 		g.oneHistoryAt = r.Elapsed()
 	} else if r.Elapsed()-g.oneHistoryAt > abandonLasts && g.spoil() != nil {
 		r.Reached["one of two histories is emptied"]++
@@ -177,7 +174,23 @@ func (g *region) order(order *shardpb.Order, done func(error)) {
 		} else if _, moves := order.What.(*shardpb.Order_HandOver); moves {
 			g.run.prices.Move()
 		}
-		n.Post(n.addr(actor.Orders, 0), &shard.Command{Order: proto.CloneOf(order), Timeout: orderTimeout, Done: done})
+		command := &shard.Command{Order: proto.CloneOf(order), Timeout: orderTimeout, Done: done}
+		if order == takeOverOrder {
+			g.run.carryTerm(command)
+		}
+		n.Post(n.addr(actor.Orders, 0), command)
+	}
+}
+
+// carryTerm gives a takeover the term that the last one printed, and notes the term that this one prints.
+func (r *run) carryTerm(command *shard.Command) {
+	command.Order.AfterTerm = new(r.lastTakeover)
+	done := command.Done
+	command.Done = func(err error) {
+		if err == nil {
+			r.lastTakeover = max(r.lastTakeover, command.Term)
+		}
+		done(err)
 	}
 }
 
@@ -203,14 +216,14 @@ func (r *run) noteTakeover(from actor.Addr, line slog.Record) {
 	}
 }
 
-// insist repeats a command until it succeeds, or until the region has begun to be rebuilt. That
-// takes its twin, which an operator must then start, whatever the command was waiting for.
+// insist repeats a command until it succeeds, or until the region can't go on without
+// its twin, which an operator must then start, whatever the command was waiting for.
 func (g *region) insist(order *shardpb.Order, then func()) {
 	r, succeeded := g.run, false
 	r.storm.unfinished++
 	var try func()
 	try = func() {
-		if succeeded || g.startedOver && !g.established {
+		if succeeded || g.needsTwin() {
 			r.storm.unfinished--
 			then()
 			return
@@ -219,6 +232,13 @@ func (g *region) insist(order *shardpb.Order, then func()) {
 		r.After(orderTimeout, try)
 	}
 	try()
+}
+
+// needsTwin reports whether the region has begun to be rebuilt, or status says of a log that no order can open it.
+func (g *region) needsTwin() bool {
+	return g.startedOver && !g.established || slices.ContainsFunc(g.status().GetShards(), func(s *apiv1.ShardStatus) bool {
+		return s.Dormant == apiv1.DormantRefused || s.Dormant == apiv1.DormantTwin && !s.Resumable
+	})
 }
 
 func addNode(g *region, _ time.Duration) func() {
@@ -331,10 +351,7 @@ func takeOver(g *region, d time.Duration) func() {
 	if r.storm.takingOver || !g.twin().established {
 		return nil
 	}
-	r.storm.takingOver, g.takenOver = true, true
-	if r.shape.wildClocks && g.twin().takenOver { // only the time of day orders takeovers by both regions
-		r.prices.Unordered = true
-	}
+	r.storm.takingOver = true
 	g.outages++ // so that no node is added to it
 	release := losePowerEverywhere(g, d)
 	for _, n := range g.nodes {

@@ -16,7 +16,6 @@ func TestTheTwinsWatermarkWaitsForWhatItPassedOver(t *testing.T) {
 		survivor, cell := east.nodes[0], r.clients.cells[0]
 		survivor.Kill()
 		r.pass(20 * time.Second)
-		east.givenOut = r.Now()
 		end := survivor.goOnInCut(15 * time.Second)
 		survivor.start()
 		for range 10 {

@@ -44,7 +44,8 @@ func (g *region) forfeit() {
 
 // forfeitUncopied is for an override that goes on from a sound disk. What every replica had is still owed.
 func (g *region) forfeitUncopied() {
-	g.forfeited, g.run.prices.Unordered, g.twinPrices = true, true, nil
+	g.forfeited = true
+	g.twinPrices = nil
 	g.run.ledger.LoseAfter(g.id, g.copied, g.run.Elapsed())
 	g.lostAt = g.run.Now()
 }

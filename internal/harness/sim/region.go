@@ -29,7 +29,6 @@ type region struct {
 	plans     []*plan.Plan // all so far
 	settled   bool
 	plannedAt time.Duration
-	takenOver bool // at some time
 
 	toldToTakeOver bool // at some time
 
@@ -49,7 +48,7 @@ type region struct {
 
 	restored     bool          // from a backup, at some time
 	oneHistoryAt time.Duration // when status last showed no two
-	givenOut     event.Millis  // watermarks up to here don't cover later acknowledgements: see overrideInCut
+	wentOnAlone  bool          // one replica of a log was made to, in a cut, at some time
 
 	spells       []spell
 	stepsRead    int                  // how many times
@@ -230,7 +229,6 @@ type diskBudget struct {
 	bad        *server
 	losses     int
 	hidden     bool // the bad disk has damage that its process may not have met
-	alone      bool // an override has left the bad disk as a log's only one
 	wholeSince time.Duration
 	badUntil   time.Duration
 }
@@ -243,9 +241,6 @@ func (g *region) spoil() *server {
 	}
 	if g.bad.gone {
 		return nil
-	}
-	if g.alone && g.forfeited {
-		g.forfeit() // what it has acknowledged since is nowhere else
 	}
 	g.losses, g.wholeSince = g.losses+1, g.run.Elapsed()
 	return g.bad
@@ -268,6 +263,6 @@ func (g *region) checkRecovery() {
 		return
 	}
 	if !g.hidden || g.bad.gone || g.bad.restart == g.losses {
-		g.bad, g.hidden, g.alone = nil, false, false
+		g.bad, g.hidden = nil, false
 	}
 }

@@ -50,8 +50,9 @@ type run struct {
 	prices       *audit.Prices
 	clients      clients
 	storm        storm
-	outOfTime    bool // see attendClocks
-	paused       bool // some machine has been, with its clocks
+	lastTakeover uint32 // the term that it printed
+	outOfTime    bool   // see attendClocks
+	paused       bool   // some machine has been, with its clocks
 	err          error
 }
 

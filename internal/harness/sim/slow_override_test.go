@@ -52,8 +52,8 @@ func TestPricesResumedAfterAnOverrideWithASlowClockStayInTheHistory(t *testing.T
 			w := r.watchTwinsHistory()
 			end := w.overrideSlowly(100)
 			w.resume()
-			if w.surge(20); len(w.given) == 0 || w.given[0].Published > w.home.givenOut-3000 || w.given[len(w.given)-1].Published < w.home.givenOut {
-				r.fail(fmt.Errorf("the survivor did not price on both sides of %d: %+v", w.home.givenOut, w.given))
+			if w.surge(20); len(w.given) == 0 || w.given[0].Published > w.Now()-3000 || w.given[len(w.given)-1].Published < w.Now() {
+				r.fail(fmt.Errorf("the survivor did not price on both sides of %d: %+v", w.Now(), w.given))
 			}
 			if survivor := w.survivor; restarts {
 				survivor.Kill()
@@ -292,7 +292,6 @@ func (w *historyWatch) priceBehindLateShipments() (deliver, end func()) {
 	w.pass(19 * time.Second)
 	w.crowd(w.home, w.cell, event.RideRequest)
 	deliver = w.holdShipmentsFor(time.Second)
-	w.home.givenOut = w.Now()
 	end = w.survivor.goOnInCut(15 * time.Second)
 	w.survivor.start()
 	w.pass(4 * time.Second)
@@ -372,7 +371,6 @@ func (w *historyWatch) overrideSlowly(lostRiders uint64) (end func()) {
 	w.pass(17 * time.Second)
 	w.crowdOf(lostRiders, w.home, w.cell, event.RideRequest, w.Now())
 	w.pass(3 * time.Second)
-	w.home.givenOut = w.Now()
 	end = survivor.goOnInCut(15 * time.Second)
 	survivor.start()
 	w.pass(4 * time.Second)
