@@ -124,3 +124,27 @@ func TestARegionThatRanAheadInACutIsRebuilt(t *testing.T) {
 	c.send(l, east, everyday())
 	c.verify(l)
 }
+
+// In the 5 s for which the nodes keep their old time, its watermarks are as old as the step is long.
+func TestAnswersArePartialUntilAStepOfTheClocksIsFollowed(t *testing.T) {
+	const step = 13 * time.Second
+	c := newFaultyCluster(t)
+	c.waitUntilHealthy()
+	for _, n := range c.Nodes() {
+		c.afflict(n.Name, faults.Faults{ClockOffset: step})
+		for _, path := range []string{"/v1/cells/" + cells[0], "/v1/cells/" + cells[0] + "/multiplier", "/v1/status"} {
+			var got struct {
+				Partial     bool
+				WatermarkMs int64 `json:"watermark_ms,string"`
+				Watermarks  struct {
+					East int64 `json:"east,string"`
+				}
+			}
+			asked := time.Now().Add(step).UnixMilli()
+			eventually(t, n.Name+" answers", func() error { return get(n.URL+path, &got) })
+			if age := asked - max(got.WatermarkMs, got.Watermarks.East); age >= 2000 && !got.Partial {
+				t.Errorf("%s at %s has a watermark %d ms old, and is not partial", path, n.Name, age)
+			}
+		}
+	}
+}

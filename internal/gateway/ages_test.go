@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -59,4 +60,24 @@ func TestNoEventBetweenTheLogsTimeAndTheClocksIsRefusedForGood(t *testing.T) {
 			t.Errorf("an event %d ms from now gets %s, not %s", at-testNow, body, want)
 		}
 	}
+}
+
+func TestANodeThatDoubtsItsClockCallsEveryKindOfAnswerPartialByTheLaterTime(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t, func(c *Config) { c.Latest = func() event.Millis { return testNow + 13_000 } })
+		cell, batch := "/v1/cells/"+testCell.String(), `{"cells":["`+testCell.String()+`"]}`
+		for path, body := range map[string]string{cell: "", cell + "/multiplier": "", cell + "/multipliers": "", "/v1/cells:read": batch, "/v1/multipliers:read": batch} {
+			if _, answer := w.nodes[0][0].curl(t, path, body); !regexp.MustCompile(`"partial": ?true`).MatchString(answer) {
+				t.Errorf("%s gives %s", path, answer)
+			}
+		}
+		ctx, hangUp := context.WithCancel(t.Context())
+		defer hangUp()
+		next, fresh := watchers["REST"](ctx, t, w.nodes[0][0]), publication(testCell, 1<<32|1, 7, 34)
+		fresh.Watermark = testNow
+		w.nodes[0][1].publish(fresh)
+		if streamed := next(); !streamed.Partial {
+			t.Errorf("a stream gives %v", streamed)
+		}
+	})
 }

@@ -145,7 +145,7 @@ func (g *Gateway) parseRecall(req *relaypb.RecallRequest, mayHaveWaited bool) (q
 	default:
 		refused = g.parseScan(req.GetScan(), &q)
 	}
-	if q.final = now; q.To != 0 && req.GetScan() == nil {
+	if q.final = g.Latest(); q.To != 0 && req.GetScan() == nil {
 		q.final = min(q.To, math.MaxInt64/2) + lease.CommitWithin(g.Cluster.Lease)
 		q.waits = q.To <= now+millis(timing.Skew) && q.final < now+millis(timing.Stuck)
 	}

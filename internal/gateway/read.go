@@ -81,7 +81,7 @@ func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, mi
 		return nil, err
 	}
 	visitOf(ctx).resume(len(cells))
-	now := g.Clock.Now()
+	now := g.Latest()
 	messages, answers := make([]cellMessage, len(cells)), make([]*apiv1.Cell, len(cells))
 	for i, r := range readings {
 		answers[i] = messages[i].fill(cells[i], end, r, now)

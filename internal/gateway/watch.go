@@ -72,9 +72,8 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 // messages makes each only when it is to be sent, since a stream that isn't read would keep them all.
 func (g *Gateway) messages(published []watch.Publication) iter.Seq[*apiv1.Multiplier] {
 	return func(yield func(*apiv1.Multiplier) bool) {
-		now := g.Clock.Now()
 		for _, p := range published {
-			if !yield(g.message(&quote{Publication: p.Publication, region: p.Region, node: p.Node}, now)) {
+			if !yield(g.message(&quote{Publication: p.Publication, region: p.Region, node: p.Node}, g.Latest())) {
 				return
 			}
 		}

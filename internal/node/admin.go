@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/cluster/health"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -27,7 +28,11 @@ type admin struct {
 }
 
 func (a admin) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.Status], error) {
-	return respond(a.node.coordinator.Status(ctx))
+	status, err := a.node.coordinator.Status(ctx)
+	if err == nil {
+		health.DoubtTime(status, a.node.clock.Latest()-a.node.clock.Now())
+	}
+	return respond(status, err)
 }
 
 func (a admin) RemoveNode(ctx context.Context, r *connect.Request[apiv1.RemoveNodeRequest]) (*connect.Response[apiv1.RemoveNodeResponse], error) {

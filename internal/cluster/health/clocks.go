@@ -73,3 +73,17 @@ func (a *assessment) readBy(node string) (ms int64) {
 	}
 	return ms
 }
+
+// DoubtTime amends the status that a node gives while the time may be later than its own by that much. Reads there are judged by the later time.
+func DoubtTime(status *apiv1.Status, by event.Millis) {
+	if by < timing.Partial || status.Partial {
+		return
+	}
+	status.Partial = true
+	status.Problems = append(status.Problems, &apiv1.Problem{
+		What:     fmt.Sprintf("some clocks are %v ahead of the time that %s keeps, so reads there are partial", seconds(int64(by)), status.Node),
+		NextStep: "if the clocks have stepped to the right time, wait for the nodes to follow; else put them right; " + runbook})
+	if status.Verdict == "healthy" {
+		status.Verdict = "degraded"
+	}
+}

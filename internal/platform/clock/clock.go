@@ -34,6 +34,7 @@ type Steady struct {
 	wall    func() time.Time
 	uptime  func() time.Duration
 	offset  atomic.Int64
+	latest  atomic.Int64 // the latest time that this region's or the other's clocks tell
 	vouches atomic.Bool
 
 	mu         sync.Mutex
@@ -66,6 +67,18 @@ func (c *Steady) Now() event.Millis {
 	return event.Millis((time.Duration(c.offset.Load()) + c.uptime()).Milliseconds())
 }
 
+// Latest returns the latest time that it may be: Now, the machine's own, or the middle one of either region's.
+// Answers are judged partial by Latest, since a step that Now has yet to follow may be right.
+func (c *Steady) Latest() event.Millis {
+	offset := time.Duration(max(c.offset.Load(), c.latest.Load()))
+	return event.Millis(max((offset + c.uptime()).Milliseconds(), c.wall().UnixMilli()))
+}
+
+// noteLatest spares Latest the lock.
+func (c *Steady) noteLatest() {
+	c.latest.Store(int64(slices.Max(append(c.regionsApart(), 0))))
+}
+
 // Wall returns the machine's own time of day, to tell peers, and whether the
 // other region is known to have stepped to it lately.
 func (c *Steady) Wall() (now time.Time, vouched bool) { return c.wall(), c.vouches.Load() }
@@ -81,6 +94,9 @@ func (c *Steady) Observe(peer string, wall time.Time, remote bool) {
 	room := len(c.peers) < maxPeers || remote && len(c.peers) < maxPeers+maxRemotes
 	if known && (now.offset > last.offset || now.at-last.at > remembered/2) || !known && room {
 		c.peers[peer] = now
+		if !agree(now.offset, last.offset) {
+			c.noteLatest()
+		}
 	}
 }
 
@@ -122,6 +138,7 @@ func (c *Steady) Adjust() {
 		steady = wall
 	}
 	c.offset.Store(int64(steady))
+	c.noteLatest()
 	c.vouches.Store(now < c.vouchUntil && steady == wall)
 }
 
@@ -152,17 +169,26 @@ func (c *Steady) offsets(remote bool, more ...time.Duration) []time.Duration {
 func (c *Steady) Rivals() (times []event.Millis) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	wall, steady := c.offsetOf(c.wall()), time.Duration(c.offset.Load())
-	views := [][]time.Duration{{wall}, c.offsets(false, wall), c.offsets(true)}
+	offsets := append([]time.Duration{c.offsetOf(c.wall())}, c.regionsApart()...)
 	if c.mayReturn(c.uptime()) {
-		views = append(views, []time.Duration{c.left.offset})
+		offsets = append(offsets, c.left.offset)
 	}
-	for _, offsets := range views {
-		if len(offsets) > 0 && !agree(offsets[len(offsets)/2], steady) {
-			times = append(times, event.Millis((offsets[len(offsets)/2] + c.uptime()).Milliseconds()))
+	for _, offset := range offsets {
+		if !agree(offset, time.Duration(c.offset.Load())) {
+			times = append(times, event.Millis((offset + c.uptime()).Milliseconds()))
 		}
 	}
 	return times
+}
+
+// regionsApart returns the middle offset of each region whose clocks disagree with Now.
+func (c *Steady) regionsApart() (middles []time.Duration) {
+	for _, offsets := range [][]time.Duration{c.offsets(false, c.offsetOf(c.wall())), c.offsets(true)} {
+		if len(offsets) > 0 && !agree(offsets[len(offsets)/2], time.Duration(c.offset.Load())) {
+			middles = append(middles, offsets[len(offsets)/2])
+		}
+	}
+	return middles
 }
 
 func mostAgree(offsets []time.Duration, with time.Duration) bool {

@@ -142,3 +142,30 @@ func TestRivalsAreTheTimesOfTheMachineAndOfARegion(t *testing.T) {
 		}
 	}
 }
+
+func TestLatestGoesByAStepThatHasYetToBeFollowed(t *testing.T) {
+	const step = 13 * time.Second
+	for name, c := range map[string]struct {
+		wrong       [6]time.Duration
+		after, want time.Duration
+	}{
+		"its own, before any peer is heard": {[6]time.Duration{step}, 0, step},
+		"the rest of its region":            {[6]time.Duration{0, step, step}, timing.Heartbeat, step},
+		"the other region":                  {[6]time.Duration{3: step, step, step}, timing.Heartbeat, step},
+		"one peer of each region":           {[6]time.Duration{1: step, 4: step}, timing.Heartbeat, 0},
+		"all, backward":                     {[6]time.Duration{-step, -step, -step, -step, -step, -step}, time.Second, 0},
+	} {
+		b := newBench([6]time.Duration{})
+		b.remotes = 3
+		b.run(time.Minute)
+		b.wrong = c.wrong
+		b.run(c.after)
+		if got := time.Duration(b.Latest()-b.Now()) * time.Millisecond; got != c.want {
+			t.Errorf("after a step of %s, Latest is %v past Now, not %v", name, got, c.want)
+		}
+		b.wrong = [6]time.Duration{}
+		if b.run(remembered); b.Latest() != b.Now() {
+			t.Errorf("a step of %s has been undone, and Latest is still %d ms past Now", name, b.Latest()-b.Now())
+		}
+	}
+}
