@@ -712,6 +712,15 @@ components:
                 product:
                     type: string
                     description: Empty for the default product.
+                lives:
+                    allOf:
+                        - $ref: '#/components/schemas/Lives'
+                    description: The lives that the watermarks are of.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: The gaps that may bear on a window that can be read, or whose events can still be sent again. Status lists older ones too.
         Counts:
             type: object
             properties:
@@ -759,6 +768,18 @@ components:
                     type: string
                     description: 'One of the cluster''s --products. Left out, here and in a read or a watch: the default product.'
             description: time_ms, kind, actor and a place must be given.
+        Gap:
+            type: object
+            properties:
+                region:
+                    type: string
+                after_ms:
+                    type: string
+                through_ms:
+                    type: string
+            description: |-
+                Commit times that a region has given up, in "region abandon", a rebuild or a restore. What it acknowledged
+                 with a commit_ms in (after_ms, through_ms] may be missing, whatever the watermarks say. Send that again.
         LiftCapResponse:
             type: object
             properties:
@@ -815,6 +836,16 @@ components:
                     type: array
                     items:
                         $ref: '#/components/schemas/Policy'
+        Lives:
+            type: object
+            properties:
+                east:
+                    type: integer
+                    format: uint32
+                west:
+                    type: integer
+                    format: uint32
+            description: Names the present life of each region's logs. When a region's number changes, discard the watermarks that you have kept for it.
         MoveZoneRequest:
             type: object
             properties:
@@ -1269,6 +1300,15 @@ components:
                 final_ms:
                     type: string
                     description: And so is all that came into force up to this time, since a publication is dated before its commit.
+                lives:
+                    allOf:
+                        - $ref: '#/components/schemas/Lives'
+                    description: The lives that watermark_ms is of.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: Publications that were committed in these may be missing.
         ScanHistoryResponse_Record:
             type: object
             properties:
@@ -1533,6 +1573,11 @@ components:
                 resumed:
                     type: boolean
                     description: The log serves on an operator's word, and the other region has yet to admit it.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: As in Status, for this log and its twin.
             description: One replica's view of a log shard.
         Shards:
             type: object
@@ -1640,6 +1685,11 @@ components:
                 history_from_ms:
                     type: string
                     description: Every cell's publications can be read from this time on.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: All the commit times that either region has given up.
         TakeOverRequest:
             type: object
             properties:

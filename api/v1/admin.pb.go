@@ -103,6 +103,8 @@ type Status struct {
 	Witness string `protobuf:"bytes,70,opt,name=witness,proto3" json:"witness,omitempty"`
 	// Every cell's publications can be read from this time on.
 	HistoryFromMs int64 `protobuf:"varint,52,opt,name=history_from_ms,json=historyFromMs,proto3" json:"history_from_ms,omitempty"`
+	// All the commit times that either region has given up.
+	Gaps          []*Gap `protobuf:"bytes,230,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +326,13 @@ func (x *Status) GetHistoryFromMs() int64 {
 		return x.HistoryFromMs
 	}
 	return 0
+}
+
+func (x *Status) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
 }
 
 type Problem struct {
@@ -748,7 +757,9 @@ type ShardStatus struct {
 	// The log is dormant, and "twinsurge region resume" would open it.
 	Resumable bool `protobuf:"varint,233,opt,name=resumable,proto3" json:"resumable,omitempty"`
 	// The log serves on an operator's word, and the other region has yet to admit it.
-	Resumed       bool `protobuf:"varint,234,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Resumed bool `protobuf:"varint,234,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// As in Status, for this log and its twin.
+	Gaps          []*Gap `protobuf:"bytes,235,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,6 +1191,13 @@ func (x *ShardStatus) GetResumed() bool {
 		return x.Resumed
 	}
 	return false
+}
+
+func (x *ShardStatus) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
 }
 
 // A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
@@ -2244,7 +2262,7 @@ var File_twinsurge_v1_admin_proto protoreflect.FileDescriptor
 const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x9e\b\n" +
+	"\x10GetStatusRequest\"\xc6\b\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -2276,7 +2294,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0epolicy_version\x182 \x01(\x04R\rpolicyVersion\x12\"\n" +
 	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x12\x18\n" +
 	"\awitness\x18F \x01(\tR\awitness\x12&\n" +
-	"\x0fhistory_from_ms\x184 \x01(\x03R\rhistoryFromMs\x1a;\n" +
+	"\x0fhistory_from_ms\x184 \x01(\x03R\rhistoryFromMs\x12&\n" +
+	"\x04gaps\x18\xe6\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
@@ -2312,7 +2331,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xbb\x0f\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xe3\x0f\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2379,7 +2398,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\adormant\x18\xe7\x01 \x01(\tR\adormant\x12'\n" +
 	"\x0fdormant_left_ms\x18\xe8\x01 \x01(\x03R\rdormantLeftMs\x12\x1d\n" +
 	"\tresumable\x18\xe9\x01 \x01(\bR\tresumable\x12\x19\n" +
-	"\aresumed\x18\xea\x01 \x01(\bR\aresumed\"\xa1\x01\n" +
+	"\aresumed\x18\xea\x01 \x01(\bR\aresumed\x12&\n" +
+	"\x04gaps\x18\xeb\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +
@@ -2505,7 +2525,8 @@ var file_twinsurge_v1_admin_proto_goTypes = []any{
 	nil,                             // 25: twinsurge.v1.Status.SettingsEntry
 	(*ScanRangeResponse_Row)(nil),   // 26: twinsurge.v1.ScanRangeResponse.Row
 	(*Watermarks)(nil),              // 27: twinsurge.v1.Watermarks
-	(*Shards)(nil),                  // 28: twinsurge.v1.Shards
+	(*Gap)(nil),                     // 28: twinsurge.v1.Gap
+	(*Shards)(nil),                  // 29: twinsurge.v1.Shards
 }
 var file_twinsurge_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
@@ -2514,36 +2535,38 @@ var file_twinsurge_v1_admin_proto_depIdxs = []int32{
 	7,  // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
 	27, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
 	25, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
-	4,  // 6: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
-	6,  // 7: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
-	8,  // 8: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
-	27, // 9: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
-	26, // 10: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
-	27, // 11: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	28, // 12: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
-	0,  // 13: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
-	9,  // 14: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
-	11, // 15: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
-	13, // 16: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
-	15, // 17: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
-	17, // 18: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
-	19, // 19: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
-	21, // 20: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
-	23, // 21: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
-	1,  // 22: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
-	10, // 23: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
-	12, // 24: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
-	14, // 25: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
-	16, // 26: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
-	18, // 27: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
-	20, // 28: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
-	22, // 29: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
-	24, // 30: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	28, // 6: twinsurge.v1.Status.gaps:type_name -> twinsurge.v1.Gap
+	4,  // 7: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
+	6,  // 8: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
+	28, // 9: twinsurge.v1.ShardStatus.gaps:type_name -> twinsurge.v1.Gap
+	8,  // 10: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
+	27, // 11: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
+	26, // 12: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
+	27, // 13: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	29, // 14: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
+	0,  // 15: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
+	9,  // 16: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
+	11, // 17: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
+	13, // 18: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
+	15, // 19: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
+	17, // 20: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
+	19, // 21: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
+	21, // 22: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
+	23, // 23: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
+	1,  // 24: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
+	10, // 25: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
+	12, // 26: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
+	14, // 27: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
+	16, // 28: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
+	18, // 29: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
+	20, // 30: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
+	22, // 31: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
+	24, // 32: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
+	24, // [24:33] is the sub-list for method output_type
+	15, // [15:24] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_admin_proto_init() }

@@ -915,6 +915,121 @@ func (x *Watermarks) GetWest() int64 {
 	return 0
 }
 
+// Names the present life of each region's logs. When a region's number changes, discard the watermarks that you have kept for it.
+type Lives struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	East          uint32                 `protobuf:"varint,1,opt,name=east,proto3" json:"east,omitempty"`
+	West          uint32                 `protobuf:"varint,2,opt,name=west,proto3" json:"west,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lives) Reset() {
+	*x = Lives{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lives) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lives) ProtoMessage() {}
+
+func (x *Lives) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lives.ProtoReflect.Descriptor instead.
+func (*Lives) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Lives) GetEast() uint32 {
+	if x != nil {
+		return x.East
+	}
+	return 0
+}
+
+func (x *Lives) GetWest() uint32 {
+	if x != nil {
+		return x.West
+	}
+	return 0
+}
+
+// Commit times that a region has given up, in "region abandon", a rebuild or a restore. What it acknowledged
+// with a commit_ms in (after_ms, through_ms] may be missing, whatever the watermarks say. Send that again.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	AfterMs       int64                  `protobuf:"varint,2,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	ThroughMs     int64                  `protobuf:"varint,3,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Gap) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Gap) GetAfterMs() int64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+func (x *Gap) GetThroughMs() int64 {
+	if x != nil {
+		return x.ThroughMs
+	}
+	return 0
+}
+
 // Totals by the region that first took each event in: totals = east + west - both.
 type Shards struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -927,7 +1042,7 @@ type Shards struct {
 
 func (x *Shards) Reset() {
 	*x = Shards{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1054,7 @@ func (x *Shards) String() string {
 func (*Shards) ProtoMessage() {}
 
 func (x *Shards) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1067,7 @@ func (x *Shards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shards.ProtoReflect.Descriptor instead.
 func (*Shards) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Shards) GetEast() *Counts {
@@ -991,14 +1106,18 @@ type Cell struct {
 	// of it. Of two at one time, busy wins. It is left out if the cluster has no --ping-life.
 	FreeDrivers *uint64 `protobuf:"varint,9,opt,name=free_drivers,json=freeDrivers,proto3,oneof" json:"free_drivers,omitempty"`
 	// Empty for the default product.
-	Product       string `protobuf:"bytes,10,opt,name=product,proto3" json:"product,omitempty"`
+	Product string `protobuf:"bytes,10,opt,name=product,proto3" json:"product,omitempty"`
+	// The lives that the watermarks are of.
+	Lives *Lives `protobuf:"bytes,11,opt,name=lives,proto3" json:"lives,omitempty"`
+	// The gaps that may bear on a window that can be read, or whose events can still be sent again. Status lists older ones too.
+	Gaps          []*Gap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1129,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1142,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cell) GetCell() string {
@@ -1096,6 +1215,20 @@ func (x *Cell) GetProduct() string {
 	return ""
 }
 
+func (x *Cell) GetLives() *Lives {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
+func (x *Cell) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 type GetMultiplierRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -1108,7 +1241,7 @@ type GetMultiplierRequest struct {
 
 func (x *GetMultiplierRequest) Reset() {
 	*x = GetMultiplierRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1253,7 @@ func (x *GetMultiplierRequest) String() string {
 func (*GetMultiplierRequest) ProtoMessage() {}
 
 func (x *GetMultiplierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1266,7 @@ func (x *GetMultiplierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMultiplierRequest.ProtoReflect.Descriptor instead.
 func (*GetMultiplierRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetMultiplierRequest) GetCell() string {
@@ -1171,7 +1304,7 @@ type ListMultipliersRequest struct {
 
 func (x *ListMultipliersRequest) Reset() {
 	*x = ListMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1316,7 @@ func (x *ListMultipliersRequest) String() string {
 func (*ListMultipliersRequest) ProtoMessage() {}
 
 func (x *ListMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1329,7 @@ func (x *ListMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*ListMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListMultipliersRequest) GetCell() string {
@@ -1239,7 +1372,7 @@ type ListMultipliersResponse struct {
 
 func (x *ListMultipliersResponse) Reset() {
 	*x = ListMultipliersResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1384,7 @@ func (x *ListMultipliersResponse) String() string {
 func (*ListMultipliersResponse) ProtoMessage() {}
 
 func (x *ListMultipliersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1397,7 @@ func (x *ListMultipliersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultipliersResponse.ProtoReflect.Descriptor instead.
 func (*ListMultipliersResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListMultipliersResponse) GetPublications() []*Multiplier {
@@ -1299,7 +1432,7 @@ type ScanHistoryRequest struct {
 
 func (x *ScanHistoryRequest) Reset() {
 	*x = ScanHistoryRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1444,7 @@ func (x *ScanHistoryRequest) String() string {
 func (*ScanHistoryRequest) ProtoMessage() {}
 
 func (x *ScanHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1457,7 @@ func (x *ScanHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ScanHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanHistoryRequest) GetRange() uint32 {
@@ -1383,14 +1516,18 @@ type ScanHistoryResponse struct {
 	// Nothing has expired since this time.
 	FromMs int64 `protobuf:"varint,6,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	// And so is all that came into force up to this time, since a publication is dated before its commit.
-	FinalMs       int64 `protobuf:"varint,7,opt,name=final_ms,json=finalMs,proto3" json:"final_ms,omitempty"`
+	FinalMs int64 `protobuf:"varint,7,opt,name=final_ms,json=finalMs,proto3" json:"final_ms,omitempty"`
+	// The lives that watermark_ms is of.
+	Lives *Lives `protobuf:"bytes,8,opt,name=lives,proto3" json:"lives,omitempty"`
+	// Publications that were committed in these may be missing.
+	Gaps          []*Gap `protobuf:"bytes,9,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanHistoryResponse) Reset() {
 	*x = ScanHistoryResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1539,7 @@ func (x *ScanHistoryResponse) String() string {
 func (*ScanHistoryResponse) ProtoMessage() {}
 
 func (x *ScanHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1552,7 @@ func (x *ScanHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ScanHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanHistoryResponse) GetRecords() []*ScanHistoryResponse_Record {
@@ -1467,6 +1604,20 @@ func (x *ScanHistoryResponse) GetFinalMs() int64 {
 	return 0
 }
 
+func (x *ScanHistoryResponse) GetLives() *Lives {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
+func (x *ScanHistoryResponse) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 type ReadMultipliersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cells []string               `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
@@ -1484,7 +1635,7 @@ type ReadMultipliersRequest struct {
 
 func (x *ReadMultipliersRequest) Reset() {
 	*x = ReadMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1647,7 @@ func (x *ReadMultipliersRequest) String() string {
 func (*ReadMultipliersRequest) ProtoMessage() {}
 
 func (x *ReadMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1660,7 @@ func (x *ReadMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*ReadMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadMultipliersRequest) GetCells() []string {
@@ -1557,7 +1708,7 @@ type ReadMultipliersResponse struct {
 
 func (x *ReadMultipliersResponse) Reset() {
 	*x = ReadMultipliersResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1720,7 @@ func (x *ReadMultipliersResponse) String() string {
 func (*ReadMultipliersResponse) ProtoMessage() {}
 
 func (x *ReadMultipliersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1733,7 @@ func (x *ReadMultipliersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMultipliersResponse.ProtoReflect.Descriptor instead.
 func (*ReadMultipliersResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadMultipliersResponse) GetMultipliers() []*Multiplier {
@@ -1611,7 +1762,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1774,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1787,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Refused) GetCell() string {
@@ -1700,7 +1851,7 @@ type Multiplier struct {
 
 func (x *Multiplier) Reset() {
 	*x = Multiplier{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1863,7 @@ func (x *Multiplier) String() string {
 func (*Multiplier) ProtoMessage() {}
 
 func (x *Multiplier) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1876,7 @@ func (x *Multiplier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Multiplier.ProtoReflect.Descriptor instead.
 func (*Multiplier) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Multiplier) GetCell() string {
@@ -1858,7 +2009,7 @@ type SendStreamRequest struct {
 
 func (x *SendStreamRequest) Reset() {
 	*x = SendStreamRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2021,7 @@ func (x *SendStreamRequest) String() string {
 func (*SendStreamRequest) ProtoMessage() {}
 
 func (x *SendStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2034,7 @@ func (x *SendStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendStreamRequest.ProtoReflect.Descriptor instead.
 func (*SendStreamRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SendStreamRequest) GetId() uint64 {
@@ -1914,7 +2065,7 @@ type SendStreamResponse struct {
 
 func (x *SendStreamResponse) Reset() {
 	*x = SendStreamResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2077,7 @@ func (x *SendStreamResponse) String() string {
 func (*SendStreamResponse) ProtoMessage() {}
 
 func (x *SendStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2090,7 @@ func (x *SendStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendStreamResponse.ProtoReflect.Descriptor instead.
 func (*SendStreamResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SendStreamResponse) GetId() uint64 {
@@ -2007,7 +2158,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2170,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2183,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{26}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadStreamRequest) GetId() uint64 {
@@ -2130,7 +2281,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2293,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2306,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{27}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadStreamResponse) GetId() uint64 {
@@ -2265,7 +2416,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2428,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2441,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{28}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Refusal) GetReason() string {
@@ -2325,7 +2476,7 @@ type WatchMultipliersRequest struct {
 
 func (x *WatchMultipliersRequest) Reset() {
 	*x = WatchMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2488,7 @@ func (x *WatchMultipliersRequest) String() string {
 func (*WatchMultipliersRequest) ProtoMessage() {}
 
 func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2501,7 @@ func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*WatchMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchMultipliersRequest) GetZone() string {
@@ -2375,7 +2526,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2538,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2551,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{30}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{32}
 }
 
 // Routes are hints: a request sent to the wrong node is forwarded.
@@ -2418,7 +2569,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2581,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2594,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Routes) GetRegions() []*Routes_Region {
@@ -2480,7 +2631,7 @@ type ListBatchesResponse_Stored struct {
 
 func (x *ListBatchesResponse_Stored) Reset() {
 	*x = ListBatchesResponse_Stored{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2643,7 @@ func (x *ListBatchesResponse_Stored) String() string {
 func (*ListBatchesResponse_Stored) ProtoMessage() {}
 
 func (x *ListBatchesResponse_Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2693,7 @@ type ScanHistoryResponse_Record struct {
 
 func (x *ScanHistoryResponse_Record) Reset() {
 	*x = ScanHistoryResponse_Record{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2705,7 @@ func (x *ScanHistoryResponse_Record) String() string {
 func (*ScanHistoryResponse_Record) ProtoMessage() {}
 
 func (x *ScanHistoryResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2718,7 @@ func (x *ScanHistoryResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHistoryResponse_Record.ProtoReflect.Descriptor instead.
 func (*ScanHistoryResponse_Record) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *ScanHistoryResponse_Record) GetMultiplier() *Multiplier {
@@ -2602,7 +2753,7 @@ type Routes_Node struct {
 
 func (x *Routes_Node) Reset() {
 	*x = Routes_Node{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2765,7 @@ func (x *Routes_Node) String() string {
 func (*Routes_Node) ProtoMessage() {}
 
 func (x *Routes_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2778,7 @@ func (x *Routes_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Node.ProtoReflect.Descriptor instead.
 func (*Routes_Node) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *Routes_Node) GetName() string {
@@ -2661,7 +2812,7 @@ type Routes_Choice struct {
 
 func (x *Routes_Choice) Reset() {
 	*x = Routes_Choice{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2824,7 @@ func (x *Routes_Choice) String() string {
 func (*Routes_Choice) ProtoMessage() {}
 
 func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2837,7 @@ func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Choice.ProtoReflect.Descriptor instead.
 func (*Routes_Choice) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31, 1}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33, 1}
 }
 
 func (x *Routes_Choice) GetNodes() []uint32 {
@@ -2709,7 +2860,7 @@ type Routes_Region struct {
 
 func (x *Routes_Region) Reset() {
 	*x = Routes_Region{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2872,7 @@ func (x *Routes_Region) String() string {
 func (*Routes_Region) ProtoMessage() {}
 
 func (x *Routes_Region) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2885,7 @@ func (x *Routes_Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Region.ProtoReflect.Descriptor instead.
 func (*Routes_Region) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31, 2}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33, 2}
 }
 
 func (x *Routes_Region) GetName() string {
@@ -2852,11 +3003,19 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\n" +
 	"Watermarks\x12\x12\n" +
 	"\x04east\x18\x01 \x01(\x03R\x04east\x12\x12\n" +
-	"\x04west\x18\x02 \x01(\x03R\x04west\"\x86\x01\n" +
+	"\x04west\x18\x02 \x01(\x03R\x04west\"/\n" +
+	"\x05Lives\x12\x12\n" +
+	"\x04east\x18\x01 \x01(\rR\x04east\x12\x12\n" +
+	"\x04west\x18\x02 \x01(\rR\x04west\"W\n" +
+	"\x03Gap\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x19\n" +
+	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1d\n" +
+	"\n" +
+	"through_ms\x18\x03 \x01(\x03R\tthroughMs\"\x86\x01\n" +
 	"\x06Shards\x12(\n" +
 	"\x04east\x18\x01 \x01(\v2\x14.twinsurge.v1.CountsR\x04east\x12(\n" +
 	"\x04west\x18\x02 \x01(\v2\x14.twinsurge.v1.CountsR\x04west\x12(\n" +
-	"\x04both\x18\x03 \x01(\v2\x14.twinsurge.v1.CountsR\x04both\"\x94\x03\n" +
+	"\x04both\x18\x03 \x01(\v2\x14.twinsurge.v1.CountsR\x04both\"\xe6\x03\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\"\n" +
 	"\rwindow_end_ms\x18\x02 \x01(\x03R\vwindowEndMs\x12!\n" +
@@ -2870,7 +3029,9 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x06shards\x18\b \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards\x12&\n" +
 	"\ffree_drivers\x18\t \x01(\x04H\x00R\vfreeDrivers\x88\x01\x01\x12\x18\n" +
 	"\aproduct\x18\n" +
-	" \x01(\tR\aproductB\x0f\n" +
+	" \x01(\tR\aproduct\x12)\n" +
+	"\x05lives\x18\v \x01(\v2\x13.twinsurge.v1.LivesR\x05lives\x12%\n" +
+	"\x04gaps\x18\f \x03(\v2\x11.twinsurge.v1.GapR\x04gapsB\x0f\n" +
 	"\r_free_drivers\"Y\n" +
 	"\x14GetMultiplierRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x13\n" +
@@ -2890,7 +3051,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"\xf3\x02\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\"\xc5\x03\n" +
 	"\x13ScanHistoryResponse\x12B\n" +
 	"\arecords\x18\x01 \x03(\v2(.twinsurge.v1.ScanHistoryResponse.RecordR\arecords\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -2898,7 +3059,9 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\askipped\x18\x04 \x01(\bR\askipped\x12!\n" +
 	"\fwatermark_ms\x18\x05 \x01(\x03R\vwatermarkMs\x12\x17\n" +
 	"\afrom_ms\x18\x06 \x01(\x03R\x06fromMs\x12\x19\n" +
-	"\bfinal_ms\x18\a \x01(\x03R\afinalMs\x1a{\n" +
+	"\bfinal_ms\x18\a \x01(\x03R\afinalMs\x12)\n" +
+	"\x05lives\x18\b \x01(\v2\x13.twinsurge.v1.LivesR\x05lives\x12%\n" +
+	"\x04gaps\x18\t \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x1a{\n" +
 	"\x06Record\x128\n" +
 	"\n" +
 	"multiplier\x18\x01 \x01(\v2\x18.twinsurge.v1.MultiplierR\n" +
@@ -3037,7 +3200,7 @@ func file_twinsurge_v1_surge_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_v1_surge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(Kind)(0),                          // 0: twinsurge.v1.Kind
 	(*Event)(nil),                      // 1: twinsurge.v1.Event
@@ -3053,40 +3216,42 @@ var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(*Counts)(nil),                     // 11: twinsurge.v1.Counts
 	(*Window)(nil),                     // 12: twinsurge.v1.Window
 	(*Watermarks)(nil),                 // 13: twinsurge.v1.Watermarks
-	(*Shards)(nil),                     // 14: twinsurge.v1.Shards
-	(*Cell)(nil),                       // 15: twinsurge.v1.Cell
-	(*GetMultiplierRequest)(nil),       // 16: twinsurge.v1.GetMultiplierRequest
-	(*ListMultipliersRequest)(nil),     // 17: twinsurge.v1.ListMultipliersRequest
-	(*ListMultipliersResponse)(nil),    // 18: twinsurge.v1.ListMultipliersResponse
-	(*ScanHistoryRequest)(nil),         // 19: twinsurge.v1.ScanHistoryRequest
-	(*ScanHistoryResponse)(nil),        // 20: twinsurge.v1.ScanHistoryResponse
-	(*ReadMultipliersRequest)(nil),     // 21: twinsurge.v1.ReadMultipliersRequest
-	(*ReadMultipliersResponse)(nil),    // 22: twinsurge.v1.ReadMultipliersResponse
-	(*Refused)(nil),                    // 23: twinsurge.v1.Refused
-	(*Multiplier)(nil),                 // 24: twinsurge.v1.Multiplier
-	(*SendStreamRequest)(nil),          // 25: twinsurge.v1.SendStreamRequest
-	(*SendStreamResponse)(nil),         // 26: twinsurge.v1.SendStreamResponse
-	(*ReadStreamRequest)(nil),          // 27: twinsurge.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),         // 28: twinsurge.v1.ReadStreamResponse
-	(*Refusal)(nil),                    // 29: twinsurge.v1.Refusal
-	(*WatchMultipliersRequest)(nil),    // 30: twinsurge.v1.WatchMultipliersRequest
-	(*GetRoutesRequest)(nil),           // 31: twinsurge.v1.GetRoutesRequest
-	(*Routes)(nil),                     // 32: twinsurge.v1.Routes
-	(*ListBatchesResponse_Stored)(nil), // 33: twinsurge.v1.ListBatchesResponse.Stored
-	(*ScanHistoryResponse_Record)(nil), // 34: twinsurge.v1.ScanHistoryResponse.Record
-	nil,                                // 35: twinsurge.v1.Multiplier.InputsEntry
-	(*Routes_Node)(nil),                // 36: twinsurge.v1.Routes.Node
-	(*Routes_Choice)(nil),              // 37: twinsurge.v1.Routes.Choice
-	(*Routes_Region)(nil),              // 38: twinsurge.v1.Routes.Region
+	(*Lives)(nil),                      // 14: twinsurge.v1.Lives
+	(*Gap)(nil),                        // 15: twinsurge.v1.Gap
+	(*Shards)(nil),                     // 16: twinsurge.v1.Shards
+	(*Cell)(nil),                       // 17: twinsurge.v1.Cell
+	(*GetMultiplierRequest)(nil),       // 18: twinsurge.v1.GetMultiplierRequest
+	(*ListMultipliersRequest)(nil),     // 19: twinsurge.v1.ListMultipliersRequest
+	(*ListMultipliersResponse)(nil),    // 20: twinsurge.v1.ListMultipliersResponse
+	(*ScanHistoryRequest)(nil),         // 21: twinsurge.v1.ScanHistoryRequest
+	(*ScanHistoryResponse)(nil),        // 22: twinsurge.v1.ScanHistoryResponse
+	(*ReadMultipliersRequest)(nil),     // 23: twinsurge.v1.ReadMultipliersRequest
+	(*ReadMultipliersResponse)(nil),    // 24: twinsurge.v1.ReadMultipliersResponse
+	(*Refused)(nil),                    // 25: twinsurge.v1.Refused
+	(*Multiplier)(nil),                 // 26: twinsurge.v1.Multiplier
+	(*SendStreamRequest)(nil),          // 27: twinsurge.v1.SendStreamRequest
+	(*SendStreamResponse)(nil),         // 28: twinsurge.v1.SendStreamResponse
+	(*ReadStreamRequest)(nil),          // 29: twinsurge.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),         // 30: twinsurge.v1.ReadStreamResponse
+	(*Refusal)(nil),                    // 31: twinsurge.v1.Refusal
+	(*WatchMultipliersRequest)(nil),    // 32: twinsurge.v1.WatchMultipliersRequest
+	(*GetRoutesRequest)(nil),           // 33: twinsurge.v1.GetRoutesRequest
+	(*Routes)(nil),                     // 34: twinsurge.v1.Routes
+	(*ListBatchesResponse_Stored)(nil), // 35: twinsurge.v1.ListBatchesResponse.Stored
+	(*ScanHistoryResponse_Record)(nil), // 36: twinsurge.v1.ScanHistoryResponse.Record
+	nil,                                // 37: twinsurge.v1.Multiplier.InputsEntry
+	(*Routes_Node)(nil),                // 38: twinsurge.v1.Routes.Node
+	(*Routes_Choice)(nil),              // 39: twinsurge.v1.Routes.Choice
+	(*Routes_Region)(nil),              // 40: twinsurge.v1.Routes.Region
 }
 var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.v1.Event.kind:type_name -> twinsurge.v1.Kind
 	1,  // 1: twinsurge.v1.Batch.events:type_name -> twinsurge.v1.Event
 	2,  // 2: twinsurge.v1.SendRequest.batches:type_name -> twinsurge.v1.Batch
 	5,  // 3: twinsurge.v1.SendResponse.by_batch:type_name -> twinsurge.v1.ByBatch
-	33, // 4: twinsurge.v1.ListBatchesResponse.batches:type_name -> twinsurge.v1.ListBatchesResponse.Stored
+	35, // 4: twinsurge.v1.ListBatchesResponse.batches:type_name -> twinsurge.v1.ListBatchesResponse.Stored
 	13, // 5: twinsurge.v1.ListBatchesResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	15, // 6: twinsurge.v1.ReadCellsResponse.cells:type_name -> twinsurge.v1.Cell
+	17, // 6: twinsurge.v1.ReadCellsResponse.cells:type_name -> twinsurge.v1.Cell
 	11, // 7: twinsurge.v1.Window.counts:type_name -> twinsurge.v1.Counts
 	11, // 8: twinsurge.v1.Shards.east:type_name -> twinsurge.v1.Counts
 	11, // 9: twinsurge.v1.Shards.west:type_name -> twinsurge.v1.Counts
@@ -3094,58 +3259,62 @@ var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	13, // 11: twinsurge.v1.Cell.watermarks:type_name -> twinsurge.v1.Watermarks
 	12, // 12: twinsurge.v1.Cell.windows:type_name -> twinsurge.v1.Window
 	11, // 13: twinsurge.v1.Cell.totals:type_name -> twinsurge.v1.Counts
-	14, // 14: twinsurge.v1.Cell.shards:type_name -> twinsurge.v1.Shards
-	24, // 15: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
-	34, // 16: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
-	24, // 17: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
-	23, // 18: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
-	35, // 19: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
-	3,  // 20: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
-	29, // 21: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	4,  // 22: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
-	8,  // 23: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
-	9,  // 24: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
-	16, // 25: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
-	21, // 26: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
-	29, // 27: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	15, // 28: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
-	10, // 29: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
-	24, // 30: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
-	22, // 31: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
-	38, // 32: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
-	24, // 33: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
-	36, // 34: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
-	37, // 35: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
-	37, // 36: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
-	3,  // 37: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
-	6,  // 38: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
-	8,  // 39: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
-	9,  // 40: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
-	16, // 41: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
-	21, // 42: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
-	17, // 43: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
-	19, // 44: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
-	25, // 45: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
-	27, // 46: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
-	30, // 47: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
-	31, // 48: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
-	4,  // 49: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
-	7,  // 50: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
-	15, // 51: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
-	10, // 52: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
-	24, // 53: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
-	22, // 54: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
-	18, // 55: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
-	20, // 56: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
-	26, // 57: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
-	28, // 58: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
-	24, // 59: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
-	32, // 60: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
-	49, // [49:61] is the sub-list for method output_type
-	37, // [37:49] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	16, // 14: twinsurge.v1.Cell.shards:type_name -> twinsurge.v1.Shards
+	14, // 15: twinsurge.v1.Cell.lives:type_name -> twinsurge.v1.Lives
+	15, // 16: twinsurge.v1.Cell.gaps:type_name -> twinsurge.v1.Gap
+	26, // 17: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
+	36, // 18: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
+	14, // 19: twinsurge.v1.ScanHistoryResponse.lives:type_name -> twinsurge.v1.Lives
+	15, // 20: twinsurge.v1.ScanHistoryResponse.gaps:type_name -> twinsurge.v1.Gap
+	26, // 21: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
+	25, // 22: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
+	37, // 23: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
+	3,  // 24: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
+	31, // 25: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	4,  // 26: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
+	8,  // 27: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
+	9,  // 28: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
+	18, // 29: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
+	23, // 30: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
+	31, // 31: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	17, // 32: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
+	10, // 33: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
+	26, // 34: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
+	24, // 35: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
+	40, // 36: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
+	26, // 37: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
+	38, // 38: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
+	39, // 39: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
+	39, // 40: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
+	3,  // 41: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
+	6,  // 42: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
+	8,  // 43: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
+	9,  // 44: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
+	18, // 45: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
+	23, // 46: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
+	19, // 47: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
+	21, // 48: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
+	27, // 49: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
+	29, // 50: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
+	32, // 51: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
+	33, // 52: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
+	4,  // 53: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
+	7,  // 54: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
+	17, // 55: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
+	10, // 56: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
+	26, // 57: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
+	24, // 58: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
+	20, // 59: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
+	22, // 60: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
+	28, // 61: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
+	30, // 62: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
+	26, // 63: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
+	34, // 64: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
+	53, // [53:65] is the sub-list for method output_type
+	41, // [41:53] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_surge_proto_init() }
@@ -3156,19 +3325,19 @@ func file_twinsurge_v1_surge_proto_init() {
 	file_twinsurge_v1_surge_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[1].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[3].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[14].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[23].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[25].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[16].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[25].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[27].OneofWrappers = []any{
 		(*SendStreamResponse_Refusal)(nil),
 		(*SendStreamResponse_Ack)(nil),
 	}
-	file_twinsurge_v1_surge_proto_msgTypes[26].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[28].OneofWrappers = []any{
 		(*ReadStreamRequest_Cell)(nil),
 		(*ReadStreamRequest_Cells)(nil),
 		(*ReadStreamRequest_Multiplier)(nil),
 		(*ReadStreamRequest_Multipliers)(nil),
 	}
-	file_twinsurge_v1_surge_proto_msgTypes[27].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[29].OneofWrappers = []any{
 		(*ReadStreamResponse_Refusal)(nil),
 		(*ReadStreamResponse_Cell)(nil),
 		(*ReadStreamResponse_Cells)(nil),
@@ -3181,7 +3350,7 @@ func file_twinsurge_v1_surge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_surge_proto_rawDesc), len(file_twinsurge_v1_surge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -272,7 +273,7 @@ func (n *node) Read(cell event.Cell, end event.Second, into *replica.Reading) er
 	if n.strayed {
 		return refusal.New(refusal.Unsound, "it has strayed")
 	}
-	*into = replica.Reading{Reading: madeUp(cell, end), Watermarks: n.watermarks, Lacking: n.lacking}
+	*into = replica.Reading{Reading: madeUp(cell, end), Watermarks: n.watermarks, Lacking: n.lacking, Scope: testScope}
 	return nil
 }
 
@@ -406,3 +407,5 @@ func eventually(t *testing.T, what string, holds func() bool) {
 		}
 	}
 }
+
+var testScope = replica.Scope{Lives: [2]uint32{7, 8}, Gaps: gaps.Union(gaps.Of(event.East, 1, 2), gaps.Of(event.West, 3, 4))}

@@ -312,6 +312,8 @@ func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Mi
 	}
 	res := &apiv1.ScanHistoryResponse{Cursor: history.FormatCursor(page.Next, page.Trail), More: page.More, Skipped: page.Skipped,
 		WatermarkMs: int64(watermark), FinalMs: int64(watermark - lease.CommitWithin(g.Cluster.Lease)), FromMs: int64(view.Start())}
+	res.Lives = fillLives(new(apiv1.Lives), view.Scope.Lives)
+	res.Gaps = view.Scope.Gaps
 	for i := range page.Records {
 		r := &page.Records[i]
 		res.Records = append(res.Records, &apiv1.ScanHistoryResponse_Record{Multiplier: g.recorded(r), CommitMs: int64(r.Commit), Restated: r.Restated})

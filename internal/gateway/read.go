@@ -286,10 +286,11 @@ func (g *Gateway) readHere(ctx context.Context, client admission.Client, priorit
 // isPast reports whether a window that ends then has to be recounted.
 func (g *Gateway) isPast(end event.Second) bool { return end < g.Clock.Now().Second()-1 }
 
-// cellMessage holds the thirteen messages of an apiv1.Cell in one allocation.
+// cellMessage holds the messages of an apiv1.Cell in one allocation.
 type cellMessage struct {
 	cell       apiv1.Cell
 	watermarks apiv1.Watermarks
+	lives      apiv1.Lives
 	list       [len(window.Lengths)]*apiv1.Window
 	windows    [len(window.Lengths)]apiv1.Window
 	counts     [len(window.Lengths)]apiv1.Counts
@@ -307,6 +308,8 @@ func (m *cellMessage) fill(cell event.Cell, end event.Second, r *replica.Reading
 	c.Cell, c.WindowEndMs = cell.String(), int64(end.Millis())
 	c.WatermarkMs, c.Partial = int64(r.Watermarks.Least()), partial(r.Watermarks.Least(), now)
 	c.Watermarks = fillWatermarks(&m.watermarks, r.Watermarks)
+	c.Lives = fillLives(&m.lives, r.Lives)
+	c.Gaps = r.Gaps
 	c.Windows, c.Totals, c.Shards = m.list[:], fillCounts(&m.totals, r.Shards.Totals()), m.shards.fill(&r.Shards)
 	return c
 }
@@ -332,5 +335,10 @@ func fillCounts(m *apiv1.Counts, c window.Counts) *apiv1.Counts {
 
 func fillWatermarks(m *apiv1.Watermarks, w replica.Watermarks) *apiv1.Watermarks {
 	m.East, m.West = int64(w[event.East]), int64(w[event.West])
+	return m
+}
+
+func fillLives(m *apiv1.Lives, lives [2]uint32) *apiv1.Lives {
+	m.East, m.West = lives[event.East], lives[event.West]
 	return m
 }

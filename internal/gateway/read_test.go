@@ -52,7 +52,7 @@ func TestReadsThatShareCallsEachGetTheirOwnAnswers(t *testing.T) {
 					return
 				}
 				for at, cell := range cells {
-					want := new(cellMessage).fill(cell, end, &replica.Reading{Reading: madeUp(cell, end), Watermarks: replica.Watermarks{testNow - 100, testNow - 100}}, testNow)
+					want := new(cellMessage).fill(cell, end, &replica.Reading{Reading: madeUp(cell, end), Watermarks: replica.Watermarks{testNow - 100, testNow - 100}, Scope: testScope}, testNow)
 					if !proto.Equal(res.Msg.Cells[at], want) {
 						t.Errorf("got %v, want %v", res.Msg.Cells[at], want)
 						return

@@ -9,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/log/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -64,8 +65,10 @@ func (p *peer) read(client admission.Client, queries []query, minWatermark event
 	for i := range readings {
 		r, numbers := &readings[i], res.Numbers[i*numbersPerReading:]
 		r.Watermarks = replica.Watermarks{event.Millis(numbers[0]), event.Millis(numbers[1])}
+		r.Lives = [2]uint32{uint32(numbers[2]), uint32(numbers[3])}
+		r.Gaps = res.Gaps
 		for at, count := range countsOf(&r.Reading.Reading) {
-			*count = numbers[2+at]
+			*count = numbers[4+at]
 		}
 		r.refused = decodeRefusal(res.Refusals[uint32(i)])
 		_, r.Lacking = slices.BinarySearch(res.Lacking, uint32(i))
@@ -77,7 +80,8 @@ func encodeReadings(readings []reading) *relaypb.ReadResponse {
 	res := &relaypb.ReadResponse{Numbers: make([]uint64, 0, len(readings)*numbersPerReading), Refusals: map[uint32]*relaypb.Refusal{}}
 	for i := range readings {
 		r := &readings[i]
-		res.Numbers = append(res.Numbers, uint64(r.Watermarks[0]), uint64(r.Watermarks[1]))
+		res.Numbers = append(res.Numbers, uint64(r.Watermarks[0]), uint64(r.Watermarks[1]), uint64(r.Lives[0]), uint64(r.Lives[1]))
+		res.Gaps = gaps.Union(res.Gaps, r.Gaps)
 		for _, count := range countsOf(&r.Reading.Reading) {
 			res.Numbers = append(res.Numbers, *count)
 		}
@@ -93,7 +97,7 @@ func encodeReadings(readings []reading) *relaypb.ReadResponse {
 
 const (
 	countsPerReading  = len(window.Lengths)*(event.Kinds+3) + 3*(event.Kinds+1) + 1
-	numbersPerReading = 2 + countsPerReading // the watermarks come first
+	numbersPerReading = 4 + countsPerReading // the watermarks and their lives come first
 )
 
 // countsOf lists a reading's counts in the order in which they travel.

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/gaps"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -109,6 +110,7 @@ func (a *assessment) checkAgreement() {
 	s, differ := a.status, ""
 	s.ComparedMs = math.MaxInt64
 	for i, shard := range s.Shards {
+		s.Gaps = gaps.Union(s.Gaps, shard.Gaps)
 		s.DifferingRanges = append(s.DifferingRanges, shard.DifferingRanges...)
 		s.NeedsRebuild = s.NeedsRebuild || shard.Pairing == "refused" || shard.Pairing == "stranded"
 		if i < len(s.Ranges) { // else it has none to compare

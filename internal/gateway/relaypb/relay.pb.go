@@ -444,7 +444,9 @@ type ReadResponse struct {
 	// By the cell's index.
 	Refusals map[uint32]*Refusal `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The indexes of the readings that lack events which the other region has.
-	Lacking       []uint32 `protobuf:"varint,3,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
+	Lacking []uint32 `protobuf:"varint,3,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
+	// Those of all the readings.
+	Gaps          []*v1.Gap `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +498,13 @@ func (x *ReadResponse) GetRefusals() map[uint32]*Refusal {
 func (x *ReadResponse) GetLacking() []uint32 {
 	if x != nil {
 		return x.Lacking
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetGaps() []*v1.Gap {
+	if x != nil {
+		return x.Gaps
 	}
 	return nil
 }
@@ -1402,11 +1411,12 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x05cells\x18\x01 \x03(\x06R\x05cells\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x03R\x04ends\x12(\n" +
 	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\x12\x16\n" +
-	"\x06client\x18\x04 \x01(\tR\x06client\"\xe2\x01\n" +
+	"\x06client\x18\x04 \x01(\tR\x06client\"\x89\x02\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12G\n" +
 	"\brefusals\x18\x02 \x03(\v2+.twinsurge.relay.ReadResponse.RefusalsEntryR\brefusals\x12\x18\n" +
-	"\alacking\x18\x03 \x03(\rR\alacking\x1aU\n" +
+	"\alacking\x18\x03 \x03(\rR\alacking\x12%\n" +
+	"\x04gaps\x18\x04 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x1aU\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"$\n" +
@@ -1505,17 +1515,18 @@ var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*AppendResponse_Receipt)(nil),     // 19: twinsurge.relay.AppendResponse.Receipt
 	nil,                                // 20: twinsurge.relay.ReadResponse.RefusalsEntry
 	(*Quotes_Quote)(nil),               // 21: twinsurge.relay.Quotes.Quote
-	(*leasepb.Step)(nil),               // 22: twinsurge.lease.Step
-	(*v1.GetMultiplierRequest)(nil),    // 23: twinsurge.v1.GetMultiplierRequest
-	(*v1.ListMultipliersRequest)(nil),  // 24: twinsurge.v1.ListMultipliersRequest
-	(*v1.ScanHistoryRequest)(nil),      // 25: twinsurge.v1.ScanHistoryRequest
-	(*v1.Multiplier)(nil),              // 26: twinsurge.v1.Multiplier
-	(*v1.ListMultipliersResponse)(nil), // 27: twinsurge.v1.ListMultipliersResponse
-	(*v1.ScanHistoryResponse)(nil),     // 28: twinsurge.v1.ScanHistoryResponse
-	(*v1.ListBatchesRequest)(nil),      // 29: twinsurge.v1.ListBatchesRequest
-	(*v1.ListBatchesResponse)(nil),     // 30: twinsurge.v1.ListBatchesResponse
-	(*v1.ScanRangeRequest)(nil),        // 31: twinsurge.v1.ScanRangeRequest
-	(*v1.ScanRangeResponse)(nil),       // 32: twinsurge.v1.ScanRangeResponse
+	(*v1.Gap)(nil),                     // 22: twinsurge.v1.Gap
+	(*leasepb.Step)(nil),               // 23: twinsurge.lease.Step
+	(*v1.GetMultiplierRequest)(nil),    // 24: twinsurge.v1.GetMultiplierRequest
+	(*v1.ListMultipliersRequest)(nil),  // 25: twinsurge.v1.ListMultipliersRequest
+	(*v1.ScanHistoryRequest)(nil),      // 26: twinsurge.v1.ScanHistoryRequest
+	(*v1.Multiplier)(nil),              // 27: twinsurge.v1.Multiplier
+	(*v1.ListMultipliersResponse)(nil), // 28: twinsurge.v1.ListMultipliersResponse
+	(*v1.ScanHistoryResponse)(nil),     // 29: twinsurge.v1.ScanHistoryResponse
+	(*v1.ListBatchesRequest)(nil),      // 30: twinsurge.v1.ListBatchesRequest
+	(*v1.ListBatchesResponse)(nil),     // 31: twinsurge.v1.ListBatchesResponse
+	(*v1.ScanRangeRequest)(nil),        // 32: twinsurge.v1.ScanRangeRequest
+	(*v1.ScanRangeResponse)(nil),       // 33: twinsurge.v1.ScanRangeResponse
 }
 var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	5,  // 0: twinsurge.relay.Appends.requests:type_name -> twinsurge.relay.AppendRequest
@@ -1523,43 +1534,44 @@ var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	18, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
 	19, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
 	20, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
-	21, // 5: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
-	22, // 6: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
-	23, // 7: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
-	24, // 8: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
-	25, // 9: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
-	0,  // 10: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
-	26, // 11: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
-	27, // 12: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
-	28, // 13: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
-	29, // 14: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
-	0,  // 15: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
-	30, // 16: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
-	17, // 17: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
-	0,  // 18: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
-	0,  // 19: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 20: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
-	1,  // 21: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
-	3,  // 22: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
-	7,  // 23: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
-	9,  // 24: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	11, // 25: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
-	31, // 26: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	13, // 27: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
-	15, // 28: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
-	2,  // 29: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 30: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
-	8,  // 31: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	10, // 32: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	12, // 33: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
-	32, // 34: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	14, // 35: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
-	16, // 36: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
-	29, // [29:37] is the sub-list for method output_type
-	21, // [21:29] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	22, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
+	21, // 6: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
+	23, // 7: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
+	24, // 8: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
+	25, // 9: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
+	26, // 10: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
+	0,  // 11: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
+	27, // 12: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
+	28, // 13: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
+	29, // 14: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
+	30, // 15: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
+	0,  // 16: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
+	31, // 17: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
+	17, // 18: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
+	0,  // 19: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 20: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 21: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
+	1,  // 22: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
+	3,  // 23: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
+	7,  // 24: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
+	9,  // 25: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
+	11, // 26: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
+	32, // 27: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	13, // 28: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
+	15, // 29: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
+	2,  // 30: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 31: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
+	8,  // 32: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	10, // 33: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	12, // 34: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
+	33, // 35: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	14, // 36: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
+	16, // 37: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
+	30, // [30:38] is the sub-list for method output_type
+	22, // [22:30] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_relay_relay_proto_init() }

@@ -22,8 +22,8 @@ type Position struct {
 	Closed event.Millis
 	// TwinClosed is how far the twin's log had been merged by that entry.
 	TwinClosed event.Millis
-	// Overridden, unless zero, is the commit time at which the last override before that entry began. Abandoned replicas
-	// that ran on may have the same commit times, and this tells the two logs apart. An earlier release leaves it out.
+	// Overridden is the commit time at which the last override before that entry began, or NeverOverridden. Abandoned replicas
+	// that ran on may have the same commit times, and this tells the two logs apart. In a checkpoint of an earlier format it may be zero.
 	Overridden event.Millis
 	// Strayed, unless zero, is the commit time at which the range was found to have read entries that
 	// the log has lost. A resend of their events would count twice. It is the range's to keep: see Part.Astray.
@@ -37,6 +37,9 @@ type Position struct {
 	// as a holder takes its own from the leader. A log without that entry is of another history, though it has Closed.
 	Foreseen event.Millis
 }
+
+// NeverOverridden is the Position.Overridden of a log that has had no override.
+const NeverOverridden event.Millis = 1
 
 // Then returns the position that a range moves to. It keeps Foreseen until the log has come to it.
 func (p Position) Then(next Position) Position {

@@ -3,6 +3,7 @@ package feed
 import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/log/gaps"
 )
 
 // Integrity is what a log knows of entries that it has lost. Its commit times go on
@@ -32,6 +33,10 @@ type Integrity struct {
 	Agreed event.Millis
 	// Vouched, unless zero, is where the region's watermark may safely stay, since the log's time has leapt and may be wrong.
 	Vouched event.Millis
+	// Life and TwinLife name the lives that the two regions' commit times are of.
+	Life, TwinLife uint32
+	// Gaps are the commit times that either region has given up for good. Watermarks pass over them.
+	Gaps gaps.List
 }
 
 // unknownIntegrity is for a range that is past the replica which answers. The log may have had a hole anywhere, for all that one knows.
@@ -61,14 +66,15 @@ func (i Integrity) forReaderAt(at event.Millis) Integrity {
 func (i Integrity) proto() *feedpb.Integrity {
 	return &feedpb.Integrity{IntactThrough: int64(i.IntactThrough), TwinIntactThrough: int64(i.TwinIntactThrough), Unconfirmed: i.Unconfirmed,
 		Unheard: i.Unheard, Outlived: i.Outlived, Attested: i.Attested,
-		LacksEvents: i.LacksEvents, LacksPrices: i.LacksPrices, Abstains: i.Abstains, Agreed: int64(i.Agreed), Vouched: int64(i.Vouched)}
+		LacksEvents: i.LacksEvents, LacksPrices: i.LacksPrices, Abstains: i.Abstains, Agreed: int64(i.Agreed), Vouched: int64(i.Vouched),
+		Life: i.Life, TwinLife: i.TwinLife, Gaps: i.Gaps}
 }
 
 func integrityOf(pb *feedpb.Integrity) Integrity {
 	return Integrity{IntactThrough: event.Millis(pb.GetIntactThrough()), TwinIntactThrough: event.Millis(pb.GetTwinIntactThrough()), Unconfirmed: pb.GetUnconfirmed(),
 		Unheard: pb.GetUnheard(), Outlived: pb.GetOutlived(), Attested: pb.GetAttested(),
 		LacksEvents: pb.GetLacksEvents(), LacksPrices: pb.GetLacksPrices(), Abstains: pb.GetAbstains(), Agreed: event.Millis(pb.GetAgreed()),
-		Vouched: event.Millis(pb.GetVouched())}
+		Vouched: event.Millis(pb.GetVouched()), Life: pb.GetLife(), TwinLife: pb.GetTwinLife(), Gaps: pb.GetGaps()}
 }
 
 // contests reports whether a position may be in another history, even if this log has an entry at its commit time.
@@ -81,11 +87,5 @@ func (e *Extent) contests(at Position) bool {
 // Replicas that an override left out may have closed the same commit times, while they were dormant.
 func (s *Server) astray(at Position) bool {
 	next, ok := s.log.Next(at.Closed - 1)
-	return ok && at.Incarnation == next.Incarnation && (next.Closed != at.Closed || next.Overridden != at.Overridden)
-}
-
-// lacks reports whether this log has gone on without an entry at a commit time of that incarnation.
-func (s *Server) lacks(incarnation uint64, closed event.Millis) bool {
-	next, ok := s.log.Next(closed - 1)
-	return ok && next.Incarnation == incarnation && next.Closed != closed
+	return ok && at.Incarnation == next.Incarnation && (next.Closed != at.Closed || at.Overridden != 0 && next.Overridden != at.Overridden)
 }

@@ -241,7 +241,7 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []
 	for _, cursor := range pull.Cursors {
 		at := positionOf(cursor.At)
 		astray := s.astray(at) || extent.contests(at)
-		elsewhere := astray || at.Foreseen != 0 && s.lacks(at.Incarnation, at.Foreseen)
+		elsewhere := astray || at.Foreseen != 0 && s.astray(Position{Incarnation: at.Incarnation, Closed: at.Foreseen})
 		at.Foreseen = 0
 		for _, r := range cursor.Ranges {
 			switch {

@@ -17,8 +17,8 @@ import (
 // up its log only to one that is in force, as its leader or a majority says, and that an operator has
 // chosen, by an override or a rebuild. Until then the two are deaf to each other, as in a partition,
 // and status names both. A log that has acknowledged nothing gives way to any that is in force and has.
-// If both sides of an override have been elected since, the twin chooses. A replica then gives way only to a leader that
-// the twin has admitted, and only once the twin has all that the replica's own log acknowledged. See models/lineage.pml.
+// If both sides of an override have been elected since, a replica gives way only once the twin has all that its log acknowledged.
+// A log that is running, and the override itself, also wait until the twin has admitted the other side. See models/lineage.pml.
 
 // rival is the last that a replica of another lineage said.
 type rival struct {
@@ -72,10 +72,10 @@ func (g *Group) meet(from string, theirs rival) {
 	blank := g.machine.Standing() < quorumpb.Standing_STANDING_PAIRED && state.Floor == wal.ID{}
 	switch {
 	case g.wentOnBeside(theirs):
-		if g.yieldsTo(theirs, 0) {
+		if (g.displacedBy(theirs) || !g.running() && g.inForce(theirs)) && g.dispensable(theirs, 0) {
 			g.join(theirs)
 		}
-	case g.outlivedBy(theirs) && g.yieldsTo(theirs, state.Lineage.Fork.Index): // the entries up to the fork were the rival's to acknowledge
+	case g.outlivedBy(theirs) && g.displacedBy(theirs) && g.dispensable(theirs, state.Lineage.Fork.Index): // the entries up to the fork were the rival's to acknowledge
 		g.giveWay(wal.State{Lineage: theirs.Lineage})
 	case g.running(): // no other stranger's word ends a log that is running
 	case theirs.Term < state.Lineage.Term:
@@ -130,13 +130,15 @@ func (g *Group) outlivedBy(earlier rival) bool {
 	return ours.Overrides > earlier.Overrides && ours.Parent == earlier.Term && earlier.leads/eraTerms > ours.Fork.Term/eraTerms
 }
 
-// yieldsTo reports whether the twin has chosen a rival's log over this one, and has all that this log may have acknowledged
-// after an index. That takes in the entries that are not applied, since the disk is the last to hear of a commit.
+// displacedBy reports whether the twin has chosen a rival's log over this one.
+func (g *Group) displacedBy(theirs rival) bool {
+	return theirs.admitted && !(g.running() && g.machine.Admitted())
+}
+
+// dispensable reports whether the twin has all that this log may have acknowledged after an index. That
+// takes in the entries that are not applied, since the disk is the last to hear of a commit.
 // A twin that has since been rebuilt from the rival's log may have lost what it confirmed.
-func (g *Group) yieldsTo(theirs rival, after uint64) bool {
-	if !theirs.admitted || g.running() && g.machine.Admitted() {
-		return false
-	}
+func (g *Group) dispensable(theirs rival, after uint64) bool {
 	if theirs.said.GetTwinRebuiltAt() > g.machine.TwinRebuiltAt() || g.log.Damaged() || !g.machine.Crossed(after) {
 		return false
 	}

@@ -36,6 +36,7 @@ func (l *Life) Hear(g *recoverypb.Greeting, log Log, now time.Duration) {
 	if g == nil {
 		return
 	}
+	l.Declare(g.Gaps)
 	recorded := l.state.Record.GetLife()
 	if g.Life == recorded {
 		l.recordedHeardAt = now

@@ -5,6 +5,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -20,8 +21,11 @@ type Facts struct {
 
 	Closed event.Millis // the last committed time; zero if the log has never had an entry with one
 	// OwnsTime is false in a founding or a refill, when the log makes no commit times of its own.
-	OwnsTime bool
-	Now      event.Millis // the time by the clocks of both regions
+	OwnsTime  bool
+	Refilling bool
+	Now       event.Millis // the time by the clocks of both regions
+	// Confirmed is how far the twin is known to have merged this log.
+	Confirmed event.Millis
 	// Received is how far the twin's log has been taken in, merged or not.
 	Received event.Millis
 }
@@ -49,7 +53,7 @@ func (l *Life) Step(f Facts, terms Terms) {
 		return
 	}
 	if l.recordedByTwin() {
-		l.open(terms)
+		l.open(f, terms)
 	} else {
 		l.request(terms)
 	}
@@ -75,11 +79,15 @@ func (l *Life) request(terms Terms) {
 	l.change(func(s *recoverypb.State) { s.Request = request })
 }
 
-func (l *Life) open(terms Terms) {
+func (l *Life) open(f Facts, terms Terms) {
 	if l.state.Stage != Admitted {
 		terms.Open(l.state.Overridden)
 	} else if l.state.Request == nil {
 		return
+	}
+	lostDisks := f.Refilling && f.Closed == 0 && !l.state.Drained
+	if l.state.Stage == Dormant && (l.state.Overridden || lostDisks) {
+		l.Declare(gaps.Of(l.region, event.Millis(l.twin.Position), max(f.Closed, event.Millis(l.twin.NowMs))))
 	}
 	l.change(func(s *recoverypb.State) {
 		s.Stage = Admitted
@@ -143,5 +151,9 @@ func (l *Life) Greet(committed *recoverypb.State) *recoverypb.Greeting {
 	if committed.GetLife() != l.state.Life {
 		return nil
 	}
-	return &recoverypb.Greeting{Life: committed.Life, Stage: committed.Stage, Refusal: committed.Refusal, Request: committed.Request, Record: committed.Record}
+	g := &recoverypb.Greeting{Life: committed.Life, Stage: committed.Stage, Refusal: committed.Refusal, Request: committed.Request, Record: committed.Record}
+	if g.GapsDigest = gaps.Digest(committed.Gaps); g.GapsDigest != l.twin.GetGapsDigest() {
+		g.Gaps = committed.Gaps
+	}
+	return g
 }

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 )
 
@@ -44,7 +45,8 @@ const keptAncestors = 32
 //   - A State is never changed in place, so entries and snapshots may share it.
 //   - The leader puts State in its next entry whenever it has changed. The twin is told only of a committed State.
 type Life struct {
-	state *recoverypb.State
+	region event.Region
+	state  *recoverypb.State
 
 	twin        *recoverypb.Greeting // the last one heeded
 	twinHeardAt time.Duration
@@ -54,7 +56,8 @@ type Life struct {
 
 // Election describes the log that a leader takes over.
 type Election struct {
-	Life uint64
+	Region event.Region
+	Life   uint64
 	// Overridden says that there has been an override which no entry records yet.
 	Overridden bool
 	// Minorities counts the log's overrides from which most voters were missing.
@@ -68,7 +71,7 @@ func Lead(stored *recoverypb.State, e Election) *Life {
 	if e.Life == 0 {
 		panic("recovery: a log has a leader and no life")
 	}
-	l := &Life{state: stored, recordedHeardAt: e.Uptime}
+	l := &Life{region: e.Region, state: stored, recordedHeardAt: e.Uptime}
 	if stored.GetLife() != e.Life {
 		l.state = successor(stored, e)
 	}
@@ -84,6 +87,8 @@ func successor(last *recoverypb.State, e Election) *recoverypb.State {
 		Minorities: e.Minorities,
 		Refusal:    last.GetRefusal(),
 		Record:     last.GetRecord(),
+		Gaps:       last.GetGaps(),
+		Drained:    last.GetDrained(),
 	}
 	if next.Refusal != nil {
 		next.Stage = Refused
@@ -119,6 +124,13 @@ func (l *Life) Exchanges(committed *recoverypb.State) bool {
 }
 
 func (l *Life) recordedByTwin() bool { return l.twin.GetRecord().GetLife() == l.state.Life }
+
+// Declare adds to the commit times that are given up. The twin hears of them with every shipment, so before its watermark passes them.
+func (l *Life) Declare(more gaps.List) {
+	if len(more) > 0 {
+		l.change(func(s *recoverypb.State) { s.Gaps = gaps.Union(s.Gaps, more) })
+	}
+}
 
 // change replaces the State by an edited copy.
 func (l *Life) change(edit func(*recoverypb.State)) {

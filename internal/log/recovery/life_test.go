@@ -312,9 +312,9 @@ func TestARefusedLogAdmitsNobodyAndStopsNobody(t *testing.T) {
 	w.run(time.Minute)
 	w.wantWait(w.east, apiv1.DormantTwinRefused)
 
-	w.west.StartOver()
+	w.west.StartOver(false)
 	w.west.disks = disks{}
-	w.east.Survive()
+	w.east.Survive(w.facts(w.east))
 	w.east.lastSeen = 0
 	w.run(time.Second)
 	w.want(w.west, Admitted)
@@ -343,7 +343,7 @@ func TestAnOperatorsWordLastsForOneLife(t *testing.T) {
 		if w.want(w.east, Dormant); w.east.State().LatestDisks {
 			t.Fatal("the word was restored with the disks")
 		}
-		w.east.Resume(true)
+		w.east.Resume(w.facts(w.east), true)
 		w.commit(w.east)
 		w.send(w.east)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/log/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -41,12 +42,15 @@ func (l *Life) ResumesNow(f Facts) bool {
 }
 
 // Resume opens a dormant life on an operator's word, which may also be that the disks are the latest.
-func (l *Life) Resume(latestDisks bool) {
+func (l *Life) Resume(f Facts, latestDisks bool) {
 	if l.state.Stage == Admitted {
 		return
 	}
 	if l.state.Minority {
 		panic("recovery: a minority was resumed")
+	}
+	if l.state.Stage == Dormant && l.state.Overridden {
+		l.giveUpUnconfirmed(f)
 	}
 	l.change(func(s *recoverypb.State) {
 		s.Stage = Resumed
@@ -61,17 +65,25 @@ func (l *Life) Outlive(f Facts, pricesKeptFor time.Duration) {
 	}
 }
 
-// Survive admits this life as an operator has the twin rebuilt from it. Its history is now the only one.
-func (l *Life) Survive() {
-	l.state = &recoverypb.State{Life: l.state.Life, Stage: Admitted}
+// giveUpUnconfirmed is for a life that opens with no twin to say what its log has lost.
+func (l *Life) giveUpUnconfirmed(f Facts) {
+	l.Declare(gaps.Of(l.region, f.Confirmed, max(f.Closed, f.Now)))
+}
+
+// Survive admits this life as an operator has the twin rebuilt from it. Its history is now the only one, though it may be a backup's.
+func (l *Life) Survive(f Facts) {
+	if l.state.Stage != Admitted && !l.state.LatestDisks {
+		l.giveUpUnconfirmed(f)
+	}
+	l.state = &recoverypb.State{Life: l.state.Life, Stage: Admitted, Minorities: l.state.Minorities, Gaps: l.state.Gaps}
 	l.twin = nil
 }
 
 // EndsRefill reports whether a log that is level with its twin may open. The log that it replaces can go on by itself for timing.Lapse.
 func (l *Life) EndsRefill(f Facts) bool { return l.state.Stage == Admitted && f.Age >= timing.Lapse }
 
-// StartOver forgets both histories, as the log is emptied to be rebuilt from its twin.
-func (l *Life) StartOver() {
-	l.state = &recoverypb.State{Life: l.state.Life}
+// StartOver forgets both histories, as the log is emptied to be rebuilt from its twin. drained says that the twin has merged all of it.
+func (l *Life) StartOver(drained bool) {
+	l.state = &recoverypb.State{Life: l.state.Life, Minorities: l.state.Minorities, Gaps: l.state.Gaps, Drained: drained}
 	l.twin = nil
 }

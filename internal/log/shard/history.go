@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
@@ -63,11 +64,11 @@ func (h *History) reset(at *frontier) {
 	h.moveHead(at)
 }
 
-func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
+func (h *History) add(c quorum.Committed, at *frontier, e *shardpb.Entry) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	spans, steps := e.Accepted, stepsOf(e)
-	h.lines = append(h.lines, line{at.closed, at.twinClosed, event.Millis(at.pairing.GetOverriddenAt()), index, h.accepted,
+	h.lines = append(h.lines, line{at.closed, at.twinClosed, at.overridden(), c.Index, h.accepted,
 		len(spans)+len(e.Merged)+len(steps) == 0, len(steps) > 0, steps})
 	if old := len(h.lines) - 1 - recentStepEntries; old >= 0 {
 		h.lines[old].steps = nil
@@ -79,20 +80,28 @@ func (h *History) add(index uint64, at *frontier, e *shardpb.Entry) {
 		h.accepted.merged += int64(len(m.Fresh) + len(m.Echoes) + weighSteps(m.Steps))
 	}
 	h.noteClashes(e)
-	h.recent[index%recentEntries] = e
-	h.moveHead(at)
+	h.recent[c.Index%recentEntries] = e
+	// On old disks, an election may commit a proposal that the true history replaced. Its commit time is
+	// no watermark, so the ranges get it only with the election's own first entry, which says whether the life goes on.
+	if !c.EarlierEra {
+		h.moveHead(at)
+	}
 }
 
 func (h *History) moveHead(at *frontier) {
 	p := at.pairing
 	h.extent.Register, h.extent.Integrity = at.register, at.integrity()
-	h.extent.Head = feed.Position{Incarnation: p.GetIncarnation(), Closed: at.closed, TwinClosed: at.twinClosed, Overridden: event.Millis(p.GetOverriddenAt())}
+	h.extent.Head = feed.Position{Incarnation: p.GetIncarnation(), Closed: at.closed, TwinClosed: at.twinClosed, Overridden: at.overridden()}
 	h.extent.Trimmed = max(h.extent.Trimmed, event.Millis(p.GetShadowFrom()))
 	h.extent.Rebuilding = p.GetPhase() == shardpb.Phase_PHASE_SHADOWING
 	h.extent.Whole = at.recovery != nil && at.recovery.Stage != recovery.Refused && p.GetPhase() == shardpb.Phase_PHASE_OPEN && p.OverriddenAt == 0 && p.MendedAt == 0
 	if p.GetShadowFrom() != 0 {
 		h.extent.Borrowed = feed.Position{Incarnation: p.TwinIncarnation, Closed: event.Millis(p.ShadowTo)}
 	}
+}
+
+func (f *frontier) overridden() event.Millis {
+	return cmp.Or(event.Millis(f.pairing.GetOverriddenAt()), feed.NeverOverridden)
 }
 
 func (h *History) trim(through event.Millis) {

@@ -77,6 +77,9 @@ func (f *frontier) integrity() feed.Integrity {
 	}
 	i := feed.Integrity{IntactThrough: event.Millis(p.GetIntactThrough()), TwinIntactThrough: event.Millis(p.GetTwinIntactThrough()),
 		Abstains: p.GetAbstains(), LacksEvents: loss >= shardpb.Loss_LOSS_EVENTS, LacksPrices: loss >= shardpb.Loss_LOSS_PRICES}
+	i.Life = uint32(f.recovery.GetLife())
+	i.TwinLife = uint32(f.recovery.GetRecord().GetLife())
+	i.Gaps = f.recovery.GetGaps()
 	i.MendedAt = event.Millis(p.GetMendedAt())
 	if life := f.recovery; life != nil && p.GetPhase() == shardpb.Phase_PHASE_OPEN { // a refill has only the twin's entries
 		i.Unconfirmed = !recovery.Open(life)

@@ -188,7 +188,7 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 		}
 	}
 	if e.Closed != 0 {
-		l.history.add(c.Index, &l.frontier, e)
+		l.history.add(c, &l.frontier, e)
 	}
 	l.dedupe.Forget(l.horizon(l.cluster), spared(l.pairing)...)
 	return notify, l.dedupe.Load(e.Seed.GetRecords())

@@ -15,7 +15,7 @@ import (
 
 func (l *leader) newLife() *recovery.Life {
 	life := l.group.Life()
-	return recovery.Lead(l.tip.recovery, recovery.Election{Life: life.ID, Overridden: l.newlyOverridden(), Minorities: life.Minorities,
+	return recovery.Lead(l.tip.recovery, recovery.Election{Region: l.ledger.region, Life: life.ID, Overridden: l.newlyOverridden(), Minorities: life.Minorities,
 		Closed: l.tip.closed, Uptime: l.env.Uptime()})
 }
 
@@ -52,7 +52,7 @@ func (s *Shard) noteLife(before *recoverypb.State) {
 
 func (l *leader) lifeFacts() recovery.Facts {
 	f := recovery.Facts{Uptime: l.env.Uptime(), Voters: l.group.VoterNodes(), Closed: l.ledger.closed, OwnsTime: l.open(),
-		Now: l.timeForTwin(), Received: l.received}
+		Refilling: !l.open() && l.theirs.GetTwinRebuiltAt() != 0, Now: l.timeForTwin(), Confirmed: l.ledger.twinSaw, Received: l.received}
 	if l.ledger.recovery.GetLife() == l.life.State().Life {
 		f.Age = f.Uptime - max(l.lifeSeenAt, l.since)
 	}

@@ -132,10 +132,10 @@ func (l *leader) carryOut(p *proposal) {
 			}
 		case *shardpb.Order_TakeOver:
 			l.takeOver(p, o.Order)
-			l.life.Resume(false)
+			l.life.Resume(l.lifeFacts(), false)
 		case *shardpb.Order_ResumePricing:
 			l.resume(p)
-			l.life.Resume(o.LatestDisks)
+			l.life.Resume(l.lifeFacts(), o.LatestDisks)
 		case *shardpb.Order_RebuildTwin:
 			if l.twinStartedOver() {
 				l.adopt(p)

@@ -178,7 +178,7 @@ func (l *leader) adopt(p *proposal) {
 	l.lostPrices = false
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
 	l.renewForRebuild(p)
-	l.life.Survive()
+	l.life.Survive(l.lifeFacts())
 	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over
 	l.reconciler.forget()
 	l.inbox, l.outbox = inbox{received: event.Millis(p.TwinClosed)}, outbox{reading: l.reading}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
@@ -103,7 +104,7 @@ func (l *leader) offerSalvage() {
 
 func (l *leader) readSalvage() {
 	from, digest := l.unsalvaged(), l.ledger.register.Digest()
-	s := &shardpb.Shipment{Salvage: l.env.Rand().Uint64() | 1, Through: int64(from)}
+	s := &shardpb.Shipment{Salvage: l.env.Rand().Uint64() | 1, After: int64(from), Through: int64(from)}
 	if digest != l.salvagedDigest {
 		s.Register = l.ledger.register.Records()
 	}
@@ -144,7 +145,12 @@ func (l *leader) takeSalvage(from actor.Addr, s *shardpb.Shipment) {
 	// Whatever it acknowledged since the recorded life was last heard is younger than this.
 	ours := &memory{oldest: l.received - millis(l.Cluster.MaxAge) - 2*ageSlack, spared: spared(l.tip.pairing)}
 	for _, e := range append(slices.Clip(s.Entries), new(shardpb.Shipped)) {
-		e = &shardpb.Shipped{Closed: int64(l.received), Spans: ours.known(e.Spans), Steps: pagesOf(e.Steps), Salvaged: true}
+		before := ours.leftOut
+		spans := ours.known(e.Spans)
+		if ours.leftOut > before {
+			l.life.Declare(gaps.Of(l.ledger.region.Twin(), event.Millis(s.After), event.Millis(e.Closed)))
+		}
+		e = &shardpb.Shipped{Closed: int64(l.received), Spans: spans, Steps: pagesOf(e.Steps), Salvaged: true}
 		l.queue, l.queuedBytes, l.salvaging = append(l.queue, e), l.queuedBytes+sizeOf(e), &salvaging{from, s.Salvage, e, ours.leftOut}
 	}
 }

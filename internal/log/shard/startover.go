@@ -106,7 +106,7 @@ func (l *leader) startOver() {
 	l.fence.offers, l.salvage, l.handback = nil, salvage{}, handback{}
 	l.reconciler.forget()
 	l.theirs, l.lostPrices, l.trimmable, l.judge = nil, false, 0, l.newJudge(nil)
-	l.life.StartOver()
+	l.life.StartOver(l.exchanging())
 	l.propose(&proposal{Entry: &shardpb.Entry{Pairing: next}})
 }
 

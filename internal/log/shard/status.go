@@ -42,6 +42,7 @@ func (s *Shard) publishStatus() {
 	l.describeFindings(status)
 	s.describeTime(status)
 	status.Life = fmt.Sprintf("%016x", l.recovery.GetLife())
+	status.Gaps = l.recovery.GetGaps()
 	status.Resumed = l.recovery.GetStage() == recovery.Resumed
 	status.Pairing = phaseNames[l.pairing.GetPhase()]
 	status.PricingMuted = !s.unmuted && l.pairing.GetPhase() == shardpb.Phase_PHASE_OPEN

@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
@@ -21,6 +22,8 @@ var ErrTooMany = errors.New("too many publications")
 type View struct {
 	// Lacking is for the caller to set if the twin may have publications that this one's log has lost.
 	Lacking bool
+	// So is the Scope of the range's watermarks.
+	Scope replica.Scope
 
 	disk     window.Disk
 	segments []segment

@@ -133,6 +133,7 @@ func (p *Publisher) PriceHistory(id event.Range) (v history.View, marks replica.
 	p.with(id, func(r *priced, locked replica.Locked) {
 		v, err = r.history.View(), nil
 		marks, v.Lacking = locked.PriceWatermarks(p.region)
+		v.Scope = locked.Scope(p.region, v.Start())
 	})
 	return v, marks, err
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/gaps"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -84,6 +85,26 @@ func (r *running) vouched() (latest event.Millis) {
 func (r *running) watermarks(here event.Region) Watermarks {
 	return r.vouch(here, feed.Integrity.MayLackEvents)
 }
+
+// Scope says what a range's watermarks stand for.
+type Scope struct {
+	Lives [2]uint32 // by region; each changes with the life of any of that region's logs
+	Gaps  gaps.List // commit times that they pass over
+}
+
+// scope leaves out the gaps that ended before a time.
+func (r *running) scope(here event.Region, since event.Millis) (s Scope) {
+	for i := range r.integrity {
+		log := &r.integrity[i]
+		s.Lives[here] ^= log.Life
+		s.Lives[here.Twin()] ^= log.TwinLife
+		s.Gaps = gaps.Union(s.Gaps, gaps.Since(log.Gaps, since))
+	}
+	return s
+}
+
+// Scope returns that of the PriceWatermarks, with the gaps from a time on.
+func (l Locked) Scope(here event.Region, since event.Millis) Scope { return l.r.scope(here, since) }
 
 // watermark is the least of them, whichever region this is.
 func (r *running) watermark() event.Millis { return r.watermarks(event.East).Least() }

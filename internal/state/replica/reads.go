@@ -29,6 +29,7 @@ type Reading struct {
 	window.Reading
 	Watermarks Watermarks
 	Lacking    bool // the twin has events that this region has lost
+	Scope
 }
 
 // Page is the totals of some cells as this copy has them, right or wrong, since it is for comparing the regions.
@@ -79,12 +80,19 @@ func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
 		return errStrayed
 	}
 	into.Watermarks, into.Lacking = r.watermarks(h.region), r.lacksEvents()
+	into.Scope = r.scope(h.region, into.Watermarks.Least()-h.gapsMatterFor())
 	finish := r.windows.Read(cell, end, &into.Reading)
 	r.mu.Unlock()
 	if finish == nil {
 		return nil
 	}
 	return diskRefusal(r.id, finish())
+}
+
+// gapsMatterFor returns how long after its commit time an event may still be resent, or be in a window that can be read.
+func (h *Host) gapsMatterFor() event.Millis {
+	longest := time.Duration(slices.Max(window.Lengths[:])) * time.Second
+	return event.Millis((max(h.cfg.Cluster.MaxAge, h.cfg.Cluster.History+longest) + h.cfg.Cluster.MaxAhead).Milliseconds())
 }
 
 // Scan implements gateway.State.

@@ -110,7 +110,20 @@ func appendCellJSON(b []byte, c *apiv1.Cell) []byte {
 	if b = append(b, '}'); c.FreeDrivers != nil {
 		b = append(strconv.AppendUint(append(b, `,"free_drivers":"`...), *c.FreeDrivers, 10), '"')
 	}
-	return append(append(append(b, `,"product":"`...), c.Product...), `"}`...)
+	b = append(append(b, `,"product":"`...), c.Product...)
+	b = strconv.AppendUint(append(b, `","lives":{"east":`...), uint64(c.Lives.East), 10)
+	b = strconv.AppendUint(append(b, `,"west":`...), uint64(c.Lives.West), 10)
+	b = append(b, `},"gaps":[`...)
+	for i, gap := range c.Gaps {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = append(append(b, `{"region":"`...), gap.Region...)
+		b = strconv.AppendInt(append(b, `","after_ms":"`...), gap.AfterMs, 10)
+		b = strconv.AppendInt(append(b, `","through_ms":"`...), gap.ThroughMs, 10)
+		b = append(b, `"}`...)
+	}
+	return append(b, "]}"...)
 }
 
 func appendCountsJSON(b []byte, c *apiv1.Counts) []byte {

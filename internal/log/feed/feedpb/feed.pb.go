@@ -7,6 +7,7 @@
 package feedpb
 
 import (
+	v1 "github.com/twinsurge/twinsurge/api/v1"
 	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	registerpb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -424,6 +425,9 @@ type Integrity struct {
 	Agreed            int64                  `protobuf:"varint,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	TwinIntactThrough int64                  `protobuf:"varint,7,opt,name=twin_intact_through,json=twinIntactThrough,proto3" json:"twin_intact_through,omitempty"`
 	Vouched           int64                  `protobuf:"varint,20,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Life              uint32                 `protobuf:"fixed32,8,opt,name=life,proto3" json:"life,omitempty"`
+	TwinLife          uint32                 `protobuf:"fixed32,9,opt,name=twin_life,json=twinLife,proto3" json:"twin_life,omitempty"`
+	Gaps              []*v1.Gap              `protobuf:"bytes,10,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -533,6 +537,27 @@ func (x *Integrity) GetVouched() int64 {
 		return x.Vouched
 	}
 	return 0
+}
+
+func (x *Integrity) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Integrity) GetTwinLife() uint32 {
+	if x != nil {
+		return x.TwinLife
+	}
+	return 0
+}
+
+func (x *Integrity) GetGaps() []*v1.Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
 }
 
 // How many more there were like some of a range's events: see event.Repeat.
@@ -978,7 +1003,7 @@ var File_twinsurge_feed_feed_proto protoreflect.FileDescriptor
 
 const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsurge/feed/feed.proto\x12\x0etwinsurge.feed\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\"\xa1\x01\n" +
+	"\x19twinsurge/feed/feed.proto\x12\x0etwinsurge.feed\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x18twinsurge/v1/surge.proto\"\xa1\x01\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x03R\x06closed\x12\x1f\n" +
@@ -1014,7 +1039,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\arepeats\x18\f \x03(\v2\x17.twinsurge.feed.RepeatsR\arepeats\x127\n" +
 	"\tintegrity\x18\x15 \x01(\v2\x19.twinsurge.feed.IntegrityR\tintegrity\x12\x16\n" +
 	"\x06astray\x18\x16 \x03(\rR\x06astray\x12\x14\n" +
-	"\x05dated\x18\x17 \x01(\bR\x05dated\"\xf8\x02\n" +
+	"\x05dated\x18\x17 \x01(\bR\x05dated\"\xd0\x03\n" +
 	"\tIntegrity\x12%\n" +
 	"\x0eintact_through\x18\x01 \x01(\x03R\rintactThrough\x12 \n" +
 	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\x12!\n" +
@@ -1026,7 +1051,11 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\battested\x18\x97\x01 \x01(\bR\battested\x12\x16\n" +
 	"\x06agreed\x18\x06 \x01(\x03R\x06agreed\x12.\n" +
 	"\x13twin_intact_through\x18\a \x01(\x03R\x11twinIntactThrough\x12\x18\n" +
-	"\avouched\x18\x14 \x01(\x03R\avouchedJ\x04\b(\x10)J\x04\b)\x10*\"K\n" +
+	"\avouched\x18\x14 \x01(\x03R\avouched\x12\x12\n" +
+	"\x04life\x18\b \x01(\aR\x04life\x12\x1b\n" +
+	"\ttwin_life\x18\t \x01(\aR\btwinLife\x12%\n" +
+	"\x04gaps\x18\n" +
+	" \x03(\v2\x11.twinsurge.v1.GapR\x04gapsJ\x04\b(\x10)J\x04\b)\x10*\"K\n" +
 	"\aRepeats\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\rR\x06events\x12\x14\n" +
@@ -1093,6 +1122,7 @@ var file_twinsurge_feed_feed_proto_goTypes = []any{
 	(*registerpb.Have)(nil),   // 11: twinsurge.register.Have
 	(*leasepb.Step)(nil),      // 12: twinsurge.lease.Step
 	(*registerpb.Update)(nil), // 13: twinsurge.register.Update
+	(*v1.Gap)(nil),            // 14: twinsurge.v1.Gap
 }
 var file_twinsurge_feed_feed_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.feed.Cursor.at:type_name -> twinsurge.feed.Position
@@ -1103,16 +1133,17 @@ var file_twinsurge_feed_feed_proto_depIdxs = []int32{
 	13, // 5: twinsurge.feed.PullResponse.register:type_name -> twinsurge.register.Update
 	5,  // 6: twinsurge.feed.PullResponse.repeats:type_name -> twinsurge.feed.Repeats
 	4,  // 7: twinsurge.feed.PullResponse.integrity:type_name -> twinsurge.feed.Integrity
-	1,  // 8: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
-	1,  // 9: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
-	1,  // 10: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
-	7,  // 11: twinsurge.feed.Progress.room:type_name -> twinsurge.feed.Room
-	8,  // 12: twinsurge.feed.Progress.disk:type_name -> twinsurge.feed.DiskRoom
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 8: twinsurge.feed.Integrity.gaps:type_name -> twinsurge.v1.Gap
+	1,  // 9: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
+	1,  // 10: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
+	1,  // 11: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
+	7,  // 12: twinsurge.feed.Progress.room:type_name -> twinsurge.feed.Room
+	8,  // 13: twinsurge.feed.Progress.disk:type_name -> twinsurge.feed.DiskRoom
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_feed_feed_proto_init() }

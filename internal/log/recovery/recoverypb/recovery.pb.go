@@ -7,6 +7,7 @@
 package recoverypb
 
 import (
+	v1 "github.com/twinsurge/twinsurge/api/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -97,7 +98,11 @@ type State struct {
 	// Set while the life asks the twin to record it.
 	Request *Request `protobuf:"bytes,9,opt,name=request,proto3" json:"request,omitempty"`
 	// The only life of the twin from which this log takes shipments.
-	Record        *Record `protobuf:"bytes,10,opt,name=record,proto3" json:"record,omitempty"`
+	Record *Record `protobuf:"bytes,10,opt,name=record,proto3" json:"record,omitempty"`
+	// The commit times that this log and its twin have given up.
+	Gaps []*v1.Gap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The log has started over after shipping all that it had, so its rebuild leaves no gap.
+	Drained       bool `protobuf:"varint,13,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +212,20 @@ func (x *State) GetRecord() *Record {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *State) GetGaps() []*v1.Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *State) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
 }
 
 type Ancestor struct {
@@ -460,7 +479,10 @@ type Greeting struct {
 	// The sender has dropped its own entries up to this commit time.
 	Trimmed int64 `protobuf:"varint,9,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// The sender's time. It is before Record.at_ms if clocks that were ahead have been put right.
-	NowMs         int64 `protobuf:"varint,10,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	NowMs      int64  `protobuf:"varint,10,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	GapsDigest uint32 `protobuf:"fixed32,11,opt,name=gaps_digest,json=gapsDigest,proto3" json:"gaps_digest,omitempty"`
+	// Left out when the receiver's digest is the same.
+	Gaps          []*v1.Gap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,11 +587,25 @@ func (x *Greeting) GetNowMs() int64 {
 	return 0
 }
 
+func (x *Greeting) GetGapsDigest() uint32 {
+	if x != nil {
+		return x.GapsDigest
+	}
+	return 0
+}
+
+func (x *Greeting) GetGaps() []*v1.Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 var File_twinsurge_recovery_recovery_proto protoreflect.FileDescriptor
 
 const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\n" +
-	"!twinsurge/recovery/recovery.proto\x12\x12twinsurge.recovery\"\xc5\x03\n" +
+	"!twinsurge/recovery/recovery.proto\x12\x12twinsurge.recovery\x1a\x18twinsurge/v1/surge.proto\"\x86\x04\n" +
 	"\x05State\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12/\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x19.twinsurge.recovery.StageR\x05stage\x12:\n" +
@@ -586,7 +622,9 @@ const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\arefusal\x18\b \x01(\v2\x1b.twinsurge.recovery.RefusalR\arefusal\x125\n" +
 	"\arequest\x18\t \x01(\v2\x1b.twinsurge.recovery.RequestR\arequest\x122\n" +
 	"\x06record\x18\n" +
-	" \x01(\v2\x1a.twinsurge.recovery.RecordR\x06record\"5\n" +
+	" \x01(\v2\x1a.twinsurge.recovery.RecordR\x06record\x12%\n" +
+	"\x04gaps\x18\f \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12\x18\n" +
+	"\adrained\x18\r \x01(\bR\adrained\"5\n" +
 	"\bAncestor\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"X\n" +
@@ -601,7 +639,7 @@ const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\x06Record\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1a\n" +
-	"\boutdated\x18\x03 \x01(\bR\boutdated\"\xfe\x02\n" +
+	"\boutdated\x18\x03 \x01(\bR\boutdated\"\xc6\x03\n" +
 	"\bGreeting\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12/\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x19.twinsurge.recovery.StageR\x05stage\x125\n" +
@@ -615,7 +653,10 @@ const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"last_steps\x18\b \x01(\x03R\tlastSteps\x12\x18\n" +
 	"\atrimmed\x18\t \x01(\x03R\atrimmed\x12\x15\n" +
 	"\x06now_ms\x18\n" +
-	" \x01(\x03R\x05nowMs*T\n" +
+	" \x01(\x03R\x05nowMs\x12\x1f\n" +
+	"\vgaps_digest\x18\v \x01(\aR\n" +
+	"gapsDigest\x12%\n" +
+	"\x04gaps\x18\f \x03(\v2\x11.twinsurge.v1.GapR\x04gaps*T\n" +
 	"\x05Stage\x12\x11\n" +
 	"\rSTAGE_DORMANT\x10\x00\x12\x11\n" +
 	"\rSTAGE_RESUMED\x10\x01\x12\x12\n" +
@@ -644,22 +685,25 @@ var file_twinsurge_recovery_recovery_proto_goTypes = []any{
 	(*Request)(nil),  // 4: twinsurge.recovery.Request
 	(*Record)(nil),   // 5: twinsurge.recovery.Record
 	(*Greeting)(nil), // 6: twinsurge.recovery.Greeting
+	(*v1.Gap)(nil),   // 7: twinsurge.v1.Gap
 }
 var file_twinsurge_recovery_recovery_proto_depIdxs = []int32{
-	0, // 0: twinsurge.recovery.State.stage:type_name -> twinsurge.recovery.Stage
-	2, // 1: twinsurge.recovery.State.ancestors:type_name -> twinsurge.recovery.Ancestor
-	3, // 2: twinsurge.recovery.State.refusal:type_name -> twinsurge.recovery.Refusal
-	4, // 3: twinsurge.recovery.State.request:type_name -> twinsurge.recovery.Request
-	5, // 4: twinsurge.recovery.State.record:type_name -> twinsurge.recovery.Record
-	0, // 5: twinsurge.recovery.Greeting.stage:type_name -> twinsurge.recovery.Stage
-	3, // 6: twinsurge.recovery.Greeting.refusal:type_name -> twinsurge.recovery.Refusal
-	4, // 7: twinsurge.recovery.Greeting.request:type_name -> twinsurge.recovery.Request
-	5, // 8: twinsurge.recovery.Greeting.record:type_name -> twinsurge.recovery.Record
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: twinsurge.recovery.State.stage:type_name -> twinsurge.recovery.Stage
+	2,  // 1: twinsurge.recovery.State.ancestors:type_name -> twinsurge.recovery.Ancestor
+	3,  // 2: twinsurge.recovery.State.refusal:type_name -> twinsurge.recovery.Refusal
+	4,  // 3: twinsurge.recovery.State.request:type_name -> twinsurge.recovery.Request
+	5,  // 4: twinsurge.recovery.State.record:type_name -> twinsurge.recovery.Record
+	7,  // 5: twinsurge.recovery.State.gaps:type_name -> twinsurge.v1.Gap
+	0,  // 6: twinsurge.recovery.Greeting.stage:type_name -> twinsurge.recovery.Stage
+	3,  // 7: twinsurge.recovery.Greeting.refusal:type_name -> twinsurge.recovery.Refusal
+	4,  // 8: twinsurge.recovery.Greeting.request:type_name -> twinsurge.recovery.Request
+	5,  // 9: twinsurge.recovery.Greeting.record:type_name -> twinsurge.recovery.Record
+	7,  // 10: twinsurge.recovery.Greeting.gaps:type_name -> twinsurge.v1.Gap
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_recovery_recovery_proto_init() }

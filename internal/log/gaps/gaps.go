@@ -1,0 +1,78 @@
+// Package gaps keeps lists of the spans of commit time that a region has given up, which no watermark covers.
+//
+// A list is in order of region and then of time, and no two of its gaps touch. Neither a list nor a gap is ever changed in place.
+package gaps
+
+import (
+	"cmp"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// maxPerRegion bounds a list. Beyond it the two oldest gaps become one, so a list may overstate a loss and never hides one.
+const maxPerRegion = 16
+
+// List is some gaps.
+type List = []*apiv1.Gap
+
+// Of returns the list that has the commit times in (after, through].
+func Of(region event.Region, after, through event.Millis) List {
+	if through <= after {
+		return nil
+	}
+	return List{{Region: region.String(), AfterMs: int64(after), ThroughMs: int64(through)}}
+}
+
+// Union returns a list that covers both.
+func Union(a, b List) List {
+	if len(b) == 0 {
+		return a
+	}
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(x, y *apiv1.Gap) int {
+		return cmp.Or(cmp.Compare(x.Region, y.Region), cmp.Compare(x.AfterMs, y.AfterMs))
+	})
+	var union List
+	first := 0 // of the present region's gaps
+	for _, gap := range all {
+		switch last := len(union) - 1; {
+		case last < 0 || union[last].Region != gap.Region:
+			first = len(union)
+			union = append(union, gap)
+		case gap.AfterMs <= union[last].ThroughMs:
+			union[last] = covering(union[last], gap)
+		default:
+			union = append(union, gap)
+		}
+		if len(union)-first > maxPerRegion {
+			union = slices.Replace(union, first, first+2, covering(union[first], union[first+1]))
+		}
+	}
+	return union
+}
+
+func covering(earlier, later *apiv1.Gap) *apiv1.Gap {
+	return &apiv1.Gap{Region: earlier.Region, AfterMs: earlier.AfterMs, ThroughMs: max(earlier.ThroughMs, later.ThroughMs)}
+}
+
+// Since returns the gaps that end at or after a time.
+func Since(list List, t event.Millis) (recent List) {
+	for _, gap := range list {
+		if gap.ThroughMs >= int64(t) {
+			recent = append(recent, gap)
+		}
+	}
+	return recent
+}
+
+// Digest is the same for equal lists, and zero for an empty one.
+func Digest(list List) (sum uint32) {
+	for _, gap := range list {
+		sum = crc32.Update(sum, crc32.IEEETable, binary.AppendVarint(binary.AppendVarint([]byte(gap.Region), gap.AfterMs), gap.ThroughMs))
+	}
+	return sum
+}
