@@ -94,7 +94,7 @@ var broken = []check{
 	{"ownership", "NO_DRAIN GRANTS=2 MOVES=2 OUTAGES=1"},
 	{"ownership", "NO_MUTE GRANTS=2 MOVES=2 OUTAGES=1"},
 	{"ownership", "STALE_TABLE GRANTS=2 MOVES=2 OUTAGES=1"},
-	{"ownership", "NO_CLOCK GRANTS=1 MOVES=2 OUTAGES=2"},
+	{"ownership", "NO_AFTER GRANTS=1 MOVES=2 OUTAGES=2"},
 	{"ownership", "NO_PARITY FALSE_DEATH MOVES=2 OUTAGES=0"},
 	{"prices", "ANY_TERM NODES=3 STEPS=3 CHANGES=2 MOVES=0"},
 	{"prices", "ANY_SEQ NODES=3 STEPS=3 CHANGES=2 MOVES=0"},

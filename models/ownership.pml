@@ -17,7 +17,7 @@
  *   NO_DRAIN      a handover doesn't wait for the holder to stop
  *   NO_MUTE       a region that was down publishes without hearing its twin
  *   STALE_TABLE   any message of the twin's unmutes, however old
- *   NO_CLOCK      a takeover only moves to the next term of its own parity
+ *   NO_AFTER      a region that was down takes over without the term that the last takeover printed
  *   NO_PARITY     a takeover takes any term (with FALSE_DEATH)
  * FALSE_DEATH lets the operator be wrong. Then only "one owner" is promised.
  */
@@ -75,9 +75,10 @@ typedef Node {
 Node node[NODES];
 
 byte moves, outages;
+byte printed;	/* by the last takeover */
 byte used[2];	/* the region terms that each region has published under */
 byte lastEpoch, lastOwner = NOBODY;
-hidden byte i, clock;
+hidden byte i, seized;
 
 #define me    _pid
 #define mine  node[me]
@@ -211,15 +212,16 @@ inline raise(r, to) {
 
 inline takeOver() {
 	moves++;
-#if defined(NO_CLOCK) || defined(FALSE_DEATH)
-	clock = termOf(here.table) + 1;	/* a clock that is no help */
-#else
-	clock = termOf(max(here.table, twin.table)) + 1;
+	seized = termOf(here.table);
+#ifndef NO_AFTER
+	seized = (here.muted -> max(seized, printed) : seized);
 #endif
+	seized++;	/* the code's stride also clears the witness's takeovers, and other zones' terms */
 #ifndef NO_PARITY
-	clock = clock + (clock % 2 != side);
+	seized = seized + (seized % 2 != side);
 #endif
-	raise(side, 2 * clock);
+	raise(side, 2 * seized);
+	printed = seized;
 	here.muted = 0
 }
 

@@ -11,6 +11,8 @@
  * A region that was paused can't trust its timers, so it gives a price only if it is exempt, or the twin or
  * a settled record has just shown no later term. That must hold of every takeover, whatever the timers say.
  *
+ * A region that dies returns in the same life, on disks that it can prove. A new life is dormant, and deals with no supporter.
+ *
  * Time passes in whole periods of support. A timer holds how many are left.
  *
  * Each of these takes one safeguard out, and must break an assertion:
@@ -29,8 +31,7 @@
  *   UNCONFIRMED    a region counts itself exempt as soon as it asks to be
  *   OLD_STANCE     an old message ends an exemption
  *   OLD_NEWS       the witness supports a region that was dead on a record from before its return
- *   SEEMS_DEAD     an operator has a region take over that the others last heard to be bound.
- *                  The code has no safeguard against this one: see journal/bugs/AUD-3-takeover-unheard-by-witness.md
+ *   SEEMS_DEAD     or does so if the twin has fallen silent while bound, as if that had died too
  */
 
 #ifndef MOVES
@@ -183,13 +184,10 @@ inline use(a) {
 
 #ifdef OLD_NEWS
 #define vouches true
-#else
+#elif defined(SEEMS_DEAD)
 #define vouches (!here.muted || !other.outdated || !other.promised && bound(max(other.stance, here.twinStance)))
-#endif
-#ifdef SEEMS_DEAD
-#define seemsAlive true
 #else
-#define seemsAlive !bound(max(record[EAST].stance, region[WEST].twinStance))
+#define vouches (!here.muted || !other.outdated)
 #endif
 
 #define asker record[side]
@@ -318,7 +316,7 @@ active proctype operator() {
 		deaths++; west.dead = 1; west.muted = 1;
 		west.lease = 0; west.leaseTerm = 0; west.support = 0; west.echo = NONE;
 		drop(fromTwin[WEST]); drop(fromWitness[WEST]) }
-	:: d_step { west.dead && seemsAlive && moves < MOVES ->
+	:: d_step { west.dead && moves < MOVES ->
 		moves++; east.term = east.term + 1 + (east.term % 2 == EAST);
 		east.stance = east.stance + bound(east.stance); east.exempt = 1; grant(EAST) }
 	:: d_step { west.dead -> west.dead = 0; west.promised = 1; record[EAST].outdated = 1 }
