@@ -1408,7 +1408,7 @@ components:
                     description: The region was wholly down, and has not heard from its twin since.
                 went_back:
                     type: boolean
-                    description: 'With pricing_muted: the other region or the witness knows of entries that the log lacks, as on an old copy of the disks. From the leader only.'
+                    description: The log is refused though it was never overridden, as on an old copy of the disks. From the leader only.
                 refusing:
                     type: string
                     description: Why events are being refused, if they are.
@@ -1533,6 +1533,9 @@ components:
                 resumed:
                     type: boolean
                     description: The log serves on an operator's word, and the other region has yet to admit it.
+                twin_refused:
+                    type: boolean
+                    description: The other region's log is refused, so neither ships to the other. From the leader only.
             description: One replica's view of a log shard.
         Shards:
             type: object
@@ -1629,6 +1632,9 @@ components:
                 needs_rebuild:
                     type: boolean
                     description: '"twinsurge region rebuild" would refill this region from the other.'
+                dormant:
+                    type: boolean
+                    description: Some log acknowledges nothing, as it can't prove that it continues its own history. ShardStatus.dormant says what each waits for.
                 policy_version:
                     type: string
                 caps_in_force:

@@ -195,6 +195,7 @@ func (c *cluster) waitForStatus(region, what string, wanted func(status) bool) {
 
 type status struct {
 	Verdict         string
+	Dormant         bool
 	IdentityClashes uint64 `json:"identity_clashes,string"`
 	Nodes           []nodeStatus
 	PlanVersion     uint64 `json:"plan_version,string"`
@@ -212,6 +213,7 @@ type nodeStatus struct {
 type shardStatus struct {
 	WaitingFor  []string `json:"waiting_for"`
 	Pairing     string
+	Dormant     string
 	Leader      string
 	LostEntries bool `json:"lost_entries"`
 }

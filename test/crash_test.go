@@ -1,8 +1,7 @@
 package test
 
 import (
-	"strconv"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 )
@@ -60,12 +59,13 @@ const nodeA, nodeB, nodeC = "east-1", "east-2", "east-3"
 // strand brings about the hard case: C is down, A and B acknowledge, both die,
 // and B comes back on an old disk, with C. Those two are a majority, and know
 // nothing of the last events, which it returns.
-func (c *cluster) strand(l *ledger) batch {
+func (c *cluster) strand(l *ledger, onceAcknowledged func()) batch {
 	c.send(l, east, randomBatch(500, cells...))
 	rollBack := c.backUp(nodeB)
 	c.kill(nodeC)
 	last := randomBatch(500, cells[0])
 	a := c.send(l, east, last)
+	onceAcknowledged()
 	c.kill(nodeA, nodeB)
 	rollBack()
 	c.start(nodeB, nodeC)
@@ -88,8 +88,9 @@ func (c *cluster) strand(l *ledger) batch {
 func TestLogWaitsForTheReplicaThatMayBeAhead(t *testing.T) {
 	c, l := newCluster(t), new(ledger)
 	c.Cut() // so that west has no copy either
-	last := c.strand(l)
+	last := c.strand(l, func() {})
 	c.start(nodeA)
+	c.run("region", "resume", east, "--yes") // it is dormant if the wait has outlasted the marks
 	c.resend(east, last)
 	c.Heal()
 	c.verify(l)
@@ -99,33 +100,29 @@ func TestOperatorCanAbandonThatReplica(t *testing.T) {
 	long(t)
 	c, l := newCluster(t), new(ledger)
 	fails(t, "no log of east is waiting", "region", "abandon", nodeA, "--yes", "--dir", c.dir)
-	last := c.strand(l)
+	last := c.strand(l, func() { c.verify(l) })
 
 	fails(t, "MAY BE LOST", "region", "abandon", nodeA, "--dir", c.dir)
 	c.waitForStatus(east, "it still waits for A", func(s status) bool { return s.waitsFor(nodeA) })
-	const carried = 5 << 24
-	words := strings.Fields(c.run("region", "abandon", nodeA, "--yes", "--after", strconv.Itoa(carried)))
-	if term, _ := strconv.Atoi(words[len(words)-1]); term <= carried {
-		t.Errorf("it printed %q", words)
-	}
+	c.run("region", "abandon", nodeA, "--yes")
 
-	// West may have heard of the events that east has lost. A resend settles it.
-	c.send(l, east, last)
+	// The log that lost the last events is refused, since west has them. It would otherwise count a resend again.
+	c.waitForStatus(east, "a log is refused", func(s status) bool {
+		return slices.ContainsFunc(s.Shards, func(shard shardStatus) bool { return shard.Dormant == "refused" })
+	})
+	if a, err := postEvents(c.Node(nodeB).URL, last); refusalIn(err).Reason != "unavailable" {
+		t.Fatalf("the log that lost them answered %+v, %v", a, err)
+	}
+	eventually(t, "a repeated call succeeds", func() error {
+		return post(c.Node(nodeB).URL+"/v1/region:abandon", map[string]any{"nodes": []string{nodeA}}, new(any))
+	})
+	fails(t, "rebuild this region", "region", "resume", east, "--yes", "--dir", c.dir)
+	c.wipe(nodeA)
+	c.start(nodeA)
+	c.run("region", "rebuild", east, "--timeout", patience.String())
+	c.resend(east, last)
 	c.send(l, east, everyday())
 	c.verify(l)
-
-	// The command asks again until status shows the logs running, and may have missed the first answer.
-	var again struct{ Term int }
-	repeat := func() error {
-		return post(c.any(east)+"/v1/region:abandon", map[string]any{"nodes": []string{nodeA}}, &again)
-	}
-	err := repeat()
-	for end := time.Now().Add(patience); err != nil && worthRetrying(err) && time.Now().Before(end); err = repeat() {
-		time.Sleep(100 * time.Millisecond)
-	}
-	if err != nil || again.Term <= carried {
-		t.Errorf("a repeated call gave the term %d, and error %v", again.Term, err)
-	}
 }
 
 func TestLostRegionIsRebuiltFromItsTwin(t *testing.T) {

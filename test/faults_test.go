@@ -67,10 +67,7 @@ func TestOperatorCanGiveUpEntriesThatNoDiskHolds(t *testing.T) {
 	}
 	c.start(nodeA)
 	eventually(t, "A goes on alone", func() error { return execute("", "region", "abandon", nodeB, nodeC, "--yes", "--dir", c.dir).err })
-	eventually(t, "A has written under its override", func() error {
-		_, err := postEvents(c.Node(nodeA).URL, first)
-		return err
-	})
+	c.wantDormant(east, "voters", "refused")
 	c.afflict(nodeA, faults.Faults{SyncDelay: time.Minute}) // so that it admits neither
 	c.start(nodeB, nodeC)
 	for _, name := range []string{nodeB, nodeC} { // a replica that A hasn't told keeps its entries

@@ -29,7 +29,9 @@ func TestWhatTheTwinHoldsComesBackAfterAnOverride(t *testing.T) {
 		c.send(l, east, lost)
 		c.verify(l) // so west has them
 	})
-	c.send(l, east, everyday())
+	if a, err := postEvents(c.Node(nodeC).URL, lost); refusalIn(err).Reason != "unavailable" {
+		t.Fatalf("the log that lost them answered %+v, %v", a, err)
+	}
 	load := c.startLoad(l, everyday, west)
 
 	for _, region := range regions {
@@ -41,14 +43,13 @@ func TestWhatTheTwinHoldsComesBackAfterAnOverride(t *testing.T) {
 			o := execute("", "status", "--region", region, "--dir", c.dir)
 			return unless(strings.Contains(o.stdout, "the regions differ") && strings.Contains(o.stdout, "region rebuild east"), "it says %s", o.stdout)
 		})
-		c.waitForMetric(region, `twinsurge_shard_differing_ranges\{.*\} [1-9]`)
 	}
+	c.waitForMetric(east, `twinsurge_shard_dormant\{.*\} 1`)
 	fails(t, "rebuild east instead", "region", "rebuild", west, "--dir", c.dir)
 
-	// Events that only east holds, and that the rebuild must wait for.
+	// East's logs may hold events that west lacks, so the rebuild waits for the link.
 	c.Cut()
-	c.send(l, east, randomBatch(500, cells...))
-	c.waitUntilCutShows()
+	time.Sleep(3 * lease)
 	fails(t, "must first catch up", "region", "rebuild", east, "--timeout", "3s", "--dir", c.dir)
 	c.Heal()
 

@@ -161,11 +161,7 @@ func TestRestartedRegionPricesAloneOnlyOnAnOperatorsWord(t *testing.T) {
 	c.kill(c.names(east)...)
 	c.start(c.names(east)...)
 	c.send(new(ledger), east, tides())
-	for end := time.Now().Add(3 * lease); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		if m, err := h.read(c.any(east), pricedCells[0]); err == nil {
-			t.Fatalf("east priced without having heard from west: %+v", m)
-		}
-	}
+	h.wantNoPrice(c, east)
 	contains(t, c.run("status", "--region", east), "resume")
 	c.run("region", "resume", east, "--yes")
 	h.awaitOwner(east, east)

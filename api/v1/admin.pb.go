@@ -96,7 +96,9 @@ type Status struct {
 	// The ranges in which they were not equal.
 	DifferingRanges []uint32 `protobuf:"varint,19,rep,packed,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
 	// "twinsurge region rebuild" would refill this region from the other.
-	NeedsRebuild  bool   `protobuf:"varint,20,opt,name=needs_rebuild,json=needsRebuild,proto3" json:"needs_rebuild,omitempty"`
+	NeedsRebuild bool `protobuf:"varint,20,opt,name=needs_rebuild,json=needsRebuild,proto3" json:"needs_rebuild,omitempty"`
+	// Some log acknowledges nothing, as it can't prove that it continues its own history. ShardStatus.dormant says what each waits for.
+	Dormant       bool   `protobuf:"varint,240,opt,name=dormant,proto3" json:"dormant,omitempty"`
 	PolicyVersion uint64 `protobuf:"varint,50,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	CapsInForce   uint32 `protobuf:"varint,51,opt,name=caps_in_force,json=capsInForce,proto3" json:"caps_in_force,omitempty"`
 	// As in ShardStatus, for the shard that fares worst.
@@ -294,6 +296,13 @@ func (x *Status) GetDifferingRanges() []uint32 {
 func (x *Status) GetNeedsRebuild() bool {
 	if x != nil {
 		return x.NeedsRebuild
+	}
+	return false
+}
+
+func (x *Status) GetDormant() bool {
+	if x != nil {
+		return x.Dormant
 	}
 	return false
 }
@@ -679,7 +688,7 @@ type ShardStatus struct {
 	Unconfirmed bool `protobuf:"varint,172,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The region was wholly down, and has not heard from its twin since.
 	PricingMuted bool `protobuf:"varint,17,opt,name=pricing_muted,json=pricingMuted,proto3" json:"pricing_muted,omitempty"`
-	// With pricing_muted: the other region or the witness knows of entries that the log lacks, as on an old copy of the disks. From the leader only.
+	// The log is refused though it was never overridden, as on an old copy of the disks. From the leader only.
 	WentBack bool `protobuf:"varint,151,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	// Why events are being refused, if they are.
 	Refusing string `protobuf:"bytes,18,opt,name=refusing,proto3" json:"refusing,omitempty"`
@@ -748,7 +757,9 @@ type ShardStatus struct {
 	// The log is dormant, and "twinsurge region resume" would open it.
 	Resumable bool `protobuf:"varint,233,opt,name=resumable,proto3" json:"resumable,omitempty"`
 	// The log serves on an operator's word, and the other region has yet to admit it.
-	Resumed       bool `protobuf:"varint,234,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Resumed bool `protobuf:"varint,234,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// The other region's log is refused, so neither ships to the other. From the leader only.
+	TwinRefused   bool `protobuf:"varint,240,opt,name=twin_refused,json=twinRefused,proto3" json:"twin_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1178,6 +1189,13 @@ func (x *ShardStatus) GetResumable() bool {
 func (x *ShardStatus) GetResumed() bool {
 	if x != nil {
 		return x.Resumed
+	}
+	return false
+}
+
+func (x *ShardStatus) GetTwinRefused() bool {
+	if x != nil {
+		return x.TwinRefused
 	}
 	return false
 }
@@ -2244,7 +2262,7 @@ var File_twinsurge_v1_admin_proto protoreflect.FileDescriptor
 const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x9e\b\n" +
+	"\x10GetStatusRequest\"\xb9\b\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -2272,7 +2290,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\vcompared_ms\x18\x12 \x01(\x03R\n" +
 	"comparedMs\x12)\n" +
 	"\x10differing_ranges\x18\x13 \x03(\rR\x0fdifferingRanges\x12#\n" +
-	"\rneeds_rebuild\x18\x14 \x01(\bR\fneedsRebuild\x12%\n" +
+	"\rneeds_rebuild\x18\x14 \x01(\bR\fneedsRebuild\x12\x19\n" +
+	"\adormant\x18\xf0\x01 \x01(\bR\adormant\x12%\n" +
 	"\x0epolicy_version\x182 \x01(\x04R\rpolicyVersion\x12\"\n" +
 	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x12\x18\n" +
 	"\awitness\x18F \x01(\tR\awitness\x12&\n" +
@@ -2312,7 +2331,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xbb\x0f\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xdf\x0f\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2379,7 +2398,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\adormant\x18\xe7\x01 \x01(\tR\adormant\x12'\n" +
 	"\x0fdormant_left_ms\x18\xe8\x01 \x01(\x03R\rdormantLeftMs\x12\x1d\n" +
 	"\tresumable\x18\xe9\x01 \x01(\bR\tresumable\x12\x19\n" +
-	"\aresumed\x18\xea\x01 \x01(\bR\aresumed\"\xa1\x01\n" +
+	"\aresumed\x18\xea\x01 \x01(\bR\aresumed\x12\"\n" +
+	"\ftwin_refused\x18\xf0\x01 \x01(\bR\vtwinRefused\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +

@@ -24,8 +24,15 @@ groups:
         annotations:
           summary: "Log {{ $labels.shard }} of {{ $labels.region }} would stop at the next failure. Start or add a node."
 
+      - alert: TwinsurgeLogDormant
+        expr: max by (region) (twinsurge_shard_dormant) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A log of {{ $labels.region }} can't prove its history, so it takes no events and gives no multipliers. 'twinsurge status' gives the next step."
+
       - alert: TwinsurgeLogRefusing
-        expr: max by (region) (twinsurge_shard_refusing * twinsurge_shard_leader) == 1
+        expr: max by (region) (twinsurge_shard_refusing * twinsurge_shard_leader unless twinsurge_shard_dormant == 1) == 1
         for: 1m
         labels: {severity: page}
         annotations:
@@ -69,7 +76,7 @@ groups:
           summary: "Some cells of {{ $labels.region }} have no publisher, and so no multiplier."
 
       - alert: TwinsurgePricingMuted
-        expr: max by (region) (twinsurge_shard_pricing_muted * twinsurge_shard_leader) == 1
+        expr: max by (region) (twinsurge_shard_pricing_muted * twinsurge_shard_leader unless twinsurge_shard_dormant == 1) == 1
         for: 1m
         labels: {severity: page}
         annotations:

@@ -17,6 +17,24 @@ tests:
             exp_annotations:
               summary: "east is behind on the other region's events, so its answers are partial. Check the link, and the other region."
 
+  - name: a dormant log pages once, and not while an abandon settles
+    interval: 15s
+    input_series:
+      - {series: 'twinsurge_shard_leader{region="east",node="east-1",shard="0"}', values: 1x20}
+      - {series: 'twinsurge_shard_dormant{region="east",node="east-1",shard="0"}', values: 1x20}
+      - {series: 'twinsurge_shard_refusing{region="east",node="east-1",shard="0"}', values: 1x20}
+      - {series: 'twinsurge_shard_pricing_muted{region="east",node="east-1",shard="0"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: TwinsurgeLogDormant}
+      - {eval_time: 2m, alertname: TwinsurgeLogRefusing}
+      - {eval_time: 2m, alertname: TwinsurgePricingMuted}
+      - eval_time: 2m
+        alertname: TwinsurgeLogDormant
+        exp_alerts:
+          - exp_labels: {region: east, severity: page}
+            exp_annotations:
+              summary: "A log of east can't prove its history, so it takes no events and gives no multipliers. 'twinsurge status' gives the next step."
+
   - name: a failover, or one lagging follower, pages nobody
     interval: 15s
     input_series:

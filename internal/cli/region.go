@@ -32,14 +32,12 @@ If %[1]s has been down since it last heard %[2]s, it can't know whether %[2]s to
 meanwhile, and needs --after: the term that the last takeover printed, or 0 if there was none.
 `
 
-// clocksAgreeWithin allows for a slow answer.
-const clocksAgreeWithin = 5 * time.Second
-
 func newTakeoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "takeover --by REGION",
 		Short: "Price a dead region's zones from the survivor",
 		Long: fmt.Sprintf(takeoverRisk, "the survivor", "its twin") + `
+A survivor that is dormant is opened too, as by 'twinsurge region resume'.
 When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 		Example: "  twinsurge region takeover --by east --addr https://east-1.example.com:7600",
 		Args:    cobra.NoArgs,
@@ -54,11 +52,6 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 		if status, err := cluster[dead].Status(ctx); err == nil {
 			risk += fmt.Sprintf("\nWARNING: %s is NOT dead. Its node %s answered just now.\n", dead, status.Node)
 		}
-		if status, err := cluster[survivor].Status(ctx); err == nil {
-			if off := time.Since(time.UnixMilli(status.NowMs)).Abs(); off > clocksAgreeWithin {
-				risk += fmt.Sprintf("\nWARNING: the clock of %s is %v from this machine's.\n", status.Node, off.Round(time.Second))
-			}
-		}
 		if err := consent(ctx, risk); err != nil {
 			return err
 		}
@@ -71,15 +64,21 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 	})
 }
 
-const resumeRisk = `After being wholly down, a region publishes nothing until it has heard from its twin,
-which may have taken its zones over meanwhile. This is your word that it took none.
+const resumeRisk = `A region that has been wholly down is dormant: it takes no events and gives no prices until
+its twin has admitted it. This opens it without the twin, on your word that the twin has
+taken none of its zones over.
 
-If it did, both regions will publish multipliers for those cells until they are in
+If the twin did, both regions will publish multipliers for those cells until they are in
 touch again, and a client without the client library can see one go back.
+If the disks are an old copy, prices go on from old ones, an epoch can go back, and the
+region must be rebuilt once the twin is heard.
+
+It is refused if a log went on without most of its nodes, is on one disk, or is known to
+have lost entries.
 `
 
 const latestDisksRisk = `
-Scans of its history, its Kafka sink and its own watermark wait for the twin too, as
+Scans of its history, its Kafka sink and its own watermark still wait for the twin, as
 the region can't tell its disks from an old copy. --latest-disks ends that wait. It is
 your word that every node started on the disk that it last ran on, and none was put back.
 
@@ -90,7 +89,7 @@ sink will pass over prices for good. The regions still find the loss once they m
 func newResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:       "resume REGION",
-		Short:     "Let a restarted region price its zones though it can't reach its twin",
+		Short:     "Let a restarted region take events and price its zones though it can't reach its twin",
 		Long:      resumeRisk + latestDisksRisk,
 		Example:   "  twinsurge region resume east --addr https://east-1.example.com:7600",
 		Args:      cobra.ExactArgs(1),
@@ -110,7 +109,7 @@ func newResumeCommand() *cobra.Command {
 		if err := consent(ctx, risk); err != nil {
 			return err
 		}
-		return confirmed(cmd, cluster[region].ResumePricing(ctx, *latestDisks, progressTo(cmd)), "%s prices its zones again.", region)
+		return confirmed(cmd, cluster[region].ResumePricing(ctx, *latestDisks, progressTo(cmd)), "%s takes events, and prices its zones again.", region)
 	})
 }
 
@@ -127,11 +126,12 @@ func newRebuildCommand() *cobra.Command {
 The region takes no events and serves nothing until it is refilled. One that agrees
 with its twin is left as it is.
 
-After 'region abandon', leave the nodes and their disks as they are: the twin is first
-given every event that the region's logs hold.
+If its logs are refused, as after 'region abandon' or on old disks, leave the nodes and
+their disks as they are: the twin is first given every event that the region's logs hold.
 
 If every disk was lost, start the nodes on empty ones. Events that the region had not
 passed on are gone, unless their senders send them again. Its old disks are refused.
+That takes at least 30 s. A twin that is dormant, as after a restore, is opened by it.
 
 ` + rebuildCaution,
 		Example: `  twinsurge region rebuild west --addr https://east-1.example.com:7600,https://west-1.example.com:7600
@@ -159,12 +159,13 @@ const abandonRisk = `ACKNOWLEDGED EVENTS MAY BE LOST FOR GOOD.
 
 A restarted replica can't tell whether its disk is an old copy, so when too few are
 left running, a log waits for all of them. An abandoned node may hold the only copy
-of the last events that were acknowledged, and of the last leases: totals may then
-fall, the regions may differ until a rebuild, and an epoch may go back. Nothing is lost if the
+of the last events that were acknowledged: totals may then
+fall, and the regions may differ until a rebuild. Nothing is lost if the
 disks of the other nodes are as they were when they stopped, and none was away.
 
-A region that turns out to have lost events which the other holds gives no prices
-until you move its zones there with 'twinsurge zone move', or rebuild it.
+The command takes 30 s, and the abandoned nodes must stay down until it ends. The logs
+then stay dormant until they are on two disks and the other region has admitted them.
+If they turn out to lack entries that it has seen, they need 'twinsurge region rebuild'.
 
 If the node can be started again, on any disk that it had, do that instead.
 
@@ -220,7 +221,7 @@ func newAbandonCommand() *cobra.Command {
 			return err
 		}
 		return confirmed(cmd, cluster[region].Abandon(ctx, what, progressTo(cmd)),
-			"The logs go on without %s. Once the region has its nodes again, 'twinsurge status' says whether it needs a rebuild. After that, have senders resend their last events.", names)
+			"The logs go on without %s. They take events once they are on two disks and the other region has admitted them; 'twinsurge status' gives the next step. After that, have senders resend their last events.", names)
 	})
 }
 

@@ -169,7 +169,10 @@ func printShards(out io.Writer, s *apiv1.Status) {
 	fmt.Fprintln(out)
 	t := newTable(out, "SHARD", "LEADER", "VOTERS", "CLOSED", "TWIN CLOSED", "LOG", "BACKLOG", "STATE")
 	for _, shard := range s.Shards {
-		state := shard.Pairing + either(shard.PricingMuted || shard.Unsupported, ", not pricing", "") + either(shard.BorrowedZones, ", pricing for the twin", "")
+		state := shard.Pairing + either(shard.Resumed, ", resumed", "") + either(shard.PricingMuted || shard.Unsupported, ", not pricing", "") + either(shard.BorrowedZones, ", pricing for the twin", "")
+		if shard.Dormant != "" {
+			state = "dormant: " + shard.Dormant
+		}
 		if len(shard.WaitingFor) > 0 {
 			state = "waiting for " + strings.Join(shard.WaitingFor, ", ")
 		}

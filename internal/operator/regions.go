@@ -28,7 +28,7 @@ func (r Region) TakeOver(ctx context.Context, after *uint32, progress Progress) 
 	return response.GetTerm(), err
 }
 
-// ResumePricing has a region that was wholly down price its zones again, on
+// ResumePricing opens a region that was wholly down, on
 // the word that its twin took nothing over meanwhile, and perhaps that its disks are the latest.
 func (r Region) ResumePricing(ctx context.Context, latestDisks bool, progress Progress) error {
 	_, err := insist(ctx, r, progress, node.ResumePricing, &apiv1.ResumePricingRequest{LatestDisks: latestDisks})
@@ -36,7 +36,7 @@ func (r Region) ResumePricing(ctx context.Context, latestDisks bool, progress Pr
 }
 
 // Abandon lets the logs that wait for these nodes or entries go on without them,
-// and returns once none is waiting.
+// and returns once the abandoned nodes can no longer go on by themselves.
 func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest, progress Progress) error {
 	return Poll(ctx, progress, func() (string, error) {
 		if _, err := ask(ctx, r, node.AbandonReplicas, what); err != nil {
@@ -48,6 +48,9 @@ func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest,
 		}
 		if shards := WaitingFor(status, what.Nodes, what.LostEntries); len(shards) > 0 {
 			return fmt.Sprintf("log shards %v are still waiting", shards), nil
+		}
+		if slices.ContainsFunc(status.Shards, func(s *apiv1.ShardStatus) bool { return s.Role != "leader" || s.Dormant == apiv1.DormantSettling }) {
+			return "keep the abandoned nodes down for 30 s, after which they can no longer go on by themselves", nil
 		}
 		return "", nil
 	})

@@ -110,7 +110,7 @@ func (a *assessment) checkAgreement() {
 	s.ComparedMs = math.MaxInt64
 	for i, shard := range s.Shards {
 		s.DifferingRanges = append(s.DifferingRanges, shard.DifferingRanges...)
-		s.NeedsRebuild = s.NeedsRebuild || shard.Pairing == "refused" || shard.Pairing == "stranded"
+		s.NeedsRebuild = s.NeedsRebuild || shard.Pairing == "refused" || shard.Pairing == "stranded" || refused(shard) && !a.twinLostMore()
 		if i < len(s.Ranges) { // else it has none to compare
 			s.ComparedMs = min(s.ComparedMs, shard.ComparedMs)
 		}
@@ -124,11 +124,13 @@ func (a *assessment) checkAgreement() {
 	ours, oursAt := a.suspect(a.Region)
 	theirs, theirsAt := a.suspect(a.Region.Twin())
 	if differ == "" {
-		if s.ComparedMs < max(oursAt, theirsAt) {
+		if a.lacksPrices(a.Region) && slices.ContainsFunc(s.Shards, refused) || slices.ContainsFunc(s.Shards, (*apiv1.ShardStatus).GetTwinRefused) {
+			a.checkPrices("") // the regions are not compared while a log is refused
+		} else if s.ComparedMs < max(oursAt, theirsAt) {
 			a.add(degraded, "the regions have not been compared since a log went on without some of its replicas",
 				"that takes ten seconds once both are level, with two replicas of every range")
 		} else if max(ours, theirs) < forgetful {
-			a.checkPrices()
+			a.checkPrices("; their counts agree")
 			a.checkStrayed(ours)
 		}
 		return
@@ -141,11 +143,7 @@ func (a *assessment) checkAgreement() {
 		if theirs > ours {
 			lost = lost.Twin()
 		}
-		advice := a.adviseRebuild(lost)
-		if max(ours, theirs) == forgetful {
-			advice = fmt.Sprintf("%[1]s can't price its zones rightly, so give them to %[2]s with `twinsurge zone move %[1]s --to %[2]s`, "+
-				"and any that it was given with `twinsurge zone move %[2]s --to %[2]s`; then %[3]s", lost, lost.Twin(), advice)
-		}
+		advice := a.adviseRebuild(lost) + fmt.Sprintf(", and once that has begun, `twinsurge region takeover --by %s` prices its zones", lost.Twin())
 		a.add(degraded, fmt.Sprintf("%s, as a log of %s has lost entries", differ, lost), advice)
 	case ours == forgetful:
 		a.add(degraded, differ+", and each has lost events that the other holds",
@@ -171,11 +169,11 @@ func (a *assessment) checkLeftOut() {
 
 // checkPrices asks for the rebuild of a region that has lost only prices. It is for regions whose
 // counts are known to agree, since otherwise the counts must decide which of them is copied.
-func (a *assessment) checkPrices() {
+func (a *assessment) checkPrices(counts string) {
 	for _, r := range []event.Region{a.Region, a.Region.Twin()} {
 		if shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return slices.Contains(s.LackingPrices, r.String()) }); shards != nil {
 			a.status.NeedsRebuild = a.status.NeedsRebuild || r == a.Region
-			a.add(degraded, fmt.Sprintf("%s: the regions differ, as the history of %s lacks prices that %s holds, or has some that its log lost; their counts agree", named, r, r.Twin()), a.adviseRebuild(r))
+			a.add(degraded, fmt.Sprintf("%s: the regions differ, as the history of %s lacks prices that %s holds, or has some that its log lost%s", named, r, r.Twin(), counts), a.adviseRebuild(r))
 		}
 	}
 }
@@ -210,9 +208,5 @@ func (a *assessment) lacksPrices(r event.Region) bool {
 }
 
 func (a *assessment) adviseRebuild(r event.Region) string {
-	advice := fmt.Sprintf("`twinsurge region rebuild %s` gives %s what only %[1]s's logs hold, then refills %[1]s from it; %[1]s serves nothing meanwhile", r, r.Twin())
-	if a.lacksPrices(r.Twin()) && a.status.ClusterVersion < 3 { // from then on they are handed back
-		advice += fmt.Sprintf(". THAT DROPS the prices which %s has lost and only %s holds, so first save any that you need with `twinsurge history` at a node of %[2]s", r.Twin(), r)
-	}
-	return advice
+	return fmt.Sprintf("`twinsurge region rebuild %s` gives %s what only %[1]s's logs hold, then refills %[1]s from it; %[1]s serves nothing meanwhile", r, r.Twin())
 }

@@ -114,7 +114,6 @@ func TestProblems(t *testing.T) {
 		{"unavailable", "west remembers", "twinsurge region rebuild", func(f *Facts) { leader(f).Pairing = "refused" }},
 		{"unavailable", "neither region has its data", "its own disks back", func(f *Facts) { leader(f).Pairing = "both_empty" }},
 		{"degraded", "no multipliers", "twinsurge region resume", func(f *Facts) { leader(f).PricingMuted = true }},
-		{"degraded", "an old copy", "don't resume", func(f *Facts) { leader(f).PricingMuted, leader(f).WentBack = true, true }},
 		{"degraded", "30s behind, so reads are partial: the link is cut or still draining; 3.0 MiB", "twinsurge region takeover", func(f *Facts) {
 			leader(f).TwinClosedMs -= 30_000
 			leader(f).BacklogBytes = 3 << 20
@@ -180,7 +179,7 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 		{ours: 5, compared: 4, says: "not been compared"},
 		{theirs: 5, compared: 4, says: "not been compared"},
 		{ours: 5, compared: 6, forgetful: east, needsRebuild: true, says: "region rebuild east"},
-		{ours: 5, compared: 6, forgetful: east, needsRebuild: true, says: "zone move west --to west"},
+		{ours: 5, compared: 6, forgetful: east, needsRebuild: true, says: "region takeover --by west"},
 		{ours: 5, differs: true, needsRebuild: true, says: "region rebuild east"},
 		{theirs: 5, differs: true, origins: east, says: "region rebuild west"},
 		{ours: 5, theirs: 4, differs: true, origins: west, says: "region rebuild west"},
@@ -189,8 +188,7 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 		{differs: true, needsRebuild: true, says: "nothing shows which"},
 		{ours: 5, compared: 6, lackingPrices: east, needsRebuild: true, says: "region rebuild east"},
 		{theirs: 5, compared: 6, lackingPrices: west, says: "region rebuild west"},
-		{ours: 5, theirs: 4, compared: 6, lackingPrices: both, needsRebuild: true, says: "DROPS the prices which west has lost and only east holds"},
-		{ours: 5, theirs: 4, compared: 6, lackingPrices: east, forgetful: west, says: "DROPS the prices which east has lost and only west holds"},
+		{ours: 5, theirs: 4, compared: 6, lackingPrices: both, needsRebuild: true, says: "region rebuild east"},
 		{ours: 4, theirs: 6, compared: 5, lackingPrices: east, says: "not been compared"},
 		{ours: 5, theirs: 4, compared: 6, lackingPrices: east, forgetful: west, says: "region rebuild west"},
 		{ours: 5, theirs: 4, differs: true, lackingPrices: east, origins: west, says: "region rebuild west"},

@@ -54,6 +54,8 @@ func (a *assessment) findProblems() {
 		a.checkNodeClocks()
 		a.checkHistories()
 		a.checkLogs()
+		a.checkDormant()
+		a.checkReplicas()
 		a.checkRebuild()
 		a.checkHandback()
 		a.checkLostRanges()
@@ -171,11 +173,10 @@ func (a *assessment) checkLogs() {
 			fmt.Sprintf("the logs make room as the other region merges them; if this lasts, grow this region's disks, by at most three times the backlog that %s reports, in all", a.Region.Twin()))
 	}
 	if refusing, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool {
-		return s.Refusing != "" && s.Pairing == "paired" && s.TimeAheadMs == 0
+		return s.Refusing != "" && s.Pairing == "paired" && s.TimeAheadMs == 0 && !dormant(s)
 	}); refusing != nil {
 		a.add(unavailable, named+": refusing events: "+refusing[0].Refusing, "senders will resend once the cause is gone; see docs/guides/runbook.md")
 	}
-	a.checkReplicas()
 }
 
 // handingOver reports whether a shard only seems to have no leader, because the
@@ -203,22 +204,15 @@ func (a *assessment) checkPairing() {
 			a.add(state.severity, named+": "+state.what, state.nextStep)
 		}
 	}
-	if old, named := a.shardsWhere((*apiv1.ShardStatus).GetWentBack); old != nil { // a resume is for every shard, so none may suggest it
-		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as %s or the witness knows of entries that this region lacks, as on an old copy of its disks", named, twin),
-			fmt.Sprintf("restore the link if it is cut, since %s can tell what was lost, and rebuild if status then asks for it; don't resume, as prices would go on from old ones", twin))
-	} else if muted, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.PricingMuted }); muted != nil {
-		advice := fmt.Sprintf("that takes the link, and a running log in %s: see its status; or, if %[1]s took nothing over meanwhile, `twinsurge region resume`, "+
-			"with --latest-disks if no disk is an old copy, or scans and the Kafka sink still wait", twin)
-		if slices.ContainsFunc(muted, func(s *apiv1.ShardStatus) bool { return s.OverriddenMs != 0 && s.Witness != "" }) {
-			advice += "; but check the clocks first: after an abandon, the witness's word counts only once this region's time is past the witness's"
-		}
-		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as this region was wholly down and has not heard from %s since", named, twin), advice)
+	if muted, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.PricingMuted }); muted != nil && !a.status.Dormant {
+		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as this region was wholly down and has not heard from %s since", named, twin),
+			fmt.Sprintf("that takes the link, and a running log in %s: see its status; or, if %[1]s took nothing over meanwhile, `twinsurge region resume %s`", twin, a.Region))
 	}
 }
 
 // checkConfirmed explains why scans are refused. With the link up that lasts a moment, and a muted region has nothing new to scan.
 func (a *assessment) checkConfirmed() {
-	if held, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.Unconfirmed && !s.PricingMuted }); held != nil {
+	if held, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.Unconfirmed && !s.PricingMuted && !dormant(s) }); held != nil {
 		a.add(degraded, fmt.Sprintf("%s: scans of the history wait, and so does the Kafka sink, as only %s can tell whether this region came back with all its prices", named, a.Region.Twin()),
 			fmt.Sprintf("that ends once %s is heard or rebuilt; if every node restarted on its latest disk and none was abandoned, `twinsurge region resume %s --latest-disks` ends it now, "+
 				"or else it lasts for --price-history; reads and streams have the prices meanwhile", a.Region.Twin(), a.Region))
@@ -302,6 +296,9 @@ func (a *assessment) kept(node string) (bytes uint64) {
 
 // checkLag names what holds the watermark back: the twin, a log or a range.
 func (a *assessment) checkLag() {
+	if a.status.Dormant || slices.ContainsFunc(a.status.Shards, (*apiv1.ShardStatus).GetTwinRefused) {
+		return
+	}
 	behind := func(s *apiv1.ShardStatus, ms int64) bool {
 		return led(s) && ms > 0 && a.age(s.Node, ms) >= partialAfterMs
 	}
@@ -320,7 +317,7 @@ func (a *assessment) checkLag() {
 		}
 		a.add(degraded, fmt.Sprintf("events from %s are %v behind, so reads are partial: the link is cut or still draining; %s are waiting to go there",
 			twin, seconds(a.age(worst.Node, worst.TwinClosedMs)), humanize.IBytes(a.status.BacklogBytes)),
-			fmt.Sprintf("restore the link, and both regions catch up by themselves; if the link is up, see whether a log in %s is waiting; if %[1]s is dead, `twinsurge region takeover` prices its zones here", twin))
+			fmt.Sprintf("restore the link, and both regions catch up by themselves; if the link is up, see whether a log in %s is waiting or dormant; if %[1]s is dead, `twinsurge region takeover` prices its zones here", twin))
 	case a.status.LagMs >= partialAfterMs && wrongTime == nil: // which holds every range back, and checkClocks names
 		a.add(degraded, fmt.Sprintf("range %d on %s is %v behind, which holds the watermark back", a.slowest.Range, a.slowest.Node, seconds(a.status.LagMs)),
 			"if it does not catch up, add nodes")

@@ -87,7 +87,7 @@ func (n *nemesis) awaitPartial(regions ...string) error {
 }
 
 func (n *nemesis) heal() error {
-	n.declare(func(c *record.Conditions) { c.Mode, c.Cut, c.Muted = record.Faulty, false, "" })
+	n.declare(func(c *record.Conditions) { c.Mode, c.Cut, c.Muted, c.Dormant = record.Faulty, false, "", "" })
 	n.cluster.Heal()
 	return nil
 }

@@ -79,21 +79,6 @@ func (n *nemesis) suspend(node local.Node) error {
 
 func (n *nemesis) powerLoss() (func() error, error) { return n.cutPower(n.victim()) }
 
-func (n *nemesis) regionPowerLoss() (func() error, error) {
-	n.say("  in %s", n.region)
-	start, err := n.cutPower(n.nodesOf(n.region)...)
-	if err != nil || !n.now.Cut {
-		return start, err
-	}
-	if n.Witness { // It comes back while the cut lasts, and resumes on the witness's word.
-		return nothing, errors.Join(start(), n.awaitResumed())
-	}
-	// It comes back while the cut lasts, and must not publish.
-	n.declare(func(c *record.Conditions) { c.Muted = n.region })
-	n.hold += 10 * time.Second
-	return nothing, start()
-}
-
 // cutPower slows the disks first, so that the cut finds writes that are not yet
 // synced, and stops all the nodes at the same moment.
 func (n *nemesis) cutPower(nodes ...local.Node) (start func() error, err error) {

@@ -79,3 +79,54 @@ func (n *nemesis) rebuild(ctx context.Context) error {
 	}
 	return err
 }
+
+// regionPowerLoss, in a cut, brings the region back while that lasts. It must acknowledge and publish nothing until an operator resumes it.
+func (n *nemesis) regionPowerLoss() (func() error, error) {
+	n.say("  in %s", n.region)
+	start, err := n.cutPower(n.nodesOf(n.region)...)
+	if err != nil || !n.now.Cut {
+		return start, err
+	}
+	n.declare(func(c *record.Conditions) { c.Muted, c.Dormant = n.region, n.region })
+	err = errors.Join(start(), eventually(patience, n.awaitsResume))
+	time.Sleep(10 * time.Second)
+	word := n.fork().IntN(3)
+	if err != nil || word == 0 {
+		return nothing, err
+	}
+	n.say("  which an operator resumes")
+	n.declare(func(c *record.Conditions) { c.Muted, c.Dormant = "", "" })
+	err = eventually(patience, func(ctx context.Context) error {
+		return n.load.Ask(ctx, n.cluster.URLs(n.region)[0]+"/v1/region:resume", map[string]bool{"latest_disks": word == 2}, nil)
+	})
+	return nothing, errors.Join(err, n.awaitResumed())
+}
+
+func (n *nemesis) awaitsResume(ctx context.Context) error {
+	s, err := n.status(ctx, n.cluster.URLs(n.region)[0])
+	if len(s.Shards) == 0 || slices.ContainsFunc(s.Shards, func(shard listedShard) bool { return shard.Dormant != "twin" || !shard.Resumable }) {
+		return errors.Join(fmt.Errorf("%s doesn't say that it waits for its twin or an operator: %v", n.region, s.Problems), err)
+	}
+	return nil
+}
+
+// regionCrash kills a region's processes, and starts them at once. Their marks prove the disks, so in a cut a witness lets it price again.
+func (n *nemesis) regionCrash() (func() error, error) {
+	n.say("  in %s", n.region)
+	var err error
+	nodes := n.nodesOf(n.region)
+	for _, node := range nodes {
+		err = errors.Join(err, n.stop(node))
+	}
+	if n.now.Cut && !n.Witness {
+		n.declare(func(c *record.Conditions) { c.Muted = n.region })
+		n.hold += 10 * time.Second
+	}
+	if err = errors.Join(err, n.starter(nodes...)()); n.now.Cut && n.Witness {
+		err = errors.Join(err, n.awaitResumed())
+	}
+	return nothing, err
+}
+
+// blackout cuts the power of both regions, whose logs must then admit each other.
+func (n *nemesis) blackout() (func() error, error) { return n.cutPower(n.cluster.Nodes()...) }

@@ -77,6 +77,8 @@ var kinds = map[string]kind{
 	"wrong_clock_start": {start: (*nemesis).wrongClockStart, stage: 8, claims: theLink, solo: true},
 	"wrong_clock_cut":   {start: (*nemesis).wrongClockInCut, stage: 8, claims: theLink | theNetwork, solo: true},
 	"region_power_loss": {start: (*nemesis).regionPowerLoss, stage: 8, solo: true},
+	"region_crash":      {start: (*nemesis).regionCrash, stage: 8, solo: true},
+	"blackout":          {start: (*nemesis).blackout, stage: 8, claims: theLink, solo: true},
 	"takeover":          {start: (*nemesis).takeover, stage: 8, claims: theLink | theNetwork, solo: true},
 	"region_loss":       {start: (*nemesis).regionLoss, stage: 8, claims: goodCopies | theLink, solo: true},
 	"abandon":           {start: (*nemesis).abandon, stage: 8, claims: goodCopies | theLink, solo: true},

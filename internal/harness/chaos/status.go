@@ -41,6 +41,8 @@ type listedShard struct {
 	Voters     []string
 	WaitingFor []string `json:"waiting_for"`
 	Pairing    string
+	Dormant    string
+	Resumable  bool
 }
 
 func (r *run) status(ctx context.Context, url string) (s status, err error) {

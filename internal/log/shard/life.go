@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // This file joins the leader to its recovery.Life. A dormant log still closes time and keeps
@@ -180,6 +181,7 @@ var dormancyReasons = map[string]string{
 func (l *leader) whyDormant() string { return dormancyReasons[l.life.Awaits(l.lifeFacts())] }
 
 func (l *leader) describeLife(status *apiv1.ShardStatus) {
+	status.TwinRefused = l.twinRefused() && l.env.Uptime()-l.heardAt < timing.Failover
 	if !l.open() || !l.dormant() {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -183,6 +184,9 @@ type Command struct {
 // ErrUnfinished means that a Command ran out of time. It may be given again.
 var ErrUnfinished = errors.New("not every log shard has finished")
 
+// finalRefusals are those that waiting doesn't end.
+var finalRefusals = []string{NeedsAfter, recovery.ErrRefused.Error(), recovery.ErrMinority.Error()}
+
 // Dispatcher is the actor that takes operators' commands to the shards.
 type Dispatcher struct {
 	env     actor.Env
@@ -224,8 +228,8 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 		}
 		e.Term = max(e.Term, msg.Term)
 		e.answered[from.Shard] = true
-		if e.done[from.Shard] = e.done[from.Shard] || msg.Done; msg.Refused == NeedsAfter {
-			h.finish(msg.Id, refusal.New(refusal.Invalid, NeedsAfter))
+		if e.done[from.Shard] = e.done[from.Shard] || msg.Done; slices.Contains(finalRefusals, msg.Refused) {
+			h.finish(msg.Id, refusal.New(refusal.Invalid, "log shard %d: %s", from.Shard, msg.Refused))
 		} else if msg.Refused != "" {
 			h.finish(msg.Id, refusal.New(refusal.Unavailable, "log shard %d: %s", from.Shard, msg.Refused))
 		} else if !slices.Contains(e.done, false) {

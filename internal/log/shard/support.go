@@ -76,6 +76,9 @@ func (l *leader) shorten(grant *leasepb.Grant) {
 func (l *leader) describeSupport(status *apiv1.ShardStatus) {
 	if now, table := l.env.Uptime(), l.ledger.ownership; l.open() {
 		status.Witness, status.BorrowedZones = l.support.State(table, now), table.Borrowed()
-		status.Unsupported = l.support.Left(table, now) == 0
+		status.Unsupported = l.support.Left(table, now) == 0 && !l.dormant()
+		if l.HasWitness && l.dormant() { // the witness is not asked
+			status.Witness = apiv1.WitnessWaiting
+		}
 	}
 }

@@ -36,7 +36,7 @@ func (l *leader) level() bool {
 func (l *leader) offerTerms(g *shardpb.Greeting) {
 	table := l.ledger.ownership
 	g.Terms = &leasepb.Terms{Ceiling: uint32(max(table.Top(), table.Proposed())), Floor: uint32(table.Floor()),
-		Dormant: l.dormant(), Outage: l.afterOutage(), Bound: !table.Exempt()}
+		Dormant: l.dormant(), Outage: l.afterOutage(), Bound: !table.Exempt(), NewLife: !table.MayBorrow()}
 	g.ZonesDigest = table.ZonesDigest()
 	g.ZonesAt = int64(l.fence.zonesAt)
 	if g.ZonesDigest != l.theirZones {
@@ -106,6 +106,7 @@ func (l *leader) proposeFloor(p *proposal) uint32 {
 		floor = max(floor, zone.TermAt(event.Millis(p.Closed)))
 	}
 	l.change().Proposed = uint32(floor)
+	l.change().MustRenew = l.twinTerms.unguarded || l.twinTerms.last.GetNewLife() || l.fence.leases.AfterOutage()
 	return uint32(floor)
 }
 
@@ -114,13 +115,13 @@ func (l *leader) recordFloor(floor uint32) { l.change().TwinLife = floor }
 
 // openAdmitted moves past the terms of any entries that the log has lost unawares.
 //
-// Beside a twin that can't have been taken over, and with no override, those entries hold only range terms. The zones then keep
-// their terms, so that an earlier copy of the disks, if it is ever resumed, can still pass this life's epochs.
+// Those entries hold only range terms if there has been no override or resume, and the twin was level with the last life and can't have
+// been taken over since. The zones then keep their terms, so that an earlier copy of the disks, if it is ever resumed, can still pass this life's epochs.
 func (l *leader) openAdmitted(_ *proposal, overridden bool) {
 	change := l.change()
 	change.Opens = true
 	change.Life = uint32(l.fence.leases.Proposed())
-	change.Renew = overridden || l.twinTerms.unguarded
+	change.Renew = overridden || l.fence.leases.MustRenew()
 	l.support = nil // the twin's silence counts from now
 	l.renewSupport()
 }

@@ -176,6 +176,7 @@ var doctorings = []struct {
 	}},
 	{"a multiplier crosses a cut", AcrossCut, func(s *story) { s.under(record.Conditions{Mode: record.Faulty, Cut: true}) }},
 	{"a region publishes before it hears from its twin", AcrossCut, func(s *story) { s.under(record.Conditions{Mode: record.Faulty, Muted: "east"}) }},
+	{"a dormant region acknowledges", AcrossCut, func(s *story) { s.under(record.Conditions{Mode: record.Faulty, Dormant: "east"}) }},
 	{"not_owner with nothing broken", AcrossCut, func(s *story) { refuse(s.price2, 503, "not_owner") }},
 	{"the owner refuses in a cut", AcrossCut, func(s *story) {
 		s.under(record.Conditions{Mode: record.OnlyCut})

@@ -16,6 +16,8 @@ func (c *Checker) checkSend(call *record.Call) {
 	switch send := call.Send; {
 	case call.OK() && send.Invalid:
 		c.blame(call, Admission, "an ill-formed event was acknowledged")
+	case call.OK() && c.timeline.throughout(call.Start, call.End, func(c record.Conditions) bool { return c.Dormant == record.Regions[call.Region] }):
+		c.blame(call, AcrossCut, "events were acknowledged by a region that can't have proved its history")
 	case call.OK():
 		c.checkAck(call)
 	case call.Status == 409 && send.Reuse:

@@ -88,6 +88,8 @@ type Conditions struct {
 	ClockOff bool `json:"clock_off,omitempty"`
 	// Muted names a region that was wholly down and can't have heard from its twin.
 	Muted string `json:"muted,omitempty"`
+	// Dormant names a region that has lost power, and has neither heard from its twin nor been resumed.
+	Dormant string `json:"dormant,omitempty"`
 	// Overridden names a region that went on without acknowledged events, until it has been rebuilt.
 	Overridden string `json:"overridden,omitempty"`
 	// Lost names a region that is being taken over or rebuilt, so that its last publications may be missed.

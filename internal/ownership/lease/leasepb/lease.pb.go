@@ -547,7 +547,9 @@ type Change struct {
 	// The log may publish again after an outage. Unless it renews, range terms pass over the downtime.
 	Opens bool `protobuf:"varint,22,opt,name=opens,proto3" json:"opens,omitempty"`
 	// Every zone rises to the floor of this log's life, and keeps its owner.
-	Renew         bool `protobuf:"varint,23,opt,name=renew,proto3" json:"renew,omitempty"`
+	Renew bool `protobuf:"varint,23,opt,name=renew,proto3" json:"renew,omitempty"`
+	// Sets that in Counters.
+	MustRenew     bool `protobuf:"varint,24,opt,name=must_renew,json=mustRenew,proto3" json:"must_renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +745,13 @@ func (x *Change) GetRenew() bool {
 	return false
 }
 
+func (x *Change) GetMustRenew() bool {
+	if x != nil {
+		return x.MustRenew
+	}
+	return false
+}
+
 // Counters is what a log remembers so that terms can rise by fixed strides: see internal/ownership/lease/terms.go.
 type Counters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -760,7 +769,9 @@ type Counters struct {
 	// This log has been down.
 	Outage bool `protobuf:"varint,7,opt,name=outage,proto3" json:"outage,omitempty"`
 	// Time that the log has no entries for, and whose range terms it has yet to pass over.
-	DowntimeMs    int64 `protobuf:"varint,8,opt,name=downtime_ms,json=downtimeMs,proto3" json:"downtime_ms,omitempty"`
+	DowntimeMs int64 `protobuf:"varint,8,opt,name=downtime_ms,json=downtimeMs,proto3" json:"downtime_ms,omitempty"`
+	// Entries that the log has lost unawares may hold zone terms, so its admission must renew the zones.
+	MustRenew     bool `protobuf:"varint,9,opt,name=must_renew,json=mustRenew,proto3" json:"must_renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +862,13 @@ func (x *Counters) GetDowntimeMs() int64 {
 	return 0
 }
 
+func (x *Counters) GetMustRenew() bool {
+	if x != nil {
+		return x.MustRenew
+	}
+	return false
+}
+
 // Terms is what a greeting tells the twin of a log's Counters.
 type Terms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -859,8 +877,10 @@ type Terms struct {
 	Floor   uint32 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
 	Dormant bool   `protobuf:"varint,3,opt,name=dormant,proto3" json:"dormant,omitempty"`
 	// With either of these the log may have been taken over unawares: by an operator, or by the witness's leave.
-	Outage        bool `protobuf:"varint,4,opt,name=outage,proto3" json:"outage,omitempty"`
-	Bound         bool `protobuf:"varint,5,opt,name=bound,proto3" json:"bound,omitempty"`
+	Outage bool `protobuf:"varint,4,opt,name=outage,proto3" json:"outage,omitempty"`
+	Bound  bool `protobuf:"varint,5,opt,name=bound,proto3" json:"bound,omitempty"`
+	// As in Counters. The twin may have raised the zones to a floor that this log has only recorded.
+	NewLife       bool `protobuf:"varint,6,opt,name=new_life,json=newLife,proto3" json:"new_life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +946,13 @@ func (x *Terms) GetOutage() bool {
 func (x *Terms) GetBound() bool {
 	if x != nil {
 		return x.Bound
+	}
+	return false
+}
+
+func (x *Terms) GetNewLife() bool {
+	if x != nil {
+		return x.NewLife
 	}
 	return false
 }
@@ -1811,7 +1838,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05steps\x18\x06 \x01(\x04R\x05stepsJ\x04\b\x05\x10\x06\"3\n" +
 	"\x05Zones\x12\x14\n" +
 	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xf7\x05\n" +
+	"\x05terms\x18\x02 \x03(\rR\x05terms\"\x96\x06\n" +
 	"\x06Change\x123\n" +
 	"\bexpiries\x18\x01 \x03(\v2\x17.twinsurge.lease.ExpiryR\bexpiries\x124\n" +
 	"\brenewals\x18\x02 \x03(\v2\x18.twinsurge.lease.RenewalR\brenewals\x120\n" +
@@ -1839,7 +1866,9 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\vdowntime_ms\x18\x15 \x01(\x03R\n" +
 	"downtimeMs\x12\x14\n" +
 	"\x05opens\x18\x16 \x01(\bR\x05opens\x12\x14\n" +
-	"\x05renew\x18\x17 \x01(\bR\x05renew\"\xd9\x01\n" +
+	"\x05renew\x18\x17 \x01(\bR\x05renew\x12\x1d\n" +
+	"\n" +
+	"must_renew\x18\x18 \x01(\bR\tmustRenew\"\xf8\x01\n" +
 	"\bCounters\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\rR\bproposed\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\rR\x05floor\x12\x12\n" +
@@ -1849,13 +1878,16 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\bnew_life\x18\x06 \x01(\bR\anewLife\x12\x16\n" +
 	"\x06outage\x18\a \x01(\bR\x06outage\x12\x1f\n" +
 	"\vdowntime_ms\x18\b \x01(\x03R\n" +
-	"downtimeMs\"\x7f\n" +
+	"downtimeMs\x12\x1d\n" +
+	"\n" +
+	"must_renew\x18\t \x01(\bR\tmustRenew\"\x9a\x01\n" +
 	"\x05Terms\x12\x18\n" +
 	"\aceiling\x18\x01 \x01(\rR\aceiling\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\rR\x05floor\x12\x18\n" +
 	"\adormant\x18\x03 \x01(\bR\adormant\x12\x16\n" +
 	"\x06outage\x18\x04 \x01(\bR\x06outage\x12\x14\n" +
-	"\x05bound\x18\x05 \x01(\bR\x05bound\"N\n" +
+	"\x05bound\x18\x05 \x01(\bR\x05bound\x12\x19\n" +
+	"\bnew_life\x18\x06 \x01(\bR\anewLife\"N\n" +
 	"\x06Stance\x12)\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x15.twinsurge.lease.ModeR\x04mode\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"4\n" +
