@@ -83,7 +83,7 @@ func TestAPowerCutInACutWaitsForTheTwinOrAnOperator(t *testing.T) {
 	c.wantDormant(east, "twin")
 	c.waitUntilCutShows()
 	c.waitForMetric(east, `twinsurge_shard_dormant\{.*\} 1`)
-	fails(t, "restarted", "cap", "add", "1.5", "--timeout", "5s", "--addr", c.any(east))
+	fails(t, "restarted", "cap", "set", "1.5", "--reason", "storm", "--region", east, "--timeout", "5s", "--dir", c.dir)
 	h.wantNoPrice(c, east)
 	contains(t, c.run("status", "--region", east), "dormant", "twinsurge region resume east")
 
