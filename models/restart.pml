@@ -19,6 +19,11 @@
  *   ANY_HALF      half of the voters break a tie, though the other half may all be running
  *   NO_PRIOR      a tie is broken without regard to the roster before
  *   NO_SEAT       with ONE_DISK: the node that a tie was broken without is dropped
+ * MARKS lets a process crash and keep its mark, by which it speaks for its former IDs in a tie. With it:
+ *   BLIND_MARK    an old disk passes for the latest: its mark is not compared, came with the copy, or was written after the reply
+ *   NAMELESS_MARK a mark speaks for the node, whichever ID wrote it
+ *   PLEDGED_MARK  with MOVES: a replica still speaks for an ID that it has ended by a pledge
+ * MOVES lets one node leave its mark behind on a machine, and return there later with a copy of the disk that it had then.
  * ONE_DISK replaces the assumption below by a plain one: only one disk goes back.
  * HARD_CASE starts from: C is down, A and B commit, B returns on an old copy.
  * C_REMOVED starts from: C has just been taken off the roster.
@@ -58,6 +63,7 @@
 #define bit(n)       (1 << (n))
 #define has(set, n)  ((set) >> (n) & 1)
 #define count(set)   sum(has, set)
+#define least(a, b)  ((a) < (b) -> (a) : (b))
 
 typedef Entry {
 	byte path;	/* the entries up to and including this one, as a set */
@@ -66,7 +72,9 @@ typedef Entry {
 	byte roster;	/* the last entry on the path that sets the voters */
 	byte before;	/* and the one before that */
 	byte ids[N];	/* if it sets the voters: how many IDs of each node */
-	byte live	/* and the nodes whose present ID is among them */
+	byte live;	/* and the nodes whose present ID is among them */
+	byte former[N];	/* and how many more of them each node speaks for */
+	bit left	/* and whether the mark that was left behind names one */
 }
 Entry log[ENTRIES + 2];
 byte newest = ROOT, committed = ROOT;
@@ -78,6 +86,7 @@ byte newest = ROOT, committed = ROOT;
 #define seated(r, n) ((log[r].ids[n] > 0) << n)
 #define size(r)      sum(seats, r)
 #define nodes(r)     sum(seated, r)
+#define dead(r, n)   (log[r].ids[n] - has(log[r].live, n))
 #define settled(e)   holds(committed, log[e].roster)
 
 byte term[N], last[N];	/* on disk */
@@ -102,6 +111,7 @@ Ballot ballot[N];
 byte restarts, ballots;
 byte rolledBack;	/* the nodes whose disk has ever gone back */
 bit excused;		/* the assumption is broken, and the search stops here */
+byte mover = N, leftLast, leftTerm;	/* the node that has left a mark behind, and what that says */
 hidden byte i, j, k;
 
 #define leads(n) (office[n].voters != EMPTY)
@@ -124,6 +134,20 @@ inline freshID(n) {
 		ballot[i].live = ballot[i].live & ~bit(n);
 		office[i].acked = office[i].acked & ~bit(n)
 	}
+}
+
+inline keepMark(n) {
+	for (i : ROOT .. newest) {
+#ifdef NAMELESS_MARK
+		log[i].former[n] = log[i].ids[n]
+#else
+		log[i].former[n] = log[i].former[n] + has(log[i].live, n)
+#endif
+	}
+}
+
+inline loseMark(n) {
+	for (i : ROOT .. newest) { log[i].former[n] = 0 }
 }
 
 /*
@@ -193,6 +217,8 @@ inline changeRoster(l, n, by) {
 	for (i : 0 .. N - 1) { log[newest].ids[i] = log[office[l].voters].ids[i] }
 	log[newest].ids[n] = log[newest].ids[n] + by;
 	log[newest].live = (log[office[l].voters].live | (by > 0) << n) & nodes(newest);
+	for (i : 0 .. N - 1) { log[newest].former[i] = least(log[office[l].voters].former[i], dead(newest, i)) }
+	log[newest].left = log[office[l].voters].left && dead(newest, mover % N) > 0;
 	ack(l, l)
 }
 
@@ -241,6 +267,11 @@ inline elect(set, c, voting) {
 
 inline pledge(n, c) {
 	printf("%d pledges term %d to %d\n", n, ballot[c].term, c);
+#ifdef PLEDGED_MARK
+	keepMark(n);
+#else
+	loseMark(n);
+#endif
 #ifndef KEEP_VOTING
 	freshID(n);
 	term[n] = ballot[c].term;
@@ -265,15 +296,17 @@ inline stand(c, n, asked) {
 }
 
 /*
- * A tie: just half of a roster's IDs are running, on the nodes in set. Those meet
- * every quorum, so they may do without the rest, if the rest can't do the same.
+ * A tie: at most half of a roster's IDs are running on the nodes in set. If those and the IDs that they
+ * speak for meet every quorum, they may do without the rest, if the rest can't do the same.
  */
 #define running(set, r)  count(log[r].live & (set))
-#define tied(set, r)     (r != EMPTY && 2 * running(set, r) == size(r))
+#define marked(set, r, n) (n < N && has(set, n) -> log[r].former[n % N] : 0)
+#define proved(set, r)   (running(set, r) + marked(set, r, 0) + marked(set, r, 1) + marked(set, r, 2) + marked(set, r, 3) + marked(set, r, 4))
+#define tied(set, r)     (r != EMPTY && 2 * running(set, r) <= size(r))
 #ifdef ANY_HALF
-#define covers(set, r)   (2 * running(set, r) >= size(r))
+#define covers(set, r)   (2 * proved(set, r) >= size(r))
 #else
-#define covers(set, r)   (r == EMPTY || 2 * running(set, r) >= size(r) && 2 * count(nodes(r) & ~(set)) < size(r))
+#define covers(set, r)   (r == EMPTY || 2 * proved(set, r) >= size(r) && 2 * count(nodes(r) & ~(set)) < size(r))
 #endif
 #ifdef NO_PRIOR
 #define vouches(set, r)  covers(set, r)
@@ -307,7 +340,7 @@ inline win(c) {
 	ack(c, c)
 }
 
-inline restart(n) {
+inline startAgain(n) {
 	printf("%d restarts\n", n);
 	restarts++;
 #ifndef OLD_ID
@@ -316,12 +349,34 @@ inline restart(n) {
 	stepDown(n)
 }
 
+inline crash(n) { keepMark(n); startAgain(n); printf("on its mark\n") }
+inline restart(n) { loseMark(n); startAgain(n) }
+
 inline rollBack(n, to) {
+#ifdef BLIND_MARK
+	crash(n);
+#else
 	restart(n);
+#endif
 	printf("with a log that ends at entry %d\n", to);
 	last[n] = to; term[n] = log[to].term;
 	rolledBack = rolledBack | bit(n);
 	checkAssumption()
+}
+
+inline moveAway(n) {
+	mover = n; leftLast = last[n]; leftTerm = term[n];
+	for (i : ROOT .. newest) { log[i].left = has(log[i].live, n) }
+	restart(n);
+	printf("on another machine\n")
+}
+
+inline moveBack(n) {
+	rollBack(n, leftLast);
+	term[n] = leftTerm;
+	for (i : ROOT .. newest) { log[i].former[n] = log[i].left; log[i].left = 0 }
+	printf("on its first machine\n");
+	mover = N; leftLast = EMPTY; leftTerm = 0
 }
 
 #define mayRollBack(e)  (restarts < RESTARTS && e <= newest && e != last[me])
@@ -380,7 +435,16 @@ proctype faction(byte me, set) provided (!excused) {
 proctype node(byte me) provided (!excused) {
 	do
 	:: d_step { idle(me) -> append(me); ack(me, me) }
-	:: d_step { idle(me) && size(office[me].voters) % 2 == 0 -> changeRoster(me, me, 0) }
+#ifdef MARKS
+	:: d_step { idle(me) -> changeRoster(me, me, 0) }
+	:: d_step { restarts < RESTARTS -> crash(me) }
+#else
+	:: d_step { idle(me) && size(office[me].voters) % 2 == 0 -> changeRoster(me, me, 0) }	/* an odd roster can't tie */
+#endif
+#ifdef MOVES
+	:: d_step { restarts < RESTARTS && mover == N -> moveAway(me) }
+	:: d_step { restarts < RESTARTS && mover == me -> moveBack(me) }
+#endif
 	:: d_step { settled(last[me]) && elects(ALL, me, lastRoster) -> elect(ALL, me, lastRoster) }
 	:: d_step { elects(ALL, me, priorRoster) -> elect(ALL, me, priorRoster) }
 	:: d_step { ballot[me].needs != 0 && won(me) && newest <= ENTRIES -> win(me) }

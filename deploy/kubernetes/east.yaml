@@ -66,6 +66,7 @@ spec:
             - --twin=west-0.west.twinsurge.svc.cluster.local:7601,west-1.west.twinsurge.svc.cluster.local:7601,west-2.west.twinsurge.svc.cluster.local:7601
             - --witness=witness.twinsurge.svc.cluster.local:7601 # leave it out if there is none
             - --data-dir=/var/lib/twinsurge
+            - --run-dir=/run/twinsurge
             - --certs=/etc/twinsurge
             - --log-format=json
           ports:
@@ -81,8 +82,11 @@ spec:
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           volumeMounts:
             - {name: data, mountPath: /var/lib/twinsurge}
+            - {name: run, mountPath: /run/twinsurge}
             - {name: certs, mountPath: /etc/twinsurge, readOnly: true}
       volumes:
+        # It outlives a crash of the container, which then proves by it that its volume is the latest.
+        - {name: run, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
         - {name: certs, secret: {secretName: east-certs}}
   volumeClaimTemplates:
     - metadata: {name: data}

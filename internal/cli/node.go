@@ -70,6 +70,7 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.StringVar(&opts.region, "region", "", "east or west")
 	f.StringVar(&opts.cluster, "cluster", "", "the cluster's `name`, from 'twinsurge status': the node then joins no other, and founds none (default $"+node.ClusterVariable+")")
 	f.StringVar(&cfg.Dir, "data-dir", "", "`directory` for the log and checkpoints")
+	f.StringVar(&cfg.RunDir, "run-dir", cfg.RunDir, "`directory` on tmpfs, kept over a crash, by which the node proves that its disk is the latest; empty for none")
 	f.StringVar(&cfg.Domain, "domain", "", "failure domain, such as a rack; copies are spread over them")
 	f.Func("memory", "`size` of the memory that clients' budgets follow, such as 8GiB, if less than the machine or container has", func(text string) error {
 		bytes, err := humanize.ParseBytes(text)

@@ -23,7 +23,8 @@ import (
 // Config is everything that a node is told.
 type Config struct {
 	Core
-	MaxMemory int64 // that the budgets follow, if less than the machine has; zero otherwise
+	MaxMemory int64  // that the budgets follow, if less than the machine has; zero otherwise
+	RunDir    string // for the Marks; empty for none
 	Domain    string
 	Insisted  settings.Values // the settings that flags have named; the others are the cluster's
 
@@ -50,6 +51,7 @@ func DefaultConfig() *Config {
 		Core: Core{Cluster: new(settings.Default()), Log: shard.DefaultTuning(), CheckpointEvery: timing.Checkpoint, HistoryShare: 0.1,
 			Loaders: min(runtime.GOMAXPROCS(0), 9), ReplaceAfter: planner.DefaultReplaceAfter},
 		Expect: plan.Copies,
+		RunDir: DefaultRunDir,
 		Listen: "127.0.0.1:7600", PeerListen: "127.0.0.1:7601", EtcdListen: "127.0.0.1:7602",
 	}
 }

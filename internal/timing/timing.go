@@ -1,8 +1,8 @@
 // Package timing derives the system's periods, timeouts and lags from its promises.
 //
 // No answer depends on any of them for being right: one that is too short causes
-// needless work, and one that is too long a late answer. Leases are the exception,
-// and their length is a setting of the cluster. Before giving a new timer a number
+// needless work, and one that is too long a late answer. The exceptions are Lapse, and leases,
+// whose length is a setting of the cluster. Before giving a new timer a number
 // of its own, see whether it means one of these. What remains beside the code is
 // what has no bearing on a promise: a controller's gains, and measured costs.
 package timing
@@ -82,6 +82,9 @@ const (
 	SlowCall = 2 * Stuck
 	// Restart is how long a node may take to come back with its state loaded.
 	Restart = 30 * time.Second
+	// After Lapse without a quorum, a log can't know that no other has replaced it, and begins a new life.
+	// Safety rests on it: whatever replaces a log must first wait that long.
+	Lapse = 30 * time.Second
 	// After Idle, a connection that nobody uses is closed.
 	Idle = time.Minute
 	// Lately is how long a past trouble still counts, and is shown to an operator.

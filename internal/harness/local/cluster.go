@@ -22,6 +22,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/link"
+	"github.com/twinsurge/twinsurge/internal/node"
 	"github.com/twinsurge/twinsurge/internal/operator"
 )
 
@@ -264,7 +265,11 @@ func (c *Cluster) shutDown() {
 	c.mu.Lock()
 	c.stopping = true
 	for _, m := range c.layout.everyone() {
-		nodes.Go(m.process.terminate)
+		process, marks := m.process, node.MarksPath(node.DefaultRunDir, c.layout.Cluster, m.Name)
+		nodes.Go(func() {
+			process.terminate()
+			os.Remove(marks) // a node that was killed has left them
+		})
 	}
 	c.mu.Unlock()
 	nodes.Wait()

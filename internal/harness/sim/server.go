@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/node"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
@@ -69,6 +70,7 @@ func (n *server) boot() {
 	n.life = l
 	core := &node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Loaders: 4, Wall: l.Now,
 		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery, ReplaceAfter: r.shape.replaceAfter}
+	core.Marks = node.Marks{Memory: n.Memory(int(core.Cluster.Shards) * quorum.MarkBytes), BootedFor: l.BootedFor()}
 	core.Synchronised = func() bool { return !r.shape.adrift }
 	if r.shape.witness {
 		core.Witness = actor.TheWitness.Node

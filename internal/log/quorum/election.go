@@ -22,7 +22,7 @@ import (
 // A survey comes first. It keeps the election from being a nuisance, and a node
 // pledges only under the ID that it gave the survey, so that none of the pledges
 // comes from a disk that went back after another was given. See models/restart.pml,
-// and tie.go for the one case in which a node may be missing.
+// and tie.go for when a node may be missing.
 
 const (
 	leaderlessAfter = timing.Failover / 2
@@ -48,6 +48,7 @@ type election struct {
 
 	era      uint64 // the term of the election that this ID won; rosters from before it are void
 	unbroken bool
+	begun    Life // by that election; zero if it continued the log's life
 }
 
 type campaign struct {
@@ -62,6 +63,7 @@ type campaign struct {
 	clocks   []event.Millis // of those who have answered
 	synced   bool
 	yielded  bool // to another's survey: this one only finds out whom the log waits for
+	proved   bool // the survey found that most voters have forgotten nothing
 	unbacked bool // see mayHaveLostSoleCopy
 	// misses: the candidate or an elector knows of a committed entry that neither of them holds, or see quorumIsEmpty.
 	misses    bool
@@ -104,7 +106,7 @@ func (g *Group) recentRosters() []roster {
 			continue
 		}
 		e, err := g.log.Entry(index)
-		r, parseErr := parseRosterEntry(e.Data)
+		r, _, parseErr := parseRosterEntry(e.Data)
 		if err != nil || parseErr != nil {
 			return nil
 		}
@@ -189,8 +191,7 @@ func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 	level, misses := !theirs.Before(g.log.Last()), theirs.Before(state.Floor) && !c.GetGivesUp()
 	answer.Granted = level && !misses
 	reply := func() {
-		answer.Id = g.id
-		g.send(from, &quorumpb.Envelope{Body: &quorumpb.Envelope_Pledge{Pledge: answer}})
+		g.send(from, &quorumpb.Envelope{Body: &quorumpb.Envelope_Pledge{Pledge: g.sign(answer)}})
 	}
 	if c.GetTerm() == 0 {
 		answer.Granted, answer.Misses = answer.Granted && g.leaderless(), level && misses && g.leaderless()
@@ -209,7 +210,16 @@ func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 	reply()
 }
 
+// sign adds to an answer who gives it, and what that replica can prove.
+func (g *Group) sign(answer *quorumpb.Pledge) *quorumpb.Pledge {
+	answer.Id = g.id
+	answer.FormerIds = slices.Clone(g.proof.formerIDs)
+	answer.InTouch = g.inTouch()
+	return answer
+}
+
 func (g *Group) pledge(term, candidate uint64) {
+	g.proof.formerIDs = nil
 	state := g.log.State()
 	state.Term = term
 	g.log.SetState(state)
@@ -259,6 +269,7 @@ func (g *Group) tally() {
 		return
 	}
 	c.unbacked = g.mayHaveLostSoleCopy(c)
+	c.proved = mostNodes(c.rosters, g.respondents(c).speakFor)
 	least := term/eraTerms + 1
 	if c.forks() {
 		least = term/eraTerms + overrideEras
@@ -283,12 +294,13 @@ func (g *Group) tallyAfterSync(c *campaign) {
 func (g *Group) win(c *campaign) {
 	voters := roster{{g.id, g.env.Self().Node, true}}
 	g.stopWaiting()
+	g.begun = g.lifeAfter(c)
 	g.campaign, g.era, g.unbroken = nil, c.term, g.machine.Unbroken()
 	for _, node := range c.electors {
 		voters = append(voters, member{c.answers[node].GetId(), node, true})
 		g.unbroken = g.unbroken || c.answers[node].GetUnbroken()
 	}
-	g.env.Logger().Info("won a unanimous election", "term", c.term, "voters", voters.nodes(true))
+	g.env.Logger().Info("won a unanimous election", "term", c.term, "voters", voters.nodes(true), "new_life", g.begun.ID != 0)
 	g.newRaft(c.term-1, 0)
 	g.configure(slices.Concat(voters, g.emptySeats(c.absent)))
 	g.raft.Campaign()

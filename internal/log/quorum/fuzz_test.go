@@ -19,11 +19,12 @@ func marshal(m proto.Message) []byte {
 
 // FuzzRoster checks that Raft can be configured with any roster that parses.
 func FuzzRoster(f *testing.F) {
-	f.Add(roster{{2, "a", true}, {3, "b", true}, {4, "c", false}}.marshal())
-	f.Add(roster{{2, "a", true}, {2, "a", false}}.marshal())
-	f.Add(roster{{0, "a", true}}.marshal())
+	f.Add(roster{{2, "a", true}, {3, "b", true}, {4, "c", false}}.change(Life{}).Context)
+	f.Add(roster{{2, "a", true}, {2, "a", false}}.change(Life{}).Context)
+	f.Add(roster{{0, "a", true}}.change(Life{}).Context)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if r, err := parseRoster(data); err == nil {
+		entry, _ := proto.Marshal(&raftpb.ConfChange{Context: data})
+		if r, _, err := parseRosterEntry(entry); err == nil {
 			w := newTrio(t, 1)
 			w.leader().configure(r)
 			w.Run(time.Second)

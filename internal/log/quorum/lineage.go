@@ -44,11 +44,13 @@ func (g *Group) Lineage() uint64 { return g.log.State().Lineage.Term }
 func (g *Group) Era() uint64 { return g.log.State().Term / eraTerms }
 
 // mayHaveLostSoleCopy reports whether an override may have left one voter to commit
-// by itself, beyond the candidate's log. Its disk may have gone back since, and no
-// election could tell, so this one counts as a further override.
+// by itself, beyond the candidate's log. Unless a mark proves its disk, that may have
+// gone back since, and no election could tell, so this one counts as a further override.
 func (g *Group) mayHaveLostSoleCopy(c *campaign) bool {
 	lineage := g.log.State().Lineage
-	sole := func(r roster) bool { return len(r.nodes(true)) == 1 }
+	sole := func(r roster) bool {
+		return len(r.nodes(true)) == 1 && !mostNodes([]roster{r}, g.respondents(c).speakFor)
+	}
 	return lineage.Overrides > 0 && (c.last.Term < lineage.Term || slices.ContainsFunc(c.rosters, sole))
 }
 
@@ -64,5 +66,6 @@ func (g *Group) fork(c *campaign) {
 		state.Floor = c.last
 	}
 	g.log.SetState(state)
+	g.proof = proof{}
 	g.tallyAfterSync(c)
 }

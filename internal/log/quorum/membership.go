@@ -24,7 +24,7 @@ const (
 // membership is the part of a Group that knows who is in it.
 type membership struct {
 	logRoster   roster // as of the last entry applied
-	priorRoster roster // the one before that; nil if a snapshot has replaced it
+	priorRoster roster // the one before that; nil if a snapshot of format 3 or earlier has replaced it
 	roster      roster // what Raft goes by: the same, except just after winning a unanimous election
 	changeAt    uint64 // the index of the last roster that this replica proposed
 	strangers   map[string]stranger
@@ -144,9 +144,9 @@ func (g *Group) reconcile() {
 	if header, ok := g.log.Header(g.changeAt); ok && header.Roster && g.changeAt > g.applied {
 		return
 	}
-	next := g.roster // the winner of a unanimous election first writes down who elected it
+	next, begun := g.roster, g.begun // the winner of a unanimous election first writes down who elected it
 	if g.leading {
-		next = g.nextRoster()
+		next, begun = g.nextRoster(), Life{}
 	}
 	if next == nil {
 		g.passLeadership()
@@ -154,7 +154,7 @@ func (g *Group) reconcile() {
 	}
 	g.env.Logger().Info("changing the log's members", "voters", next.nodes(true), "learners", next.nodes(false))
 	g.changeAt = g.log.Last().Index + 1
-	g.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: next.marshal()})
+	g.raft.ProposeConfChange(next.change(begun))
 }
 
 // nextRoster returns the next change to make, or nil. Voters are added before

@@ -15,7 +15,11 @@ import (
 
 // Receive takes a message from the replica on another node.
 func (g *Group) Receive(from string, e *quorumpb.Envelope) {
-	if g.stopped() || !g.sameLineage(from, e) || !g.sameAncestry(from, e) {
+	if g.stopped() {
+		return
+	}
+	g.checkLapse()
+	if !g.sameLineage(from, e) || !g.sameAncestry(from, e) {
 		return
 	}
 	g.noteCaller(from)
@@ -54,6 +58,7 @@ func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= g.raft.BasicStatus().GetTerm() {
 			g.heard = now
+			g.noteContact()
 			g.stopWaiting()
 		}
 		if m.Snapshot.GetMetadata() != nil { // Raft refuses a snapshot that doesn't name its receiver

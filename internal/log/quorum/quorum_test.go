@@ -24,12 +24,19 @@ type diary struct {
 	*Group  // nil while it is down
 	name    string
 	disk    *vfs.MemFS
+	mark    [MarkBytes]byte
 	entries []string
 	strands bool // its readers
 	holdsOn bool
+	frozen  bool
+	queued  []func() // while it is frozen
 }
 
 func (d *diary) Receive(from actor.Addr, msg any) {
+	if d.frozen {
+		d.queued = append(d.queued, func() { d.Receive(from, msg) })
+		return
+	}
 	d.Group.Receive(from.Node, msg.(*quorumpb.Envelope))
 }
 func (d *diary) Lead(bool)      {}
@@ -56,6 +63,9 @@ func (d *diary) Apply(c Committed) error {
 
 // tick stands for a machine that hands its entries over at once, unless it is told to hold on.
 func (d *diary) tick() {
+	if d.frozen {
+		return
+	}
 	if d.Tick(); d.Heir().Leader != "" && !d.holdsOn {
 		d.Bequeathed()
 	}
@@ -94,7 +104,7 @@ func (w *trio) start(diaries ...*diary) {
 		}
 		w.World.Start(actor.Addr{Node: d.name}, func(env actor.Env) actor.Actor {
 			names := []string{"a", "b", "c"}
-			d.Start(env, d, plan.Shard{Nodes: names, Founders: names})
+			d.Start(env, Host{Mark: d.mark[:]}, d, plan.Shard{Nodes: names, Founders: names})
 			actor.OnBeat(env, timing.Beat, d.tick)
 			return d
 		})
@@ -106,6 +116,7 @@ func (w *trio) cutPower(diaries ...*diary) {
 	for _, d := range diaries {
 		w.Kill(actor.Addr{Node: d.name})
 		d.Group, d.disk = nil, d.synced()
+		clear(d.mark[:])
 	}
 }
 
@@ -444,7 +455,7 @@ func TestTrimmedSegmentsAreDeletedSlowlyUnlessTheDiskIsLow(t *testing.T) {
 	files := d.files
 	w.Run(time.Second)
 	before := files()
-	if !d.Trim(d.Mark(), func(io.Writer) error { return nil }, func() {}) {
+	if !d.Trim(d.TrimPoint(), func(io.Writer) error { return nil }, func() {}) {
 		t.Fatal("not trimmed")
 	}
 	w.Run(10 * timing.Heartbeat)

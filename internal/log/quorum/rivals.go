@@ -85,6 +85,7 @@ func (g *Group) meet(from string, theirs rival) {
 			state.Floor = theirs.Fork
 		}
 		g.log.SetState(state)
+		g.proof = proof{} // of a roster that the later lineage has replaced
 	case g.inForce(theirs) && (blank || theirs.chosenOver(state.Lineage)):
 		g.join(theirs)
 	}

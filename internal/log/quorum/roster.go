@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
-	"github.com/twinsurge/twinsurge/internal/log/wal"
 )
 
 type member struct {
@@ -53,6 +52,11 @@ func (r roster) nodes(voters bool) (nodes []string) {
 	return nodes
 }
 
+// voterNodes counts the nodes that have a vote. For a moment, a node that has restarted has two.
+func (r roster) voterNodes() int {
+	return len(slices.Compact(slices.Sorted(slices.Values(r.nodes(true)))))
+}
+
 func (r roster) without(id uint64) roster {
 	return slices.DeleteFunc(slices.Clone(r), func(m member) bool { return m.id == id })
 }
@@ -71,26 +75,15 @@ func (r roster) confState() *raftpb.ConfState {
 	return state
 }
 
-// marshal takes an ancestry for a snapshot.
-func (r roster) marshal(starts ...wal.ID) []byte {
-	pb := quorumpb.Roster{Starts: ancestry(starts).encode()}
+func (r roster) encode() (members []*quorumpb.Member) {
 	for _, m := range r {
-		pb.Members = append(pb.Members, &quorumpb.Member{Id: m.id, Node: m.node, Voter: m.voter})
+		members = append(members, &quorumpb.Member{Id: m.id, Node: m.node, Voter: m.voter})
 	}
-	data, _ := proto.Marshal(&pb)
-	return data
+	return members
 }
 
-func parseRoster(data []byte) (roster, error) {
-	var pb quorumpb.Roster
-	if err := proto.Unmarshal(data, &pb); err != nil {
-		return nil, err
-	}
-	return decodeRoster(&pb)
-}
-
-func decodeRoster(pb *quorumpb.Roster) (r roster, err error) {
-	for _, m := range pb.Members {
+func decodeRoster(members []*quorumpb.Member) (r roster, err error) {
+	for _, m := range members {
 		if !validID(m.Id) || r.find(m.Id) != nil {
 			return nil, errors.New("a roster has a member without an ID of its own")
 		}
@@ -102,10 +95,21 @@ func decodeRoster(pb *quorumpb.Roster) (r roster, err error) {
 	return r, nil
 }
 
-func parseRosterEntry(data []byte) (roster, error) {
+// change returns the entry that makes r the roster. Unless begun is zero, that life begins there.
+func (r roster) change(begun Life) *raftpb.ConfChange {
+	data, _ := proto.Marshal(&quorumpb.Roster{Members: r.encode(), Life: begun.encode()})
+	return &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: data}
+}
+
+func parseRosterEntry(data []byte) (r roster, begun Life, err error) {
 	var change raftpb.ConfChange
 	if err := proto.Unmarshal(data, &change); err != nil {
-		return nil, err
+		return nil, Life{}, err
 	}
-	return parseRoster(change.Context)
+	var pb quorumpb.Roster
+	if err := proto.Unmarshal(change.Context, &pb); err != nil {
+		return nil, Life{}, err
+	}
+	r, err = decodeRoster(pb.Members)
+	return r, decodeLife(pb.Life), err
 }

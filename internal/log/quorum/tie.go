@@ -1,69 +1,97 @@
 package quorum
 
-import "slices"
+import (
+	"maps"
+	"slices"
 
-// Voters are added before they are removed, so a log often has four, of which
-// three are a quorum. If just two are left running, Raft is stuck. But those two
-// have never forgotten anything, and one of them is in every quorum, so between
-// them they hold every committed entry. Then a unanimous election may go ahead
-// without a node that is silent. See models/restart.pml.
+	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+)
 
-// respondents are those who have answered a survey, and under which ID.
-type respondents map[string]uint64
+// A unanimous election may go ahead without a silent node if the voters that have forgotten nothing
+// meet every quorum: between them they hold every committed entry. Those are the voters that are still
+// running, and those that a mark speaks for (mark.go). Raft can't elect a leader from them if some have
+// restarted, or in a tie: voters are added before they are removed, so a log often has four, and two
+// are no quorum. See models/restart.pml.
 
-// count returns how many of r's voters there are, how many of them are still
-// running, and how many of their nodes have not answered.
-func (s respondents) count(r roster) (voters, running, silent int) {
-	silentNodes := map[string]bool{}
+// respondents are the answers to a campaign, by node.
+type respondents map[string]*quorumpb.Pledge
+
+// respondents returns the answers so far, with the candidate's own.
+func (g *Group) respondents(c *campaign) respondents {
+	all := respondents{g.env.Self().Node: g.sign(new(quorumpb.Pledge))}
+	maps.Copy(all, c.answers)
+	return all
+}
+
+// speakFor reports whether a member's node has answered, and has all that the member ever acknowledged.
+func (s respondents) speakFor(m member) bool {
+	return s[m.node].GetId() == m.id || slices.Contains(s[m.node].GetFormerIds(), m.id)
+}
+
+// census is what a survey has found of one roster's voters.
+type census struct {
+	voters      int
+	running     int // under the ID that the roster has
+	proved      int // running, or spoken for
+	silentNodes int
+}
+
+func (s respondents) count(r roster) (c census) {
+	var silent roster
 	for _, m := range r {
 		if !m.voter {
 			continue
 		}
-		voters++
-		if id, answered := s[m.node]; !answered {
-			silentNodes[m.node] = true
-		} else if id == m.id {
-			running++
+		c.voters++
+		if s[m.node] == nil {
+			silent = append(silent, m)
+		}
+		if s[m.node].GetId() == m.id {
+			c.running++
+		}
+		if s.speakFor(m) {
+			c.proved++
 		}
 	}
-	return voters, running, len(silentNodes)
+	c.silentNodes = silent.voterNodes()
+	return c
 }
 
 // breaksTie reports whether those who answered are enough, and are needed. In each
-// roster the running voters must meet every quorum, and the silent nodes must be
+// roster the proved voters must meet every quorum, and the silent nodes must be
 // too few to say the same. That includes the roster before the one in force, since
 // its quorum may have committed entries beyond its successor's.
 func (s respondents) breaksTie(recent []roster) bool {
-	tied := false
+	stuck := false
 	for i, r := range recent {
-		voters, running, silent := s.count(r)
-		if 2*running < voters || 2*silent >= voters {
+		c := s.count(r)
+		if 2*c.proved < c.voters || 2*c.silentNodes >= c.voters {
 			return false
 		}
-		tied = tied || i > 0 && 2*running == voters
+		stuck = stuck || i > 0 && 2*c.running <= c.voters
 	}
-	return tied
+	return stuck
 }
 
 // breakTie stops a survey from waiting for nodes that it can safely do without.
 func (g *Group) breakTie(c *campaign) {
-	if c.term != 0 || c.forks() || c.mayGiveUp {
+	if c.term != 0 || c.forks() || c.mayGiveUp || g.mayHaveLostSoleCopy(c) {
 		return
 	}
-	answered := respondents{g.env.Self().Node: g.id}
 	var willing, silent []string
 	for _, node := range c.electors {
 		switch answer := c.answers[node]; {
-		case answer == nil:
-			silent = append(silent, node)
 		case answer.GetGranted():
-			answered[node], willing = answer.GetId(), append(willing, node)
+			willing = append(willing, node)
+		// A node has a whole survey in which to answer, or to show that an operator has had the log go on from it.
+		case answer == nil && slices.Contains(g.waitingFor, node) && !slices.Contains(g.laterHistories(), node):
+			silent = append(silent, node)
 		default:
 			return
 		}
 	}
-	if len(silent) > 0 && answered.breaksTie(c.rosters) {
-		g.env.Logger().Info("half of the voters are running, and will do without the silent", "silent", silent)
+	if len(silent) > 0 && g.respondents(c).breaksTie(c.rosters) {
+		g.env.Logger().Info("enough voters have their latest disks, and will do without the silent", "silent", silent)
 		voters := slices.Concat(c.rosters[1:]...).nodes(true)
 		c.electors, c.absent = willing, slices.DeleteFunc(silent, func(node string) bool { return !slices.Contains(voters, node) })
 	}
@@ -81,6 +109,5 @@ func (g *Group) emptySeats(nodes []string) (seats roster) {
 // needsRepeating reports whether the leader should commit its roster a second
 // time, so that a tie in it can be broken without regard to the one before.
 func (g *Group) needsRepeating() bool {
-	voters := g.roster.confState().Voters
-	return len(voters)%2 == 0 && !slices.Equal(voters, g.priorRoster.confState().Voters)
+	return !slices.Equal(g.roster.confState().Voters, g.priorRoster.confState().Voters)
 }

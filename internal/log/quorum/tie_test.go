@@ -3,6 +3,8 @@ package quorum
 import (
 	"strings"
 	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 )
 
 // rostersOf reads "abc abcC": a letter is a voter, and its capital a later life of the same node.
@@ -35,7 +37,7 @@ func TestWhoMayBreakATie(t *testing.T) {
 	} {
 		answered := respondents{}
 		for _, m := range rostersOf(c.answered)[0] {
-			answered[m.node] = m.id
+			answered[m.node] = &quorumpb.Pledge{Id: m.id}
 		}
 		if got := answered.breaksTie(rostersOf(c.rosters)); got != c.want {
 			t.Errorf("%s: got %v", c.why, got)

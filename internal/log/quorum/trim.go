@@ -15,25 +15,28 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// Mark is a point that the log can later be trimmed to.
-type Mark struct {
-	Index    uint64
-	roster   roster
-	ancestry ancestry
+// TrimPoint is a point that the log can later be trimmed to.
+type TrimPoint struct {
+	Index         uint64
+	prior, roster roster
+	ancestry      ancestry
+	life          Life
 }
 
-// Mark returns the point just after the last entry applied.
-func (g *Group) Mark() Mark { return Mark{g.applied, g.logRoster, g.ancestry} }
+// TrimPoint returns the point just after the last entry applied.
+func (g *Group) TrimPoint() TrimPoint {
+	return TrimPoint{g.applied, g.priorRoster, g.logRoster, g.ancestry, g.life}
+}
 
-// Trim replaces the entries up to a mark by the state as it was there, then
+// Trim replaces the entries up to a point by the state as it was there, then
 // calls done. It reports false if this isn't the moment.
-func (g *Group) Trim(to Mark, encode func(io.Writer) error, done func()) bool {
+func (g *Group) Trim(to TrimPoint, encode func(io.Writer) error, done func()) bool {
 	return g.trim(&to, func() error { return nil }, encode, done)
 }
 
 // TrimUnmarked is Trim to any entry that has been applied. It first brings state to there, in the background, by reading the log again.
 func (g *Group) TrimUnmarked(index uint64, state State, encode func(io.Writer) error, done func()) bool {
-	to, base := &Mark{Index: index}, g.log.Base()
+	to, base := &TrimPoint{Index: index}, g.log.Base()
 	last, _ := g.log.Header(index)
 	return g.trim(to, func() (err error) {
 		var stored wal.ID
@@ -48,17 +51,17 @@ func (g *Group) TrimUnmarked(index uint64, state State, encode func(io.Writer) e
 		if now, _ := g.log.Header(index); stored != base || g.log.Base() != base || now != last {
 			return wal.ErrTrimmed // the log was started again meanwhile
 		}
-		*to = again.Mark()
+		*to = again.TrimPoint()
 		return err
 	}, encode, done)
 }
 
-func (g *Group) trim(to *Mark, prepare func() error, encode func(io.Writer) error, done func()) bool {
+func (g *Group) trim(to *TrimPoint, prepare func() error, encode func(io.Writer) error, done func()) bool {
 	if g.stopped() || g.compacting || g.catchingUpBefore(to.Index) {
 		return false
 	}
 	work := g.log.Compact(to.Index, func(w io.Writer) error {
-		roster := to.roster.marshal(to.ancestry...)
+		roster, _ := proto.Marshal(&quorumpb.Roster{Members: to.roster.encode(), Prior: to.prior.encode(), Starts: to.ancestry.encode(), Life: to.life.encode()})
 		if _, err := w.Write(append(binary.AppendUvarint(nil, uint64(len(roster))), roster...)); err != nil {
 			return err
 		}
@@ -115,6 +118,7 @@ func (g *Group) catchingUpBefore(index uint64) bool {
 
 func (g *Group) restore(index uint64, snapshot []byte, state State) (err error) {
 	g.applied, g.priorRoster, g.logRoster, g.ancestry = index, nil, nil, nil
+	g.life = Life{}
 	if len(snapshot) > 0 {
 		size, n := binary.Uvarint(snapshot)
 		if n <= 0 || size > uint64(len(snapshot)-n) {
@@ -124,9 +128,13 @@ func (g *Group) restore(index uint64, snapshot []byte, state State) (err error) 
 		if err := proto.Unmarshal(snapshot[n:][:size], head); err != nil {
 			return err
 		}
-		if g.logRoster, err = decodeRoster(head); err != nil {
+		if g.logRoster, err = decodeRoster(head.Members); err != nil {
 			return err
 		}
+		if g.priorRoster, err = decodeRoster(head.Prior); err != nil {
+			return err
+		}
+		g.life = decodeLife(head.Life)
 		g.ancestry, snapshot = decodeAncestry(head.Starts).with(g.log.Base()), snapshot[n+int(size):]
 	}
 	return state.Restore(snapshot)

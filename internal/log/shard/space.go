@@ -14,7 +14,7 @@ const maxMarks = 64
 
 // mark is a point that the log could be trimmed to, and the ledger there.
 type mark struct {
-	quorum.Mark
+	quorum.TrimPoint
 	ledger *shardpb.Ledger
 }
 
@@ -67,7 +67,7 @@ func (s *Shard) trim() {
 		if n == maxMarks {
 			s.marks = slices.Delete(s.marks, n/2, n/2+1)
 		}
-		s.marks = append(s.marks, mark{s.group.Mark(), s.ledger.snapshot()})
+		s.marks = append(s.marks, mark{s.group.TrimPoint(), s.ledger.snapshot()})
 	}
 	limit := min(s.ledger.checkpointed-millis(s.TrimSlack), s.ledger.confirmed())
 	for len(s.marks) > 1 && event.Millis(s.marks[1].ledger.Closed) <= limit {
@@ -81,7 +81,7 @@ func (s *Shard) trim() {
 		return
 	}
 	view := s.ledger.dedupe.View()
-	s.group.Trim(to.Mark, func(w io.Writer) error { return writeSnapshot(w, to.ledger, view) }, s.forgetting(event.Millis(to.ledger.Closed)))
+	s.group.Trim(to.TrimPoint, func(w io.Writer) error { return writeSnapshot(w, to.ledger, view) }, s.forgetting(event.Millis(to.ledger.Closed)))
 }
 
 // forgetting returns what follows a trim, unless the ledger has been replaced by then.

@@ -13,12 +13,16 @@ type Control string
 
 // Update changes the node's faults. They outlive a restart of the node.
 func (c Control) Update(change func(*Faults)) error {
+	return c.rewrite(func(next *order) { change(&next.Faults) })
+}
+
+func (c Control) rewrite(change func(*order)) error {
 	var next order
 	if err := readJSON(string(c), &next); err != nil {
 		return err
 	}
 	next.Serial++
-	change(&next.Faults)
+	change(&next)
 	return writeJSON(string(c), next)
 }
 
@@ -56,10 +60,16 @@ func (c Control) await(ctx context.Context, what string, enough func(receipt) bo
 	}
 }
 
-// LosePower does to the data directory of a killed node what a power cut might
+// Reboot has a killed node find, when it starts, that its machine has booted since.
+func (c Control) Reboot() error { return c.rewrite(func(next *order) { next.Boots++ }) }
+
+// LosePower is Reboot, and does to the node's data directory what a power cut might
 // have done: unsynced bytes are dropped or torn, and the latest names that no
 // sync of their directory covered are undone.
 func (c Control) LosePower(dataDir string, random *rand.Rand) (Loss, error) {
+	if err := c.Reboot(); err != nil {
+		return Loss{}, err
+	}
 	return ledgerOf(string(c)).losePower(dataDir, random)
 }
 

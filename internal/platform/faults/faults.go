@@ -55,6 +55,7 @@ const (
 // An order is the content of the fault file.
 type order struct {
 	Serial int64 `json:"serial"`
+	Boots  int   `json:"boots,omitempty"` // see Injector.Boots
 	Faults
 }
 
@@ -116,6 +117,14 @@ func (in *Injector) ClockAdrift() bool {
 	}
 	f := in.current.Load()
 	return f.ClockOffset != 0 && !f.ClockVouched
+}
+
+// Boots counts the reboots that the harness has pretended.
+func (in *Injector) Boots() int {
+	if in == nil {
+		return 0
+	}
+	return in.current.Load().Boots
 }
 
 func (in *Injector) watch() {

@@ -3,6 +3,7 @@ package world
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +26,8 @@ type Machine struct {
 
 	world   *World
 	process *Process
+	memory  []byte        // see Memory
+	gained  time.Duration // by its monotonic clock, under the processes that have ended
 
 	metered      int // bytes sent
 	meteredSince time.Duration
@@ -45,7 +48,7 @@ func (m *Machine) Running() bool { return m.process != nil }
 // Start begins a process with no actors yet.
 func (m *Machine) Start() *Process {
 	m.Kill()
-	m.process = &Process{machine: m, started: m.world.now}
+	m.process = &Process{machine: m, born: m.world.now, started: m.world.now}
 	return m.process
 }
 
@@ -53,15 +56,31 @@ func (m *Machine) Start() *Process {
 func (m *Machine) Kill() {
 	if p := m.process; p != nil {
 		m.process = nil
+		m.memory = slices.Clone(m.memory) // a process that dies inside a call runs on until that returns
+		m.gained += p.Uptime() - (m.world.now - p.born)
 		if p.OnExit != nil {
 			m.world.After(0, p.OnExit) // not now: it may be in the middle of a write, holding locks
 		}
 	}
 }
 
-// LosePower is Kill, and loses some of what wasn't synced.
-func (m *Machine) LosePower() {
+// Memory returns bytes that outlive a process, and are zero after a boot.
+func (m *Machine) Memory(size int) []byte {
+	if len(m.memory) != size {
+		m.memory = make([]byte, size)
+	}
+	return m.memory
+}
+
+// Reboot is Kill, and loses the machine's Memory. To a node, a clean stop is the same.
+func (m *Machine) Reboot() {
 	m.Kill()
+	m.memory = nil
+}
+
+// LosePower is Reboot, and loses some of what wasn't synced.
+func (m *Machine) LosePower() {
+	m.Reboot()
 	m.Disk.root.losePower(m.world)
 }
 
@@ -100,6 +119,7 @@ type Process struct {
 	OnExit func()
 
 	machine *Machine
+	born    time.Duration
 	started time.Duration // later by each suspension
 	resumes time.Duration // when the last one ends
 	envs    []*env
@@ -122,6 +142,9 @@ func (p *Process) Uptime() time.Duration {
 	age := max(p.machine.world.now, p.resumes) - p.started
 	return startUp + age + age*time.Duration(p.machine.Drift)/1000
 }
+
+// BootedFor returns what the machine's monotonic clock read when Uptime was zero.
+func (p *Process) BootedFor() time.Duration { return p.born + p.machine.gained }
 
 // Spawn adds the actor that build returns.
 func (p *Process) Spawn(self actor.Addr, build func(actor.Env) actor.Actor) {

@@ -77,6 +77,66 @@ func (Standing) EnumDescriptor() ([]byte, []int) {
 	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{0}
 }
 
+// Why a life began.
+type Cause int32
+
+const (
+	Cause_CAUSE_UNSPECIFIED Cause = 0
+	// The log was empty.
+	Cause_CAUSE_FOUNDED Cause = 1
+	// An operator let the election do without replicas or entries.
+	Cause_CAUSE_OVERRIDDEN Cause = 2
+	// Too few voters could prove that their disks were the latest.
+	Cause_CAUSE_RESTARTED Cause = 3
+	// Most could, but too few had heard from a quorum within timing.Lapse.
+	Cause_CAUSE_LAPSED Cause = 4
+)
+
+// Enum value maps for Cause.
+var (
+	Cause_name = map[int32]string{
+		0: "CAUSE_UNSPECIFIED",
+		1: "CAUSE_FOUNDED",
+		2: "CAUSE_OVERRIDDEN",
+		3: "CAUSE_RESTARTED",
+		4: "CAUSE_LAPSED",
+	}
+	Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED": 0,
+		"CAUSE_FOUNDED":     1,
+		"CAUSE_OVERRIDDEN":  2,
+		"CAUSE_RESTARTED":   3,
+		"CAUSE_LAPSED":      4,
+	}
+)
+
+func (x Cause) Enum() *Cause {
+	p := new(Cause)
+	*p = x
+	return p
+}
+
+func (x Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinsurge_quorum_quorum_proto_enumTypes[1].Descriptor()
+}
+
+func (Cause) Type() protoreflect.EnumType {
+	return &file_twinsurge_quorum_quorum_proto_enumTypes[1]
+}
+
+func (x Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Cause.Descriptor instead.
+func (Cause) EnumDescriptor() ([]byte, []int) {
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{1}
+}
+
 // Envelope is every message between the replicas of one log.
 type Envelope struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -787,7 +847,11 @@ type Pledge struct {
 	// It holds no entry and knows of none, as on a new disk. An older program never says so.
 	Empty bool `protobuf:"varint,7,opt,name=empty,proto3" json:"empty,omitempty"`
 	// Where its log ends. An older program doesn't say.
-	LastIndex     uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastIndex uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Earlier Raft IDs of the sender, of which it has forgotten nothing: see quorum/mark.go.
+	FormerIds []uint64 `protobuf:"varint,9,rep,packed,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
+	// It has lately heard from a quorum as a voter, and has forgotten nothing since: see quorum/life.go.
+	InTouch       bool `protobuf:"varint,10,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,11 +942,29 @@ func (x *Pledge) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *Pledge) GetFormerIds() []uint64 {
+	if x != nil {
+		return x.FormerIds
+	}
+	return nil
+}
+
+func (x *Pledge) GetInTouch() bool {
+	if x != nil {
+		return x.InTouch
+	}
+	return false
+}
+
 type Roster struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// Only in a snapshot, and not in an older program's: where the latest terms began.
-	Starts        []*TermStart `protobuf:"bytes,2,rep,name=starts,proto3" json:"starts,omitempty"`
+	Starts []*TermStart `protobuf:"bytes,2,rep,name=starts,proto3" json:"starts,omitempty"`
+	// In an entry, the life that begins there, if any. In a snapshot, the life that it is in.
+	Life *Life `protobuf:"bytes,3,opt,name=life,proto3" json:"life,omitempty"`
+	// Only in a snapshot: the members of the roster before.
+	Prior         []*Member `protobuf:"bytes,4,rep,name=prior,proto3" json:"prior,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +1013,81 @@ func (x *Roster) GetStarts() []*TermStart {
 	return nil
 }
 
+func (x *Roster) GetLife() *Life {
+	if x != nil {
+		return x.Life
+	}
+	return nil
+}
+
+func (x *Roster) GetPrior() []*Member {
+	if x != nil {
+		return x.Prior
+	}
+	return nil
+}
+
+// See quorum.Life.
+type Life struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Cause         Cause                  `protobuf:"varint,2,opt,name=cause,proto3,enum=twinsurge.quorum.Cause" json:"cause,omitempty"`
+	Minorities    uint64                 `protobuf:"varint,3,opt,name=minorities,proto3" json:"minorities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Life) Reset() {
+	*x = Life{}
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Life) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Life) ProtoMessage() {}
+
+func (x *Life) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Life.ProtoReflect.Descriptor instead.
+func (*Life) Descriptor() ([]byte, []int) {
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Life) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Life) GetCause() Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Cause_CAUSE_UNSPECIFIED
+}
+
+func (x *Life) GetMinorities() uint64 {
+	if x != nil {
+		return x.Minorities
+	}
+	return 0
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -942,7 +1099,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[10]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1111,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[10]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1124,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Member) GetId() uint64 {
@@ -1050,7 +1207,7 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\fcandidate_id\x18\x05 \x01(\x04R\vcandidateId\x12\x1d\n" +
 	"\n" +
 	"elector_id\x18\x06 \x01(\x04R\telectorId\x12\x19\n" +
-	"\bgives_up\x18\a \x01(\bR\agivesUp\"\xc5\x01\n" +
+	"\bgives_up\x18\a \x01(\bR\agivesUp\"\xff\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x12\n" +
@@ -1060,10 +1217,22 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\x06misses\x18\x06 \x01(\bR\x06misses\x12\x14\n" +
 	"\x05empty\x18\a \x01(\bR\x05empty\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\b \x01(\x04R\tlastIndex\"q\n" +
+	"last_index\x18\b \x01(\x04R\tlastIndex\x12\x1d\n" +
+	"\n" +
+	"former_ids\x18\t \x03(\x04R\tformerIds\x12\x19\n" +
+	"\bin_touch\x18\n" +
+	" \x01(\bR\ainTouch\"\xcd\x01\n" +
 	"\x06Roster\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.twinsurge.quorum.MemberR\amembers\x123\n" +
-	"\x06starts\x18\x02 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\"B\n" +
+	"\x06starts\x18\x02 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\x12*\n" +
+	"\x04life\x18\x03 \x01(\v2\x16.twinsurge.quorum.LifeR\x04life\x12.\n" +
+	"\x05prior\x18\x04 \x03(\v2\x18.twinsurge.quorum.MemberR\x05prior\"e\n" +
+	"\x04Life\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
+	"\x05cause\x18\x02 \x01(\x0e2\x17.twinsurge.quorum.CauseR\x05cause\x12\x1e\n" +
+	"\n" +
+	"minorities\x18\x03 \x01(\x04R\n" +
+	"minorities\"B\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -1072,7 +1241,13 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\rSTANDING_NONE\x10\x00\x12\x14\n" +
 	"\x10STANDING_FOUNDED\x10\x01\x12\x13\n" +
 	"\x0fSTANDING_PAIRED\x10\x02\x12\x14\n" +
-	"\x10STANDING_REBUILT\x10\x03B=Z;github.com/twinsurge/twinsurge/internal/log/quorum/quorumpbb\x06proto3"
+	"\x10STANDING_REBUILT\x10\x03*n\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rCAUSE_FOUNDED\x10\x01\x12\x14\n" +
+	"\x10CAUSE_OVERRIDDEN\x10\x02\x12\x13\n" +
+	"\x0fCAUSE_RESTARTED\x10\x03\x12\x10\n" +
+	"\fCAUSE_LAPSED\x10\x04B=Z;github.com/twinsurge/twinsurge/internal/log/quorum/quorumpbb\x06proto3"
 
 var (
 	file_twinsurge_quorum_quorum_proto_rawDescOnce sync.Once
@@ -1086,39 +1261,44 @@ func file_twinsurge_quorum_quorum_proto_rawDescGZIP() []byte {
 	return file_twinsurge_quorum_quorum_proto_rawDescData
 }
 
-var file_twinsurge_quorum_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_twinsurge_quorum_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_twinsurge_quorum_quorum_proto_goTypes = []any{
 	(Standing)(0),     // 0: twinsurge.quorum.Standing
-	(*Envelope)(nil),  // 1: twinsurge.quorum.Envelope
-	(*RollCall)(nil),  // 2: twinsurge.quorum.RollCall
-	(*Lineage)(nil),   // 3: twinsurge.quorum.Lineage
-	(*Ancestry)(nil),  // 4: twinsurge.quorum.Ancestry
-	(*TermStart)(nil), // 5: twinsurge.quorum.TermStart
-	(*Hello)(nil),     // 6: twinsurge.quorum.Hello
-	(*Dismissal)(nil), // 7: twinsurge.quorum.Dismissal
-	(*Canvass)(nil),   // 8: twinsurge.quorum.Canvass
-	(*Pledge)(nil),    // 9: twinsurge.quorum.Pledge
-	(*Roster)(nil),    // 10: twinsurge.quorum.Roster
-	(*Member)(nil),    // 11: twinsurge.quorum.Member
+	(Cause)(0),        // 1: twinsurge.quorum.Cause
+	(*Envelope)(nil),  // 2: twinsurge.quorum.Envelope
+	(*RollCall)(nil),  // 3: twinsurge.quorum.RollCall
+	(*Lineage)(nil),   // 4: twinsurge.quorum.Lineage
+	(*Ancestry)(nil),  // 5: twinsurge.quorum.Ancestry
+	(*TermStart)(nil), // 6: twinsurge.quorum.TermStart
+	(*Hello)(nil),     // 7: twinsurge.quorum.Hello
+	(*Dismissal)(nil), // 8: twinsurge.quorum.Dismissal
+	(*Canvass)(nil),   // 9: twinsurge.quorum.Canvass
+	(*Pledge)(nil),    // 10: twinsurge.quorum.Pledge
+	(*Roster)(nil),    // 11: twinsurge.quorum.Roster
+	(*Life)(nil),      // 12: twinsurge.quorum.Life
+	(*Member)(nil),    // 13: twinsurge.quorum.Member
 }
 var file_twinsurge_quorum_quorum_proto_depIdxs = []int32{
-	3,  // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
+	4,  // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
 	0,  // 1: twinsurge.quorum.Envelope.standing:type_name -> twinsurge.quorum.Standing
-	4,  // 2: twinsurge.quorum.Envelope.ancestry:type_name -> twinsurge.quorum.Ancestry
-	6,  // 3: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
-	7,  // 4: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
-	8,  // 5: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
-	9,  // 6: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
-	2,  // 7: twinsurge.quorum.Envelope.roll_call:type_name -> twinsurge.quorum.RollCall
-	5,  // 8: twinsurge.quorum.Ancestry.starts:type_name -> twinsurge.quorum.TermStart
-	11, // 9: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
-	5,  // 10: twinsurge.quorum.Roster.starts:type_name -> twinsurge.quorum.TermStart
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 2: twinsurge.quorum.Envelope.ancestry:type_name -> twinsurge.quorum.Ancestry
+	7,  // 3: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
+	8,  // 4: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
+	9,  // 5: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
+	10, // 6: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
+	3,  // 7: twinsurge.quorum.Envelope.roll_call:type_name -> twinsurge.quorum.RollCall
+	6,  // 8: twinsurge.quorum.Ancestry.starts:type_name -> twinsurge.quorum.TermStart
+	13, // 9: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
+	6,  // 10: twinsurge.quorum.Roster.starts:type_name -> twinsurge.quorum.TermStart
+	12, // 11: twinsurge.quorum.Roster.life:type_name -> twinsurge.quorum.Life
+	13, // 12: twinsurge.quorum.Roster.prior:type_name -> twinsurge.quorum.Member
+	1,  // 13: twinsurge.quorum.Life.cause:type_name -> twinsurge.quorum.Cause
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_quorum_quorum_proto_init() }
@@ -1139,8 +1319,8 @@ func file_twinsurge_quorum_quorum_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_quorum_quorum_proto_rawDesc), len(file_twinsurge_quorum_quorum_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   11,
+			NumEnums:      2,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,106 @@
+package quorum
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
+)
+
+// Nothing on a disk can show that it is the latest, but the machine's memory can. After each flush, and
+// before any reply that waited for the flush, a replica notes there what its disk now has: its mark.
+// A replica that starts on a disk which has all of that has forgotten no entry that it acknowledged.
+// It takes a new Raft ID all the same, but in a unanimous election it speaks for its earlier IDs (tie.go),
+// and may help to continue the log's life (life.go). See docs/formats/marks.md and models/restart.pml.
+
+// MarkBytes is the room for one replica's mark.
+const MarkBytes = 256
+
+// Host is what a replica needs of its machine, beyond the actor's Env.
+type Host struct {
+	// Mark is MarkBytes of memory that outlives a crash of the process. It must be zero again after
+	// a reboot, and never be copied or restored with the disk. Without it, no restart proves its disk.
+	Mark []byte
+	// BootedFor is how long the machine had been up when Uptime was zero.
+	BootedFor time.Duration
+	// Wall reads the machine's time of day, with every jump. Nil stands for the Env's.
+	Wall func() event.Millis
+}
+
+// mark is what a replica knew when a flush began. It is stored only once that flush has succeeded.
+type mark struct {
+	IDs     [4]uint64 // the present Raft ID, then the latest of proof.formerIDs, then zeros
+	Last    wal.ID
+	State   wal.State // without Commit, which is only a hint
+	Contact contact
+}
+
+// proof is what a replica can vouch for from before its present Raft ID. Both fields
+// hold only while the log has lost nothing since, but for what a leader has overwritten.
+type proof struct {
+	// formerIDs ended in a crash or a lapse, latest first. An ID that ended in a pledge is never among
+	// them: the election may have replaced its roster, and no quorum of that roster may meet again.
+	formerIDs []uint64
+	contact   contact
+}
+
+func (g *Group) currentMark() mark {
+	m := mark{IDs: [4]uint64{g.id}, Last: g.log.Last(), State: g.log.State(), Contact: g.proof.contact}
+	m.State.Commit = 0
+	copy(m.IDs[1:], g.proof.formerIDs)
+	return m
+}
+
+// writeMark makes no system call, and can't fail. A crash in the middle leaves a wrong checksum.
+func (h Host) writeMark(m mark) {
+	if h.Mark == nil {
+		return
+	}
+	body := h.Mark[crc32.Size:MarkBytes]
+	if _, err := binary.Encode(body, binary.LittleEndian, &m); err != nil {
+		panic("quorum: a mark is longer than MarkBytes")
+	}
+	binary.LittleEndian.PutUint32(h.Mark, crc32.ChecksumIEEE(body))
+}
+
+// takeMark returns the stored mark, if there is one, and erases it.
+func (h Host) takeMark() (m mark, found bool) {
+	if h.Mark == nil {
+		return mark{}, false
+	}
+	defer clear(h.Mark)
+	body := h.Mark[crc32.Size:MarkBytes]
+	_, err := binary.Decode(body, binary.LittleEndian, &m)
+	return m, err == nil && binary.LittleEndian.Uint32(h.Mark) == crc32.ChecksumIEEE(body)
+}
+
+// proveDisk returns what the last process's mark proves of this disk. A mark that the disk fails is gone for
+// good: the node is about to act on this disk, so the one that the mark describes will no longer be the latest.
+func (g *Group) proveDisk() proof {
+	m, found := g.host.takeMark()
+	if !found {
+		return proof{}
+	}
+	// Entries after the marked one come from a flush that the crash interrupted. Terms never recur,
+	// so a log that has the marked entry has the same history up to there, in the same life.
+	header, held := g.log.Header(m.Last.Index)
+	if !held || header.Term != m.Last.Term || g.currentMark().State != m.State || g.log.Damaged() {
+		g.env.Logger().Warn("this disk lacks some of what the replica last saved; it counts as an old copy", "saved", m.Last, "found", g.log.Last())
+		return proof{}
+	}
+	members := slices.Concat(g.recentRosters()...)
+	return proof{
+		formerIDs: slices.DeleteFunc(m.IDs[:], func(id uint64) bool { return members.find(id) == nil }),
+		contact:   m.Contact,
+	}
+}
+
+// refreshMark keeps the mark's IDs and contact current while there is nothing to flush.
+func (g *Group) refreshMark() {
+	if dirty, _ := g.log.Unflushed(); !dirty && !g.flushing && !g.stopped() {
+		g.host.writeMark(g.currentMark())
+	}
+}

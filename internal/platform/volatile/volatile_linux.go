@@ -1,0 +1,67 @@
+package volatile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Open returns size bytes. They are zero unless the file was last opened with the same label, since the machine booted.
+func Open(path string, label []byte, size int) (*File, error) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return nil, err
+	}
+	var system unix.Statfs_t
+	if err := unix.Statfs(filepath.Dir(path), &system); err != nil || system.Type != unix.TMPFS_MAGIC {
+		return nil, fmt.Errorf("%s is not a directory on tmpfs, as /run and /dev/shm are", filepath.Dir(path))
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	header := slices.Concat(bootID, label)
+	mapped, err := claim(int(file.Fd()), len(header)+size)
+	if err != nil {
+		file.Close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if !bytes.HasPrefix(mapped, header) {
+		clear(mapped)
+		copy(mapped, header)
+	}
+	return &File{Bytes: mapped[len(header):], mapped: mapped, file: file}, nil
+}
+
+// claim locks and maps a file. Its pages are reserved first, as a write to a full tmpfs would end the process.
+func claim(fd, size int) ([]byte, error) {
+	var info unix.Stat_t
+	if err := unix.Fstat(fd, &info); err != nil {
+		return nil, err
+	}
+	if int(info.Uid) != os.Geteuid() || info.Mode&0o002 != 0 || info.Nlink > 1 {
+		return nil, errors.New("another user could have written it; delete it")
+	}
+	if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, fmt.Errorf("in use by another process: %w", err)
+	}
+	if err := unix.Fallocate(fd, 0, 0, int64(size)); err != nil {
+		return nil, err
+	}
+	return unix.Mmap(fd, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+// SinceBoot returns how long the machine has been up, suspensions included.
+func SinceBoot() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+		panic(err) // every kernel that Go runs on has this clock
+	}
+	return time.Duration(now.Nano())
+}
