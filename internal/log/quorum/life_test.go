@@ -11,6 +11,13 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
+// settle returns once every disk says that the roster has been committed twice. Only a later entry carries that word.
+func (w *trio) settle() {
+	w.Run(time.Second)
+	w.write("settled")
+	w.Run(time.Second)
+}
+
 func (w *trio) freeze(long time.Duration, diaries ...*diary) {
 	for _, d := range diaries {
 		d.frozen = true
@@ -54,7 +61,7 @@ func TestWhatEndsALife(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			eachSeed(t, func(w *trio) {
-				w.Run(time.Second)
+				w.settle()
 				first := w.leader().Life()
 				if first.ID == 0 || first.Cause != quorumpb.Cause_CAUSE_FOUNDED {
 					w.t.Fatalf("the first life is %v", first)
@@ -102,7 +109,7 @@ func TestAnOverrideByAMinorityIsRememberedInLaterLives(t *testing.T) {
 func TestACrashAtAnyMomentAfterAPowerCutBringsNoLifeBack(t *testing.T) {
 	for delay := time.Duration(0); delay < time.Second; delay += 5 * time.Millisecond {
 		w := newTrio(t, uint64(delay))
-		w.Run(time.Second)
+		w.settle()
 		first := w.leader().Life()
 		w.cutPower(w.a, w.b, w.c)
 		w.start(w.a, w.b, w.c)
