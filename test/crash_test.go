@@ -172,8 +172,9 @@ func TestFiveReplicasOutliveTwoDeaths(t *testing.T) {
 	c.kill("east-1", "east-2")
 	load.flows()
 
-	// A third leaves no majority, and then the log needs all five, whatever their disks hold.
+	// A third that can't prove its disk leaves no majority, and then the log needs all five, whatever their disks hold.
 	c.kill("east-3")
+	c.wipe("east-3")
 	c.start("east-3")
 	c.waitForStatus(east, "it waits", func(s status) bool { return s.waitsFor("east-1") && s.waitsFor("east-2") })
 	c.wipe("east-2")

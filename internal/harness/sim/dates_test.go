@@ -196,7 +196,7 @@ func (n *server) pauseAndLeadOn() {
 	n.pauseWithClocks(8 * time.Second)
 	for _, other := range g.nodes {
 		if other != n {
-			other.Kill()
+			other.Reboot()
 			other.start()
 		}
 	}

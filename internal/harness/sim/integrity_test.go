@@ -279,7 +279,7 @@ func (g *region) apartFromTheLog(cells []event.Cell) (cell event.Cell, holders, 
 func (g *region) goOnFrom(log []*server, survivors ...*server) {
 	g.forfeit()
 	for _, n := range log {
-		n.Kill()
+		n.Reboot()
 		n.givenUp = !slices.Contains(survivors, n)
 	}
 	for _, n := range survivors {

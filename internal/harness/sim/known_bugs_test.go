@@ -121,20 +121,6 @@ func TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves(t *testing.T) {
 	})
 }
 
-// Both disks are sound, but a replica that has restarted can't know that of its own.
-func TestARegionGoesOnWithTwoOfItsThreeNodes(t *testing.T) {
-	showBug(t, "PROM-11", "no leader", calmRegions(3, 1), func(r *run, east, _ *region) {
-		returns, stays := east.nodes[0], east.nodes[1]
-		returns.Kill()
-		stays.Kill()
-		defer stays.start()
-		r.pass(3 * time.Second)
-		returns.start()
-		r.pass(30 * time.Second)
-		r.fail(east.leaderless())
-	})
-}
-
 // No node can tell this from a run in which the twin's clocks are behind.
 func TestThePastPriceIsWhatClientsHadThoughARegionsClocksWereAhead(t *testing.T) {
 	showBug(t, "JUDGE-1", "the history has", calmRegions(3, 1), func(r *run, _, _ *region) {

@@ -24,7 +24,7 @@ import (
 // The witness knows how far the twin may have come, so the survivor waits for its own time to pass that.
 func TestPricesMadeAfterAnOverrideWithASlowClockChangeNoWholeHistory(t *testing.T) {
 	priced := false
-	scenario(t, 2, func(s *shape) { calmRegions(3, 1)(s); withWitness(s) }, func(r *run, _, _ *region) {
+	scenario(t, 10, func(s *shape) { calmRegions(3, 1)(s); withWitness(s) }, func(r *run, _, _ *region) {
 		r.awaitWitness()
 		w := r.watchTwinsHistory()
 		end := w.overrideSlowly(100)

@@ -314,6 +314,7 @@ func (w *twoLogs) acknowledgeAndRestart(s event.Span) {
 	w.restartAbandoned()
 	w.Run(3 * time.Second)
 	w.sendTo(w.abandoned, s)
+	w.Run(50 * time.Millisecond) // a replica without the events would have nothing to hand over, and join at once
 	w.restartAbandoned()
 }
 

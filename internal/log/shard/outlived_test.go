@@ -88,8 +88,17 @@ func TestARangeThatReadAnOverrideDoesNotGoOnInTheAbandonedLog(t *testing.T) {
 	w := newTwoLogs(t, 1, false)
 	w.sendTo(w.abandoned, span("s", 0, 10))
 	w.Run(3 * time.Second)
-	read := w.survivor.history.Extent().Head
+	both := w.Now() + 50
+	for _, side := range [][]*testNode{{w.survivor}, w.abandoned} {
+		w.on(side, func() {
+			l := w.leader(east)
+			p := l.begin()
+			p.Closed = int64(both)
+			l.propose(p)
+		})
+	}
 	w.Run(time.Second)
+	read, _ := w.survivor.history.Next(both - 1)
 	if w.abandoned[0].history.lacks(read.Closed) {
 		t.Fatal("the commit times tell the two logs apart")
 	}

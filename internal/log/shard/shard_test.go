@@ -459,13 +459,12 @@ func TestATakeoverWaitsForCommitTimeToFollowAClockThatCameBack(t *testing.T) {
 		w.Run(time.Minute)
 		w.Skew = 0
 		w.Run(300 * time.Millisecond) // until then the leader takes most clocks to be wrong
-		l := w.leader(west)
 		order := &shardpb.Order{Id: 1, What: &shardpb.Order_TakeOver{TakeOver: true}}
 		for range 3 * time.Second / timing.Heartbeat {
-			w.Tell(l.env.Self(), order)
+			w.Tell(w.leader(west).env.Self(), order) // the step has brought an election
 			w.Run(timing.Heartbeat)
 		}
-		return uint64(l.ledger.ownership.Zones().Terms[0])
+		return uint64(w.leader(west).ledger.ownership.Zones().Terms[0])
 	}
 	if right, got := termAfter(0), termAfter(-time.Hour); got < right {
 		t.Fatalf("the term is %d, and with right clocks %d", got, right)
