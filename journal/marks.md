@@ -10,7 +10,7 @@ PROM-11's proof that nothing could be done assumed that a machine has only its d
 
 | question | chosen | rejected, and why |
 |---|---|---|
-| How a mark is written | A store to a mapped file on tmpfs: MARKNS ns with no allocation (`BenchmarkMark`), once for each fsync | `pwrite`, not measured. It can fail, and a replica must never reply beside an outdated mark, so it needs an error path on every flush. |
+| How a mark is written | A store to a mapped file on tmpfs: 378 to 433 ns in three runs of `BenchmarkMark` on a busy machine, with no allocation, once for each fsync | `pwrite`, not measured. It can fail, and a replica must never reply beside an outdated mark, so it needs an error path on every flush. |
 | What a marked replica may do | Speak for its old Raft ID in the election that breaks a tie | Take its old ID again. Raft's vote isn't stored, and a clone would vote twice. |
 | How exactly the disk must match | It holds the marked entry, and has the same term, lineage and floor. It may hold later entries. | Ending at that entry: a SIGKILL under load often falls between a write and its mark. Any log that is "not behind", as in the first trial: another history with a later term passes. |
 | Whether an ID that has pledged still counts | No | Yes, which would let a failed election be retried without the third node. `PLEDGED_MARK` in `models/restart.pml` loses an entry through one old disk. |
