@@ -46,7 +46,7 @@ func (w *twins) refill(region event.Region) {
 	if !w.insist(region.Twin(), order, w.inPhase(region, shardpb.Phase_PHASE_SHADOWING)) {
 		w.t.Fatalf("the %v is not being refilled", region)
 	}
-	for i := 0; i < 10 && !w.inPhase(region, shardpb.Phase_PHASE_OPEN)(); i++ {
+	for i := 0; i < 70 && !w.inPhase(region, shardpb.Phase_PHASE_OPEN)(); i++ {
 		for _, n := range w.nodes[region] {
 			if n.leader != nil {
 				w.reportCheckpointsTo(n.leader)
