@@ -712,6 +712,15 @@ components:
                 product:
                     type: string
                     description: Empty for the default product.
+                lives:
+                    allOf:
+                        - $ref: '#/components/schemas/Lives'
+                    description: The lives that the watermarks are of.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: The gaps that may bear on a window that can be read, or whose events can still be sent again. Status lists older ones too.
         Counts:
             type: object
             properties:
@@ -759,6 +768,18 @@ components:
                     type: string
                     description: 'One of the cluster''s --products. Left out, here and in a read or a watch: the default product.'
             description: time_ms, kind, actor and a place must be given.
+        Gap:
+            type: object
+            properties:
+                region:
+                    type: string
+                after_ms:
+                    type: string
+                through_ms:
+                    type: string
+            description: |-
+                Commit times that a region has given up, in "region abandon", a rebuild or a restore. What it acknowledged
+                 with a commit_ms in (after_ms, through_ms] may be missing, whatever the watermarks say. Send that again.
         LiftCapResponse:
             type: object
             properties:
@@ -815,6 +836,16 @@ components:
                     type: array
                     items:
                         $ref: '#/components/schemas/Policy'
+        Lives:
+            type: object
+            properties:
+                east:
+                    type: integer
+                    format: uint32
+                west:
+                    type: integer
+                    format: uint32
+            description: Names the present life of each region's logs. When a region's number changes, discard the watermarks that you have kept for it.
         MoveZoneRequest:
             type: object
             properties:
@@ -1269,6 +1300,15 @@ components:
                 final_ms:
                     type: string
                     description: And so is all that came into force up to this time, since a publication is dated before its commit.
+                lives:
+                    allOf:
+                        - $ref: '#/components/schemas/Lives'
+                    description: The lives that watermark_ms is of.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: Publications that were committed in these may be missing.
         ScanHistoryResponse_Record:
             type: object
             properties:
@@ -1408,7 +1448,7 @@ components:
                     description: The region was wholly down, and has not heard from its twin since.
                 went_back:
                     type: boolean
-                    description: 'With pricing_muted: the other region or the witness knows of entries that the log lacks, as on an old copy of the disks. From the leader only.'
+                    description: The log is refused though it was never overridden, as on an old copy of the disks. From the leader only.
                 refusing:
                     type: string
                     description: Why events are being refused, if they are.
@@ -1533,6 +1573,14 @@ components:
                 resumed:
                     type: boolean
                     description: The log serves on an operator's word, and the other region has yet to admit it.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: As in Status, for this log and its twin.
+                twin_refused:
+                    type: boolean
+                    description: The other region's log is refused, so neither ships to the other. From the leader only.
             description: One replica's view of a log shard.
         Shards:
             type: object
@@ -1629,6 +1677,9 @@ components:
                 needs_rebuild:
                     type: boolean
                     description: '"twinsurge region rebuild" would refill this region from the other.'
+                dormant:
+                    type: boolean
+                    description: Some log acknowledges nothing, as it can't prove that it continues its own history. ShardStatus.dormant says what each waits for.
                 policy_version:
                     type: string
                 caps_in_force:
@@ -1640,6 +1691,11 @@ components:
                 history_from_ms:
                     type: string
                     description: Every cell's publications can be read from this time on.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: All the commit times that either region has given up.
         TakeOverRequest:
             type: object
             properties:

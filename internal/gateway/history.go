@@ -145,7 +145,7 @@ func (g *Gateway) parseRecall(req *relaypb.RecallRequest, mayHaveWaited bool) (q
 	default:
 		refused = g.parseScan(req.GetScan(), &q)
 	}
-	if q.final = now; q.To != 0 && req.GetScan() == nil {
+	if q.final = g.Latest(); q.To != 0 && req.GetScan() == nil {
 		q.final = min(q.To, math.MaxInt64/2) + lease.CommitWithin(g.Cluster.Lease)
 		q.waits = q.To <= now+millis(timing.Skew) && q.final < now+millis(timing.Stuck)
 	}
@@ -312,6 +312,8 @@ func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Mi
 	}
 	res := &apiv1.ScanHistoryResponse{Cursor: history.FormatCursor(page.Next, page.Trail), More: page.More, Skipped: page.Skipped,
 		WatermarkMs: int64(watermark), FinalMs: int64(watermark - lease.CommitWithin(g.Cluster.Lease)), FromMs: int64(view.Start())}
+	res.Lives = fillLives(new(apiv1.Lives), view.Scope.Lives)
+	res.Gaps = view.Scope.Gaps
 	for i := range page.Records {
 		r := &page.Records[i]
 		res.Records = append(res.Records, &apiv1.ScanHistoryResponse_Record{Multiplier: g.recorded(r), CommitMs: int64(r.Commit), Restated: r.Restated})

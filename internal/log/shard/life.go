@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // This file joins the leader to its recovery.Life. A dormant log still closes time and keeps
@@ -15,7 +16,7 @@ import (
 
 func (l *leader) newLife() *recovery.Life {
 	life := l.group.Life()
-	return recovery.Lead(l.tip.recovery, recovery.Election{Life: life.ID, Overridden: l.newlyOverridden(), Minorities: life.Minorities,
+	return recovery.Lead(l.tip.recovery, recovery.Election{Region: l.ledger.region, Life: life.ID, Overridden: l.newlyOverridden(), Minorities: life.Minorities,
 		Closed: l.tip.closed, Uptime: l.env.Uptime()})
 }
 
@@ -52,7 +53,7 @@ func (s *Shard) noteLife(before *recoverypb.State) {
 
 func (l *leader) lifeFacts() recovery.Facts {
 	f := recovery.Facts{Uptime: l.env.Uptime(), Voters: l.group.VoterNodes(), Closed: l.ledger.closed, OwnsTime: l.open(),
-		Now: l.timeForTwin(), Received: l.received}
+		Refilling: !l.open() && l.theirs.GetTwinRebuiltAt() != 0, Now: l.timeForTwin(), Confirmed: l.ledger.twinSaw, Received: l.received}
 	if l.ledger.recovery.GetLife() == l.life.State().Life {
 		f.Age = f.Uptime - max(l.lifeSeenAt, l.since)
 	}
@@ -180,6 +181,7 @@ var dormancyReasons = map[string]string{
 func (l *leader) whyDormant() string { return dormancyReasons[l.life.Awaits(l.lifeFacts())] }
 
 func (l *leader) describeLife(status *apiv1.ShardStatus) {
+	status.TwinRefused = l.twinRefused() && l.env.Uptime()-l.heardAt < timing.Failover
 	if !l.open() || !l.dormant() {
 		return
 	}
