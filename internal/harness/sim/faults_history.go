@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 )
 
 // historyFaults bring a log face to face with another history. They excuse only what the
@@ -33,7 +34,7 @@ func rebuildEitherWay(g *region, d time.Duration) func() {
 	return world.Pick(g.run.World, loseRegion, rebuildNeedlessly)(g, d)
 }
 
-// restoreBackup follows the guide, with a backup of g that is d old: its twin starts empty, and readers forget their epochs.
+// restoreBackup follows the guide, with a backup of g that is d old: its twin starts empty.
 // Later one node of g gets the disk that it had until then.
 func restoreBackup(g *region, d time.Duration) func() {
 	if !g.mayForfeit() || g.forfeited || g.bad != nil || g.run.shape.wildClocks {
@@ -57,7 +58,7 @@ func (g *region) restoreAfter(d time.Duration) map[*server]diskCopy {
 	later := g.copyEveryDisk()
 	g.twin().wipe()
 	forget(r.Elapsed())
-	r.prices = r.prices.Restored()
+	r.prices = r.prices.Restored(zone.TermAt(r.Now()))
 	g.plan, g.plans, g.seat, g.twinPrices = plans[len(plans)-1], slices.Clip(plans), nil, nil
 	g.incarnation, g.restored, g.copied, g.lostAt = g.incarnation+1, true, 0, r.Now()
 	for _, n := range nodes {
@@ -110,7 +111,6 @@ func overrideInCut(g *region, _ time.Duration) func() {
 	if r.pass(missed); !g.mayForfeit() || g.plan == nil || !slices.Contains(g.plan.Shards[0].Nodes, survivor.Name) {
 		return release
 	}
-	g.wentOnAlone = true
 	end := survivor.goOnInCut(missed + world.Pick(r.World, time.Second, 3*time.Second, time.Hour))
 	release()
 	r.pass(4 * time.Second) // for the override
@@ -119,9 +119,21 @@ func overrideInCut(g *region, _ time.Duration) func() {
 
 // goOnInCut cuts the link, sets the node's clock back, and has the operator give up the other replicas of the first log.
 func (n *server) goOnInCut(slowBy time.Duration) (end func()) {
+	heal, startOthers := cutRegions(n.region, 0), n.goOnAlone()
+	n.ClockError -= slowBy
+	return func() {
+		n.ClockError += slowBy
+		heal()
+		startOthers()
+	}
+}
+
+// goOnAlone kills the other replicas of the first log, and has the operator give them up.
+func (n *server) goOnAlone() (startOthers func()) {
 	g := n.region
-	ends := []func(){cutRegions(g, 0)}
+	g.wentOnAlone = true
 	g.forfeit()
+	var ends []func()
 	for _, name := range g.plan.Shards[0].Nodes {
 		if other := g.find(name); other != n {
 			other.Kill()
@@ -129,9 +141,7 @@ func (n *server) goOnInCut(slowBy time.Duration) (end func()) {
 			ends = append(ends, func() { other.givenUp = false }, other.hold())
 		}
 	}
-	n.ClockError -= slowBy
 	return func() {
-		n.ClockError += slowBy
 		for _, end := range ends {
 			end()
 		}

@@ -88,14 +88,14 @@ func TestATakeoverByARegionThatSeemsDeadKeepsEpochsInOrder(t *testing.T) {
 func (g *region) copyDisks() (putBack func()) {
 	var copies []diskCopy
 	for _, n := range g.nodes {
-		n.Kill()
+		n.Reboot()
 		copies = append(copies, diskCopy{n.Disk.Copy(), n.view})
 	}
 	for _, n := range g.nodes {
 		n.start()
 	}
 	return func() {
-		g.run.ledger.LoseRegion(g.id, g.run.Elapsed())
+		g.run.ledger.PutBack(g.id, g.run.Elapsed())
 		g.forfeited = true
 		for i, c := range copies {
 			g.nodes[i].restore(c)

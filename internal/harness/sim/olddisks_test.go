@@ -17,8 +17,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 )
 
-var resumeOrder = &shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}}
-
 func slowClimbsUnwitnessed(s *shape) { slowClimbs(3)(s); s.witness = false }
 
 // A follower scans a cell's range in one region, by a cursor, wherever the gateway would let it.
@@ -156,50 +154,6 @@ func TestWhatDisksFromBeforeARebuildPublishedStaysInTheHistory(t *testing.T) {
 	}
 }
 
-// The west is on old disks, and the east, which holds what those lack, is rebuilt first.
-func TestPricesAreHandedBackToOldDisks(t *testing.T) {
-	scenario(t, 1, slowClimbs(3), func(r *run, east, west *region) {
-		east.spared, west.spared, r.prices.Unordered = true, true, true
-		own, release := east.holdStill()
-		release()
-		r.crowd(east, own[0], event.RideRequest)
-		r.pass(2 * time.Second)
-		east.abandonBehind(8 * time.Second)
-		cells, release := west.holdStill()
-		putBack := west.snapshotInASurge(cells[0])
-		r.pass(15 * time.Second)
-		putBack()
-		release()
-		r.pass(30 * time.Second)
-		r.rebuildBoth(cells[0], east.scanned(cells[0], event.West))
-	})
-}
-
-// The west's hole ends later than its override's first commit time.
-func TestPricesAreHandedBackAfterAnOverrideWithASlowClock(t *testing.T) {
-	scenario(t, 1, slowClimbs(3), func(r *run, east, west *region) {
-		east.spared, west.spared = true, true
-		own, release := east.holdStill()
-		release()
-		r.crowd(east, own[0], event.RideRequest)
-		r.pass(2 * time.Second)
-		east.abandonBehind(8 * time.Second)
-		cells, release := west.holdStill()
-		r.crowd(west, cells[0], event.RideRequest)
-		r.pass(2 * time.Second)
-		survivor := west.nodes[0]
-		survivor.Kill()
-		r.pass(20 * time.Second)
-		held, end := east.scanned(cells[0], event.West), survivor.goOnInCut(15*time.Second)
-		survivor.start()
-		r.pass(8 * time.Second)
-		end()
-		release()
-		r.pass(40 * time.Second)
-		r.rebuildBoth(cells[0], held)
-	})
-}
-
 // watchHistory has each node's history judged for a while, of every cell that the twin has prices of. The usual reads are too few for a short fault.
 func (g *region) watchHistory(d time.Duration) {
 	const every = 50 * ms
@@ -224,7 +178,7 @@ func TestScansWaitForASilentTwinOnlyAsLongAsPricesAreKept(t *testing.T) {
 		defer losePowerEverywhere(west, 0)()
 		for range 2 {
 			sink, restarted := &follower{cell: cells[0]}, r.Now()
-			east.restartWithClocksMoved(0)
+			east.reboot()
 			r.pass(3 * time.Second)
 			east.takeOverAfter(0)
 			r.crowd(east, cells[0], event.RideRequest)
@@ -250,7 +204,7 @@ func TestScansAndWatermarksGoOnOnceDisksAreCalledTheLatest(t *testing.T) {
 		release()
 		defer losePowerEverywhere(west, 0)()
 		sink := &follower{cell: cells[0]}
-		east.restartWithClocksMoved(0)
+		east.reboot()
 		r.pass(3 * time.Second)
 		east.takeOverAfter(0)
 		r.crowd(east, cells[0], event.RideRequest)
@@ -259,7 +213,7 @@ func TestScansAndWatermarksGoOnOnceDisksAreCalledTheLatest(t *testing.T) {
 		if advice := fmt.Sprint(east.status().Problems); !strings.Contains(advice, "region resume east --latest-disks") {
 			r.fail(fmt.Errorf("status says %s", advice))
 		}
-		east.insist(&shardpb.Order{What: resumeOrder.What, LatestDisks: true}, func() {})
+		east.insist(latestDisksOrder, func() {})
 		sink.follow(east, 3*time.Second)
 		if !slices.ContainsFunc(sink.records, func(got history.Record) bool { return sameQuote(&got.Quote, &given.Quote) }) {
 			r.fail(fmt.Errorf("no scan has given %+v", given))

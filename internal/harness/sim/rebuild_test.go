@@ -12,10 +12,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
-	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
-	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
 // abandonBehind has a region go on from the one log replica that missed the last while.
@@ -200,58 +198,6 @@ func TestPricesThatTheTwinHoldsComeBackAfterAnOverride(t *testing.T) {
 			}
 			return nil
 		})
-	})
-}
-
-// One replica is down for 40 s, and returns with a clock that is 20 s behind. The other two are lost in a cut, and the
-// operator goes on from that one. No event had been sent, so the order loses none, and what is acknowledged next is owed.
-func TestEventsAcknowledgedAfterAnOverrideInACutAreKept(t *testing.T) {
-	scenario(t, 3, func(s *shape) {
-		tameClocks(s)
-		s.weather, s.sendEvery, s.cluster.MaxAge, s.cluster.MaxAhead = world.Weather{}, 24*time.Hour, time.Hour, time.Minute
-	}, func(r *run, east, _ *region) {
-		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
-		survivor, lost := east.nodes[0], east.nodes[1:]
-		east.outages++ // so that the log stays where it is
-		survivor.Kill()
-		r.pass(40 * time.Second)
-		heal := cutRegions(east, 0)
-		east.forfeit()
-		for _, n := range lost {
-			n.restore(diskCopy{view: n.view})
-			n.givenUp = true
-		}
-		survivor.ClockError -= 20 * time.Second
-		survivor.start()
-		r.await(east.leaderless)
-		r.pass(2 * time.Second)
-		crowd := make([]event.Event, 100)
-		for i := range crowd {
-			crowd[i] = event.Event{Time: r.Now(), Cell: cell, Kind: event.TripCompleted}
-		}
-		acknowledged := 0
-		survivor.Post(survivor.addr(actor.Log, 0), &shard.Append{Spans: []event.Span{event.NewSpan("crowd", 0, crowd)}, Done: func(ack shard.Ack, err error) {
-			if err == nil {
-				acknowledged = ack.Accepted
-			}
-		}})
-		r.pass(2 * time.Second)
-		survivor.ClockError += 20 * time.Second
-		for _, n := range lost {
-			n.givenUp = false
-			n.start()
-		}
-		east.outages--
-		r.pass(10 * time.Second)
-		heal()
-		r.pass(time.Minute) // the operator rebuilds the region if status asks
-		r.settle()
-		for _, n := range r.nodes() {
-			var got replica.Reading
-			if n.State.Read(cell, r.Now().Second(), &got) == nil && got.Shards.Totals().ByKind[event.TripCompleted] < uint64(acknowledged) {
-				r.fail(fmt.Errorf("%d events were acknowledged, and after %d rebuilds %s has %v", acknowledged, r.Reached["region started over"], n.Name, got.Shards.Totals()))
-			}
-		}
 	})
 }
 

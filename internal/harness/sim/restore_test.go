@@ -164,7 +164,7 @@ func TestARegionThatItsTwinRefusesAcknowledgesNoCap(t *testing.T) {
 	})
 }
 
-// In a cut they can't know that they are refused.
+// In a cut they can't know that they are refused, and an operator resumes them.
 func TestWhatDisksFromBeforeARebuildAcknowledgedIsKept(t *testing.T) {
 	scenario(t, 3, calmRegions(3, 1), func(r *run, east, west *region) {
 		putBack := west.copyDisks()
@@ -180,6 +180,8 @@ func TestWhatDisksFromBeforeARebuildAcknowledgedIsKept(t *testing.T) {
 		heal := cutRegions(east, 0)
 		putBack()
 		r.pass(15 * time.Second)
+		west.expectDormant(apiv1.DormantTwin)
+		west.resume(resumeOrder)
 		set := &registerpb.Request_SetCap{SetCap: &apiv1.SetCapRequest{Id: "00000000000000ff", Max: 1}}
 		acknowledged := false
 		west.order(&shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: set}}}, func(err error) { acknowledged = err == nil })
@@ -292,7 +294,7 @@ func TestALaterDiskSpoilsNoCheckpointWhileTheLogWaits(t *testing.T) {
 		r.await(east.leaderless)
 		r.pass(500 * ms)
 		for _, n := range east.nodes {
-			n.Kill()
+			n.Reboot()
 		}
 		sound := stray.copyDisk()
 		east.bad = stray
@@ -318,7 +320,7 @@ func TestTwoNodesThatReturnFromAPowerCutServeReads(t *testing.T) {
 	scenario(t, 6, calmRegions(3, 1), func(r *run, east, _ *region) {
 		r.pass(15 * time.Second)
 		for _, n := range east.nodes {
-			n.Kill()
+			n.Reboot()
 		}
 		late := world.Pick(r.World, east.nodes...)
 		defer late.start()
@@ -349,7 +351,7 @@ func powerCutAfterACheckpoint(after time.Duration) func(r *run, east, _ *region)
 		}
 		r.pass(after)
 		for _, n := range east.nodes {
-			if n.Kill(); n != late {
+			if n.Reboot(); n != late {
 				n.start()
 			}
 		}
@@ -391,7 +393,7 @@ func (g *region) restoreAllButOne(backupAge time.Duration) {
 	later := g.restoreAfter(backupAge)
 	r.pass(time.Second + r.shape.weather.StraggleFor + 10*ms)
 	for _, n := range g.nodes {
-		n.Kill()
+		n.Reboot()
 	}
 	sound := stray.copyDisk()
 	g.bad = stray
@@ -458,7 +460,7 @@ func TestALogThatIsAheadAloneGoesOnIfItsRangesCan(t *testing.T) {
 		east.bad = old
 		old.restore(before)
 		for _, n := range east.nodes {
-			n.Kill()
+			n.Reboot()
 			n.start()
 		}
 		if r.pass(10 * time.Second); !east.led() {

@@ -124,6 +124,14 @@ func (s *shape) addHistories() {
 	}
 }
 
+// addLives ends the lives of logs, in two ways for each seed.
+func (s *shape) addLives() {
+	draw := int(s.stormFor / ms / 24)
+	for range 1 + len(s.faults)/8 {
+		s.faults = append(s.faults, lifeFaults[draw%len(lifeFaults)], lifeFaults[draw/len(lifeFaults)%len(lifeFaults)])
+	}
+}
+
 // addForeignDisks has nodes start on the disks of another cluster.
 func (s *shape) addForeignDisks() {
 	for range 1 + len(s.faults)/4 {

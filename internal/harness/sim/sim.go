@@ -76,6 +76,9 @@ func Run(seed uint64, transcript io.Writer) Result {
 		if seed%5 == 4 {
 			s.addPauses()
 		}
+		if seed%5 < 2 {
+			s.addLives()
+		}
 		s.adrift = seed%2 == 1
 	}, (*run).rage)
 }

@@ -5,8 +5,10 @@ package audit
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -45,6 +47,8 @@ type Send struct {
 	refused bool
 	commit  event.Millis  // zero unless acknowledged
 	voidAt  time.Duration // when the region that acknowledged it was lost, before its twin had it
+	// unnoticed says that no log can know of that loss. Otherwise a read that lacks the facts must declare a gap.
+	unnoticed bool
 }
 
 // Read is one answer.
@@ -103,6 +107,13 @@ func (l *Ledger) LoseAfter(r event.Region, kept event.Millis, at time.Duration) 
 	})
 }
 
+// PutBack is LoseRegion for one whose disks are all replaced by old copies. Unless the twin
+// has heard of something later, that looks like a power cut, so no gap need be declared.
+func (l *Ledger) PutBack(r event.Region, at time.Duration) {
+	l.LoseRegion(r, at)
+	l.eachSend(func(s *Send) { s.unnoticed = s.unnoticed || s.region == r && s.voidAt == at })
+}
+
 // BackUp notes what a backup of a region is bound to hold, if taken now. The function that
 // it returns releases both regions from every other acknowledgement, as that backup is restored.
 func (l *Ledger) BackUp(r event.Region) (restore func(at time.Duration)) {
@@ -120,6 +131,7 @@ func (l *Ledger) BackUp(r event.Region) (restore func(at time.Duration)) {
 // LoseFutureWatermarks releases a lost region's next life from the watermarks that
 // wrong clocks had carried beyond now, the true time. If the twin never heard of
 // one, only the time of day keeps that life from committing behind it.
+// Readers are told to discard such a watermark, and Check wants that: see renamed.
 func (l *Ledger) LoseFutureWatermarks(r event.Region, at time.Duration, now event.Millis) {
 	const clocksWithin = 250
 	for i := range l.reads {
@@ -161,6 +173,9 @@ func (l *Ledger) Saw(r Read) {
 func (l *Ledger) Check() (reads, exact int, err error) {
 	for i := range l.reads {
 		r := &l.reads[i]
+		if !l.renamed(r) {
+			return len(l.reads), exact, fmt.Errorf("same life: at %.4f s, %s gave watermarks %v under a name that the next life uses too", r.At.Seconds(), r.Node, r.Watermarks)
+		}
 		least, most := l.bounds(r)
 		if least.totals == most.totals {
 			exact++
@@ -173,6 +188,13 @@ func (l *Ledger) Check() (reads, exact int, err error) {
 	return len(l.reads), exact, nil
 }
 
+// renamed is false if r's watermark was forgotten, and its region then answered under the same life.
+func (l *Ledger) renamed(r *Read) bool {
+	return r.forgotten == nil || !slices.ContainsFunc(l.reads, func(later Read) bool {
+		return later.Region == r.Region && later.At > r.forgotten.at && later.Lives[r.Region] == r.Lives[r.Region]
+	})
+}
+
 // bounds recounts the facts that r must hold, and those that it may.
 func (l *Ledger) bounds(r *Read) (least, most *recount) {
 	least, most = &recount{end: r.End}, &recount{end: r.End}
@@ -181,7 +203,7 @@ func (l *Ledger) bounds(r *Read) (least, most *recount) {
 		var offered [2]bool
 		for _, s := range f.sends {
 			offered[s.region] = offered[s.region] || s.at <= r.At && !s.refused
-			owed = owed || s.commit != 0 && s.commit <= r.Watermarks[s.region] && r.At < s.voidAt && !r.unknownTo(s)
+			owed = owed || s.commit != 0 && s.commit <= r.Watermarks[s.region] && !r.excuses(s) && !r.unknownTo(s)
 		}
 		both := offered[event.East] && offered[event.West]
 		if owed {
@@ -192,6 +214,13 @@ func (l *Ledger) bounds(r *Read) (least, most *recount) {
 		}
 	}
 	return least, most
+}
+
+// excuses reports whether s had been given up by the time of r, and r says so.
+func (r *Read) excuses(s *Send) bool {
+	return r.At >= s.voidAt && (s.unnoticed || slices.ContainsFunc(r.Gaps, func(gap *apiv1.Gap) bool {
+		return gap.Region == s.region.String() && gap.AfterMs < int64(s.commit) && int64(s.commit) <= gap.ThroughMs
+	}))
 }
 
 // unknownTo reports whether s went to a later life of r's region, which could not know of r's watermark.

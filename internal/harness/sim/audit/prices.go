@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
@@ -77,10 +78,15 @@ func NewPrices(step rule.Tenths) *Prices {
 		values: map[cellVersion]rule.Tenths{}, chains: map[chainID]*chain{}}
 }
 
-// Restored returns the judge of a cluster that has been put back on a backup, and whose readers have begun anew.
-// Epochs may go back, but are still never shared.
-func (p *Prices) Restored() *Prices {
+// Restored returns the judge of a cluster that has been put back on a backup, so that prices go on from old ones.
+// Only the clock knows how old the backup is, so an epoch may go back if its zone's term was ahead of the clock's.
+func (p *Prices) Restored(clock zone.Term) *Prices {
 	next := NewPrices(p.step)
+	for cell, last := range p.last {
+		if zone.Term(last.Epoch>>32) <= clock {
+			next.last[cell] = last
+		}
+	}
 	next.Unordered, next.overrides, next.moves, next.homings = p.Unordered, p.overrides, p.moves, p.homings
 	next.owners, next.values, next.takeovers = p.owners, p.values, p.takeovers
 	return next
