@@ -51,7 +51,7 @@ var recoveryHoldsAtDepth = []recovery.Bounds{
 	{Logs: 2, Witness: true, Commits: 1, Copies: 1, Stops: 1},
 }
 
-// recoveryFlaws has each safeguard or assumption that can be taken out, under a search that holds with it.
+// recoveryFlaws has each safeguard or assumption that can be taken out, under bounds that reach the fault.
 var recoveryFlaws = map[recovery.Bounds]string{
 	twoEvents: `ANY_DISK OLD_MARK LONG_FREEZE ONE_VOTER ANY_LIFE_MARK NO_DORMANCY ANY_POSITION OWN_TIME RANGE_READS_ON
 		NO_PASS_OVER RESUME_VOUCHES RESUME_MINORITY FALSE_LATEST SLOW_RESUME`,
@@ -66,6 +66,8 @@ var recoveryFlaws = map[recovery.Bounds]string{
 	threeStops:     `SLOW_CLOCK`,
 
 	{Logs: 1, Copies: 1, Stops: 3}:               `STALE_REQUEST`,
+	{Logs: 1, Copies: 2, Stops: 2, Moves: 1}:     `BOTH_GO_BACK`,
+	{Logs: 1, Witness: true, Stops: 1, Moves: 4}: `EARLY_HANDOVER`,
 	{Logs: 1, Stops: 2, Moves: 3}:                `REPEAT_RAISES`,
 	{Logs: 1, Witness: true, Stops: 1, Moves: 3}: `EQUAL_STRIDES`,
 }

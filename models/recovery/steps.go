@@ -243,7 +243,7 @@ func (s *search) admissionSteps(c scene, step stepper) {
 		}
 		return
 	}
-	if c.us.standing == admitted || replaced && s.flaw != "REPLACED_ADMITS" || !replaced && !s.rivalIsOut(c.reverse()) {
+	if c.us.standing == admitted || replaced || !s.rivalIsOut(c.reverse()) {
 		return
 	}
 	if c.us.progress == unasked {
@@ -398,6 +398,7 @@ func (s *search) linkSteps(c scene, step stepper) {
 		return
 	}
 	step("hears its twin", func(c scene) {
+		c.rival.request = request{} // empty entries move the twin's position, which a request names
 		c.us.merge(c.twin.table)
 		c.us.muted = false
 		c.us.supported = !c.us.exempt
