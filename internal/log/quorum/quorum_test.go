@@ -46,11 +46,17 @@ func (d *diary) Failed(error)   {}
 
 func (d *diary) MustCross([]byte) bool       { return true }
 func (d *diary) Crossed(uint64) bool         { return !d.holdsOn }
-func (d *diary) Admitted() bool              { return d.Life().Cause == quorumpb.Cause_CAUSE_OVERRIDDEN }
 func (d *diary) StrandsReaders() bool        { return d.strands }
 func (d *diary) TwinRebuiltAt() int64        { return 0 }
 func (d *diary) RebuiltAt() int64            { return 0 }
 func (d *diary) Standing() quorumpb.Standing { return quorumpb.Standing_STANDING_PAIRED }
+
+func (d *diary) Verdict() quorumpb.Verdict {
+	if d.Life().Cause == quorumpb.Cause_CAUSE_OVERRIDDEN {
+		return quorumpb.Verdict_VERDICT_ADMITTED
+	}
+	return quorumpb.Verdict_VERDICT_NONE
+}
 
 func (d *diary) Restore([]byte) error {
 	d.entries = nil

@@ -18,7 +18,7 @@ import (
 // chosen, by an override or a rebuild. Until then the two are deaf to each other, as in a partition,
 // and status names both. A log that has acknowledged nothing gives way to any that is in force and has.
 // If both sides of an override have been elected since, a replica gives way only once the twin has all that its log acknowledged.
-// A log that is running, and the override itself, also wait until the twin has admitted the other side. See models/lineage.pml.
+// A log that is running, and the override itself, also wait for the twin's verdict. See models/lineage.pml.
 
 // rival is the last that a replica of another lineage said.
 type rival struct {
@@ -27,7 +27,7 @@ type rival struct {
 	standing quorumpb.Standing
 	heard    time.Duration
 	said     *quorumpb.Ancestry // nil if it didn't
-	admitted bool               // it leads, and see Machine.Admitted
+	verdict  quorumpb.Verdict
 }
 
 // chosenOver reports whether an operator has put the rival's log in the place of one of that lineage.
@@ -52,7 +52,7 @@ func (g *Group) standing() quorumpb.Standing {
 func (g *Group) sameLineage(from string, e *quorumpb.Envelope) bool {
 	in := e.Lineage
 	theirs := rival{wal.Lineage{Term: in.GetTerm(), Parent: in.GetParent(), Overrides: in.GetOverrides(),
-		Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}, e.Leads, e.Standing, g.env.Uptime(), e.Ancestry, e.Admitted}
+		Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}, e.Leads, e.Standing, g.env.Uptime(), e.Ancestry, e.Verdict}
 	if theirs.Term != g.log.State().Lineage.Term && theirs.Term <= maxTerm {
 		g.rivals[from] = theirs
 		g.meet(from, theirs)
@@ -130,16 +130,25 @@ func (g *Group) outlivedBy(earlier rival) bool {
 	return ours.Overrides > earlier.Overrides && ours.Parent == earlier.Term && earlier.leads/eraTerms > ours.Fork.Term/eraTerms
 }
 
-// displacedBy reports whether the twin has chosen a rival's log over this one.
+// displacedBy reports whether the twin's verdicts let this replica give way to a leader on the other side of an override.
+// If both sides run and are refused, the override prevails, so that the region has one log to rebuild.
 func (g *Group) displacedBy(theirs rival) bool {
-	return theirs.admitted && !(g.running() && g.machine.Admitted())
+	switch ours := g.machine.Verdict(); {
+	case theirs.verdict == quorumpb.Verdict_VERDICT_NONE:
+		return false
+	case theirs.verdict == quorumpb.Verdict_VERDICT_ADMITTED:
+		return !g.running() || ours != theirs.verdict
+	case g.running():
+		return ours == theirs.verdict && theirs.Term > g.Lineage()
+	}
+	return theirs.said.GetReceiverVotes() // so this node has been on another disk since, and its own log can't be running
 }
 
 // dispensable reports whether the twin has all that this log may have acknowledged after an index. That
 // takes in the entries that are not applied, since the disk is the last to hear of a commit.
 // A twin that has since been rebuilt from the rival's log may have lost what it confirmed.
 func (g *Group) dispensable(theirs rival, after uint64) bool {
-	if theirs.said.GetTwinRebuiltAt() > g.machine.TwinRebuiltAt() || g.log.Damaged() || !g.machine.Crossed(after) {
+	if theirs.said == nil || theirs.said.TwinRebuiltAt > g.machine.TwinRebuiltAt() || g.log.Damaged() || !g.machine.Crossed(after) {
 		return false
 	}
 	for index := max(g.applied, after) + 1; index <= g.log.Last().Index; index++ {

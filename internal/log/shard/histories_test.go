@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
@@ -124,14 +125,15 @@ func TestAbandonedNodesThatReturnToNoLeaderWaitForAnOperator(t *testing.T) {
 	for _, emptied := range []bool{true, false} {
 		w := newTwins(t, 1)
 		a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+		w.cut = true
+		w.send(east, []event.Span{span("s", 0, 10)})
 		w.Run(time.Second)
 		w.kill(c)
 		w.Run(2 * time.Second)
 		w.kill(a)
 		w.kill(b)
-		w.cut = true
 		w.goOnAlone(c)
-		w.send(east, []event.Span{span("s", 0, 10)})
+		w.wantDormant(east, apiv1.DormantSettling)
 		w.kill(c)
 		w.startAll(east)
 		w.Run(10 * time.Second)
@@ -325,6 +327,32 @@ func TestAnOldDiskFromAnOverrideKeepsWhatNeverCrossed(t *testing.T) {
 	}
 }
 
+func TestAnOldDiskFromAnOverrideRejoinsIfItAcknowledgedNothing(t *testing.T) {
+	w := newTwins(t, 1)
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	w.cut = true
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.Run(time.Second)
+	for _, n := range w.nodes[east] {
+		w.kill(n)
+	}
+	w.goOnAlone(c)
+	w.commitStep("")
+	w.wantDormant(east, apiv1.DormantVoters)
+	old := w.swap(c, vfs.NewMem())
+	w.start(a)
+	w.start(b)
+	w.cut = false
+	w.admitted(east)
+	w.swap(c, old)
+	if w.awaitVote(c); len(c.astrayFiles()) == 0 {
+		t.Error("its log was not set aside")
+	}
+	w.settle()
+	w.wantEachOnce(10)
+}
+
+// The earlier log lacks those events, so it is refused. Its rebuild needs that node's vote.
 func TestAnOldDiskFromAnOverrideRejoinsIfAllThatItTookHasCrossed(t *testing.T) {
 	w := newTwins(t, 1)
 	_, c := w.returnFromAnOverride(func() {
@@ -334,11 +362,12 @@ func TestAnOldDiskFromAnOverrideRejoinsIfAllThatItTookHasCrossed(t *testing.T) {
 		w.commitStep("")
 		w.Run(time.Second)
 	})
+	w.cut = false
+	w.wantDormant(east, apiv1.DormantRefused)
 	if w.awaitVote(c); len(c.astrayFiles()) == 0 {
 		t.Error("its log was not set aside")
 	}
-	w.cut = false
-	w.wantInWest(10)
+	w.wantSalvaged(west, 10)
 }
 
 // The twin confirmed the events, lost them with its disks, and is refilled from the log that never had them.
@@ -357,13 +386,17 @@ func TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed(t *testing.T) 
 	w.wantLaterHistory(a, "c")
 }
 
-// The runbook's way to keep the events of both sides.
-func TestAnOldDiskFromAnOverrideInheritsTheLogOnASecondAbandon(t *testing.T) {
+// The runbook's way to keep the events of both sides: each hands them to the twin in turn.
+func TestAnOldDiskFromAnOverrideHandsOverItsEventsOnASecondAbandon(t *testing.T) {
 	w := newTwins(t, 1)
 	w.cut = true
 	a, c := w.returnFromAnOverride(func() { w.send(east, []event.Span{span("s", 0, 10)}) })
 	b := w.nodes[east][1]
+	w.wantDormant(east, apiv1.DormantTwin)
+	w.resume(east)
 	w.send(east, []event.Span{span("s", 10, 20)})
+	w.cut = false
+	w.Run(5 * time.Second)
 	w.kill(a)
 	w.kill(b)
 	w.kill(c)
@@ -372,9 +405,7 @@ func TestAnOldDiskFromAnOverrideInheritsTheLogOnASecondAbandon(t *testing.T) {
 	w.start(b)
 	w.awaitVote(a)
 	w.awaitVote(b)
-	w.cut = false
-	w.settle()
-	w.wantEachOnce(20)
+	w.wantSalvaged(west, 20)
 }
 
 // commitStep puts a step in the east's log, past the fence.
@@ -387,15 +418,32 @@ func (w *twins) commitStep(body string) {
 	w.await("the step", time.Second, func() bool { return int64(l.ledger.closed) >= p.Closed })
 }
 
-// returnFromAnOverride has c go on alone, and the east then do without that disk, which comes back.
-func (w *twins) returnFromAnOverride(alone func(), meanwhile ...func()) (a, c *testNode) {
-	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+// goOnWithAnEmptyDisk has c go on alone, and be admitted once b has joined it on a new disk. The result gives b its own disk back.
+func (w *twins) goOnWithAnEmptyDisk() (undo func()) {
+	b, c := w.nodes[east][1], w.nodes[east][2]
 	w.Run(time.Second)
 	for _, n := range w.nodes[east] {
 		w.kill(n)
 	}
 	w.goOnAlone(c)
+	w.wantDormant(east, apiv1.DormantSettling)
+	own := w.swap(b, vfs.NewMem())
+	cut := w.cut
+	w.cut = false
+	w.admitted(east)
+	w.cut = cut
+	return func() {
+		w.kill(b)
+		b.disk = own
+	}
+}
+
+// returnFromAnOverride has c go on without the others' disks, and the east then do without that of c, which comes back.
+func (w *twins) returnFromAnOverride(alone func(), meanwhile ...func()) (a, c *testNode) {
+	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+	undo := w.goOnWithAnEmptyDisk()
 	alone()
+	undo()
 	old := w.swap(c, vfs.NewMem())
 	w.start(a)
 	w.start(b)
@@ -412,15 +460,12 @@ func (w *twins) returnFromAnOverride(alone func(), meanwhile ...func()) (a, c *t
 func TestStatusNamesAnOverrideThatIsLeftOver(t *testing.T) {
 	w := newTwins(t, 1)
 	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
-	w.Run(time.Second)
-	for _, n := range w.nodes[east] {
-		w.kill(n)
-	}
 	w.cut = true
-	w.goOnAlone(c)
+	undo := w.goOnWithAnEmptyDisk()
 	acked := span("s", 0, 10)
 	w.send(east, []event.Span{acked})
 	w.Run(time.Second)
+	undo()
 	old := w.swap(c, vfs.NewMem())
 	w.start(a)
 	w.start(b)

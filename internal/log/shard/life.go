@@ -5,6 +5,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -35,7 +36,18 @@ func (l *leader) stranded() bool {
 	return l.life.State().Refusal.GetLacksTrimmed()
 }
 
-// Admitted implements quorum.Machine.
+// Verdict implements quorum.Machine.
+func (s *Shard) Verdict() quorumpb.Verdict {
+	switch {
+	case s.Admitted():
+		return quorumpb.Verdict_VERDICT_ADMITTED
+	case s.ledger.recovery.GetStage() == recovery.Refused:
+		return quorumpb.Verdict_VERDICT_REFUSED
+	}
+	return quorumpb.Verdict_VERDICT_NONE
+}
+
+// Admitted reports whether the twin has admitted the log's present life, by the entries applied.
 func (s *Shard) Admitted() bool {
 	return s.ledger.recovery.GetStage() == recovery.Admitted && s.ledger.recovery.Life == s.group.Life().ID
 }

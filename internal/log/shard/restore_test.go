@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
@@ -76,7 +77,9 @@ func TestADiskFromBeforeARestoreIsNotTakenForTheLog(t *testing.T) {
 			}
 			w.wipe(west)
 			later := w.restartEast(backup)
-			if !c.early {
+			if w.wantDormant(east, apiv1.DormantTwin); c.early {
+				w.resume(east)
+			} else {
 				w.refill(west)
 			}
 			w.send(east, []event.Span{span("s", 0, 10)})
@@ -117,14 +120,17 @@ func TestATermDoesNotRecurAfterARestoreThoughClocksWereOnceAhead(t *testing.T) {
 func TestRealDisksThatReturnOneAtATimeAfterAMistakenRestoreLoseNothing(t *testing.T) {
 	t.Parallel()
 	w := newTwins(t, 1, quickTrims)
-	backup := w.restartEast(nil)
+	var backup []vfs.FS
+	for _, n := range w.nodes[east] { // with no restart, whose life would show the twin that the backup is old
+		backup = append(backup, w.copyOf(n.disk))
+	}
 	w.Run(5 * time.Second)
 	w.cut = true
 	w.send(east, []event.Span{span("s", 0, 10)})
 	w.Run(time.Second)
 	real := w.restartEast(backup)
 	w.cut = false
-	w.Run(10 * time.Second)
+	w.admitted(east)
 	w.trimEast() // so that a snapshot would replace them
 	for i, n := range w.nodes[east] {
 		w.swap(n, real[i])
@@ -132,7 +138,8 @@ func TestRealDisksThatReturnOneAtATimeAfterAMistakenRestoreLoseNothing(t *testin
 			w.wantLaterHistory(n, "b", "c")
 		}
 	}
-	w.wantInWest(10)
+	w.wantDormant(east, apiv1.DormantRefused)
+	w.wantSalvaged(west, 10)
 }
 
 // The disks are left as a power cut before the ack would have left them.

@@ -77,6 +77,56 @@ func (Standing) EnumDescriptor() ([]byte, []int) {
 	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{0}
 }
 
+// What the twin has made of a life, in rising order.
+type Verdict int32
+
+const (
+	Verdict_VERDICT_NONE     Verdict = 0
+	Verdict_VERDICT_REFUSED  Verdict = 1
+	Verdict_VERDICT_ADMITTED Verdict = 2
+)
+
+// Enum value maps for Verdict.
+var (
+	Verdict_name = map[int32]string{
+		0: "VERDICT_NONE",
+		1: "VERDICT_REFUSED",
+		2: "VERDICT_ADMITTED",
+	}
+	Verdict_value = map[string]int32{
+		"VERDICT_NONE":     0,
+		"VERDICT_REFUSED":  1,
+		"VERDICT_ADMITTED": 2,
+	}
+)
+
+func (x Verdict) Enum() *Verdict {
+	p := new(Verdict)
+	*p = x
+	return p
+}
+
+func (x Verdict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Verdict) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinsurge_quorum_quorum_proto_enumTypes[1].Descriptor()
+}
+
+func (Verdict) Type() protoreflect.EnumType {
+	return &file_twinsurge_quorum_quorum_proto_enumTypes[1]
+}
+
+func (x Verdict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Verdict.Descriptor instead.
+func (Verdict) EnumDescriptor() ([]byte, []int) {
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{1}
+}
+
 // Why a life began.
 type Cause int32
 
@@ -121,11 +171,11 @@ func (x Cause) String() string {
 }
 
 func (Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_twinsurge_quorum_quorum_proto_enumTypes[1].Descriptor()
+	return file_twinsurge_quorum_quorum_proto_enumTypes[2].Descriptor()
 }
 
 func (Cause) Type() protoreflect.EnumType {
-	return &file_twinsurge_quorum_quorum_proto_enumTypes[1]
+	return &file_twinsurge_quorum_quorum_proto_enumTypes[2]
 }
 
 func (x Cause) Number() protoreflect.EnumNumber {
@@ -134,7 +184,7 @@ func (x Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Cause.Descriptor instead.
 func (Cause) EnumDescriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{1}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{2}
 }
 
 // Envelope is every message between the replicas of one log.
@@ -151,8 +201,8 @@ type Envelope struct {
 	Standing Standing `protobuf:"varint,11,opt,name=standing,proto3,enum=twinsurge.quorum.Standing" json:"standing,omitempty"`
 	// The term that it leads, if any.
 	Leads uint64 `protobuf:"varint,10,opt,name=leads,proto3" json:"leads,omitempty"`
-	// It leads a life that the twin has admitted.
-	Admitted bool `protobuf:"varint,15,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	// Of the life that it leads, if any.
+	Verdict Verdict `protobuf:"varint,15,opt,name=verdict,proto3,enum=twinsurge.quorum.Verdict" json:"verdict,omitempty"`
 	// With any body but Raft's and a roll call, which pass only between members. An older program neither sends nor heeds it.
 	Ancestry *Ancestry `protobuf:"bytes,30,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -247,11 +297,11 @@ func (x *Envelope) GetLeads() uint64 {
 	return 0
 }
 
-func (x *Envelope) GetAdmitted() bool {
+func (x *Envelope) GetVerdict() Verdict {
 	if x != nil {
-		return x.Admitted
+		return x.Verdict
 	}
-	return false
+	return Verdict_VERDICT_NONE
 }
 
 func (x *Envelope) GetAncestry() *Ancestry {
@@ -518,6 +568,8 @@ type Ancestry struct {
 	RebuiltAt int64 `protobuf:"varint,3,opt,name=rebuilt_at,json=rebuiltAt,proto3" json:"rebuilt_at,omitempty"`
 	// See Machine.TwinRebuiltAt.
 	TwinRebuiltAt int64 `protobuf:"varint,4,opt,name=twin_rebuilt_at,json=twinRebuiltAt,proto3" json:"twin_rebuilt_at,omitempty"`
+	// The receiver's node has a vote in the sender's roster.
+	ReceiverVotes bool `protobuf:"varint,5,opt,name=receiver_votes,json=receiverVotes,proto3" json:"receiver_votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +630,13 @@ func (x *Ancestry) GetTwinRebuiltAt() int64 {
 		return x.TwinRebuiltAt
 	}
 	return 0
+}
+
+func (x *Ancestry) GetReceiverVotes() bool {
+	if x != nil {
+		return x.ReceiverVotes
+	}
+	return false
 }
 
 type TermStart struct {
@@ -1152,7 +1211,7 @@ var File_twinsurge_quorum_quorum_proto protoreflect.FileDescriptor
 
 const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\x84\x05\n" +
+	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\x9d\x05\n" +
 	"\bEnvelope\x123\n" +
 	"\alineage\x18\x01 \x01(\v2\x19.twinsurge.quorum.LineageR\alineage\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
@@ -1161,8 +1220,8 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tuptime_ms\x18\t \x01(\x03R\buptimeMs\x126\n" +
 	"\bstanding\x18\v \x01(\x0e2\x1a.twinsurge.quorum.StandingR\bstanding\x12\x14\n" +
 	"\x05leads\x18\n" +
-	" \x01(\x04R\x05leads\x12\x1a\n" +
-	"\badmitted\x18\x0f \x01(\bR\badmitted\x126\n" +
+	" \x01(\x04R\x05leads\x123\n" +
+	"\averdict\x18\x0f \x01(\x0e2\x19.twinsurge.quorum.VerdictR\averdict\x126\n" +
 	"\bancestry\x18\x1e \x01(\v2\x1a.twinsurge.quorum.AncestryR\bancestry\x12\x14\n" +
 	"\x04raft\x18\x04 \x01(\fH\x00R\x04raft\x12/\n" +
 	"\x05hello\x18\x05 \x01(\v2\x17.twinsurge.quorum.HelloH\x00R\x05hello\x12;\n" +
@@ -1182,13 +1241,14 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tfork_term\x18\x03 \x01(\x04R\bforkTerm\x12\x1d\n" +
 	"\n" +
 	"fork_index\x18\x04 \x01(\x04R\tforkIndex\x12\x16\n" +
-	"\x06parent\x18\x05 \x01(\x04R\x06parent\"\xa6\x01\n" +
+	"\x06parent\x18\x05 \x01(\x04R\x06parent\"\xc7\x01\n" +
 	"\bAncestry\x123\n" +
 	"\x06starts\x18\x01 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1d\n" +
 	"\n" +
 	"rebuilt_at\x18\x03 \x01(\x03R\trebuiltAt\x12&\n" +
-	"\x0ftwin_rebuilt_at\x18\x04 \x01(\x03R\rtwinRebuiltAtJ\x04\b\x05\x10\x06\"5\n" +
+	"\x0ftwin_rebuilt_at\x18\x04 \x01(\x03R\rtwinRebuiltAt\x12%\n" +
+	"\x0ereceiver_votes\x18\x05 \x01(\bR\rreceiverVotes\"5\n" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x17\n" +
@@ -1241,7 +1301,11 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\rSTANDING_NONE\x10\x00\x12\x14\n" +
 	"\x10STANDING_FOUNDED\x10\x01\x12\x13\n" +
 	"\x0fSTANDING_PAIRED\x10\x02\x12\x14\n" +
-	"\x10STANDING_REBUILT\x10\x03*n\n" +
+	"\x10STANDING_REBUILT\x10\x03*F\n" +
+	"\aVerdict\x12\x10\n" +
+	"\fVERDICT_NONE\x10\x00\x12\x13\n" +
+	"\x0fVERDICT_REFUSED\x10\x01\x12\x14\n" +
+	"\x10VERDICT_ADMITTED\x10\x02*n\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_FOUNDED\x10\x01\x12\x14\n" +
@@ -1261,44 +1325,46 @@ func file_twinsurge_quorum_quorum_proto_rawDescGZIP() []byte {
 	return file_twinsurge_quorum_quorum_proto_rawDescData
 }
 
-var file_twinsurge_quorum_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_twinsurge_quorum_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_twinsurge_quorum_quorum_proto_goTypes = []any{
 	(Standing)(0),     // 0: twinsurge.quorum.Standing
-	(Cause)(0),        // 1: twinsurge.quorum.Cause
-	(*Envelope)(nil),  // 2: twinsurge.quorum.Envelope
-	(*RollCall)(nil),  // 3: twinsurge.quorum.RollCall
-	(*Lineage)(nil),   // 4: twinsurge.quorum.Lineage
-	(*Ancestry)(nil),  // 5: twinsurge.quorum.Ancestry
-	(*TermStart)(nil), // 6: twinsurge.quorum.TermStart
-	(*Hello)(nil),     // 7: twinsurge.quorum.Hello
-	(*Dismissal)(nil), // 8: twinsurge.quorum.Dismissal
-	(*Canvass)(nil),   // 9: twinsurge.quorum.Canvass
-	(*Pledge)(nil),    // 10: twinsurge.quorum.Pledge
-	(*Roster)(nil),    // 11: twinsurge.quorum.Roster
-	(*Life)(nil),      // 12: twinsurge.quorum.Life
-	(*Member)(nil),    // 13: twinsurge.quorum.Member
+	(Verdict)(0),      // 1: twinsurge.quorum.Verdict
+	(Cause)(0),        // 2: twinsurge.quorum.Cause
+	(*Envelope)(nil),  // 3: twinsurge.quorum.Envelope
+	(*RollCall)(nil),  // 4: twinsurge.quorum.RollCall
+	(*Lineage)(nil),   // 5: twinsurge.quorum.Lineage
+	(*Ancestry)(nil),  // 6: twinsurge.quorum.Ancestry
+	(*TermStart)(nil), // 7: twinsurge.quorum.TermStart
+	(*Hello)(nil),     // 8: twinsurge.quorum.Hello
+	(*Dismissal)(nil), // 9: twinsurge.quorum.Dismissal
+	(*Canvass)(nil),   // 10: twinsurge.quorum.Canvass
+	(*Pledge)(nil),    // 11: twinsurge.quorum.Pledge
+	(*Roster)(nil),    // 12: twinsurge.quorum.Roster
+	(*Life)(nil),      // 13: twinsurge.quorum.Life
+	(*Member)(nil),    // 14: twinsurge.quorum.Member
 }
 var file_twinsurge_quorum_quorum_proto_depIdxs = []int32{
-	4,  // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
+	5,  // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
 	0,  // 1: twinsurge.quorum.Envelope.standing:type_name -> twinsurge.quorum.Standing
-	5,  // 2: twinsurge.quorum.Envelope.ancestry:type_name -> twinsurge.quorum.Ancestry
-	7,  // 3: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
-	8,  // 4: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
-	9,  // 5: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
-	10, // 6: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
-	3,  // 7: twinsurge.quorum.Envelope.roll_call:type_name -> twinsurge.quorum.RollCall
-	6,  // 8: twinsurge.quorum.Ancestry.starts:type_name -> twinsurge.quorum.TermStart
-	13, // 9: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
-	6,  // 10: twinsurge.quorum.Roster.starts:type_name -> twinsurge.quorum.TermStart
-	12, // 11: twinsurge.quorum.Roster.life:type_name -> twinsurge.quorum.Life
-	13, // 12: twinsurge.quorum.Roster.prior:type_name -> twinsurge.quorum.Member
-	1,  // 13: twinsurge.quorum.Life.cause:type_name -> twinsurge.quorum.Cause
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1,  // 2: twinsurge.quorum.Envelope.verdict:type_name -> twinsurge.quorum.Verdict
+	6,  // 3: twinsurge.quorum.Envelope.ancestry:type_name -> twinsurge.quorum.Ancestry
+	8,  // 4: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
+	9,  // 5: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
+	10, // 6: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
+	11, // 7: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
+	4,  // 8: twinsurge.quorum.Envelope.roll_call:type_name -> twinsurge.quorum.RollCall
+	7,  // 9: twinsurge.quorum.Ancestry.starts:type_name -> twinsurge.quorum.TermStart
+	14, // 10: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
+	7,  // 11: twinsurge.quorum.Roster.starts:type_name -> twinsurge.quorum.TermStart
+	13, // 12: twinsurge.quorum.Roster.life:type_name -> twinsurge.quorum.Life
+	14, // 13: twinsurge.quorum.Roster.prior:type_name -> twinsurge.quorum.Member
+	2,  // 14: twinsurge.quorum.Life.cause:type_name -> twinsurge.quorum.Cause
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_quorum_quorum_proto_init() }
@@ -1319,7 +1385,7 @@ func file_twinsurge_quorum_quorum_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_quorum_quorum_proto_rawDesc), len(file_twinsurge_quorum_quorum_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
