@@ -13,9 +13,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/quorum"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -38,6 +41,7 @@ type testNode struct {
 	*Shard // nil while it is down
 	addr   actor.Addr
 	disk   vfs.FS
+	mark   [quorum.MarkBytes]byte
 }
 
 func newTwins(t testing.TB, seed uint64, options ...func(*twins)) *twins {
@@ -61,16 +65,23 @@ func newTwins(t testing.TB, seed uint64, options ...func(*twins)) *twins {
 func (w *twins) start(n *testNode) {
 	w.Start(n.addr, func(env actor.Env) actor.Actor {
 		n.Shard = New(env, Config{Cluster: &w.cluster, FS: n.disk, Dir: "/log/0", Wall: env.Now, Memory: func() budget.Memory { return w.memory }, Tuning: w.tuning,
-			Quoteless: func(s *leasepb.Step) bool { return len(s.Body) == 0 }})
+			Mark: n.mark[:], Quoteless: func(s *leasepb.Step) bool { return len(s.Body) == 0 }})
 		return n.Shard
 	})
 	p := &plan.Plan{Shards: slices.Repeat([]plan.Shard{{Nodes: names, Founders: names}}, w.cluster.Shards)}
 	w.Tell(n.addr, &plan.View{Local: p, Twin: p})
 }
 
-func (w *twins) kill(n *testNode) {
+// crash ends a node's process, and leaves it the mark by which it can prove its disk.
+func (w *twins) crash(n *testNode) {
 	w.Kill(n.addr)
 	n.Shard = nil
+}
+
+// kill takes the node's machine down too.
+func (w *twins) kill(n *testNode) {
+	w.crash(n)
+	clear(n.mark[:])
 }
 
 // wipe restarts a region on empty disks.
@@ -89,7 +100,7 @@ func (w *twins) await(what string, limit time.Duration, done func() bool) {
 	}
 }
 
-// leader waits until a region takes events.
+// leader waits until a region's log has a leader, and is neither being founded nor refilled. It may be dormant.
 func (w *twins) leader(region event.Region) (found *leader) {
 	w.t.Helper()
 	w.await(fmt.Sprint("a leader in ", region), time.Minute, func() bool {
@@ -101,6 +112,50 @@ func (w *twins) leader(region event.Region) (found *leader) {
 		return found != nil
 	})
 	return found
+}
+
+// admitted waits until the twin has admitted a region's life.
+func (w *twins) admitted(region event.Region) *leader {
+	w.t.Helper()
+	if !w.RunUntil(time.Minute, func() bool { return w.leader(region).Admitted() && !w.leader(region).dormant() }) {
+		w.t.Fatalf("the %v is not admitted, and waits for %q", region, w.leader(region).Status().Dormant)
+	}
+	return w.leader(region)
+}
+
+// wantDormant waits until a region gives that reason in its status, and then has it refuse an event.
+func (w *twins) wantDormant(region event.Region, reason string) {
+	w.t.Helper()
+	if !w.RunUntil(time.Minute, func() bool { return w.leader(region).Status().GetDormant() == reason }) {
+		w.t.Fatalf("the %v waits for %q, not %q", region, w.leader(region).Status().Dormant, reason)
+	}
+	l, probe, answered := w.leader(region), span("refused", 1000, 1001), false
+	l.Receive(l.env.Self(), &Append{Spans: []event.Span{probe}, Done: func(_ Ack, err error) {
+		if answered = true; refusal.ReasonOf(err) != refusal.Unavailable {
+			w.t.Fatalf("the %v waits for %q, and answers an event with %v", region, reason, err)
+		}
+	}})
+	w.await("the refusal", time.Second, func() bool { return answered })
+}
+
+// resumes orders a region to go on without its twin, for as long as that can take, and reports whether it does.
+func (w *twins) resumes(region event.Region) bool {
+	order := &shardpb.Order{Id: uint64(w.Uptime()), What: &shardpb.Order_ResumePricing{ResumePricing: true}}
+	for end := w.Uptime() + timing.Lapse + timing.Gone; w.Uptime() < end; {
+		w.reportCheckpoints(region)
+		w.Tell(w.leader(region).env.Self(), order)
+		if w.Run(timing.Heartbeat); !w.leader(region).dormant() {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *twins) resume(region event.Region) {
+	w.t.Helper()
+	if !w.resumes(region) {
+		w.t.Fatalf("the %v is not resumed, and waits for %q", region, w.leader(region).Status().Dormant)
+	}
 }
 
 // merged waits until a region has merged all that its twin has committed so far.
