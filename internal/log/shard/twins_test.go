@@ -18,8 +18,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
-	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const east, west = event.East, event.West
@@ -114,30 +114,6 @@ func (w *twins) leader(region event.Region) (found *leader) {
 	return found
 }
 
-// admitted waits until the twin has admitted a region's life.
-func (w *twins) admitted(region event.Region) *leader {
-	w.t.Helper()
-	if !w.RunUntil(time.Minute, func() bool { return w.leader(region).Admitted() && !w.leader(region).dormant() }) {
-		w.t.Fatalf("the %v is not admitted, and waits for %q", region, w.leader(region).Status().Dormant)
-	}
-	return w.leader(region)
-}
-
-// wantDormant waits until a region gives that reason in its status, and then has it refuse an event.
-func (w *twins) wantDormant(region event.Region, reason string) {
-	w.t.Helper()
-	if !w.RunUntil(time.Minute, func() bool { return w.leader(region).Status().GetDormant() == reason }) {
-		w.t.Fatalf("the %v waits for %q, not %q", region, w.leader(region).Status().Dormant, reason)
-	}
-	l, probe, answered := w.leader(region), span("refused", 1000, 1001), false
-	l.Receive(l.env.Self(), &Append{Spans: []event.Span{probe}, Done: func(_ Ack, err error) {
-		if answered = true; refusal.ReasonOf(err) != refusal.Unavailable {
-			w.t.Fatalf("the %v waits for %q, and answers an event with %v", region, reason, err)
-		}
-	}})
-	w.await("the refusal", time.Second, func() bool { return answered })
-}
-
 // resumes orders a region to go on without its twin, for as long as that can take, and reports whether it does.
 func (w *twins) resumes(region event.Region) bool {
 	order := &shardpb.Order{Id: uint64(w.Uptime()), What: &shardpb.Order_ResumePricing{ResumePricing: true}}
@@ -149,13 +125,6 @@ func (w *twins) resumes(region event.Region) bool {
 		}
 	}
 	return false
-}
-
-func (w *twins) resume(region event.Region) {
-	w.t.Helper()
-	if !w.resumes(region) {
-		w.t.Fatalf("the %v is not resumed, and waits for %q", region, w.leader(region).Status().Dormant)
-	}
 }
 
 // merged waits until a region has merged all that its twin has committed so far.
