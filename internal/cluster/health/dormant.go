@@ -45,10 +45,18 @@ func (a *assessment) explainDormancy(shards []*apiv1.ShardStatus) (why, nextStep
 		return "the log has restarted, and waits until no earlier life of it can be running", fmt.Sprintf("wait %v", seconds(leftMs+999))
 	}
 	if slices.ContainsFunc(shards, func(s *apiv1.ShardStatus) bool { return s.Pairing == "twin_lost" }) {
-		return fmt.Sprintf("the log has restarted, and %s has lost the data by which to admit it", twin),
-			fmt.Sprintf("`twinsurge region rebuild %s` opens this region, and refills %[1]s from it", twin)
+		return fmt.Sprintf("the log has restarted, and %s has lost the data by which to admit it", twin), a.adviseSurvivor()
 	}
 	return fmt.Sprintf("the log has restarted, and waits for %s, which alone can tell its disks from an old copy", twin), a.adviseAlone()
+}
+
+// adviseSurvivor offers a rebuild only if every range can follow the logs, as the order is refused otherwise.
+func (a *assessment) adviseSurvivor() string {
+	if slices.ContainsFunc(a.status.Ranges, a.lacksCheckpoint) {
+		return "some range has no checkpoint that the logs go on from; start any node that is down, or, " +
+			"if this is a restore, stop every node and give each its backup from the same moment"
+	}
+	return fmt.Sprintf("`twinsurge region rebuild %s` opens this region, and refills %[1]s from it", a.Region.Twin())
 }
 
 // adviseAlone offers a resume only if every log would obey one.

@@ -219,7 +219,7 @@ func TestAnOverrideInACutCommitsPastEveryWatermark(t *testing.T) {
 // One replica is down for 40 s. The other two are lost in a cut, and the operator goes on from that one, under clocks that
 // are behind the watermarks given out. No event had been sent, so the twin admits the log, and what it acknowledges next is owed.
 func TestEventsAcknowledgedAfterAnOverrideInACutAreKept(t *testing.T) {
-	scenario(t, 2, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery = 24 * time.Hour }, func(r *run, east, _ *region) {
+	scenario(t, 2, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery, s.tuning.TrimSlack = 24*time.Hour, time.Hour }, func(r *run, east, _ *region) {
 		const slowBy = time.Minute
 		survivor, lost := east.nodes[0], east.nodes[1:]
 		survivor.Kill()
@@ -245,8 +245,8 @@ func TestEventsAcknowledgedAfterAnOverrideInACutAreKept(t *testing.T) {
 			r.pass(stride)
 			_ = east.refusesEvents() // the recount holds an acknowledgement against the watermarks
 		}
-		east.moveClocks(slowBy)
-		r.expect(restartWithin, east.refusesEvents)
+		east.moveClocks(slowBy) // so long a step begins another life, which waits again
+		r.expect(timing.Lapse+restartWithin, east.refusesEvents)
 		if r.await(r.unhealthy); east.startedOver {
 			r.fail(errors.New("a log that had lost nothing was rebuilt"))
 		}
@@ -256,21 +256,31 @@ func TestEventsAcknowledgedAfterAnOverrideInACutAreKept(t *testing.T) {
 // LOG-35. The abandoned nodes had dropped the survivor from their log, so they can elect a leader without it.
 func TestAbandonedNodesThatReturnApartAcknowledgeNothing(t *testing.T) {
 	for _, hearTwin := range []bool{false, true} {
-		scenario(t, 1, func(s *shape) { calmRegions(4, 1)(s); s.sendEvery, s.replaceAfter = 24*time.Hour, 5*time.Second }, func(r *run, east, _ *region) {
+		scenario(t, 1, func(s *shape) {
+			calmRegions(7, 1)(s)
+			s.sendEvery = 24 * time.Hour
+			s.replaceAfter = 5 * time.Second
+			s.tuning.TrimSlack = time.Hour
+		}, func(r *run, east, _ *region) {
 			survivor := east.find(east.plan.Shards[0].Nodes[2])
-			abandoned := slices.DeleteFunc(east.present(), func(n *server) bool { return n == survivor })
 			survivor.Kill()
 			r.pass(20 * time.Second)
-			startAbandoned := survivor.goOnAlone()
+			release := survivor.goOnAlone()
 			survivor.start()
-			east.addNode()
-			east.addNode()
+			abandoned := slices.DeleteFunc(east.present(), func(n *server) bool { return !n.givenUp })
+			for _, n := range abandoned {
+				n.gone = true // so the operator removes them
+			}
+			release()
 			r.await(east.refusesEvents)
 			apart := func(m *world.Machine) bool { return slices.Contains(abandoned, east.find(m.Name)) }
 			defer r.Network.Sever(func(from, to *world.Machine) bool {
 				return apart(from) != apart(to) && (!hearTwin || !acrossLink(from, to))
 			})()
-			startAbandoned()
+			for _, n := range abandoned {
+				n.boot()
+				defer n.Kill()
+			}
 			for range 2 { // before and after any wait of theirs could have ended
 				r.pass(timing.Lapse * 2 / 3)
 				r.expectDormant(abandoned, apiv1.DormantTwin, apiv1.DormantRefused)
