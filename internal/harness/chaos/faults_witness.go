@@ -150,7 +150,7 @@ func (n *nemesis) awaitResumed() error {
 	})
 }
 
-// mayStopALog reports whether a round may rightly end in a takeover.
+// mayStopALog reports whether a round may rightly end in a new life of a log, or with a witness in a takeover.
 func (n *nemesis) mayStopALog() bool {
-	return n.Witness && slices.ContainsFunc(n.drawn, func(name string) bool { return !kinds[name].sparesLogs && !kinds[name].witness })
+	return slices.ContainsFunc(n.drawn, func(name string) bool { return !kinds[name].sparesLogs && !kinds[name].witness })
 }

@@ -201,7 +201,7 @@ func (n *nemesis) round(names []string) {
 	}
 	n.declare(func(c *record.Conditions) {
 		*c = record.Conditions{Mode: record.Faulty, Note: strings.Join(names, "+")}
-		if n.mayStopALog() {
+		if c.NewLife = n.mayStopALog(); c.NewLife && n.Witness {
 			c.Lost = record.Either
 		}
 	})

@@ -166,6 +166,8 @@ var doctorings = []struct {
 	}},
 	{"a new owner gives the last version another value", PriceReset, func(s *story) { s.readPrice(east, 15_000, 4, 8, 49, 8000) }},
 	{"a living region is taken over", TakenOver, func(s *story) { s.takeOver("", 4) }},
+	{"a new life raises the term", kept, func(s *story) { s.leap(32, 0); s.under(record.Conditions{Mode: record.Faulty, NewLife: true}) }},
+	{"a new life moves a zone", TakenOver, func(s *story) { s.takeOver("", 4); s.under(record.Conditions{Mode: record.Faulty, NewLife: true}) }},
 	{"a zone goes there and back unseen", kept, func(s *story) { s.leap(2, 2) }},
 	{"a zone's term rises by more than its moves", TakenOver, func(s *story) { s.leap(3, 2) }},
 	{"a takeover misses what had crossed", PriceReset, func(s *story) { s.takeOver("east", 2) }},

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -39,10 +38,6 @@ func (f findings) explain(in record.Inputs, named []terms) bool {
 // moment from from to to.
 func (c *Checker) inputs(got record.Multiplier, v vantage, from, to record.Time) findings {
 	from, to, v.by = from.Add(-c.setup.ClockSlack), to.Add(c.setup.ClockSlack), v.by.Add(c.setup.ClockSlack)
-	if !c.timeline.throughout(from, to, whole(got.OwnerRegion)) {
-		unknown := bounds[int64]{0, math.MaxInt32}
-		return findings{unknown, unknown, unknown, unknown}
-	}
 	// The windows end at one edge or the other of the second that was open.
 	cell, firstEnd, lastEnd := c.ledger.cell(got.Cell), from.MS()/1000*1000, to.MS()/1000*1000+1000
 	var free bounds[int64]

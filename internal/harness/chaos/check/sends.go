@@ -52,7 +52,7 @@ func (c *Checker) checkAck(call *record.Call) {
 			fresh = e
 			c.checkAge(call, e)
 		}
-		if e.ackedAt[r] < call.Start && !c.timeline.overridden(call) {
+		if e.ackedAt[r] < call.Start {
 			known++
 		}
 		c.checkReuse(call, id, e)
@@ -91,6 +91,6 @@ func (c *Checker) knownTo(call *record.Call, by record.Time) func(*event) bool {
 	r := call.Region
 	return func(e *event) bool {
 		young := call.End.Sub(record.FromMS(e.timeMS)) <= c.setup.MaxAge-ageSlack
-		return young && !c.timeline.overridden(call) && (e.ackedAt[r] < by || e.ackMS[1-r] <= c.shown[r][1-r].before(by).value)
+		return young && (e.ackedAt[r] < by || e.ackMS[1-r] <= c.shown[r][1-r].before(by).value)
 	}
 }

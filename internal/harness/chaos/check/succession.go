@@ -35,11 +35,15 @@ func (c *Checker) checkSuccessions(call *record.Call, seen []sighting, i int) {
 }
 
 // checkTakeover fails a leap of the zone's term while both regions' logs were running, unless as many moves were ordered.
+// A new life of a log may raise the term, and moves no zone.
 func (c *Checker) checkTakeover(call *record.Call, seen []sighting, i int) {
 	earlier, later := seen[i-1], seen[i]
 	from, to := changedBetween(seen, i)
 	leap := int(zoneTerm(later.Multiplier) - zoneTerm(earlier.Multiplier))
-	unexplained := func(c record.Conditions) bool { return c.Lost == "" && c.Overridden == "" && c.Moves < leap }
+	unexplained := func(c record.Conditions) bool {
+		renewed := c.NewLife && (later.OwnerRegion == earlier.OwnerRegion || c.Moves > 0)
+		return c.Lost == "" && c.Overridden == "" && c.Moves < leap && !renewed
+	}
 	if leap > 1 && c.timeline.throughout(from, to, unexplained) {
 		c.blame(call, TakenOver, "%+v follows %+v, and no region was lost", later.Multiplier, earlier.Multiplier)
 	}

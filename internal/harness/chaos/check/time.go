@@ -51,11 +51,6 @@ func (t timeline) faultySince(at record.Time) record.Time {
 	return at
 }
 
-// overridden reports whether a call's region may have been without some of what it had acknowledged.
-func (t timeline) overridden(call *record.Call) bool {
-	return !t.throughout(call.Start, call.End, whole(record.Regions[call.Region]))
-}
-
 func whole(region string) func(record.Conditions) bool {
 	return func(c record.Conditions) bool { return c.Overridden == "" || c.Overridden != region }
 }

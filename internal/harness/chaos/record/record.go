@@ -90,6 +90,8 @@ type Conditions struct {
 	Muted string `json:"muted,omitempty"`
 	// Dormant names a region that has lost power, and has neither heard from its twin nor been resumed.
 	Dormant string `json:"dormant,omitempty"`
+	// NewLife is true in a round that may stop most replicas of a log.
+	NewLife bool `json:"new_life,omitempty"`
 	// Overridden names a region that went on without acknowledged events, until it has been rebuilt.
 	Overridden string `json:"overridden,omitempty"`
 	// Lost names a region that is being taken over or rebuilt, so that its last publications may be missed.
