@@ -391,8 +391,8 @@ func TestALongOutageEndsThoughNothingConfirmsIt(t *testing.T) {
 func TestATakeoverAfterALongOutageGoesByThePresentTime(t *testing.T) {
 	afterALongOutage(t, func(r *run, east *region, restoreWest func()) {
 		least := zone.TermAt(r.Now())
-		command, n, done := &shard.Command{Order: &shardpb.Order{What: takeOverOrder.What}, Timeout: timing.Lately}, east.anyNode(), false
-		command.Done = func(error) { done = true }
+		command, n, done := &shard.Command{Order: &shardpb.Order{What: takeOverOrder.What, AfterTerm: new(uint32)}, Timeout: timing.Lately}, east.anyNode(), false
+		command.Done = func(err error) { done = true; r.fail(err) }
 		r.prices.Override(r.Elapsed(), r.Elapsed()+timing.Lately)
 		n.Post(n.addr(actor.Orders, 0), command)
 		r.pass(timing.Stuck)
@@ -433,7 +433,8 @@ func TestTakeoversAreInOrderOnceTheClocksAreRightAgain(t *testing.T) {
 			restoreFirst := losePowerEverywhere(first, 0)
 			r.pass(time.Second)
 			restoreSecond()
-			if next := second.takeOverAfter(0); next <= term {
+			second.expectTermDemanded()
+		if next := second.takeOverAfter(term); next <= term {
 				r.fail(fmt.Errorf("the %v took over under term %d, and then the %v under %d", first.id, term, second.id, next))
 			}
 			restoreFirst()

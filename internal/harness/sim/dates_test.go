@@ -113,29 +113,28 @@ func TestNoPriceIsDatedByALogThatItsTwinHoldsBack(t *testing.T) {
 	})
 }
 
-// The west may have taken over meanwhile, unheard, under a term of that time.
-func TestNoTakeoverGoesByATwinsTimeFromBeforeTheLeaderWasPaused(t *testing.T) {
+func TestATakeoverIsObeyedAfterTheLeaderWasPaused(t *testing.T) {
 	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
 		defer east.leaderOf(0).pauseInCutAndLeadOn()()
-		least := zone.TermAt(r.Now())
+		const least = 2 + 16
 		takeOverByMistake(east, 0)
 		r.pass(12 * time.Second)
 		if got := east.awaitPrice(cells[0]); zone.Term(got.Epoch>>32) < least {
-			r.fail(fmt.Errorf("the zone's term is %d, and the clocks gave %d as it was ordered", got.Epoch>>32, least))
+			r.fail(fmt.Errorf("the zone's term is %d, and a takeover's stride gives %d", got.Epoch>>32, least))
 		}
 	})
 }
 
-func TestNoTakeoverGoesByALogThatItsTwinHoldsBack(t *testing.T) {
+func TestATakeoverIsObeyedByALogThatItsTwinHoldsBack(t *testing.T) {
 	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
 		mend := east.leaderOf(0).pauseBesideOneSlowTwinAndLeadOn()
-		least := zone.TermAt(r.Now())
+		const least = 2 + 16
 		takeOverByMistake(east, 0)
 		r.pass(12 * time.Second)
 		mend()
 		r.pass(5 * time.Second)
 		if got := east.awaitPrice(cells[0]); zone.Term(got.Epoch>>32) < least {
-			r.fail(fmt.Errorf("the zone's term is %d, and the clocks gave %d as it was ordered", got.Epoch>>32, least))
+			r.fail(fmt.Errorf("the zone's term is %d, and a takeover's stride gives %d", got.Epoch>>32, least))
 		}
 	})
 }

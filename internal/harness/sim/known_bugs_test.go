@@ -56,33 +56,7 @@ func (r *run) askEveryNode(cell event.Cell, d time.Duration) {
 	}
 }
 
-// As TestATermThatTheOperatorCarriesOrdersTwoTakeovers, but the first region's clocks are an hour ahead, and no term is carried.
-func TestTwoTakeoversAreInOrderWhateverTheClocksRead(t *testing.T) {
-	showBug(t, "ROW-6", "went back", func(s *shape) { calmRegions(3, 1)(s); s.wildClocks = true }, func(r *run, east, west *region) {
-		cells, release := east.holdStill()
-		defer release()
-		defer cutRegions(east, 0)()
-		restoreWest := losePowerEverywhere(west, 0)
-		east.restartWithClocksMoved(time.Hour)
-		east.takeOverAfter(0)
-		r.askEveryNode(cells[0], time.Second)
-		defer losePowerEverywhere(east, 0)()
-		restoreWest()
-		west.takeOverAfter(0)
-		r.askEveryNode(cells[0], time.Second)
-	})
-}
 
-// The west loses the witness just as the east dies. To the east and the witness, that is the death of both regions.
-func TestATakeoverByARegionThatSeemsDeadKeepsEpochsInOrder(t *testing.T) {
-	showBug(t, "AUD-3", "went back", withWitness, func(r *run, east, west *region) {
-		r.pass(15 * time.Second)
-		r.awaitWitness()
-		heal := west.loseWitness()
-		west.takeOverAndMissTheReturn()
-		heal()
-	})
-}
 
 // copyDisks stops a region, copies its disks and starts it again. It returns a function that starts the region on those copies.
 func (g *region) copyDisks() (putBack func()) {

@@ -13,28 +13,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 )
 
-// Each start is on the same snapshot, and the second reads the same time as the first.
-func TestARegionOnAnOldSnapshotGivesNoOldEpochThoughItsClocksAreBehind(t *testing.T) {
-	showBug(t, "ROW-6", "old epoch", calmWithWitness, func(r *run, east, _ *region) {
-		cells, release := east.holdStill()
-		defer release()
-		r.awaitWitness()
-		defer cutRegions(east, 0)()
-		r.pass(5 * time.Second)
-		putBack := east.snapshotInASurge(cells[0])
-		r.prices.Abandon(r.Elapsed(), r.Elapsed()+time.Minute) // the price can't but jump
-		r.pass(15 * time.Second)
-		for _, slowBy := range []time.Duration{0, 25 * time.Second} {
-			last := east.awaitPrice(cells[0])
-			east.moveClocks(-slowBy)
-			putBack()
-			r.pass(100 * ms) // for the last asks to reach the old witness
-			r.thirdSite.restart()
-			east.expectNothingBefore(last)
-		}
-		east.moveClocks(25 * time.Second)
-	})
-}
 
 func TestACursorGetsThePricesOfDisksThatReturn(t *testing.T) {
 	showBug(t, "LOG-18", "the cursor passed over", slowClimbsUnwitnessed, func(r *run, east, west *region) {

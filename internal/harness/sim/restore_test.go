@@ -94,7 +94,7 @@ func (g *region) expectNothingBefore(last board.Publication) (priced bool) {
 	return priced
 }
 
-// As TestARegionOnAnOldSnapshotGivesNoOldEpoch, but in a cut. A witness that is new has the twin's word for how far the region had come.
+// As TestARegionOnAnOldSnapshotGivesNoOldEpoch, but in a cut. The region is dormant, and is refused at the heal.
 func TestTheWitnessLetsNoRegionOnAnOldSnapshotGiveAnOldEpoch(t *testing.T) {
 	for _, isNew := range []bool{false, true} {
 		scenario(t, 2, calmWithWitness, func(r *run, east, _ *region) {
@@ -104,14 +104,18 @@ func TestTheWitnessLetsNoRegionOnAnOldSnapshotGiveAnOldEpoch(t *testing.T) {
 			putBack := east.snapshotInASurge(cells[0])
 			r.pass(15 * time.Second)
 			last := east.awaitPrice(cells[0])
-			defer cutRegions(east, 0)()
+			heal := cutRegions(east, 0)
 			if putBack(); isNew {
 				r.thirdSite.restart()
 			}
 			if east.expectNothingBefore(last) {
 				r.fail(errors.New("the east goes on from an old price"))
 			}
+			east.spared = true
+			heal()
+			r.pass(5 * time.Second)
 			east.expectNoAdviceToResume()
+			east.spared = false
 		})
 	}
 }
@@ -131,9 +135,8 @@ func TestARegionOnASnapshotThatNobodyKnowsToBeOldGivesNoOldEpoch(t *testing.T) {
 			last := east.awaitPrice(cells[0])
 			putBack()
 			r.pass(100 * ms) // for the last asks to reach the old witness
-			if r.thirdSite.restart(); !east.expectNothingBefore(last) {
-				r.fail(errors.New("the east doesn't resume"))
-			}
+			r.thirdSite.restart()
+			east.resumeBeyond(last)
 		}
 	})
 }

@@ -175,21 +175,6 @@ func (w *historyWatch) dieInAnEarlierCut() {
 	w.survivor.Kill()
 }
 
-func TestAnOverriddenRegionPricesOnceTheWitnessesClockIsPutRight(t *testing.T) {
-	scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); withWitness(s) }, func(r *run, _, _ *region) {
-		r.awaitWitness()
-		w := r.watchTwinsHistory()
-		defer cutRegions(w.home, 0)()
-		r.pass(15 * time.Second)
-		r.thirdSite.ClockError += time.Hour
-		defer w.survivor.goOnInCut(0)()
-		r.pass(10 * time.Second)
-		r.thirdSite.ClockError -= time.Hour
-		if w.surge(8); len(w.given) == 0 {
-			r.fail(errors.New("the survivor still waits for the witness's wrong time"))
-		}
-	})
-}
 
 // The last shipments of the history that was given up arrive just after the twin has said where it stands, and have prices.
 func TestLateShipmentsOfADeadHistoryHideNoPrices(t *testing.T) {

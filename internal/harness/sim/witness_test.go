@@ -186,28 +186,39 @@ func TestLosingTheWitnessAgesNoPrice(t *testing.T) {
 	})
 }
 
-func TestARegionResumesOnTheWitnesssWord(t *testing.T) {
+// The witness speaks for the twin's zones, and never for a region's disks or for a twin that is silent.
+func TestOnlyARegionThatProvesItsDisksResumesOnTheWitnesssWord(t *testing.T) {
 	witnessScenario(t, func(r *run, east, west *region) {
+		crash := func() {
+			for _, n := range east.nodes {
+				n.Kill()
+			}
+			r.pass(5 * time.Second)
+			for _, n := range east.nodes {
+				n.start()
+			}
+		}
+		expectSilence := func() {
+			for end := r.Elapsed() + 15*time.Second; r.Elapsed() < end; r.pass(stride) {
+				if slices.ContainsFunc(r.clients.cells, func(c event.Cell) bool { return east.priced(c) != 0 }) {
+					r.fail(errors.New("the east prices unadmitted"))
+				}
+			}
+		}
 		heal := cutRegions(east, 0)
 		r.pass(3 * time.Second)
-		r.strike(fault{"power loss in a cut", losePowerEverywhere}, east, 5*time.Second)
-		r.pass(6 * time.Second)
+		crash()
 		r.await(r.away)
+		restore := losePowerEverywhere(east, 0)
+		r.pass(5 * time.Second)
+		restore()
+		expectSilence()
 		heal()
 		r.awaitWitness()
 
-		release := losePowerEverywhere(west, 0)
-		r.strike(fault{"power loss in both", losePowerEverywhere}, east, 5*time.Second)
-		r.pass(6 * time.Second)
-		r.await(func() error {
-			for _, cell := range r.clients.cells {
-				if east.priced(cell) == 0 {
-					return fmt.Errorf("the east, alone, doesn't price %v", cell)
-				}
-			}
-			return nil
-		})
-		release()
+		defer losePowerEverywhere(west, 0)()
+		crash()
+		expectSilence()
 	})
 }
 
