@@ -1,0 +1,150 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+)
+
+// expectTermDemanded wants the region to refuse every takeover that names no term, and to say why once its ranges run.
+func (g *region) expectTermDemanded() {
+	g.run.await(func() error {
+		refusal := errors.New("no answer")
+		g.order(&shardpb.Order{What: takeOverOrder.What}, func(err error) { refusal = err })
+		if g.run.pass(2 * orderTimeout); refusal == nil {
+			g.run.fail(errors.New("a takeover without a term was obeyed"))
+		} else if !strings.Contains(refusal.Error(), "--after") {
+			return refusal
+		}
+		return nil
+	})
+}
+
+// resumeBeyond wants the region to give no price until it is resumed, and then only under a later epoch.
+func (g *region) resumeBeyond(last board.Publication) {
+	if g.expectNothingBefore(last) {
+		g.run.fail(errors.New("the region goes on from an old price unasked"))
+	}
+	g.order(&shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}}, func(error) {})
+	if !g.expectNothingBefore(last) {
+		g.run.fail(errors.New("the region doesn't resume"))
+	}
+}
+
+// The first region's clocks are an hour ahead.
+func TestTwoTakeoversAreInOrderWhateverTheClocksRead(t *testing.T) {
+	scenario(t, 3, func(s *shape) { calmRegions(3, 1)(s); s.wildClocks = true }, func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		defer release()
+		defer cutRegions(east, 0)()
+		restoreWest := losePowerEverywhere(west, 0)
+		east.restartWithClocksMoved(time.Hour)
+		term := east.takeOverAfter(0)
+		r.askEveryNode(cells[0], time.Second)
+		defer losePowerEverywhere(east, 0)()
+		restoreWest()
+		west.expectTermDemanded()
+		west.takeOverAfter(term)
+		r.askEveryNode(cells[0], time.Second)
+		east.moveClocks(-time.Hour)
+		loseRegion(east, 0) // as status advises for a log that ran ahead
+	})
+}
+
+// The west loses the witness just as the east dies. To the east and the witness, that is the death of both regions.
+func TestATakeoverByARegionThatSeemsDeadKeepsEpochsInOrder(t *testing.T) {
+	witnessScenario(t, func(_ *run, _, west *region) {
+		heal := west.loseWitness()
+		west.takeOverAndMissTheReturn()
+		heal()
+	})
+}
+
+// The east was isolated, and never heard that it was taken over. It has not been down, so it needs no term.
+func TestATakeoverClearsOneThatTheWitnessAllowed(t *testing.T) {
+	witnessScenario(t, func(r *run, east, west *region) {
+		defer isolate(east, 0)()
+		west.expectTakeover()
+		before := west.priced(r.clients.cells[0])
+		defer losePowerEverywhere(west, 0)()
+		r.pass(time.Second)
+		east.order(&shardpb.Order{What: takeOverOrder.What}, func(error) {})
+		if east.expectTakeover(); east.priced(r.clients.cells[0]) <= before {
+			r.fail(fmt.Errorf("epoch %#x follows %#x", east.priced(r.clients.cells[0]), before))
+		}
+	})
+}
+
+// The region's own clocks say that hardly any time has passed since the snapshot.
+func TestARegionOnAnOldSnapshotGivesNoOldEpochThoughItsClocksAreBehind(t *testing.T) {
+	scenario(t, 3, calmWithWitness, func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		r.awaitWitness()
+		heal := cutRegions(east, 0)
+		r.pass(5 * time.Second)
+		putBack := east.snapshotInASurge(cells[0])
+		r.prices.Abandon(r.Elapsed(), r.Elapsed()+3*time.Minute) // the price can't but jump
+		r.pass(15 * time.Second)
+		last := east.awaitPrice(cells[0])
+		putBack()
+		east.resumeBeyond(last)
+
+		last = east.awaitPrice(cells[0])
+		east.moveClocks(-25 * time.Second)
+		putBack()
+		if r.thirdSite.restart(); east.expectNothingBefore(last) {
+			r.fail(errors.New("the east resumed on the witness's word"))
+		}
+		heal()
+		if got := east.awaitPrice(cells[0]); got.Epoch <= last.Epoch {
+			r.fail(fmt.Errorf("old epoch: %#x after %#x", got.Epoch, last.Epoch))
+		}
+		east.moveClocks(25 * time.Second)
+	})
+}
+
+// The twin has admitted a life since the copy was made.
+func TestAColdCopyThatIsResumedGivesNoOldEpoch(t *testing.T) {
+	scenario(t, 2, calmRegions(3, 1), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		putBack := east.snapshotInASurge(cells[0])
+		r.prices.Abandon(r.Elapsed(), r.Elapsed()+2*time.Minute) // the price can't but jump
+		r.strike(fault{"power loss", losePowerEverywhere}, east, 3*time.Second)
+		r.pass(15 * time.Second)
+		last := east.awaitPrice(cells[0])
+		defer cutRegions(east, 0)()
+		putBack()
+		east.resumeBeyond(last)
+	})
+}
+
+// The west's price climbs while the east is down. The east then claims all zones of its home, before it has merged that.
+func TestAnAdmissionKeepsThePriceOfAZoneThatWasMoved(t *testing.T) {
+	scenario(t, 3, calmRegions(3, 1), func(r *run, _, _ *region) {
+		home := r.regions[r.shape.cluster.Home(crowded.Zone())]
+		owner := home.twin()
+		home.insist(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(crowded.Zone())}}, func() {})
+		before := owner.awaitPrice(crowded).Epoch.ZoneTerm()
+		restoreHome := losePowerEverywhere(home, 0)
+		r.crowd(owner, crowded, event.RideRequest)
+		r.pass(15 * time.Second)
+		r.strike(fault{"power loss", losePowerEverywhere}, owner, 2*time.Second)
+		r.pass(2 * time.Second)
+		restoreHome()
+		r.askEveryNode(crowded, 15*time.Second)
+		if got := owner.awaitPrice(crowded); got.Epoch.ZoneTerm() < before+zone.Term(32) {
+			r.fail(fmt.Errorf("the term was %d, and the price is now %+v", before, got))
+		}
+	})
+}
