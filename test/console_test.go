@@ -248,3 +248,33 @@ func TestConsoleShowsOneProductAtATime(t *testing.T) {
 	p.shows("#west .caps", "Capped at ×3.0")
 	p.screenshot("products.png")
 }
+
+func TestConsoleClaimsNoCalmForCellsThatItHasNotRead(t *testing.T) {
+	long(t)
+	t.Parallel()
+	p, c := openBrowser(t), startCluster(t)
+	c.hail(east, cells[0], "", 40)
+	must(t, chromedp.Do(p.ctx, chromedp.Navigate(c.any(west)+"#"+cells[0])))
+	p.shows("#surging", cells[0])
+
+	for range 10 { // far out, about a corner of the map
+		do(p, chromedp.Evaluate[chromedp.Void](`{
+			const map = document.querySelector("#east .map canvas"), {left, top} = map.getBoundingClientRect();
+			map.dispatchEvent(new WheelEvent("wheel", {deltaY: 500, clientX: left + 20, clientY: top + 20, bubbles: true}));
+		}`))
+		time.Sleep(100 * time.Millisecond)
+	}
+	for range 20 {
+		time.Sleep(200 * time.Millisecond)
+		text := p.text("#surging")
+		must(t, unless(!strings.Contains(text, "×1.0"), "with a surge in view, it says %q", text))
+	}
+	p.shows("#surging", cells[0])
+
+	for _, node := range []string{"east-1", "east-2", "east-3"} {
+		must(t, c.Kill(node))
+	}
+	p.shows("#surging", "can't be read")
+	do(p, chromedp.Evaluate[chromedp.Void](`{ const form = document.querySelector("#search"); form.place.value = "48.85,2.35"; form.requestSubmit(); }`))
+	p.shows("#surging", `can't be read`) // the west's windows are partial
+}

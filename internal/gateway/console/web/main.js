@@ -23,7 +23,9 @@ class Region {
   outlines = []; // of the caps
   sight = {}; // of the selected cell
   #readings = new Map(); // of the cells that have had events lately
+  #surveyed = null; // the centre of the cells that those were found among, unless a reading was partial
   prices = new Map();
+  priced = null; // the same, once each of them has been given a price
   #caps = [];
 
   constructor(name) {
@@ -34,7 +36,7 @@ class Region {
   start() {
     every(1000, () => this.#readStatus(), failed(() => this.#showStatus(null)));
     this.reprice = every(700, () => this.#readPrices(), failed(() => this.#showPrices(new Map())));
-    this.survey = every(5000, () => this.#findActive(), failed(() => (this.#readings = new Map())));
+    this.survey = every(5000, () => this.#findActive(), failed(() => this.#noteActive([], null)));
     every(2000, async () => this.#showCaps((await ask(this.name, "/v1/caps")).caps), failed(() => this.#showCaps([])));
     this.inspect = every(700, () => this.#readSelected(), failed(() => this.showSight({})));
   }
@@ -59,23 +61,30 @@ class Region {
 
   // Windows cost far more to read than prices, so they are read rarely, to learn which cells are worth pricing.
   async #findActive() {
-    const readings = await readCells(this.name, place.cells);
+    const { centre, cells } = place;
+    this.#noteActive(await readCells(this.name, cells), centre);
+  }
+
+  #noteActive(readings, centre) {
+    this.#surveyed = readings.some((reading) => reading.partial) ? null : centre;
     this.#readings = new Map(readings.filter((reading) => eventsIn(reading.windows.at(-1).counts)).map((reading) => [reading.cell, reading]));
     this.reprice();
   }
 
   // With smoothing, a silent cell beside an active one may have a price too.
   async #readPrices() {
+    const centre = this.#surveyed;
     const prices = await readPrices(this.name, [...new Set([...this.#readings.keys()].flatMap((cell) => gridDisk(cell, 1)))]);
-    this.#showPrices(new Map([...prices].filter(([cell, price]) => this.#readings.has(cell) || price.multiplier > 1)));
+    this.#showPrices(new Map([...prices].filter(([cell, price]) => this.#readings.has(cell) || price.multiplier > 1)), centre);
   }
 
-  #showPrices(prices) {
+  #showPrices(prices, centre = null) {
     this.prices = prices;
+    this.priced = [...prices.values()].some((price) => price.reason) ? null : centre;
     const refused = [...prices.values()].filter((price) => price.reason === "not_owner");
     this.#part(".notice").textContent = refused.length
       ? `${count(refused.length)} cells belong to ${refused[0].owner_region}, which is out of reach: their prices are refused.` : "";
-    $("#surging").replaceChildren(...surgeList(regions.flatMap((region) => [...region.prices.values()]), select));
+    showSurges();
     this.draw();
   }
 
@@ -104,13 +113,27 @@ class Region {
   showSight(sight) {
     this.sight = sight;
     if (place.selected) $("#cell").replaceChildren(...cellPanel(place.selected, regions.map((region) => region.sight)));
+    showSurges();
   }
+}
+
+function showSurges() {
+  const prices = regions.flatMap((region) => [...region.prices.values(), region.sight.price ?? {}]);
+  const known = regions.some((region) => region.priced === place.centre);
+  $("#surging").replaceChildren(...surgeList(prices, known ? place.cells.length : 0, select));
 }
 
 function showLink() {
   const [state, headline, detail] = linkState(regions);
   $("#link").className = state;
   $("#link").replaceChildren(el("b", headline), detail);
+}
+
+// centreOf is the cell in the middle of the view, unless the cells around it would leave out a selected cell that is in sight.
+function centreOf(view) {
+  const middle = latLngToCell(view.latitude, view.longitude, place.resolution);
+  const { selected } = place;
+  return selected && regions[0].map.shows(selected, view) && !gridDisk(middle, rings).includes(selected) ? selected : middle;
 }
 
 let settling;
@@ -120,7 +143,7 @@ function moveTo(view) {
   for (const region of regions) region.map.look(view);
   clearTimeout(settling);
   settling = setTimeout(() => {
-    const centre = latLngToCell(view.latitude, view.longitude, place.resolution);
+    const centre = centreOf(view);
     if (centre === place.centre) return;
     Object.assign(place, { centre, cells: gridDisk(centre, rings) });
     for (const region of regions) {

@@ -1,5 +1,5 @@
 // One region's hexagons, coloured by multiplier, demand or supply.
-import { Deck } from "@deck.gl/core";
+import { Deck, WebMercatorViewport } from "@deck.gl/core";
 import { PathLayer, SolidPolygonLayer } from "@deck.gl/layers";
 import { cellToBoundary, cellToLatLng, getHexagonEdgeLengthAvg, getResolution } from "h3-js";
 import { button, el } from "./view.js";
@@ -71,6 +71,12 @@ export class HexMap {
 
   look(viewState) {
     this.deck.setProps({ viewState });
+  }
+
+  shows(cell, viewState) {
+    const { width, height } = this.deck;
+    const [x, y] = new WebMercatorViewport({ ...viewState, width, height }).project(cellToLatLng(cell).reverse());
+    return x >= 0 && x <= width && y >= 0 && y <= height;
   }
 
   // A silent cell has no reading, and mostly no price.

@@ -25,12 +25,13 @@ export function capList(caps) {
     caps.length > listed ? el("p", `and ${count(caps.length - listed)} more caps`) : ""];
 }
 
-// surgeList ranks the prices that any region could give.
-export function surgeList(prices, pick) {
+// surgeList ranks the prices that any region could give. cellsKnown is 0 unless some region has given every price on the map.
+export function surgeList(prices, cellsKnown, pick) {
+  const none = cellsKnown ? `The ${count(cellsKnown)} cells that are drawn are at ×1.0.` : "Some prices here can't be read yet.";
   const byCell = new Map(prices.filter((price) => price.multiplier > 1).map((price) => [price.cell, price]));
   const top = [...byCell.values()].sort((a, b) => b.multiplier - a.multiplier || b.demand - a.demand).slice(0, listed);
   // The list is drawn anew about once a second, which a click may outlast.
   const link = (cell) => Object.assign(button(cell), { onpointerdown: () => pick(cell), onclick: () => pick(cell) });
-  return [el("h3", "Surging most on the map"), !top.length ? el("p.dim", "Every cell is at ×1.0.") : el("table", el("tbody", top.map((price) =>
+  return [el("h3", "Surging most on the map"), !top.length ? el("p.dim", none) : el("table", el("tbody", top.map((price) =>
     row(link(price.cell), `${count(+price.demand)} / ${count(+price.supply)}`, el("b", `×${price.multiplier.toFixed(1)}`)))))];
 }
