@@ -14,7 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 )
 
-// The order waits in a paused region, whose clocks are then behind its twin's term. So it raises that by one, as a move would.
+// The order waits in a paused region, which wakes behind a cut.
 func TestATakeoverThatIsObeyedLateMayMissPrices(t *testing.T) {
 	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
 		const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
@@ -30,13 +30,12 @@ func TestATakeoverThatIsObeyedLateMayMissPrices(t *testing.T) {
 			r.After(25*time.Second, func() { n.ClockError += 12 * time.Second })
 		}
 		takeOverByMistake(taker, 0)
-		r.pass(5 * time.Second)
-		takeOverByMistake(home, 0)
-		r.pass(7300 * ms)
+		r.pass(11 * time.Second)
 		defer cutRegions(home, 0)()
+		r.pass(1300 * ms)
 		r.crowdAt(home, quiet, event.RideRequest, r.Now()-20_000)
 		r.askEveryNode(quiet, 15*time.Second)
-		if was, is := home.awaitPrice(quiet), taker.awaitPrice(quiet); is.Epoch>>32 != was.Epoch>>32+1 || was.Version == 0 || is.Version != 0 {
+		if was, is := home.awaitPrice(quiet), taker.awaitPrice(quiet); is.Epoch>>32 < was.Epoch>>32+16 || was.Version == 0 || is.Version != 0 {
 			r.fail(fmt.Errorf("the taker gives %+v, and its twin %+v", is, was))
 		}
 	})

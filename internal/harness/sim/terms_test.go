@@ -56,7 +56,7 @@ func TestTwoTakeoversAreInOrderWhateverTheClocksRead(t *testing.T) {
 		west.takeOverAfter(term)
 		r.askEveryNode(cells[0], time.Second)
 		east.moveClocks(-time.Hour)
-		loseRegion(east, 0) // as status advises for a log that ran ahead
+		loseRegion(east, 0)() // as status advises for a log that ran ahead
 	})
 }
 
@@ -145,6 +145,44 @@ func TestAnAdmissionKeepsThePriceOfAZoneThatWasMoved(t *testing.T) {
 		r.askEveryNode(crowded, 15*time.Second)
 		if got := owner.awaitPrice(crowded); got.Epoch.ZoneTerm() < before+zone.Term(32) {
 			r.fail(fmt.Errorf("the term was %d, and the price is now %+v", before, got))
+		}
+	})
+}
+
+// Each override is of one disk, which knows nothing of the other's. A node with an empty disk is its second voter.
+func TestTheTwinPutsTwoOverridesInOrder(t *testing.T) {
+	scenario(t, 3, calmRegions(3, 1), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		r.clients.closing = true
+		last := east.awaitPrice(cells[0])
+		east.forfeit()
+		east.spared = true
+		r.prices.Abandon(r.Elapsed(), r.Elapsed()+5*time.Minute)
+		first, second, helper := east.nodes[0], east.nodes[1], east.nodes[2]
+		for _, sole := range []*server{first, second} {
+			for _, n := range east.nodes {
+				n.Reboot()
+				n.givenUp = n != sole
+			}
+			sole.start()
+			r.await(east.leaderless)
+			helper.restore(diskCopy{view: helper.view})
+			helper.givenUp = false
+			helper.start()
+			r.pass(25 * time.Second)
+			if priced := east.expectNothingBefore(last); priced != (sole == first) { // the twin has recorded a life that the second lacks
+				r.fail(fmt.Errorf("the override of %s gives prices: %t; %v", sole.Name, priced, east.status().GetProblems()))
+			} else if priced {
+				last = east.awaitPrice(cells[0])
+			}
+		}
+		first.restore(diskCopy{})
+		first.givenUp = false
+		first.start()
+		east.spared = false
+		if got := east.awaitPrice(cells[0]); got.Epoch <= last.Epoch {
+			r.fail(fmt.Errorf("old epoch: %#x after %#x", got.Epoch, last.Epoch))
 		}
 	})
 }

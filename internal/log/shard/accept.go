@@ -85,11 +85,11 @@ func (l *leader) swamped() error {
 }
 
 func (l *leader) admit(request *Append) {
+	l.showEvents(request.Spans) // also to a dormant log, which may not open until its time is confirmed
 	if err := l.refusing(); err != nil {
 		request.Done(Ack{}, err)
 		return
 	}
-	l.showEvents(request.Spans)
 	now := l.env.Uptime()
 	if !l.allows(request.Client, request.size()) {
 		if err := l.swamped(); err != nil {

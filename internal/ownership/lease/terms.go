@@ -88,11 +88,12 @@ func (t *Table) applyCounters(c *leasepb.Change) {
 	if c.TwinRebuilt {
 		t.twinLife = 0
 	}
-	switch {
-	case c.Renew:
+	if c.Renew {
 		t.setZones(t.zones.Renew(t.home, t.life), t.leaving)
-		t.downtime = 0
-	case c.Opens:
+		// A restore can repeat a floor that is a few strides ahead of the clock. Passing over whole nights would use the range terms up.
+		t.downtime = min(t.downtime, time.Hour)
+	}
+	if c.Opens || c.Renew {
 		t.passOverTerms()
 	}
 }

@@ -544,7 +544,7 @@ type Change struct {
 	TwinLife uint32 `protobuf:"varint,20,opt,name=twin_life,json=twinLife,proto3" json:"twin_life,omitempty"`
 	// Adds to that in Counters.
 	DowntimeMs int64 `protobuf:"varint,21,opt,name=downtime_ms,json=downtimeMs,proto3" json:"downtime_ms,omitempty"`
-	// The log may publish again after an outage. Unless it renews, range terms pass over the downtime.
+	// The log may publish again after an outage. Range terms pass over the downtime.
 	Opens bool `protobuf:"varint,22,opt,name=opens,proto3" json:"opens,omitempty"`
 	// Every zone rises to the floor of this log's life, and keeps its owner.
 	Renew bool `protobuf:"varint,23,opt,name=renew,proto3" json:"renew,omitempty"`
