@@ -210,6 +210,29 @@ paths:
                         application/json:
                             schema:
                                 $ref: '#/components/schemas/ReadCellsResponse'
+    /v1/cluster:init:
+        post:
+            tags:
+                - Admin
+            description: |-
+                Founds a new cluster, in both regions. It is refused as unavailable until both
+                 answer, and as a conflict if any node has data.
+            operationId: Admin_InitCluster
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/InitClusterRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/InitClusterResponse'
     /v1/events:
         post:
             tags:
@@ -767,6 +790,15 @@ components:
                     type: string
                     description: 'One of the cluster''s --products. Left out, here and in a read or a watch: the default product.'
             description: time_ms, kind, actor and a place must be given.
+        InitClusterRequest:
+            type: object
+            properties:
+                cluster:
+                    type: string
+                    description: The name that the nodes were given in --cluster.
+        InitClusterResponse:
+            type: object
+            properties: {}
         LiftCapResponse:
             type: object
             properties:
@@ -1607,7 +1639,7 @@ components:
                     format: uint32
                 cluster:
                     type: string
-                    description: The name by which the nodes tell their cluster from others. Empty until the regions have paired, at cluster version 3.
+                    description: The name by which the nodes tell their cluster from others, as in --cluster.
                 compared_ms:
                     type: string
                     description: The regions' totals have been compared over the events committed before this time.

@@ -194,6 +194,8 @@ func (c *cluster) waitForStatus(region, what string, wanted func(status) bool) {
 }
 
 type status struct {
+	NeedsRebuild bool `json:"needs_rebuild"`
+
 	Verdict         string
 	IdentityClashes uint64 `json:"identity_clashes,string"`
 	Nodes           []nodeStatus

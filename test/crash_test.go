@@ -144,7 +144,7 @@ func TestLostRegionIsRebuiltFromItsTwin(t *testing.T) {
 	c.wipe(c.names(west)...)
 	load.flows()
 	c.start(c.names(west)...)
-	c.waitForStatus(west, "it knows that it needs a rebuild", func(s status) bool { return len(s.Shards) > 0 && s.Shards[0].Pairing == "refused" })
+	c.waitForStatus(west, "it knows that it needs a rebuild", func(s status) bool { return s.NeedsRebuild })
 	contains(t, c.run("status"), "rebuild")
 	if a, err := postEvents(c.any(west), fromWest); err == nil {
 		t.Fatalf("the empty region took events: %+v", a)

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -23,6 +24,18 @@ func (c *cluster) name() (name string) {
 	return name
 }
 
+// exitsSaying requires a node to fail with those words, without ever answering.
+func (c *cluster) exitsSaying(name string, words ...string) {
+	c.t.Helper()
+	eventually(c.t, name+" exits", func() error {
+		must(c.t, unless(get(c.Node(name).URL+"/v1/cells/"+cells[0], new(reading)) != nil, "%s answers", name))
+		return unless(!c.Node(name).Running, "it runs")
+	})
+	log, err := os.ReadFile(c.Node(name).Log)
+	must(c.t, errors.Join(err, unless(!c.Node(name).Retired, "%s exited with success", name)))
+	contains(c.t, string(log), words...)
+}
+
 // The other cluster is the younger, so its logs would outrank these at the next election.
 func TestAnotherClustersDirectoryIsRefusedAndNothingChanges(t *testing.T) {
 	c, l := newCluster(t), new(ledger)
@@ -38,27 +51,71 @@ func TestAnotherClustersDirectoryIsRefusedAndNothingChanges(t *testing.T) {
 	must(t, os.Rename(filepath.Join(trial.dir, "data", "east-1"), foreign))
 	before := hashFiles(t, foreign)
 	c.start("east-1")
-	for name, words := range map[string]string{"east-1": "takes no part", "east-2": "a stranger was refused"} {
-		eventually(t, name+" names both clusters", func() error {
-			var s struct{ Problems []struct{ What string } }
-			if err := get(c.Node(name).URL+"/v1/status", &s); err != nil || len(s.Problems) == 0 {
-				return unless(false, "no problem: %v", err)
-			}
-			what := s.Problems[0].What
-			return unless(strings.Contains(what, words) && strings.Contains(what, ours) && strings.Contains(what, theirs), "%s", what)
-		})
-	}
-	if get(c.Node("east-1").URL+"/v1/cells/"+cells[0], new(reading)) == nil {
-		t.Fatal("it answers from the other cluster's data")
-	}
+	c.exitsSaying("east-1", ours, theirs)
 	c.kill("east-2")
 	c.start("east-2")
 	c.waitForStatus(east, "the logs wait for east-1", func(s status) bool { return s.waitsFor("east-1") })
-	c.kill("east-1")
 	must(t, unless(maps.Equal(before, hashFiles(t, foreign)), "the other cluster's directory was changed"))
 
 	restore()
 	c.start("east-1")
 	c.waitUntilHealthy()
+	c.verify(l)
+}
+
+func TestARegionOnAnotherClustersDirectoriesServesNothingThoughItsTwinIsSilent(t *testing.T) {
+	c := newCluster(t)
+	trial := startCluster(t)
+	ours, theirs := c.name(), trial.name()
+	trial.crashAll()
+	c.kill(append(c.names(east), c.names(west)...)...)
+	c.wipe(c.names(east)...)
+	for _, name := range c.names(east) {
+		must(t, os.Rename(filepath.Join(trial.dir, "data", name), c.Node(name).DataDir))
+	}
+	before := c.disks()
+	c.start(c.names(east)...)
+	for _, name := range c.names(east) {
+		c.exitsSaying(name, ours, theirs)
+	}
+	must(t, unless(maps.Equal(before, c.disks()), "a directory was changed"))
+}
+
+func TestDirectoriesFromBeforeClustersHadNamesAllImplyOne(t *testing.T) {
+	t.Parallel()
+	c, l := &cluster{t: t, dir: clusterDir(t), binary: buildCommit(t, versionTwo)}, new(ledger)
+	c.launch()
+	c.send(l, east, randomBatch(2000, cells...))
+	c.kill("west-3")
+	older := filepath.Join(t.TempDir(), "west-3")
+	must(t, os.CopyFS(older, os.DirFS(c.Node("west-3").DataDir)))
+	c.start("west-3")
+	c.waitUntilHealthy()
+	c.Cut()
+	for _, region := range regions {
+		c.send(l, region, randomBatch(2000, cells...))
+	}
+	c.crashAll()
+
+	var errs []string
+	for _, n := range c.Nodes() {
+		errs = append(errs, execute("", "node", "--name", n.Name, "--region", n.Region, "--data-dir", n.DataDir, "--join", n.Peer).stderr)
+	}
+	c.binary = ""
+	c.launch()
+	name := c.name()
+	for _, said := range errs {
+		contains(t, said, "add --cluster "+name)
+	}
+
+	// A disk from before the upgrade turns up later.
+	c.waitUntilHealthy()
+	c.kill("west-3")
+	c.wipe("west-3")
+	must(t, os.Rename(older, c.Node("west-3").DataDir))
+	c.start("west-3")
+	must(t, unless(c.name() == name, "the name has changed"))
+	c.waitUntilHealthy()
+	contains(t, c.run("status"), "in cluster "+name)
 	c.verify(l)
 }

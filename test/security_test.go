@@ -46,10 +46,12 @@ func secure(plain *cluster, nodeFlags ...string) *securedCluster {
 	ca, err := os.ReadFile(filepath.Join(c.certs, "ca.pem"))
 	must(t, err)
 	c.trust.RootCAs.AppendCertsFromPEM(ca)
-	c.Cluster, err = local.Launch(local.Config{Dir: c.dir, Binary: binary, Witness: c.witness,
-		NodeFlags: append(nodeFlags, "--zone-home", zone+"=east", "--certs", filepath.Join(c.certs, "nodes"))})
+	name := strings.TrimSpace(run(t, "init", "--new-name"))
+	c.Cluster, err = local.Launch(local.Config{Dir: c.dir, Binary: binary, NoInit: true, Witness: c.witness,
+		NodeFlags: append(nodeFlags, "--cluster", name, "--zone-home", zone+"=east", "--certs", filepath.Join(c.certs, "nodes"))})
 	must(t, err)
 	t.Cleanup(func() { c.Down() })
+	run(t, c.as(c.token("--scope", "admin"), "west-2", "init", "--cluster", name, "--timeout", patience.String())...)
 	for _, n := range c.Nodes() {
 		eventually(t, n.Name+" is ready", func() error {
 			status, body, _ := c.ask(n.Name, "", "/readyz", "")
@@ -223,6 +225,7 @@ func TestSecuredCluster(t *testing.T) {
 			{"/v1/region:takeover", "{}", reader},
 			{"/v1/caps", `{"max": 1}`, reader},
 			{"/twinsurge.v1.Admin/TakeOver", "{}", reader},
+			{"/v1/cluster:init", "{}", reader},
 			{"/v1/region:resume", "{}", reader},
 			{"/v1/region:start-over", "{}", reader},
 			{"/v1/region:rebuild-twin", "{}", reader},

@@ -47,17 +47,24 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: twinsurge, region: east}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway # so that the region can grow while a zone is down
+          labelSelector:
+            matchLabels: {app: twinsurge, region: east}
       containers:
         - name: node
           image: twinsurge # your build of the Dockerfile
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
-            # Missing only until the cluster is founded. It keeps pods on empty or wrong volumes from serving.
-            - {name: TWINSURGE_CLUSTER, valueFrom: {configMapKeyRef: {name: cluster, key: name, optional: true}}}
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
+            - {name: TWINSURGE_CLUSTER, valueFrom: {configMapKeyRef: {name: cluster, key: name}}}
           args:
             - node
             - --name=$(POD)
             - --region=east
+            - --domain=$(ZONE)
             - --advertise=$(POD).east.twinsurge.svc.cluster.local
             - --listen=:7600
             - --peer-listen=:7601

@@ -10,4 +10,6 @@ scrape_configs:
     tls_config: {ca_file: ca.pem}
     authorization: {credentials_file: read.token} # twinsurge token --scope read prometheus
     static_configs:
-      - targets: [east-1.example.com:7600, west-1.example.com:7600]
+      # List every node. Each reports only its own logs and ranges, and the alerts add them up.
+      - targets: [east-1.example.com:7600, east-2.example.com:7600, east-3.example.com:7600]
+      - targets: [west-1.example.com:7600, west-2.example.com:7600, west-3.example.com:7600]

@@ -1,7 +1,7 @@
 # /etc/twinsurge/node.yaml. Any flag of "twinsurge node" can go here.
 name: east-1
 region: east
-cluster: "" # empty only to found one; then the name that "twinsurge status" shows
+cluster: "" # fill in what "twinsurge init --new-name" printed, the same on every node
 domain: rack-a
 advertise: east-1.example.com
 listen: ":7600"

@@ -170,16 +170,23 @@ func (r *regionValue) orRegionOf(ctx context.Context, cluster operator.Cluster, 
 // operate makes run the work of cmd, on the cluster that the flags name, and
 // within a time limit that the user can change.
 func operate(cmd *cobra.Command, timeout time.Duration, run func(ctx context.Context, cluster operator.Cluster, args []string) error) *cobra.Command {
-	connection := connectionFlags(cmd)
-	cmd.Flags().DurationVar(&timeout, "timeout", timeout, "stop waiting after this long; the command is safe to run again")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ctx, cancel := context.WithTimeoutCause(cmd.Context(), timeout, fmt.Errorf("gave up after %s", timeout))
-		defer cancel()
+	return withConnection(cmd, timeout, func(ctx context.Context, connection *connection, args []string) error {
 		cluster, err := connection.cluster(ctx)
 		if err != nil {
 			return err
 		}
 		return run(ctx, cluster, args)
+	})
+}
+
+// withConnection is operate for a command that may be run before any node answers.
+func withConnection(cmd *cobra.Command, timeout time.Duration, run func(ctx context.Context, connection *connection, args []string) error) *cobra.Command {
+	connection := connectionFlags(cmd)
+	cmd.Flags().DurationVar(&timeout, "timeout", timeout, "stop waiting after this long; the command is safe to run again")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, cancel := context.WithTimeoutCause(cmd.Context(), timeout, fmt.Errorf("gave up after %s", timeout))
+		defer cancel()
+		return run(ctx, connection, args)
 	}
 	return cmd
 }

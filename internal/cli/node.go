@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/node"
 )
@@ -33,8 +32,8 @@ func newNodeCommand() *cobra.Command {
 
 The first nodes of a region list each other in --join, and some of the other region's in --twin.
 A later node needs only one address to --join.
-Once the cluster is founded, give every node its name in --cluster. Without that, nodes that
-all start on empty directories, or on another cluster's, can't know that they are the wrong ones.
+Every node needs its cluster's name in --cluster. On an empty directory a node waits
+for one that has the cluster's data, or for 'twinsurge init' to found a new cluster.
 Cluster settings seed a new cluster, which then keeps them: a node follows its cluster in those
 that it isn't given, and refuses to run with one that contradicts it.
 Any flag can go in the YAML file given by --config, under the same name; flags win.`,
@@ -68,7 +67,7 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.StringVar(&opts.file, "config", "", "YAML `file` of flags")
 	f.StringVar(&cfg.Name, "name", "", "this node's name, unique over both regions")
 	f.StringVar(&opts.region, "region", "", "east or west")
-	f.StringVar(&opts.cluster, "cluster", "", "the cluster's `name`, from 'twinsurge status': the node then joins no other, and founds none (default $"+node.ClusterVariable+")")
+	f.StringVar(&opts.cluster, "cluster", "", "the cluster's `name`, which every node needs: from 'twinsurge init --new-name', or later 'twinsurge status' (default $"+node.ClusterVariable+")")
 	f.StringVar(&cfg.Dir, "data-dir", "", "`directory` for the log and checkpoints")
 	f.StringVar(&cfg.RunDir, "run-dir", cfg.RunDir, "`directory` on tmpfs, kept over a crash, by which the node proves that its disk is the latest; empty for none")
 	f.StringVar(&cfg.Domain, "domain", "", "failure domain, such as a rack; copies are spread over them")
@@ -119,11 +118,8 @@ func (o *nodeOptions) applyTo(cfg *node.Config, flags *pflag.FlagSet) (err error
 	if cfg.Region, err = event.ParseRegion(o.region); err != nil {
 		return fmt.Errorf("--region: %w", err)
 	}
-	if !flags.Changed("cluster") {
-		o.cluster = os.Getenv(node.ClusterVariable)
-	}
-	if cfg.ClusterName, _ = identity.ParseName(o.cluster); cfg.ClusterName.String() != o.cluster {
-		return fmt.Errorf("--cluster must be the 16 hex digits that 'twinsurge status' shows, not %q; leave it out to found a cluster", o.cluster)
+	if cfg.ClusterName, err = clusterName(o.cluster); err != nil {
+		return err
 	}
 	cfg.Insisted = cfg.Cluster.Values()
 	maps.DeleteFunc(cfg.Insisted, func(name, _ string) bool { return !flags.Changed(name) })

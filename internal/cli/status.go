@@ -33,9 +33,18 @@ It fails if no node answers, or if --wait runs out of time.`,
 	asJSON := jsonFlag(cmd)
 	only := regionFlag(cmd, "region", "show only this region")
 	wait := cmd.Flags().Bool("wait", false, "wait until the verdict is healthy, and every range has a publisher")
-	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, _ []string) error {
+	return withConnection(cmd, 5*time.Minute, func(ctx context.Context, connection *connection, _ []string) error {
+		var cluster operator.Cluster
 		var statuses []*apiv1.Status
-		err := operator.Poll(ctx, progressTo(cmd), func() (string, error) {
+		err := operator.Poll(ctx, progressTo(cmd), func() (_ string, err error) {
+			if len(cluster.URLs()) == 0 {
+				cluster, err = connection.cluster(ctx)
+			}
+			if *wait && operator.Passing(err) {
+				return err.Error(), nil
+			} else if err != nil {
+				return "", err
+			}
 			both, err := cluster.Statuses(ctx)
 			if err != nil || ctx.Err() != nil {
 				return "", cmp.Or(err, context.Cause(ctx))

@@ -121,7 +121,8 @@ func (g *Gateway) place(region event.Region, p *plan.Plan, old placement) placem
 func (g *Gateway) placement(region event.Region) *placement { return &g.routing.Load()[region] }
 
 // ErrNoPlan refuses a request at a node that has no plan, and so may not have the cluster's settings.
-var ErrNoPlan = refusal.New(refusal.Unavailable, "this node has yet to join its region: try again, or ask another node")
+var ErrNoPlan = refusal.New(refusal.Unavailable, "this node has yet to join its region: try again, or ask another node; "+
+	"a new cluster needs 'twinsurge init', and 'twinsurge status' says what this node waits for")
 
 // placed is checked by the door, for all but the single calls of priority Control.
 func (g *Gateway) placed() error {

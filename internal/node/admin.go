@@ -35,6 +35,10 @@ func (a admin) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetStatus
 	return respond(status, err)
 }
 
+func (a admin) InitCluster(ctx context.Context, r *connect.Request[apiv1.InitClusterRequest]) (*connect.Response[apiv1.InitClusterResponse], error) {
+	return respond(&apiv1.InitClusterResponse{}, a.node.coordinator.Init(ctx, r.Msg.Cluster))
+}
+
 func (a admin) RemoveNode(ctx context.Context, r *connect.Request[apiv1.RemoveNodeRequest]) (*connect.Response[apiv1.RemoveNodeResponse], error) {
 	return respond(&apiv1.RemoveNodeResponse{}, a.node.coordinator.Remove(ctx, r.Msg.Name))
 }
@@ -81,7 +85,8 @@ func (a admin) StartOver(ctx context.Context, _ *connect.Request[apiv1.StartOver
 	return respond(&apiv1.StartOverResponse{}, err)
 }
 
-func (a admin) RebuildTwin(context.Context, *connect.Request[apiv1.RebuildTwinRequest]) (*connect.Response[apiv1.RebuildTwinResponse], error) {
+func (a admin) RebuildTwin(ctx context.Context, _ *connect.Request[apiv1.RebuildTwinRequest]) (*connect.Response[apiv1.RebuildTwinResponse], error) {
+	a.node.coordinator.PrepareRefill(ctx)
 	return respond(&apiv1.RebuildTwinResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}))
 }
 

@@ -32,7 +32,7 @@ type Config struct {
 	Advertise                      string // the host under which others reach those
 	AdvertiseWAN                   string // where the other region reaches PeerListen, if not there
 
-	ClusterName   identity.Name // the only one that it may be of; zero for any
+	ClusterName   identity.Name
 	Join, Twin    []string
 	Expect        int
 	LogReplicas   int

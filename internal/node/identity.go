@@ -1,12 +1,17 @@
 package node
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"path/filepath"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/platform/mesh"
@@ -18,10 +23,38 @@ const clusterPrefix = "cluster."
 // ClusterVariable is the environment's stand-in for the flag that gives Config.ClusterName.
 const ClusterVariable = "TWINSURGE_CLUSTER"
 
-// ClusterOf returns the name of the cluster that a data directory is of, or zero.
-func ClusterOf(dir string) identity.Name {
-	name, _ := storedName(vfs.Default, dir)
-	return name
+// ClusterOf returns the name of the cluster that a data directory is of, or zero if it holds no data.
+func ClusterOf(dir string) (identity.Name, error) {
+	name, err := storedName(vfs.Default, dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	return cmp.Or(name, coordinator.ImpliedName(vfs.Default, filepath.Join(dir, coordinatorDir))), nil
+}
+
+// checkName refuses a node that lacks --cluster, or whose directory is another cluster's. It writes nothing.
+// The directory's name is no default, since only a name kept apart from the data can show that the data is the wrong one.
+func (c *Config) checkName() error {
+	switch held, err := ClusterOf(c.Dir); {
+	case err != nil:
+		return err
+	case c.ClusterName == 0 && held != 0:
+		return fmt.Errorf("every node needs its cluster's name: if %s is this node's own directory, add --cluster %s", c.Dir, held)
+	case c.ClusterName == 0:
+		return errors.New("every node needs its cluster's name: add --cluster NAME, with the name that 'twinsurge status' shows, " +
+			"or for a new cluster, one from 'twinsurge init --new-name'")
+	case held != 0 && held != c.ClusterName:
+		return fmt.Errorf("this node is meant for cluster %s, but %s is of cluster %s, so nothing was changed: "+
+			"give the node its own directory or an empty one, or if this is its own, start it with --cluster %[3]s", c.ClusterName, c.Dir, held)
+	}
+	return nil
+}
+
+// hasData reports whether a data directory holds any log or checkpoint.
+func hasData(dir string) bool {
+	logs, _ := vfs.Default.List(filepath.Join(dir, logDir))
+	checkpoints, _ := vfs.Default.List(filepath.Join(dir, checkpointDir))
+	return len(logs)+len(checkpoints) > 0
 }
 
 // storedName returns zero for a directory that has none yet.
@@ -30,7 +63,7 @@ func storedName(disk vfs.FS, dir string) (name identity.Name, err error) {
 	for _, file := range files {
 		digits, marks := strings.CutPrefix(file, clusterPrefix)
 		found, bad := identity.ParseName(digits)
-		if !marks || bad != nil || found.String() != digits {
+		if !marks || bad != nil {
 			continue
 		}
 		if name != 0 {
@@ -65,6 +98,6 @@ func (n *node) peerHandler() http.Handler {
 			return
 		}
 		stages.ServeHTTP(w, r)
-	}), nil))
+	})))
 	return mux
 }

@@ -37,8 +37,11 @@ func (n *node) chooseSettings() (err error) {
 	return err
 }
 
-// fixSettings starts the actors, which may touch the disk only under settings that are there too.
+// fixSettings starts the actors, which may touch the disk only under a name and settings that are there too.
 func (n *node) fixSettings() error {
+	if err := storeName(vfs.Default, n.Dir, n.ClusterName); err != nil {
+		return err
+	}
 	err := storeSettings(vfs.Default, n.Dir, n.Cluster)
 	if err == nil {
 		n.runtime.Start()

@@ -20,6 +20,9 @@ func Discover(ctx context.Context, seeds []string, client *http.Client) (Cluster
 	c := Cluster{{HTTP: client}, {HTTP: client}}
 	for len(seeds) > 0 {
 		routes, err := ask(ctx, Region{URLs: seeds, HTTP: client}, node.GetRoutes, &apiv1.GetRoutesRequest{})
+		if err != nil && !final(err) {
+			routes, err = emptyRegionAt(ctx, Region{URLs: seeds, HTTP: client})
+		}
 		if err != nil && len(c.URLs()) == 0 {
 			return c, fmt.Errorf("no node answers: %w", err)
 		}
@@ -30,6 +33,19 @@ func Discover(ctx context.Context, seeds []string, client *http.Client) (Cluster
 		seeds = slices.DeleteFunc(slices.Clone(seeds), func(url string) bool { return slices.Contains(c.URLs(), url) })
 	}
 	return c, nil
+}
+
+// emptyRegionAt stands in for the routes of nodes that have no plan, and so answer nothing but a status.
+func emptyRegionAt(ctx context.Context, seeds Region) (*apiv1.Routes, error) {
+	status, err := seeds.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	region := &apiv1.Routes_Region{Name: status.Region}
+	for _, n := range status.Nodes {
+		region.Nodes = append(region.Nodes, &apiv1.Routes_Node{Url: n.Url})
+	}
+	return &apiv1.Routes{Regions: []*apiv1.Routes_Region{region}}, nil
 }
 
 // learn reports whether routes named a node that c didn't have.

@@ -5,6 +5,7 @@ package operator
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -139,11 +140,18 @@ func ask[Request, Response any](ctx context.Context, r Region, call method[Reque
 // final reports whether asking again would get the same refusal.
 func final(err error) bool {
 	switch connect.CodeOf(err) {
-	case connect.CodeInvalidArgument, connect.CodeFailedPrecondition, connect.CodeNotFound, connect.CodeOutOfRange,
+	case connect.CodeInvalidArgument, connect.CodeFailedPrecondition, connect.CodeNotFound, connect.CodeOutOfRange, connect.CodeAborted,
 		connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeUnimplemented:
 		return true
 	}
 	return false
+}
+
+// Passing reports whether err is a failed call that may succeed later, as when nodes are starting.
+func Passing(err error) bool {
+	_, called := errors.AsType[*connect.Error](err)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return called && !untrusted && !final(err)
 }
 
 // setback turns a failed call into what a check gives to Poll.

@@ -156,7 +156,10 @@ func launch(dir string) (c *cluster, down func()) {
 
 	// A node counts its cores as it starts, so it can't be moved afterwards.
 	must(0, os.WriteFile(pinned, fmt.Appendf(nil, "#!/bin/sh\nexec taskset -c %s %q \"$@\"\n", *cores, program), 0o700))
-	nodes := must(local.Launch(local.Config{Dir: filepath.Join(dir, "cluster"), Binary: pinned, NodeFlags: []string{"--certs", filepath.Join(certs, "nodes")}}))
+	name := command("init", "--new-name")
+	nodes := must(local.Launch(local.Config{Dir: filepath.Join(dir, "cluster"), Binary: pinned, NoInit: true, NodeFlags: []string{"--cluster", name, "--certs", filepath.Join(certs, "nodes")}}))
+	command("init", "--cluster", name, "--addr", strings.Replace(nodes.Nodes()[0].URL, "http:", "https:", 1),
+		"--ca", filepath.Join(certs, "ca.pem"), "--token", command("token", "--certs", certs, "operator", "--scope", "admin"))
 	caller, deadline := c.caller(c.Ordinary), time.Now().Add(2*time.Minute)
 	for _, n := range nodes.Nodes() {
 		url, region := strings.Replace(n.URL, "http:", "https:", 1), fmt.Sprint(n.Region)

@@ -35,6 +35,8 @@ const (
 const (
 	// AdminGetStatusProcedure is the fully-qualified name of the Admin's GetStatus RPC.
 	AdminGetStatusProcedure = "/twinsurge.v1.Admin/GetStatus"
+	// AdminInitClusterProcedure is the fully-qualified name of the Admin's InitCluster RPC.
+	AdminInitClusterProcedure = "/twinsurge.v1.Admin/InitCluster"
 	// AdminRemoveNodeProcedure is the fully-qualified name of the Admin's RemoveNode RPC.
 	AdminRemoveNodeProcedure = "/twinsurge.v1.Admin/RemoveNode"
 	// AdminMoveZoneProcedure is the fully-qualified name of the Admin's MoveZone RPC.
@@ -56,6 +58,9 @@ const (
 // AdminClient is a client for the twinsurge.v1.Admin service.
 type AdminClient interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.Status], error)
+	// Founds a new cluster, in both regions. It is refused as unavailable until both
+	// answer, and as a conflict if any node has data.
+	InitCluster(context.Context, *connect.Request[v1.InitClusterRequest]) (*connect.Response[v1.InitClusterResponse], error)
 	// Starts draining a node. It leaves Status.nodes once nothing depends on it.
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
 	// Hands a zone from this region to the other.
@@ -90,6 +95,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+AdminGetStatusProcedure,
 			connect.WithSchema(adminMethods.ByName("GetStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		initCluster: connect.NewClient[v1.InitClusterRequest, v1.InitClusterResponse](
+			httpClient,
+			baseURL+AdminInitClusterProcedure,
+			connect.WithSchema(adminMethods.ByName("InitCluster")),
 			connect.WithClientOptions(opts...),
 		),
 		removeNode: connect.NewClient[v1.RemoveNodeRequest, v1.RemoveNodeResponse](
@@ -146,6 +157,7 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 // adminClient implements AdminClient.
 type adminClient struct {
 	getStatus       *connect.Client[v1.GetStatusRequest, v1.Status]
+	initCluster     *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
 	removeNode      *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	moveZone        *connect.Client[v1.MoveZoneRequest, v1.MoveZoneResponse]
 	takeOver        *connect.Client[v1.TakeOverRequest, v1.TakeOverResponse]
@@ -159,6 +171,11 @@ type adminClient struct {
 // GetStatus calls twinsurge.v1.Admin.GetStatus.
 func (c *adminClient) GetStatus(ctx context.Context, req *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.Status], error) {
 	return c.getStatus.CallUnary(ctx, req)
+}
+
+// InitCluster calls twinsurge.v1.Admin.InitCluster.
+func (c *adminClient) InitCluster(ctx context.Context, req *connect.Request[v1.InitClusterRequest]) (*connect.Response[v1.InitClusterResponse], error) {
+	return c.initCluster.CallUnary(ctx, req)
 }
 
 // RemoveNode calls twinsurge.v1.Admin.RemoveNode.
@@ -204,6 +221,9 @@ func (c *adminClient) ScanRange(ctx context.Context, req *connect.Request[v1.Sca
 // AdminHandler is an implementation of the twinsurge.v1.Admin service.
 type AdminHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.Status], error)
+	// Founds a new cluster, in both regions. It is refused as unavailable until both
+	// answer, and as a conflict if any node has data.
+	InitCluster(context.Context, *connect.Request[v1.InitClusterRequest]) (*connect.Response[v1.InitClusterResponse], error)
 	// Starts draining a node. It leaves Status.nodes once nothing depends on it.
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
 	// Hands a zone from this region to the other.
@@ -234,6 +254,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		AdminGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(adminMethods.ByName("GetStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminInitClusterHandler := connect.NewUnaryHandler(
+		AdminInitClusterProcedure,
+		svc.InitCluster,
+		connect.WithSchema(adminMethods.ByName("InitCluster")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminRemoveNodeHandler := connect.NewUnaryHandler(
@@ -288,6 +314,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		switch r.URL.Path {
 		case AdminGetStatusProcedure:
 			adminGetStatusHandler.ServeHTTP(w, r)
+		case AdminInitClusterProcedure:
+			adminInitClusterHandler.ServeHTTP(w, r)
 		case AdminRemoveNodeProcedure:
 			adminRemoveNodeHandler.ServeHTTP(w, r)
 		case AdminMoveZoneProcedure:
@@ -315,6 +343,10 @@ type UnimplementedAdminHandler struct{}
 
 func (UnimplementedAdminHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.Status], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Admin.GetStatus is not implemented"))
+}
+
+func (UnimplementedAdminHandler) InitCluster(context.Context, *connect.Request[v1.InitClusterRequest]) (*connect.Response[v1.InitClusterResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Admin.InitCluster is not implemented"))
 }
 
 func (UnimplementedAdminHandler) RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {

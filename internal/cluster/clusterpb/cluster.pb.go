@@ -22,6 +22,258 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// An operator's word to a region on empty directories.
+type Order int32
+
+const (
+	Order_ORDER_NONE Order = 0
+	// The cluster is new.
+	Order_ORDER_FOUND Order = 1
+	// The region's disks are lost, and the twin is to refill it.
+	Order_ORDER_REFILL Order = 2
+)
+
+// Enum value maps for Order.
+var (
+	Order_name = map[int32]string{
+		0: "ORDER_NONE",
+		1: "ORDER_FOUND",
+		2: "ORDER_REFILL",
+	}
+	Order_value = map[string]int32{
+		"ORDER_NONE":   0,
+		"ORDER_FOUND":  1,
+		"ORDER_REFILL": 2,
+	}
+)
+
+func (x Order) Enum() *Order {
+	p := new(Order)
+	*p = x
+	return p
+}
+
+func (x Order) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Order) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinsurge_cluster_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (Order) Type() protoreflect.EnumType {
+	return &file_twinsurge_cluster_cluster_proto_enumTypes[0]
+}
+
+func (x Order) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Order.Descriptor instead.
+func (Order) EnumDescriptor() ([]byte, []int) {
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+type Stage int32
+
+const (
+	Stage_STAGE_EMPTY Stage = 0
+	// The region has obeyed ORDER_FOUND, and its logs have yet to pair.
+	Stage_STAGE_FOUNDING    Stage = 1
+	Stage_STAGE_ESTABLISHED Stage = 2
+)
+
+// Enum value maps for Stage.
+var (
+	Stage_name = map[int32]string{
+		0: "STAGE_EMPTY",
+		1: "STAGE_FOUNDING",
+		2: "STAGE_ESTABLISHED",
+	}
+	Stage_value = map[string]int32{
+		"STAGE_EMPTY":       0,
+		"STAGE_FOUNDING":    1,
+		"STAGE_ESTABLISHED": 2,
+	}
+)
+
+func (x Stage) Enum() *Stage {
+	p := new(Stage)
+	*p = x
+	return p
+}
+
+func (x Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinsurge_cluster_cluster_proto_enumTypes[1].Descriptor()
+}
+
+func (Stage) Type() protoreflect.EnumType {
+	return &file_twinsurge_cluster_cluster_proto_enumTypes[1]
+}
+
+func (x Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Stage.Descriptor instead.
+func (Stage) EnumDescriptor() ([]byte, []int) {
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+type FoundRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  *Sender                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// The sender takes this node to be in the other region.
+	Twin  bool  `protobuf:"varint,2,opt,name=twin,proto3" json:"twin,omitempty"`
+	Order Order `protobuf:"varint,3,opt,name=order,proto3,enum=twinsurge.cluster.Order" json:"order,omitempty"`
+	// The sender takes this node to be its planner.
+	Forwarded     bool `protobuf:"varint,4,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundRequest) Reset() {
+	*x = FoundRequest{}
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundRequest) ProtoMessage() {}
+
+func (x *FoundRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
+func (*FoundRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FoundRequest) GetFrom() *Sender {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *FoundRequest) GetTwin() bool {
+	if x != nil {
+		return x.Twin
+	}
+	return false
+}
+
+func (x *FoundRequest) GetOrder() Order {
+	if x != nil {
+		return x.Order
+	}
+	return Order_ORDER_NONE
+}
+
+func (x *FoundRequest) GetForwarded() bool {
+	if x != nil {
+		return x.Forwarded
+	}
+	return false
+}
+
+type FoundResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stage Stage                  `protobuf:"varint,1,opt,name=stage,proto3,enum=twinsurge.cluster.Stage" json:"stage,omitempty"`
+	// The node whose directory shows that stage.
+	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// Why an empty region could not obey an order now.
+	NotReady string `protobuf:"bytes,3,opt,name=not_ready,json=notReady,proto3" json:"not_ready,omitempty"`
+	// An empty region's planner has answered, which hears all its nodes.
+	FromPlanner bool `protobuf:"varint,4,opt,name=from_planner,json=fromPlanner,proto3" json:"from_planner,omitempty"`
+	// The other region's members, by the last plan that this node had of it.
+	TwinMembers   []*Member `protobuf:"bytes,5,rep,name=twin_members,json=twinMembers,proto3" json:"twin_members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundResponse) Reset() {
+	*x = FoundResponse{}
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundResponse) ProtoMessage() {}
+
+func (x *FoundResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
+func (*FoundResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FoundResponse) GetStage() Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Stage_STAGE_EMPTY
+}
+
+func (x *FoundResponse) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *FoundResponse) GetNotReady() string {
+	if x != nil {
+		return x.NotReady
+	}
+	return ""
+}
+
+func (x *FoundResponse) GetFromPlanner() bool {
+	if x != nil {
+		return x.FromPlanner
+	}
+	return false
+}
+
+func (x *FoundResponse) GetTwinMembers() []*Member {
+	if x != nil {
+		return x.TwinMembers
+	}
+	return nil
+}
+
 // The settings that a node insists on, by the names of their flags.
 type Declaration struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -35,7 +287,7 @@ type Declaration struct {
 
 func (x *Declaration) Reset() {
 	*x = Declaration{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +299,7 @@ func (x *Declaration) String() string {
 func (*Declaration) ProtoMessage() {}
 
 func (x *Declaration) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +312,7 @@ func (x *Declaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declaration.ProtoReflect.Descriptor instead.
 func (*Declaration) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{0}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Declaration) GetName() string {
@@ -97,7 +349,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[1]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -109,7 +361,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[1]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -122,7 +374,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{1}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Sender) GetName() string {
@@ -164,7 +416,7 @@ type Planner struct {
 
 func (x *Planner) Reset() {
 	*x = Planner{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[2]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +428,7 @@ func (x *Planner) String() string {
 func (*Planner) ProtoMessage() {}
 
 func (x *Planner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[2]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +441,7 @@ func (x *Planner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Planner.ProtoReflect.Descriptor instead.
 func (*Planner) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Planner) GetName() string {
@@ -225,7 +477,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[3]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +489,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[3]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +502,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Generation) GetVersion() uint64 {
@@ -271,17 +523,15 @@ type HelloRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Sender                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// Set if the sender is the planner.
-	Planner *Planner `protobuf:"bytes,2,opt,name=planner,proto3" json:"planner,omitempty"`
-	HasPlan bool     `protobuf:"varint,3,opt,name=has_plan,json=hasPlan,proto3" json:"has_plan,omitempty"`
-	// The members that its plan has at the address called.
-	Sought        []string `protobuf:"bytes,4,rep,name=sought,proto3" json:"sought,omitempty"`
+	Planner       *Planner `protobuf:"bytes,2,opt,name=planner,proto3" json:"planner,omitempty"`
+	HasPlan       bool     `protobuf:"varint,3,opt,name=has_plan,json=hasPlan,proto3" json:"has_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HelloRequest) Reset() {
 	*x = HelloRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[4]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +543,7 @@ func (x *HelloRequest) String() string {
 func (*HelloRequest) ProtoMessage() {}
 
 func (x *HelloRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[4]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +556,7 @@ func (x *HelloRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloRequest.ProtoReflect.Descriptor instead.
 func (*HelloRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HelloRequest) GetFrom() *Sender {
@@ -330,13 +580,6 @@ func (x *HelloRequest) GetHasPlan() bool {
 	return false
 }
 
-func (x *HelloRequest) GetSought() []string {
-	if x != nil {
-		return x.Sought
-	}
-	return nil
-}
-
 type HelloResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -356,7 +599,7 @@ type HelloResponse struct {
 
 func (x *HelloResponse) Reset() {
 	*x = HelloResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[5]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +611,7 @@ func (x *HelloResponse) String() string {
 func (*HelloResponse) ProtoMessage() {}
 
 func (x *HelloResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[5]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +624,7 @@ func (x *HelloResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResponse.ProtoReflect.Descriptor instead.
 func (*HelloResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HelloResponse) GetName() string {
@@ -448,7 +691,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[6]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +703,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[6]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +716,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetMember() *Member {
@@ -532,14 +775,16 @@ type SyncRequest struct {
 	// Its seeds, while it has no plan.
 	Seeds []string `protobuf:"bytes,8,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	// A node of the other region that called it lately.
-	TwinAddr      string `protobuf:"bytes,9,opt,name=twin_addr,json=twinAddr,proto3" json:"twin_addr,omitempty"`
+	TwinAddr string `protobuf:"bytes,9,opt,name=twin_addr,json=twinAddr,proto3" json:"twin_addr,omitempty"`
+	// Its directory had logs or checkpoints when it started.
+	HasData       bool `protobuf:"varint,10,opt,name=has_data,json=hasData,proto3" json:"has_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[7]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +796,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[7]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +809,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SyncRequest) GetFrom() *Sender {
@@ -630,6 +875,13 @@ func (x *SyncRequest) GetTwinAddr() string {
 	return ""
 }
 
+func (x *SyncRequest) GetHasData() bool {
+	if x != nil {
+		return x.HasData
+	}
+	return false
+}
+
 type SyncResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Planner *Planner               `protobuf:"bytes,1,opt,name=planner,proto3" json:"planner,omitempty"`
@@ -646,7 +898,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[8]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +910,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[8]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +923,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SyncResponse) GetPlanner() *Planner {
@@ -728,7 +980,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[9]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +992,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[9]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +1005,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FetchRequest) GetFrom() *Sender {
@@ -788,7 +1040,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[10]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1052,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[10]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1065,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FetchResponse) GetDelta() *Delta {
@@ -840,7 +1092,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[11]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +1104,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[11]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1117,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InspectRequest) GetFrom() *Sender {
@@ -896,15 +1148,17 @@ type InspectResponse struct {
 	Strangers []string `protobuf:"bytes,6,rep,name=strangers,proto3" json:"strangers,omitempty"`
 	// For a caller of the other region: where it can reach the logs' replicas of both, by this node's plans.
 	LogAddrs []string `protobuf:"bytes,7,rep,name=log_addrs,json=logAddrs,proto3" json:"log_addrs,omitempty"`
-	// From any node of a region that was founded again: the strangers that have the data of its former life.
-	Elders        []string `protobuf:"bytes,8,rep,name=elders,proto3" json:"elders,omitempty"`
+	// From the planner: the region is on empty directories, and its twin has data.
+	AwaitsRefill bool `protobuf:"varint,9,opt,name=awaits_refill,json=awaitsRefill,proto3" json:"awaits_refill,omitempty"`
+	// From the planner: a node of the other region that called lately.
+	TwinAddr      string `protobuf:"bytes,10,opt,name=twin_addr,json=twinAddr,proto3" json:"twin_addr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[12]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1170,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[12]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1183,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InspectResponse) GetReports() []*Report {
@@ -981,11 +1235,18 @@ func (x *InspectResponse) GetLogAddrs() []string {
 	return nil
 }
 
-func (x *InspectResponse) GetElders() []string {
+func (x *InspectResponse) GetAwaitsRefill() bool {
 	if x != nil {
-		return x.Elders
+		return x.AwaitsRefill
 	}
-	return nil
+	return false
+}
+
+func (x *InspectResponse) GetTwinAddr() string {
+	if x != nil {
+		return x.TwinAddr
+	}
+	return ""
 }
 
 type RemoveRequest struct {
@@ -999,7 +1260,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[13]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1272,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[13]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1285,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveRequest) GetFrom() *Sender {
@@ -1057,7 +1318,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[14]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1330,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[14]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1343,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveResponse) GetDelta() *Delta {
@@ -1104,7 +1365,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[15]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1377,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[15]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1390,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Stamp) GetLineage() uint64 {
@@ -1168,13 +1429,14 @@ type Delta struct {
 	Removed       []string `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`
 	UnderLoad     bool     `protobuf:"varint,9,opt,name=under_load,json=underLoad,proto3" json:"under_load,omitempty"`
 	Raised        uint32   `protobuf:"varint,10,opt,name=raised,proto3" json:"raised,omitempty"`
+	Founding      bool     `protobuf:"varint,11,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[16]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1448,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[16]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1461,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Delta) GetBase() *Stamp {
@@ -1272,6 +1534,13 @@ func (x *Delta) GetRaised() uint32 {
 	return 0
 }
 
+func (x *Delta) GetFounding() bool {
+	if x != nil {
+		return x.Founding
+	}
+	return false
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1293,7 +1562,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[17]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1574,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[17]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1587,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Member) GetName() string {
@@ -1424,7 +1693,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1705,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1718,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Shard) GetIndex() uint32 {
@@ -1493,7 +1762,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1774,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1787,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Range) GetIndex() uint32 {
@@ -1568,7 +1837,7 @@ type CachedView struct {
 
 func (x *CachedView) Reset() {
 	*x = CachedView{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1849,7 @@ func (x *CachedView) String() string {
 func (*CachedView) ProtoMessage() {}
 
 func (x *CachedView) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1862,7 @@ func (x *CachedView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedView.ProtoReflect.Descriptor instead.
 func (*CachedView) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CachedView) GetOwner() *Sender {
@@ -1621,7 +1890,18 @@ var File_twinsurge_cluster_cluster_proto protoreflect.FileDescriptor
 
 const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftwinsurge/cluster/cluster.proto\x12\x11twinsurge.cluster\x1a\x18twinsurge/v1/admin.proto\"\xbe\x01\n" +
+	"\x1ftwinsurge/cluster/cluster.proto\x12\x11twinsurge.cluster\x1a\x18twinsurge/v1/admin.proto\"\x9f\x01\n" +
+	"\fFoundRequest\x12-\n" +
+	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x12\n" +
+	"\x04twin\x18\x02 \x01(\bR\x04twin\x12.\n" +
+	"\x05order\x18\x03 \x01(\x0e2\x18.twinsurge.cluster.OrderR\x05order\x12\x1c\n" +
+	"\tforwarded\x18\x04 \x01(\bR\tforwarded\"\xd1\x01\n" +
+	"\rFoundResponse\x12.\n" +
+	"\x05stage\x18\x01 \x01(\x0e2\x18.twinsurge.cluster.StageR\x05stage\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1b\n" +
+	"\tnot_ready\x18\x03 \x01(\tR\bnotReady\x12!\n" +
+	"\ffrom_planner\x18\x04 \x01(\bR\vfromPlanner\x12<\n" +
+	"\ftwin_members\x18\x05 \x03(\v2\x19.twinsurge.cluster.MemberR\vtwinMembers\"\xbe\x01\n" +
 	"\vDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12H\n" +
 	"\binsisted\x18\x02 \x03(\v2,.twinsurge.cluster.Declaration.InsistedEntryR\binsisted\x12\x14\n" +
@@ -1643,12 +1923,11 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa6\x01\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x94\x01\n" +
 	"\fHelloRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x124\n" +
 	"\aplanner\x18\x02 \x01(\v2\x1a.twinsurge.cluster.PlannerR\aplanner\x12\x19\n" +
-	"\bhas_plan\x18\x03 \x01(\bR\ahasPlan\x12\x16\n" +
-	"\x06sought\x18\x04 \x03(\tR\x06sought\"\xe2\x01\n" +
+	"\bhas_plan\x18\x03 \x01(\bR\ahasPlanJ\x04\b\x04\x10\x05\"\xe2\x01\n" +
 	"\rHelloResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x124\n" +
@@ -1663,7 +1942,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\bstopping\x18\x03 \x01(\bR\bstopping\x12,\n" +
 	"\x04node\x18\x04 \x01(\v2\x18.twinsurge.v1.NodeStatusR\x04node\x121\n" +
 	"\x06shards\x18\x05 \x03(\v2\x19.twinsurge.v1.ShardStatusR\x06shards\x12/\n" +
-	"\x06ranges\x18\x06 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06ranges\"\xc8\x02\n" +
+	"\x06ranges\x18\x06 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06ranges\"\xe3\x02\n" +
 	"\vSyncRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x121\n" +
 	"\x06report\x18\x02 \x01(\v2\x19.twinsurge.cluster.ReportR\x06report\x12.\n" +
@@ -1673,7 +1952,9 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\betcd_url\x18\x06 \x01(\tR\aetcdUrl\x12\x17\n" +
 	"\aetcd_id\x18\a \x01(\x06R\x06etcdId\x12\x14\n" +
 	"\x05seeds\x18\b \x03(\tR\x05seeds\x12\x1b\n" +
-	"\ttwin_addr\x18\t \x01(\tR\btwinAddr\"\xe2\x02\n" +
+	"\ttwin_addr\x18\t \x01(\tR\btwinAddr\x12\x19\n" +
+	"\bhas_data\x18\n" +
+	" \x01(\bR\ahasData\"\xe2\x02\n" +
 	"\fSyncResponse\x124\n" +
 	"\aplanner\x18\x01 \x01(\v2\x1a.twinsurge.cluster.PlannerR\aplanner\x12.\n" +
 	"\x05local\x18\x02 \x01(\v2\x18.twinsurge.cluster.DeltaR\x05local\x12,\n" +
@@ -1694,7 +1975,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\"Q\n" +
 	"\x0eInspectRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x10\n" +
-	"\x03all\x18\x02 \x01(\bR\x03all\"\x90\x03\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"\xc0\x03\n" +
 	"\x0fInspectResponse\x123\n" +
 	"\areports\x18\x01 \x03(\v2\x19.twinsurge.cluster.ReportR\areports\x12\x18\n" +
 	"\aplanner\x18\x02 \x01(\tR\aplanner\x12\x1d\n" +
@@ -1703,11 +1984,13 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\bproblems\x18\x04 \x03(\v2\x15.twinsurge.v1.ProblemR\bproblems\x12L\n" +
 	"\bdisputes\x18\x05 \x03(\v20.twinsurge.cluster.InspectResponse.DisputesEntryR\bdisputes\x12\x1c\n" +
 	"\tstrangers\x18\x06 \x03(\tR\tstrangers\x12\x1b\n" +
-	"\tlog_addrs\x18\a \x03(\tR\blogAddrs\x12\x16\n" +
-	"\x06elders\x18\b \x03(\tR\x06elders\x1a;\n" +
+	"\tlog_addrs\x18\a \x03(\tR\blogAddrs\x12#\n" +
+	"\rawaits_refill\x18\t \x01(\bR\fawaitsRefill\x12\x1b\n" +
+	"\ttwin_addr\x18\n" +
+	" \x01(\tR\btwinAddr\x1a;\n" +
 	"\rDisputesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\b\x10\t\"\x80\x01\n" +
 	"\rRemoveRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
@@ -1717,7 +2000,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x05Stamp\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\x90\x03\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\xac\x03\n" +
 	"\x05Delta\x12,\n" +
 	"\x04base\x18\x01 \x01(\v2\x18.twinsurge.cluster.StampR\x04base\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.twinsurge.cluster.StampR\x06result\x123\n" +
@@ -1730,7 +2013,8 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\n" +
 	"under_load\x18\t \x01(\bR\tunderLoad\x12\x16\n" +
 	"\x06raised\x18\n" +
-	" \x01(\rR\x06raised\"\xdd\x02\n" +
+	" \x01(\rR\x06raised\x12\x1a\n" +
+	"\bfounding\x18\v \x01(\bR\bfounding\"\xdd\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1b\n" +
@@ -1761,14 +2045,24 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"CachedView\x12/\n" +
 	"\x05owner\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x05owner\x12.\n" +
 	"\x05local\x18\x02 \x01(\v2\x18.twinsurge.cluster.DeltaR\x05local\x12,\n" +
-	"\x04twin\x18\x03 \x01(\v2\x18.twinsurge.cluster.DeltaR\x04twin2\xda\x03\n" +
+	"\x04twin\x18\x03 \x01(\v2\x18.twinsurge.cluster.DeltaR\x04twin*:\n" +
+	"\x05Order\x12\x0e\n" +
+	"\n" +
+	"ORDER_NONE\x10\x00\x12\x0f\n" +
+	"\vORDER_FOUND\x10\x01\x12\x10\n" +
+	"\fORDER_REFILL\x10\x02*C\n" +
+	"\x05Stage\x12\x0f\n" +
+	"\vSTAGE_EMPTY\x10\x00\x12\x12\n" +
+	"\x0eSTAGE_FOUNDING\x10\x01\x12\x15\n" +
+	"\x11STAGE_ESTABLISHED\x10\x022\xa6\x04\n" +
 	"\vCoordinator\x12J\n" +
 	"\x05Hello\x12\x1f.twinsurge.cluster.HelloRequest\x1a .twinsurge.cluster.HelloResponse\x12G\n" +
 	"\x04Sync\x12\x1e.twinsurge.cluster.SyncRequest\x1a\x1f.twinsurge.cluster.SyncResponse\x12J\n" +
 	"\x05Fetch\x12\x1f.twinsurge.cluster.FetchRequest\x1a .twinsurge.cluster.FetchResponse\x12P\n" +
 	"\aInspect\x12!.twinsurge.cluster.InspectRequest\x1a\".twinsurge.cluster.InspectResponse\x12M\n" +
 	"\x06Remove\x12 .twinsurge.cluster.RemoveRequest\x1a!.twinsurge.cluster.RemoveResponse\x12I\n" +
-	"\aCompare\x12\x1e.twinsurge.cluster.Declaration\x1a\x1e.twinsurge.cluster.DeclarationB;Z9github.com/twinsurge/twinsurge/internal/cluster/clusterpbb\x06proto3"
+	"\aCompare\x12\x1e.twinsurge.cluster.Declaration\x1a\x1e.twinsurge.cluster.Declaration\x12J\n" +
+	"\x05Found\x12\x1f.twinsurge.cluster.FoundRequest\x1a .twinsurge.cluster.FoundResponseB;Z9github.com/twinsurge/twinsurge/internal/cluster/clusterpbb\x06proto3"
 
 var (
 	file_twinsurge_cluster_cluster_proto_rawDescOnce sync.Once
@@ -1782,90 +2076,101 @@ func file_twinsurge_cluster_cluster_proto_rawDescGZIP() []byte {
 	return file_twinsurge_cluster_cluster_proto_rawDescData
 }
 
-var file_twinsurge_cluster_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_twinsurge_cluster_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_twinsurge_cluster_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_twinsurge_cluster_cluster_proto_goTypes = []any{
-	(*Declaration)(nil),     // 0: twinsurge.cluster.Declaration
-	(*Sender)(nil),          // 1: twinsurge.cluster.Sender
-	(*Planner)(nil),         // 2: twinsurge.cluster.Planner
-	(*Generation)(nil),      // 3: twinsurge.cluster.Generation
-	(*HelloRequest)(nil),    // 4: twinsurge.cluster.HelloRequest
-	(*HelloResponse)(nil),   // 5: twinsurge.cluster.HelloResponse
-	(*Report)(nil),          // 6: twinsurge.cluster.Report
-	(*SyncRequest)(nil),     // 7: twinsurge.cluster.SyncRequest
-	(*SyncResponse)(nil),    // 8: twinsurge.cluster.SyncResponse
-	(*FetchRequest)(nil),    // 9: twinsurge.cluster.FetchRequest
-	(*FetchResponse)(nil),   // 10: twinsurge.cluster.FetchResponse
-	(*InspectRequest)(nil),  // 11: twinsurge.cluster.InspectRequest
-	(*InspectResponse)(nil), // 12: twinsurge.cluster.InspectResponse
-	(*RemoveRequest)(nil),   // 13: twinsurge.cluster.RemoveRequest
-	(*RemoveResponse)(nil),  // 14: twinsurge.cluster.RemoveResponse
-	(*Stamp)(nil),           // 15: twinsurge.cluster.Stamp
-	(*Delta)(nil),           // 16: twinsurge.cluster.Delta
-	(*Member)(nil),          // 17: twinsurge.cluster.Member
-	(*Shard)(nil),           // 18: twinsurge.cluster.Shard
-	(*Range)(nil),           // 19: twinsurge.cluster.Range
-	(*CachedView)(nil),      // 20: twinsurge.cluster.CachedView
-	nil,                     // 21: twinsurge.cluster.Declaration.InsistedEntry
-	nil,                     // 22: twinsurge.cluster.SyncResponse.EtcdPeersEntry
-	nil,                     // 23: twinsurge.cluster.InspectResponse.DisputesEntry
-	(*v1.NodeStatus)(nil),   // 24: twinsurge.v1.NodeStatus
-	(*v1.ShardStatus)(nil),  // 25: twinsurge.v1.ShardStatus
-	(*v1.RangeCopy)(nil),    // 26: twinsurge.v1.RangeCopy
-	(*v1.Problem)(nil),      // 27: twinsurge.v1.Problem
+	(Order)(0),              // 0: twinsurge.cluster.Order
+	(Stage)(0),              // 1: twinsurge.cluster.Stage
+	(*FoundRequest)(nil),    // 2: twinsurge.cluster.FoundRequest
+	(*FoundResponse)(nil),   // 3: twinsurge.cluster.FoundResponse
+	(*Declaration)(nil),     // 4: twinsurge.cluster.Declaration
+	(*Sender)(nil),          // 5: twinsurge.cluster.Sender
+	(*Planner)(nil),         // 6: twinsurge.cluster.Planner
+	(*Generation)(nil),      // 7: twinsurge.cluster.Generation
+	(*HelloRequest)(nil),    // 8: twinsurge.cluster.HelloRequest
+	(*HelloResponse)(nil),   // 9: twinsurge.cluster.HelloResponse
+	(*Report)(nil),          // 10: twinsurge.cluster.Report
+	(*SyncRequest)(nil),     // 11: twinsurge.cluster.SyncRequest
+	(*SyncResponse)(nil),    // 12: twinsurge.cluster.SyncResponse
+	(*FetchRequest)(nil),    // 13: twinsurge.cluster.FetchRequest
+	(*FetchResponse)(nil),   // 14: twinsurge.cluster.FetchResponse
+	(*InspectRequest)(nil),  // 15: twinsurge.cluster.InspectRequest
+	(*InspectResponse)(nil), // 16: twinsurge.cluster.InspectResponse
+	(*RemoveRequest)(nil),   // 17: twinsurge.cluster.RemoveRequest
+	(*RemoveResponse)(nil),  // 18: twinsurge.cluster.RemoveResponse
+	(*Stamp)(nil),           // 19: twinsurge.cluster.Stamp
+	(*Delta)(nil),           // 20: twinsurge.cluster.Delta
+	(*Member)(nil),          // 21: twinsurge.cluster.Member
+	(*Shard)(nil),           // 22: twinsurge.cluster.Shard
+	(*Range)(nil),           // 23: twinsurge.cluster.Range
+	(*CachedView)(nil),      // 24: twinsurge.cluster.CachedView
+	nil,                     // 25: twinsurge.cluster.Declaration.InsistedEntry
+	nil,                     // 26: twinsurge.cluster.SyncResponse.EtcdPeersEntry
+	nil,                     // 27: twinsurge.cluster.InspectResponse.DisputesEntry
+	(*v1.NodeStatus)(nil),   // 28: twinsurge.v1.NodeStatus
+	(*v1.ShardStatus)(nil),  // 29: twinsurge.v1.ShardStatus
+	(*v1.RangeCopy)(nil),    // 30: twinsurge.v1.RangeCopy
+	(*v1.Problem)(nil),      // 31: twinsurge.v1.Problem
 }
 var file_twinsurge_cluster_cluster_proto_depIdxs = []int32{
-	21, // 0: twinsurge.cluster.Declaration.insisted:type_name -> twinsurge.cluster.Declaration.InsistedEntry
-	3,  // 1: twinsurge.cluster.Planner.generation:type_name -> twinsurge.cluster.Generation
-	1,  // 2: twinsurge.cluster.HelloRequest.from:type_name -> twinsurge.cluster.Sender
-	2,  // 3: twinsurge.cluster.HelloRequest.planner:type_name -> twinsurge.cluster.Planner
-	2,  // 4: twinsurge.cluster.HelloResponse.planner:type_name -> twinsurge.cluster.Planner
-	17, // 5: twinsurge.cluster.Report.member:type_name -> twinsurge.cluster.Member
-	24, // 6: twinsurge.cluster.Report.node:type_name -> twinsurge.v1.NodeStatus
-	25, // 7: twinsurge.cluster.Report.shards:type_name -> twinsurge.v1.ShardStatus
-	26, // 8: twinsurge.cluster.Report.ranges:type_name -> twinsurge.v1.RangeCopy
-	1,  // 9: twinsurge.cluster.SyncRequest.from:type_name -> twinsurge.cluster.Sender
-	6,  // 10: twinsurge.cluster.SyncRequest.report:type_name -> twinsurge.cluster.Report
-	15, // 11: twinsurge.cluster.SyncRequest.local:type_name -> twinsurge.cluster.Stamp
-	15, // 12: twinsurge.cluster.SyncRequest.twin:type_name -> twinsurge.cluster.Stamp
-	2,  // 13: twinsurge.cluster.SyncResponse.planner:type_name -> twinsurge.cluster.Planner
-	16, // 14: twinsurge.cluster.SyncResponse.local:type_name -> twinsurge.cluster.Delta
-	16, // 15: twinsurge.cluster.SyncResponse.twin:type_name -> twinsurge.cluster.Delta
-	22, // 16: twinsurge.cluster.SyncResponse.etcd_peers:type_name -> twinsurge.cluster.SyncResponse.EtcdPeersEntry
-	1,  // 17: twinsurge.cluster.FetchRequest.from:type_name -> twinsurge.cluster.Sender
-	15, // 18: twinsurge.cluster.FetchRequest.have:type_name -> twinsurge.cluster.Stamp
-	16, // 19: twinsurge.cluster.FetchResponse.delta:type_name -> twinsurge.cluster.Delta
-	1,  // 20: twinsurge.cluster.InspectRequest.from:type_name -> twinsurge.cluster.Sender
-	6,  // 21: twinsurge.cluster.InspectResponse.reports:type_name -> twinsurge.cluster.Report
-	27, // 22: twinsurge.cluster.InspectResponse.problems:type_name -> twinsurge.v1.Problem
-	23, // 23: twinsurge.cluster.InspectResponse.disputes:type_name -> twinsurge.cluster.InspectResponse.DisputesEntry
-	1,  // 24: twinsurge.cluster.RemoveRequest.from:type_name -> twinsurge.cluster.Sender
-	15, // 25: twinsurge.cluster.RemoveRequest.have:type_name -> twinsurge.cluster.Stamp
-	16, // 26: twinsurge.cluster.RemoveResponse.delta:type_name -> twinsurge.cluster.Delta
-	15, // 27: twinsurge.cluster.Delta.base:type_name -> twinsurge.cluster.Stamp
-	15, // 28: twinsurge.cluster.Delta.result:type_name -> twinsurge.cluster.Stamp
-	17, // 29: twinsurge.cluster.Delta.members:type_name -> twinsurge.cluster.Member
-	18, // 30: twinsurge.cluster.Delta.shards:type_name -> twinsurge.cluster.Shard
-	19, // 31: twinsurge.cluster.Delta.ranges:type_name -> twinsurge.cluster.Range
-	1,  // 32: twinsurge.cluster.CachedView.owner:type_name -> twinsurge.cluster.Sender
-	16, // 33: twinsurge.cluster.CachedView.local:type_name -> twinsurge.cluster.Delta
-	16, // 34: twinsurge.cluster.CachedView.twin:type_name -> twinsurge.cluster.Delta
-	4,  // 35: twinsurge.cluster.Coordinator.Hello:input_type -> twinsurge.cluster.HelloRequest
-	7,  // 36: twinsurge.cluster.Coordinator.Sync:input_type -> twinsurge.cluster.SyncRequest
-	9,  // 37: twinsurge.cluster.Coordinator.Fetch:input_type -> twinsurge.cluster.FetchRequest
-	11, // 38: twinsurge.cluster.Coordinator.Inspect:input_type -> twinsurge.cluster.InspectRequest
-	13, // 39: twinsurge.cluster.Coordinator.Remove:input_type -> twinsurge.cluster.RemoveRequest
-	0,  // 40: twinsurge.cluster.Coordinator.Compare:input_type -> twinsurge.cluster.Declaration
-	5,  // 41: twinsurge.cluster.Coordinator.Hello:output_type -> twinsurge.cluster.HelloResponse
-	8,  // 42: twinsurge.cluster.Coordinator.Sync:output_type -> twinsurge.cluster.SyncResponse
-	10, // 43: twinsurge.cluster.Coordinator.Fetch:output_type -> twinsurge.cluster.FetchResponse
-	12, // 44: twinsurge.cluster.Coordinator.Inspect:output_type -> twinsurge.cluster.InspectResponse
-	14, // 45: twinsurge.cluster.Coordinator.Remove:output_type -> twinsurge.cluster.RemoveResponse
-	0,  // 46: twinsurge.cluster.Coordinator.Compare:output_type -> twinsurge.cluster.Declaration
-	41, // [41:47] is the sub-list for method output_type
-	35, // [35:41] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	5,  // 0: twinsurge.cluster.FoundRequest.from:type_name -> twinsurge.cluster.Sender
+	0,  // 1: twinsurge.cluster.FoundRequest.order:type_name -> twinsurge.cluster.Order
+	1,  // 2: twinsurge.cluster.FoundResponse.stage:type_name -> twinsurge.cluster.Stage
+	21, // 3: twinsurge.cluster.FoundResponse.twin_members:type_name -> twinsurge.cluster.Member
+	25, // 4: twinsurge.cluster.Declaration.insisted:type_name -> twinsurge.cluster.Declaration.InsistedEntry
+	7,  // 5: twinsurge.cluster.Planner.generation:type_name -> twinsurge.cluster.Generation
+	5,  // 6: twinsurge.cluster.HelloRequest.from:type_name -> twinsurge.cluster.Sender
+	6,  // 7: twinsurge.cluster.HelloRequest.planner:type_name -> twinsurge.cluster.Planner
+	6,  // 8: twinsurge.cluster.HelloResponse.planner:type_name -> twinsurge.cluster.Planner
+	21, // 9: twinsurge.cluster.Report.member:type_name -> twinsurge.cluster.Member
+	28, // 10: twinsurge.cluster.Report.node:type_name -> twinsurge.v1.NodeStatus
+	29, // 11: twinsurge.cluster.Report.shards:type_name -> twinsurge.v1.ShardStatus
+	30, // 12: twinsurge.cluster.Report.ranges:type_name -> twinsurge.v1.RangeCopy
+	5,  // 13: twinsurge.cluster.SyncRequest.from:type_name -> twinsurge.cluster.Sender
+	10, // 14: twinsurge.cluster.SyncRequest.report:type_name -> twinsurge.cluster.Report
+	19, // 15: twinsurge.cluster.SyncRequest.local:type_name -> twinsurge.cluster.Stamp
+	19, // 16: twinsurge.cluster.SyncRequest.twin:type_name -> twinsurge.cluster.Stamp
+	6,  // 17: twinsurge.cluster.SyncResponse.planner:type_name -> twinsurge.cluster.Planner
+	20, // 18: twinsurge.cluster.SyncResponse.local:type_name -> twinsurge.cluster.Delta
+	20, // 19: twinsurge.cluster.SyncResponse.twin:type_name -> twinsurge.cluster.Delta
+	26, // 20: twinsurge.cluster.SyncResponse.etcd_peers:type_name -> twinsurge.cluster.SyncResponse.EtcdPeersEntry
+	5,  // 21: twinsurge.cluster.FetchRequest.from:type_name -> twinsurge.cluster.Sender
+	19, // 22: twinsurge.cluster.FetchRequest.have:type_name -> twinsurge.cluster.Stamp
+	20, // 23: twinsurge.cluster.FetchResponse.delta:type_name -> twinsurge.cluster.Delta
+	5,  // 24: twinsurge.cluster.InspectRequest.from:type_name -> twinsurge.cluster.Sender
+	10, // 25: twinsurge.cluster.InspectResponse.reports:type_name -> twinsurge.cluster.Report
+	31, // 26: twinsurge.cluster.InspectResponse.problems:type_name -> twinsurge.v1.Problem
+	27, // 27: twinsurge.cluster.InspectResponse.disputes:type_name -> twinsurge.cluster.InspectResponse.DisputesEntry
+	5,  // 28: twinsurge.cluster.RemoveRequest.from:type_name -> twinsurge.cluster.Sender
+	19, // 29: twinsurge.cluster.RemoveRequest.have:type_name -> twinsurge.cluster.Stamp
+	20, // 30: twinsurge.cluster.RemoveResponse.delta:type_name -> twinsurge.cluster.Delta
+	19, // 31: twinsurge.cluster.Delta.base:type_name -> twinsurge.cluster.Stamp
+	19, // 32: twinsurge.cluster.Delta.result:type_name -> twinsurge.cluster.Stamp
+	21, // 33: twinsurge.cluster.Delta.members:type_name -> twinsurge.cluster.Member
+	22, // 34: twinsurge.cluster.Delta.shards:type_name -> twinsurge.cluster.Shard
+	23, // 35: twinsurge.cluster.Delta.ranges:type_name -> twinsurge.cluster.Range
+	5,  // 36: twinsurge.cluster.CachedView.owner:type_name -> twinsurge.cluster.Sender
+	20, // 37: twinsurge.cluster.CachedView.local:type_name -> twinsurge.cluster.Delta
+	20, // 38: twinsurge.cluster.CachedView.twin:type_name -> twinsurge.cluster.Delta
+	8,  // 39: twinsurge.cluster.Coordinator.Hello:input_type -> twinsurge.cluster.HelloRequest
+	11, // 40: twinsurge.cluster.Coordinator.Sync:input_type -> twinsurge.cluster.SyncRequest
+	13, // 41: twinsurge.cluster.Coordinator.Fetch:input_type -> twinsurge.cluster.FetchRequest
+	15, // 42: twinsurge.cluster.Coordinator.Inspect:input_type -> twinsurge.cluster.InspectRequest
+	17, // 43: twinsurge.cluster.Coordinator.Remove:input_type -> twinsurge.cluster.RemoveRequest
+	4,  // 44: twinsurge.cluster.Coordinator.Compare:input_type -> twinsurge.cluster.Declaration
+	2,  // 45: twinsurge.cluster.Coordinator.Found:input_type -> twinsurge.cluster.FoundRequest
+	9,  // 46: twinsurge.cluster.Coordinator.Hello:output_type -> twinsurge.cluster.HelloResponse
+	12, // 47: twinsurge.cluster.Coordinator.Sync:output_type -> twinsurge.cluster.SyncResponse
+	14, // 48: twinsurge.cluster.Coordinator.Fetch:output_type -> twinsurge.cluster.FetchResponse
+	16, // 49: twinsurge.cluster.Coordinator.Inspect:output_type -> twinsurge.cluster.InspectResponse
+	18, // 50: twinsurge.cluster.Coordinator.Remove:output_type -> twinsurge.cluster.RemoveResponse
+	4,  // 51: twinsurge.cluster.Coordinator.Compare:output_type -> twinsurge.cluster.Declaration
+	3,  // 52: twinsurge.cluster.Coordinator.Found:output_type -> twinsurge.cluster.FoundResponse
+	46, // [46:53] is the sub-list for method output_type
+	39, // [39:46] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_cluster_cluster_proto_init() }
@@ -1878,13 +2183,14 @@ func file_twinsurge_cluster_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_cluster_cluster_proto_rawDesc), len(file_twinsurge_cluster_cluster_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   24,
+			NumEnums:      2,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_twinsurge_cluster_cluster_proto_goTypes,
 		DependencyIndexes: file_twinsurge_cluster_cluster_proto_depIdxs,
+		EnumInfos:         file_twinsurge_cluster_cluster_proto_enumTypes,
 		MessageInfos:      file_twinsurge_cluster_cluster_proto_msgTypes,
 	}.Build()
 	File_twinsurge_cluster_cluster_proto = out.File

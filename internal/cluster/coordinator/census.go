@@ -71,10 +71,14 @@ func (s *census) observe(r *pb.SyncRequest, size int) error {
 	if r.TwinAddr != "" {
 		s.twinAddr = r.TwinAddr
 	}
-	s.planner.Observe(planner.Report{Member: member, Version: r.Report.Following, Cores: int(r.Report.Node.GetCores()),
-		Busy: r.Report.Node.GetMachineBusy(), Stopping: r.Report.Stopping, ReserveUsed: s.reserveUsed(r.Report.Node),
-		Shards: r.Report.Shards, Ranges: r.Report.Ranges}, s.now())
+	s.planner.Observe(s.plannerReport(r), s.now())
 	return nil
+}
+
+func (s *census) plannerReport(r *pb.SyncRequest) planner.Report {
+	return planner.Report{Member: decodeMember(r.Report.GetMember()), Version: r.Report.Following, Cores: int(r.Report.Node.GetCores()),
+		Busy: r.Report.Node.GetMachineBusy(), Stopping: r.Report.Stopping, ReserveUsed: s.reserveUsed(r.Report.Node),
+		Shards: r.Report.Shards, Ranges: r.Report.Ranges}
 }
 
 // refuseNamesake is final only once the holder has reported again. Until then it may be dead, and this its successor.
@@ -129,6 +133,27 @@ func (s *census) next(current *plan.Plan) (next *plan.Plan, settled bool) {
 	s.lastRound = now
 	maps.DeleteFunc(s.entries, func(_ string, e censusEntry) bool { return !s.isFresh(e, size) })
 	return s.planner.Next(current, now)
+}
+
+// first returns a first plan for the nodes that are reporting, or nil if they are too few.
+func (s *census) first() *plan.Plan {
+	now := s.now()
+	fresh := planner.New(s.cfg, 0)
+	for _, r := range s.fresh(s.cfg.Expect) {
+		fresh.Observe(s.plannerReport(r), now)
+	}
+	first, _ := fresh.Next(nil, now)
+	return first
+}
+
+// dataHolder names a node that has data and no plan, or returns "".
+func (s *census) dataHolder() string {
+	for name, r := range s.fresh(0) {
+		if r.HasData && r.Local == nil {
+			return name
+		}
+	}
+	return ""
 }
 
 func (s *census) remove(current *plan.Plan, name string) (*plan.Plan, error) {

@@ -38,9 +38,8 @@ type Config struct {
 	Adopted     *Adopt // how the last Run ended, if it did so
 	FixSettings func() error
 
-	// Guard has the cluster's name if the node's directory has. StoreName durably puts it there.
-	Guard     *identity.Guard
-	StoreName func(identity.Name) error
+	Guard   *identity.Guard // has the cluster's name
+	HasData bool            // the node's directory has logs or checkpoints
 
 	Join   []string // peer addresses in this region; may include this node's
 	Twin   []string // WAN addresses in the other region
@@ -102,6 +101,5 @@ func (cfg *Config) fillDefaults() error {
 	cfg.PeerClient = cmp.Or(cfg.PeerClient, http.DefaultClient)
 	cfg.PeerScheme = cmp.Or(cfg.PeerScheme, "http")
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	cfg.Guard = cmp.Or(cfg.Guard, identity.NewGuard(identity.Badge{Node: cfg.Self.Name, Region: cfg.Region}, cfg.Logger))
 	return nil
 }

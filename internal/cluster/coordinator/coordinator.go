@@ -5,7 +5,7 @@
 // few others for it, and if there is none, the best placed of them founds a
 // new etcd (seek.go). Whichever node etcd elects (etcd.go) runs the planner
 // (term.go), and fetches the other region's plan for everyone (twin.go).
-// It does so only among the nodes of its own cluster (identity.go).
+// A region on empty directories gets its first plan only from an operator (founding.go).
 //
 // None of this is on the path of a request. A node starts from the view on its
 // own disk, and goes on with it for as long as it hears of no other.
@@ -29,6 +29,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/health"
 	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
@@ -46,9 +47,8 @@ type Coordinator struct {
 	self *pb.Sender
 	boot uint64
 
-	guard   *identity.Guard
-	peers   *http.Client // goes through the guard
-	showing sync.Mutex   // see showPlans
+	guard *identity.Guard
+	peers *http.Client // goes through the guard
 
 	local, twin *planCache
 	viewChanged signal
@@ -60,11 +60,10 @@ type Coordinator struct {
 
 	statuses sharing.Queue[struct{}, *apiv1.Status]
 
-	syncNow       signal
-	stopping      atomic.Bool
-	foundedBefore atomic.Bool              // the twin has had a plan of this region
-	etcdRole      atomic.Pointer[etcdRole] // nil unless this node has a part in etcd
-	term          atomic.Pointer[term]     // nil unless it is the planner
+	syncNow  signal
+	stopping atomic.Bool
+	etcdRole atomic.Pointer[etcdRole] // nil unless this node has a part in etcd
+	term     atomic.Pointer[term]     // nil unless it is the planner
 
 	mu         sync.Mutex
 	planner    *pb.Planner        // whom to report to; nil if unknown
@@ -74,8 +73,6 @@ type Coordinator struct {
 	twinCaller string             // the WAN address of the twin's planner, until passed on
 	unfitUntil time.Time          // etcd would not start here: let another node try
 	waitingFor string             // why there is no planner
-
-	apartBecause string // see awaitKin
 }
 
 // New reads the cached view, if there is one. It starts nothing.
@@ -89,8 +86,8 @@ func New(cfg Config) (*Coordinator, error) {
 	c.guard, c.peers = cfg.Guard, &http.Client{Transport: cfg.Guard.Transport(cmp.Or(cfg.PeerClient.Transport, http.DefaultTransport))}
 	c.statuses = sharing.Queue[struct{}, *apiv1.Status]{Gap: timing.Beat, LongestGap: timing.Heartbeat, Max: math.MaxInt, Call: c.shareStatus}
 	c.fixed.Store(cfg.FixSettings == nil)
-	c.local = &planCache{cluster: cfg.Cluster, supersedes: laterVersion, changed: c.viewChanged, refounded: c.showPlans}
-	c.twin = &planCache{cluster: cfg.Cluster, supersedes: laterOrRefounded, changed: c.viewChanged, refounded: c.showPlans}
+	c.local = &planCache{cluster: cfg.Cluster, supersedes: laterVersion, changed: c.viewChanged}
+	c.twin = &planCache{cluster: cfg.Cluster, supersedes: laterOrRefounded, changed: c.viewChanged}
 	if err := durable.MakeDir(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
 	}
@@ -103,8 +100,8 @@ func New(cfg Config) (*Coordinator, error) {
 // Run takes part in the region until ctx ends, and then returns nil. It returns
 // an error sooner if the node is removed, is refused when it first joins, has a running node's name, or must Adopt settings.
 func (c *Coordinator) Run(ctx context.Context) error {
-	if c.awaitKin(ctx); ctx.Err() != nil {
-		return nil
+	if c.local.latest().plan == nil && !c.cfg.HasData {
+		c.log.Warn("the data directory is empty, so this node waits for a node that has the cluster's data; " + health.EmptyAdvice(c.guard.Badge().Cluster.String(), c.cfg.Self.URL))
 	}
 	// The first report must name the cached plan: a node with none is a newcomer.
 	select {
@@ -117,7 +114,6 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.keepDelivering(ctx) })
 	group.Go(func() error { return c.keepSyncing(ctx) })
-	group.Go(func() error { return c.keepName(ctx) })
 	group.Go(func() error {
 		select {
 		case err := <-c.ending:

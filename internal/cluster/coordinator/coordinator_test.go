@@ -28,6 +28,7 @@ func TestRegionsFindEachOtherFromOneAddress(t *testing.T) {
 	for _, n := range east.nodes {
 		n.join = []string{east.nodes[2].addr}
 	}
+	east.hasTwin = true
 	seed := east.nodes[1].addr
 	west.tweak = func(cfg *Config) { cfg.Twin = []string{seed} }
 	start(slices.Concat(east.nodes, west.nodes)...)
@@ -39,7 +40,9 @@ func TestRegionsFindEachOtherFromOneAddress(t *testing.T) {
 			})
 		}
 	}
-	east.await("the first plan", func() bool { return east.nodes[0].plan().Version > 0 })
+	east.await("init", func() bool {
+		return refusal.ReasonOf(east.nodes[0].Init(t.Context(), east.name.String())) != refusal.Unavailable
+	})
 	east.await("east to know west", knows(east.nodes, west))
 	east.await("west to know east", knows(west.nodes, east))
 	west.awaitWhole(west.nodes...)
@@ -57,6 +60,10 @@ func TestRegionsFindEachOtherFromOneAddress(t *testing.T) {
 		n.join = []string{west.nodes[0].addr}
 	}
 	start(west.nodes...)
+	west.await("the order to refill it", func() bool {
+		east.nodes[2].PrepareRefill(t.Context())
+		return west.nodes[0].plan().Version > 0
+	})
 	east.await("east to know the new west", knows(east.nodes, west))
 }
 
@@ -114,8 +121,7 @@ func TestADiskFromBeforeARebuildBringsNoPlanBack(t *testing.T) {
 			for _, n := range founders {
 				n.wipe()
 			}
-			start(founders...)
-			r.awaitWhole(founders...)
+			r.found(founders...)
 			rebuilt := founders[0].plan()
 			if rebuilt.Version >= old.Version {
 				t.Fatalf("the old plan, %d, should look newer than %d", old.Version, rebuilt.Version)
@@ -141,8 +147,7 @@ func TestADiskFromBeforeARebuildAsksNodesThatItNeverKnew(t *testing.T) {
 	for _, n := range founders {
 		n.wipe()
 	}
-	start(founders...)
-	r.awaitWhole(founders...)
+	r.found(founders...)
 	newcomers := []*testNode{r.prepare(stale.addr), r.prepare(stale.addr)}
 	start(newcomers...)
 	r.awaitWhole(r.nodes...)
@@ -193,8 +198,7 @@ func TestALateNodeBringsALaterPlan(t *testing.T) {
 func TestWipedNodesWaitForEverySeed(t *testing.T) {
 	t.Parallel()
 	r := newTestRegion(t, event.East, 4)
-	start(r.nodes...)
-	r.awaitWhole(r.nodes...)
+	r.found(r.nodes...)
 	lineage := r.nodes[0].plan().Lineage
 	stop(r.nodes...)
 	for _, n := range r.nodes[1:] {
@@ -214,8 +218,7 @@ func TestAQuorumIsLostAndItsMembersReplaced(t *testing.T) {
 	t.Parallel()
 	r := newTestRegion(t, event.East, 7)
 	r.tweak = func(cfg *Config) { cfg.ReplaceAfter = 4 * time.Second }
-	start(r.nodes...)
-	r.awaitWhole(r.nodes...)
+	r.found(r.nodes...)
 	var dead, alive []*testNode
 	for _, n := range r.nodes {
 		if n.etcdRole.Load().taken() && len(dead) < 2 {
@@ -238,8 +241,7 @@ func TestTwoGenerationsMerge(t *testing.T) {
 	t.Parallel()
 	r := newTestRegion(t, event.East, 6)
 	r.tweak = func(cfg *Config) { cfg.ReplaceAfter = 2 * time.Second }
-	start(r.nodes...)
-	r.awaitWhole(r.nodes...)
+	r.found(r.nodes...)
 	stop(r.nodes...)
 	for _, n := range r.nodes[:3] {
 		r.sides.Store(n.addr, "left")
@@ -368,8 +370,7 @@ func TestANamesakeDoesNotTakeTheNameOfANodeThatStalls(t *testing.T) {
 			return report()
 		}
 	}
-	start(r.nodes...)
-	r.awaitWhole(r.nodes...)
+	r.found(r.nodes...)
 	planner, others := split(r.nodes)
 	first := others[0]
 	r.tweak = func(cfg *Config) { cfg.Self.Name = first.name }
@@ -396,6 +397,7 @@ func TestANodeThatCannotRunEtcdLetsAnotherFound(t *testing.T) {
 	r := newTestRegion(t, event.East, 3)
 	r.nodes[0].etcd = r.nodes[0].addr // taken
 	start(r.nodes...)
+	r.orderFounding()
 	r.await("a plan", func() bool { return r.nodes[0].plan().Version > 0 })
 }
 
@@ -405,8 +407,7 @@ func TestTheUsersOwnEtcd(t *testing.T) {
 	endpoint := freeAddr(t)
 	r.tweak = func(cfg *Config) { cfg.EtcdListen, cfg.EtcdEndpoints = "", []string{endpoint} }
 	etcd := startEtcd(t, endpoint)
-	start(r.nodes...)
-	r.awaitWhole(r.nodes...)
+	r.found(r.nodes...)
 	lineage := r.nodes[0].plan().Lineage
 
 	first, others := split(r.nodes)
@@ -447,8 +448,7 @@ func TestCallersOfStatusShareInspections(t *testing.T) {
 	t.Parallel()
 	const callers = 1000
 	r := newTestRegion(t, event.East, 3)
-	start(r.nodes...)
-	r.awaitWhole(r.nodes...)
+	r.found(r.nodes...)
 	statuses := make(chan *apiv1.Status)
 	for range callers {
 		go func() {

@@ -31,7 +31,7 @@ func sameStamp(a, b *pb.Stamp) bool {
 
 // diff returns what patch needs to make p from base, but for the stamps.
 func diff(base, p *plan.Plan) *pb.Delta {
-	d := &pb.Delta{UnderLoad: p.UnderLoad, Raised: uint32(p.Raised)}
+	d := &pb.Delta{UnderLoad: p.UnderLoad, Founding: p.Founding, Raised: uint32(p.Raised)}
 	before := membersByName(base)
 	for _, m := range p.Members {
 		if before[m.Name] != m {
@@ -66,6 +66,7 @@ func patch(base *plan.Plan, d *pb.Delta, cluster *settings.Cluster) (*plan.Plan,
 	p := base.Successor()
 	p.Lineage, p.Version = d.GetResult().GetLineage(), d.GetResult().GetVersion()
 	p.Members, p.UnderLoad, p.Raised = patchMembers(base, d), d.GetUnderLoad(), format.Version(d.GetRaised())
+	p.Founding = d.GetFounding()
 	for _, s := range d.GetShards() {
 		if int(s.Index) >= len(p.Shards) {
 			return nil, errBadDelta

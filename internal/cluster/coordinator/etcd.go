@@ -41,7 +41,7 @@ func (c *Coordinator) etcdHost() registry.Host {
 func (c *Coordinator) foundEtcd(ctx context.Context) {
 	if len(c.cfg.EtcdEndpoints) > 0 {
 		c.occupy(ctx, nil, 0, func() (registry.Registry, error) {
-			return registry.Connect(c.cfg.EtcdEndpoints, c.cfg.EtcdTLS, c.etcdPrefix)
+			return registry.Connect(c.cfg.EtcdEndpoints, c.cfg.EtcdTLS, fmt.Sprintf("/twinsurge/%s/%s/", c.guard.Badge().Cluster, c.cfg.Region))
 		})
 		return
 	}

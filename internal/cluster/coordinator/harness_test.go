@@ -17,6 +17,7 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -28,14 +29,15 @@ import (
 // data plane that does at once whatever the plan says.
 type testRegion struct {
 	t       testing.TB
+	name    identity.Name
 	region  event.Region
 	cluster settings.Cluster
 	nodes   []*testNode
+	hasTwin bool // its new logs wait for the twin's
 	tweak   func(*Config)
 	sides   sync.Map // by peer address; nodes on different sides can't call each other
 
-	unpaired atomic.Bool                              // its logs are refused by the twin's
-	distort  atomic.Pointer[func(*apiv1.ShardStatus)] // changes what its nodes report
+	distort atomic.Pointer[func(*apiv1.ShardStatus)] // changes what its nodes report
 }
 
 type testNode struct {
@@ -44,9 +46,7 @@ type testNode struct {
 	name, dir, addr, etcd string
 	join                  []string
 	view                  atomic.Pointer[plan.View]
-	calls                 atomic.Int64  // served
-	stored                atomic.Uint64 // the cluster's name, as its directory has it
-	meantFor              identity.Name // as its flags have it
+	calls                 atomic.Int64 // served
 	stop                  func()
 	exited                chan error
 }
@@ -73,7 +73,7 @@ func freeAddr(t testing.TB) string {
 
 // newTestRegion prepares nodes that all have the first three as seeds.
 func newTestRegion(t testing.TB, region event.Region, count int) *testRegion {
-	r := &testRegion{t: t, region: region, cluster: settings.Default(), tweak: func(*Config) {}}
+	r := &testRegion{t: t, name: 1, region: region, cluster: settings.Default(), tweak: func(*Config) {}}
 	r.cluster.Ranges = 16
 	for range count {
 		r.prepare()
@@ -87,9 +87,25 @@ func newTestRegion(t testing.TB, region event.Region, count int) *testRegion {
 func runningRegion(t *testing.T, count int) *testRegion {
 	t.Parallel()
 	r := newTestRegion(t, event.East, count)
-	start(r.nodes...)
-	r.awaitWhole(r.nodes...)
+	r.found(r.nodes...)
 	return r
+}
+
+// found starts the nodes, and gives the order that Init gives each region.
+func (r *testRegion) found(nodes ...*testNode) {
+	r.t.Helper()
+	start(nodes...)
+	r.orderFounding()
+	r.awaitWhole(nodes...)
+}
+
+func (r *testRegion) orderFounding() {
+	r.t.Helper()
+	r.await("the first plan", func() bool { return r.nodes[0].order(pb.Order_ORDER_FOUND).Stage != pb.Stage_STAGE_EMPTY })
+}
+
+func (n *testNode) order(order pb.Order) *pb.FoundResponse {
+	return n.askRegion(n.r.t.Context(), n.r.region, []string{n.addr}, order)
 }
 
 func (r *testRegion) prepare(join ...string) *testNode {
@@ -114,12 +130,7 @@ func (n *testNode) config() Config {
 		PeerClient: &http.Client{Transport: &http.Transport{DialContext: dial}},
 		Logger:     slog.New(slog.NewTextHandler(n.r.t.Output(), nil)).With("node", n.name)}
 	n.r.tweak(&cfg)
-	cfg.Guard = identity.NewGuard(identity.Badge{Node: cfg.Self.Name, Region: cfg.Region, Cluster: identity.Name(n.stored.Load())}, cfg.Logger)
-	cfg.Guard.Require(n.meantFor)
-	cfg.StoreName = func(name identity.Name) error {
-		n.stored.Store(uint64(name))
-		return nil
-	}
+	cfg.Guard = identity.NewGuard(identity.Badge{Node: cfg.Self.Name, Cluster: n.r.name}, cfg.Logger)
 	return cfg
 }
 
@@ -169,7 +180,6 @@ func stop(nodes ...*testNode) {
 }
 
 func (n *testNode) wipe() {
-	n.stored.Store(0)
 	if err := os.RemoveAll(n.dir); err != nil {
 		n.r.t.Fatal(err)
 	}
@@ -198,8 +208,8 @@ func (n *testNode) sample() (node *apiv1.NodeStatus, shards []*apiv1.ShardStatus
 		return nil, nil, nil
 	}
 	pairing := "paired"
-	if n.r != nil && n.r.unpaired.Load() {
-		pairing = "refused"
+	if n.r != nil && n.r.hasTwin && v.Local.Founding && v.Twin == nil {
+		pairing = "pairing"
 	}
 	for i, s := range v.Local.Shards {
 		if leader := firstUp(v.Local, s.Nodes); leader == n.name {
@@ -265,7 +275,7 @@ func (r *testRegion) awaitWhole(nodes ...*testNode) {
 		stamp := stampOf(p)
 		for _, n := range nodes {
 			m, listed := p.Member(n.name)
-			if !listed || m.Down || m.PeerAddr != n.addr || !sameStamp(n.local.latest().stamp, stamp) {
+			if !listed || m.Down || m.PeerAddr != n.addr || !sameStamp(n.local.latest().stamp, stamp) || n.plan().Version != p.Version {
 				return false
 			}
 			if len(n.cfg.EtcdEndpoints) == 0 && m.Coordinator != n.etcdRole.Load().taken() {

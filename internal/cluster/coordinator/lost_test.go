@@ -12,7 +12,7 @@ func TestNodesAreTakenForLostOnlyIfNobodyHearsTheirLogs(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, func(*Config) {})
 	start(c.nodes()...)
-	c.awaitName()
+	c.init()
 	n, others := c.east.nodes[0], c.east.nodes[1:]
 	names := []string{others[0].name, others[1].name}
 	expect := func(want string) {
@@ -45,7 +45,7 @@ func TestANodeOnAnOldDiskAsksTheReplicasThatOnlyTheTwinKnowsOf(t *testing.T) {
 	// The two that move found a new etcd, which is whole only once the third has been given up.
 	c := newTestCluster(t, func(cfg *Config) { cfg.ReplaceAfter = 10 * time.Second })
 	start(c.nodes()...)
-	c.awaitName()
+	c.init()
 	c.west.distort.Store(new(func(s *apiv1.ShardStatus) { s.TwinClosedMs = 1 }))
 	stale, first := c.east.nodes[0], c.east.nodes[1:3]
 	stale.stop()

@@ -39,14 +39,11 @@ func (c *Coordinator) shareStatus(askers []struct{}) ([]*apiv1.Status, error) {
 
 func (c *Coordinator) assess(ctx context.Context) *apiv1.Status {
 	local := c.local.latest()
-	facts := health.Facts{Region: c.cfg.Region, Node: c.self.Name, Plan: local.plan, Reports: map[string]*pb.Report{}, ReplaceAfter: c.cfg.ReplaceAfter,
+	facts := health.Facts{Region: c.cfg.Region, Node: c.self.Name, URL: c.cfg.Self.URL, Plan: local.plan, Reports: map[string]*pb.Report{}, ReplaceAfter: c.cfg.ReplaceAfter,
 		Settings: c.cfg.Cluster.Values(), Disputes: map[string]string{}}
-	if facts.ApartBecause = c.Apart(); facts.ApartBecause != "" { // its plan may be that of another cluster, which is running
-		local, facts.Plan = edition{}, nil
-	}
 	for _, reply := range c.inspectRegion(ctx, local) {
 		facts.Strangers = append(facts.Strangers, reply.GetStrangers()...)
-		facts.Elders = distinct(append(facts.Elders, reply.GetElders()...))
+		facts.AwaitsRefill = facts.AwaitsRefill || reply.GetAwaitsRefill()
 		for _, r := range reply.GetReports() {
 			facts.Reports[r.GetMember().GetName()] = r
 		}

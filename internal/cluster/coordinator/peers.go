@@ -75,7 +75,7 @@ type answer struct {
 func (c *Coordinator) hello(ctx context.Context, addrs []string, as *pb.Planner, enough func(answer) bool) []answer {
 	local := c.local.latest()
 	answers := gather(ctx, addrs, func(ctx context.Context, addr string) answer {
-		request := &pb.HelloRequest{From: c.self, Planner: as, HasPlan: local.plan != nil, Sought: local.namesAt(addr)}
+		request := &pb.HelloRequest{From: c.self, Planner: as, HasPlan: local.plan != nil}
 		reply, err := call(ctx, timing.Silence, c.peer(addr).Hello, request)
 		if refused(err) {
 			c.compare(ctx, addr)

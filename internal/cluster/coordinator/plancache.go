@@ -3,7 +3,6 @@ package coordinator
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
@@ -63,8 +62,6 @@ type planCache struct {
 	// supersedes says whether a plan with stamp a should replace one with b.
 	supersedes func(a, b *pb.Stamp) bool
 	changed    signal
-	refounded  func() // if not nil, called under the lock when lineage has changed
-	lineage    atomic.Uint64
 
 	mu       sync.Mutex
 	editions []edition               // the latest first
@@ -96,9 +93,6 @@ func (s *planCache) put(e edition) {
 	}
 	s.editions = slices.Insert(s.editions[:min(len(s.editions), plansCached-1)], 0, e)
 	s.deltas = map[*pb.Stamp]*pb.Delta{}
-	if lineage := e.stamp.GetLineage(); s.lineage.Swap(lineage) != lineage && s.refounded != nil {
-		s.refounded()
-	}
 	s.changed.raise()
 }
 

@@ -21,10 +21,7 @@ func BenchmarkRegionOf500(b *testing.B) {
 	r.tweak = func(cfg *Config) {
 		cfg.Expect, cfg.FS, cfg.Logger = len(r.nodes), vfs.NewMem(), slog.New(slog.DiscardHandler)
 	}
-	r.countCalls("founding", func() {
-		start(r.nodes...)
-		r.awaitWhole(r.nodes...)
-	})
+	r.countCalls("founding", func() { r.found(r.nodes...) })
 	r.countCalls("at rest", func() { time.Sleep(10 * time.Second) })
 
 	planner, alive := split(r.nodes)

@@ -33,7 +33,6 @@ const (
 type seeker struct {
 	*Coordinator
 	since  time.Time // when a planner last answered, or a generation was founded
-	asked  time.Time // when the seeds were last asked where they belong
 	senior string    // the address of a node that outranked this one
 }
 
@@ -46,10 +45,6 @@ func (s *seeker) seek(ctx context.Context) error {
 	if t := s.term.Load(); t != nil {
 		s.consider(t.planner)
 		return nil
-	}
-	if s.guard.Badge().Blank() && time.Since(s.asked) > timing.Failover { // they may have started since, or been mended
-		s.awaitKin(ctx)
-		s.asked = time.Now()
 	}
 	local := s.local.latest()
 	var answers []answer
@@ -159,7 +154,7 @@ func (s *seeker) obstacle(local edition, answers []answer) string {
 	case local.plan == nil && regionExists:
 		return "other nodes have the region's plan, and one of them will become it"
 	case local.plan == nil && len(silent) > 0:
-		return "a new region is founded only once all its seeds have answered, and these have not: " + strings.Join(silent, "; ")
+		return "the region starts only once all its seeds have answered, and these have not: " + strings.Join(silent, "; ")
 	case local.plan == nil && !called:
 		return "no other node has called on this one, as those of a new region would"
 	// A minority waits, in case it is the one that is cut off.

@@ -14,7 +14,6 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/clusterpb/clusterpbconnect"
-	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -23,10 +22,8 @@ var errNoPlan = errors.New("the region has no plan yet")
 
 // Mount adds the coordinator's service to the node's peer port.
 func (c *Coordinator) Mount(mux *http.ServeMux) {
-	path, current := clusterpbconnect.NewCoordinatorHandler(service{c}, options)
-	_, older := clusterpbconnect.NewCoordinatorHandler(outdated{c: c}, options)
-	mux.Handle(path, c.guard.Handler(current, older))
-	mux.Handle(badgePath, c.guard.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), nil))
+	path, handler := clusterpbconnect.NewCoordinatorHandler(service{c}, options)
+	mux.Handle(path, c.guard.Handler(handler))
 }
 
 type service struct{ c *Coordinator }
@@ -48,6 +45,13 @@ func (s service) admit(from *pb.Sender, region event.Region) error {
 	return nil
 }
 
+func (c *Coordinator) regionOfCaller(twin bool) event.Region {
+	if twin {
+		return c.cfg.Region.Twin()
+	}
+	return c.cfg.Region
+}
+
 // asPlanner is admit for the calls that only the planner answers.
 func (s service) asPlanner(from *pb.Sender) (*term, error) {
 	if err := s.admit(from, s.c.cfg.Region); err != nil {
@@ -64,11 +68,7 @@ func (s service) Hello(_ context.Context, r *connect.Request[pb.HelloRequest]) (
 		return nil, err
 	}
 	s.c.noteCaller(r.Msg.From, r.Msg.HasPlan)
-	// A node whose seeds have told it nothing may only have been given the address of another cluster's dead one.
-	mistaken := r.Msg.HasPlan && s.c.guard.Undecided() && !identity.BadgeIn(r.Header()).Outdated() && !slices.Contains(r.Msg.Sought, s.c.self.Name)
-	if !mistaken && s.c.Apart() == "" {
-		s.c.consider(r.Msg.Planner)
-	}
+	s.c.consider(r.Msg.Planner)
 	return connect.NewResponse(s.c.introduce()), nil
 }
 
@@ -79,7 +79,7 @@ func (c *Coordinator) introduce() *pb.HelloResponse {
 		Coordinator: self.Coordinator, RunsEtcd: c.etcdRole.Load().taken()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	h.Unfit = c.stopping.Load() || c.apartBecause != "" || time.Now().Before(c.unfitUntil)
+	h.Unfit = c.stopping.Load() || time.Now().Before(c.unfitUntil)
 	if t := c.term.Load(); t != nil {
 		h.Planner = t.planner
 	} else if c.inTouch && c.planner.Name != c.self.Name {
@@ -114,11 +114,7 @@ func (s service) Sync(ctx context.Context, request *connect.Request[pb.SyncReque
 }
 
 func (s service) Fetch(_ context.Context, r *connect.Request[pb.FetchRequest]) (*connect.Response[pb.FetchResponse], error) {
-	region := s.c.cfg.Region
-	if r.Msg.Twin {
-		region = region.Twin()
-	}
-	if err := s.admit(r.Msg.From, region); err != nil {
+	if err := s.admit(r.Msg.From, s.c.regionOfCaller(r.Msg.Twin)); err != nil {
 		return nil, err
 	}
 	local, have := s.c.local.latest(), r.Msg.Have
@@ -146,7 +142,7 @@ func (s service) Inspect(_ context.Context, r *connect.Request[pb.InspectRequest
 }
 
 func (c *Coordinator) inspect(all bool) *pb.InspectResponse {
-	reply, t := &pb.InspectResponse{Disputes: c.recentDisputes(), Strangers: c.guard.Strangers(), Elders: c.guard.Elders()}, c.term.Load()
+	reply, t := &pb.InspectResponse{Disputes: c.recentDisputes(), Strangers: c.guard.Strangers()}, c.term.Load()
 	if t != nil && all {
 		for _, r := range t.census.fresh(len(c.local.latest().members())) {
 			reply.Reports = append(reply.Reports, r.Report)
@@ -163,10 +159,8 @@ func (c *Coordinator) inspect(all bool) *pb.InspectResponse {
 			reply.Problems = append(reply.Problems, &apiv1.Problem{What: refused[0],
 				NextStep: "give it a --name of its own; if it is started again and again, it takes the name when the first is silent"})
 		}
-		if c.awaitsName() && t.joinedToTwin() {
-			reply.Problems = append(reply.Problems, &apiv1.Problem{What: "the cluster has no name yet, by which to tell its nodes from another's",
-				NextStep: "that takes a second or two, once every node of both regions is up"})
-		}
+		reply.AwaitsRefill = t.awaitsRefill()
+		reply.TwinAddr = t.census.lastTwinAddr()
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		reply.Planner, reply.SettledAt = t.planner.Name, t.settledAt

@@ -46,6 +46,7 @@ func TestFoundersWaitWhileTheirFlagsConflictAndFollowEachOthersOtherwise(t *test
 		n.startUnfixed(nil, nil)
 		n.startUnfixed(nil, n.adopts())
 	}
+	r.orderFounding()
 	r.awaitWhole(a, b, c)
 	r.await("a view", func() bool { return c.view.Load() != nil })
 	if s := c.status(); s.Settings["resolution"] != "8" || strings.Contains(s.String(), "other settings") {

@@ -19,7 +19,7 @@ import (
 func (c *Coordinator) keepSyncing(ctx context.Context) error {
 	defer c.vacate(true)
 	c.awaitAgreement(ctx)
-	s := &seeker{Coordinator: c, since: time.Now(), asked: time.Now()}
+	s := &seeker{Coordinator: c, since: time.Now()}
 	for {
 		wait, err := c.reportOrSeek(ctx, s)
 		if err != nil {
@@ -61,7 +61,7 @@ func (c *Coordinator) reportOrSeek(ctx context.Context, s *seeker) (time.Duratio
 func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled bool, err error) {
 	local := c.local.latest()
 	request := &pb.SyncRequest{From: c.self, Report: c.report(), Local: local.stamp, Twin: c.twin.latest().stamp,
-		Boot: c.boot, EtcdUrl: c.etcdHost().URL(), EtcdId: c.etcdRole.Load().memberID(), TwinAddr: c.takeTwinCaller()}
+		Boot: c.boot, EtcdUrl: c.etcdHost().URL(), EtcdId: c.etcdRole.Load().memberID(), TwinAddr: c.takeTwinCaller(), HasData: c.cfg.HasData}
 	timeout := 2 * planner.Interval(len(local.members()))
 	if local.plan == nil { // hundreds may be asking for a whole plan at once
 		request.Seeds, timeout = c.cfg.Join, timing.Stuck

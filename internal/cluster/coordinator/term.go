@@ -2,10 +2,7 @@ package coordinator
 
 import (
 	"context"
-	"fmt"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -29,7 +26,7 @@ type term struct {
 	planner *pb.Planner
 	etcd    *registry.Embedded // nil with the user's etcd
 	census  *census
-	began   time.Time
+	empty   emptyRegion
 
 	publishing sync.Mutex // held from reading the current plan to shelving the next
 	store      *registry.Term
@@ -40,7 +37,7 @@ type term struct {
 }
 
 func (c *Coordinator) newTerm(generation *pb.Generation, store *registry.Term, embedded *registry.Embedded) *term {
-	return &term{c: c, store: store, etcd: embedded, began: time.Now(), problems: map[string]*apiv1.Problem{},
+	return &term{c: c, store: store, etcd: embedded, problems: map[string]*apiv1.Problem{},
 		planner: &pb.Planner{Name: c.self.Name, Addr: c.self.Addr, Generation: generation},
 		census: newCensus(planner.Config{Shards: c.cfg.Cluster.Shards, Ranges: c.cfg.Cluster.Ranges,
 			Expect: c.cfg.Expect, ReplaceAfter: c.cfg.ReplaceAfter, LogReplicas: c.cfg.LogReplicas, Self: c.self.Name}, c.cfg.DiskReserve)}
@@ -90,16 +87,21 @@ func (t *term) keepPlanning(ctx context.Context) error {
 }
 
 func (t *term) round(ctx context.Context) error {
+	if t.c.local.latest().plan == nil && t.census.ahead(edition{}) == nil {
+		return t.awaitOrder(ctx)
+	}
+	t.note(emptyTopic, "", "")
 	t.publishing.Lock()
 	defer t.publishing.Unlock()
 	current := t.c.local.latest()
 	if ahead := t.census.ahead(current); ahead != nil {
 		return t.overtake(ctx, current, ahead)
 	}
-	next, settled := t.census.next(current.plan)
 	if current.plan == nil {
-		return t.foundRegion(ctx, next)
+		return nil
 	}
+	next, settled := t.census.next(current.plan)
+	next = t.endFounding(current.plan, next)
 	next = t.c.raiseVersion(current.plan, next)
 	t.mu.Lock()
 	if t.settledAt = 0; settled {
@@ -128,36 +130,6 @@ func (t *term) overtake(ctx context.Context, current edition, ahead *pb.SyncRequ
 	next := best.Successor()
 	next.Version = max(next.Version, theirs.GetVersion()+1)
 	return t.publish(ctx, next)
-}
-
-// foundRegion publishes a region's first plan, which lets logs start from
-// nothing. So every seed that any node was given must say, now, that it has no
-// plan and follows this planner: a silent one may be all that is left of a region.
-func (t *term) foundRegion(ctx context.Context, first *plan.Plan) error {
-	if first == nil {
-		t.note("founding", fmt.Sprintf("a new region needs %d nodes, and %d have joined", t.c.cfg.Expect, len(t.census.fresh(0))),
-			"start the others, with --join naming this node")
-		return nil
-	}
-	if t.c.foundedBefore.Load() && time.Since(t.began) < timing.Failover { // see keepKnocking
-		t.note("founding", "the other region has known this one, so its other nodes are given a moment to call", "wait")
-		return nil
-	}
-	var missing []string
-	for _, a := range t.c.hello(ctx, t.census.seeds(), t.planner, nil) {
-		if a.err != nil || a.Version > 0 || a.Planner.GetName() != t.planner.Name {
-			missing = append(missing, a.describeFailure())
-		}
-	}
-	if len(missing) > 0 {
-		t.note("founding", "a new region is founded only once all its seeds have joined, and these have not: "+strings.Join(missing, "; "),
-			"start them, or take them out of --join")
-		return nil
-	}
-	t.note("founding", "", "")
-	first.Lineage = uint64(time.Now().UnixMilli())<<20 | rand.Uint64N(1<<20) // see prevailingLineage
-	t.c.log.Info("founding the region", "nodes", len(first.Members))
-	return t.publish(ctx, first)
 }
 
 func (t *term) remove(ctx context.Context, name string) error {

@@ -4,10 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
-	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -20,11 +17,14 @@ func (t *term) keepFetchingTwin(ctx context.Context) error {
 		have := t.c.twin.latest()
 		addrs := []string{source}
 		if source == "" {
-			addrs = t.twinAddrs(have)
+			addrs = t.c.twinAddrs(t.census.lastTwinAddr())
 		}
 		source = t.fetchTwin(ctx, addrs, have)
+		if t.c.local.latest().plan == nil {
+			t.empty.twin.Store(t.c.askRegion(ctx, t.c.cfg.Region.Twin(), addrs, pb.Order_ORDER_NONE))
+		}
 		wait := planner.Interval(0)
-		if have.plan == nil || t.c.twin.latest() != have || source != "" && t.c.awaitsName() {
+		if have.plan == nil || t.c.twin.latest() != have {
 			wait = planner.Pace(len(have.members())) // one change is usually followed by more
 		}
 		if !pause(ctx, wait, nil) {
@@ -34,12 +34,12 @@ func (t *term) keepFetchingTwin(ctx context.Context) error {
 }
 
 // twinAddrs picks from every kind of lead, since any one kind may be out of date.
-func (t *term) twinAddrs(have edition) []string {
+func (c *Coordinator) twinAddrs(lastCaller string) []string {
 	var members []string
-	for _, m := range have.members() {
+	for _, m := range c.twin.latest().members() {
 		members = append(members, m.WANAddr)
 	}
-	addrs := slices.Concat(sample(slices.Clone(t.c.cfg.Twin), sampleSize), sample(members, sampleSize), []string{t.census.lastTwinAddr()})
+	addrs := slices.Concat(sample(slices.Clone(c.cfg.Twin), sampleSize), sample(members, sampleSize), []string{lastCaller})
 	return slices.DeleteFunc(distinct(addrs), func(addr string) bool { return addr == "" })
 }
 
@@ -47,22 +47,16 @@ func (t *term) twinAddrs(have edition) []string {
 func (t *term) fetchTwin(ctx context.Context, addrs []string, have edition) (source string) {
 	type result struct {
 		*pb.FetchResponse
-		addr  string
-		badge identity.Badge
-		err   error
+		addr string
+		err  error
 	}
 	from := &pb.Sender{Name: t.c.self.Name, Region: t.c.self.Region, Fingerprint: t.c.self.Fingerprint, Addr: t.c.cfg.Self.WANAddr}
 	results := gather(ctx, addrs, func(ctx context.Context, addr string) result {
-		asking, cancel := context.WithTimeout(ctx, timing.Failover)
-		defer cancel()
-		reply, err := t.c.peer(addr).Fetch(asking, connect.NewRequest(&pb.FetchRequest{From: from, Have: have.stamp, Twin: true}))
-		if err == nil {
-			return result{reply.Msg, addr, identity.BadgeIn(reply.Header()), nil}
-		}
+		reply, err := call(ctx, timing.Failover, t.c.peer(addr).Fetch, &pb.FetchRequest{From: from, Have: have.stamp, Twin: true})
 		if refused(err) {
 			t.c.compare(ctx, addr)
 		}
-		return result{addr: addr, err: err}
+		return result{reply, addr, err}
 	}, result.GetCurrent)
 	for _, r := range results {
 		if refused(r.err) {
@@ -72,7 +66,6 @@ func (t *term) fetchTwin(ctx context.Context, addrs []string, have edition) (sou
 		usable := r.GetCurrent() || have.plan == nil || r.GetDelta().GetResult().GetLineage() == have.plan.Lineage
 		if r.err == nil && usable && t.c.twin.apply(r.Delta) == nil && r.Current {
 			t.note("twin", "", "")
-			t.nameCluster(r.badge)
 			source = r.addr
 		}
 	}

@@ -25,7 +25,7 @@ const partialAfterMs = 2000
 // Facts is what one node could find out.
 type Facts struct {
 	Region       event.Region
-	Node         string
+	Node, URL    string
 	Now          time.Time
 	ReplaceAfter time.Duration
 	Plan         *plan.Plan            // nil if it has none
@@ -33,10 +33,9 @@ type Facts struct {
 	Settings     map[string]string
 	Disputes     map[string]string // how the settings of nodes that were lately turned away differ, by their names
 
-	Cluster      string   // its name, if it has one
+	Cluster      string   // its name
 	Strangers    []string // the nodes of other clusters that were lately refused, in words
-	Elders       []string // those of them that have the data of this region, which was founded again without them
-	ApartBecause string   // why this node takes no part; it then has no Plan
+	AwaitsRefill bool     // the region is on empty directories, and its twin has data
 
 	Planner          string // empty if none answered
 	NoPlannerBecause string

@@ -34,21 +34,11 @@ const (
 
 // findProblems puts first what most needs an operator.
 func (a *assessment) findProblems() {
-	if a.ApartBecause != "" {
-		a.add(unavailable, "this node takes no part, and changes nothing: "+a.ApartBecause,
-			"give each node its own data directory, and check --cluster, --join and --twin; it goes on by itself once they agree with it; see Another cluster in docs/guides/runbook.md")
-		return
-	}
-	if len(a.Elders) > 0 { // nothing else is advised, least of all a rebuild
-		a.add(unavailable, "this region was founded again on empty directories, but its data is still on "+list(a.Elders)+", and a rebuild would drop what never crossed the link",
-			"stop the nodes that began empty, give each its own disk or an empty one, and start them again; to rebuild all the same, start "+list(a.Elders)+" on empty directories first")
-		return
-	}
 	a.checkStrangers()
 	a.checkDetours()
 	a.checkDisputes()
 	if a.Plan == nil {
-		a.add(unavailable, "this node has no plan yet", "wait for it to join its region, or see below")
+		a.explainNoPlan()
 	} else {
 		a.checkClocks()
 		a.checkNodeClocks()
@@ -195,8 +185,8 @@ func (a *assessment) checkPairing() {
 		{"stranded", degraded, fmt.Sprintf("the regions differ: this one has lost events that %s no longer has in its log", twin), fmt.Sprintf("refill this region from it with `twinsurge region rebuild %s`", a.Region)},
 		{"rebuilding", unavailable, fmt.Sprintf("being refilled from %s", twin), "wait: events are taken again once that is done"},
 		{"pairing", unavailable, fmt.Sprintf("not yet paired with %s, so no events are taken", twin), fmt.Sprintf("start %s, and check --twin", twin)},
-		{"both_empty", unavailable, "neither region has its data: one was waiting to be refilled when the other started on empty disks",
-			"give a region its own disks back: look for a volume that isn't mounted; if there are none, stop both regions, and restore a backup or start them all on empty disks"},
+		{"both_empty", unavailable, "neither region has its data: both logs have started from nothing",
+			"give a region its own disks back: look for a volume that isn't mounted; if there are none, stop both regions, and restore a backup or start them all on empty disks and run `twinsurge init`"},
 		{"twin_lost", degraded, fmt.Sprintf("%s has lost data that it once had", twin), fmt.Sprintf("refill it from this region with `twinsurge region rebuild %s`", twin)},
 	} {
 		if shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Pairing == state.pairing }); shards != nil {

@@ -28,6 +28,10 @@ type Plan struct {
 	Lineage   uint64   // drawn for the region's first plan, the time first, and inherited by all later ones
 	UnderLoad bool     // the machines are busy, so ranges pull less often and move more slowly
 
+	// Founding lets a new log pair with a new twin, which begins a cluster. Only "twinsurge init"
+	// sets it, and the coordinator clears it once every log has paired.
+	Founding bool
+
 	Raised format.Version // zero until the cluster version first rises: see version.go
 }
 

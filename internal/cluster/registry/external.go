@@ -17,11 +17,11 @@ const sessionSeconds = 3
 // External is the user's own etcd. Compacting it is left to them.
 type External struct {
 	client *clientv3.Client
-	prefix func() string
+	prefix string
 }
 
-// Connect uses the keys under prefix. If that changes, the election is held again. It does not wait for an answer.
-func Connect(endpoints []string, files TLSFiles, prefix func() string) (*External, error) {
+// Connect uses the keys under prefix. It does not wait for an answer.
+func Connect(endpoints []string, files TLSFiles, prefix string) (*External, error) {
 	cfg := clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop(),
 		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: timing.Failover}
 	if files != (TLSFiles{}) {
@@ -52,30 +52,20 @@ func (e *External) Lead(ctx context.Context, lead func(context.Context, *Term)) 
 	if err != nil {
 		return err
 	}
-	prefix := e.prefix()
 	go func() {
-		defer cancel()
-		for tick := time.Tick(timing.Heartbeat); e.prefix() == prefix; {
-			select {
-			case <-session.Done():
-				return
-			case <-tick:
-			}
-		}
+		<-session.Done()
+		cancel()
 	}()
 	// An abandoned campaign resigns, and only closing the client interrupts that.
 	won := make(chan error, 1)
-	go func() { won <- concurrency.NewElection(session, prefix+"election").Campaign(ctx, "") }()
+	go func() { won <- concurrency.NewElection(session, e.prefix+"election").Campaign(ctx, "") }()
 	select {
 	case err = <-won:
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
 	if err == nil {
-		lead(ctx, &Term{store: kvStore{e.client, prefix}})
-	}
-	if e.prefix() != prefix {
-		return nil
+		lead(ctx, &Term{store: kvStore{e.client, e.prefix}})
 	}
 	return err
 }

@@ -65,6 +65,9 @@ func (n *nemesis) awaitTwin() error {
 func (n *nemesis) rebuild(ctx context.Context) error {
 	s, err := n.status(ctx, n.cluster.URLs(n.region)[0])
 	if err != nil || len(s.Shards) == 0 {
+		if s.NeedsRebuild {
+			err = n.order(ctx, twinOf(n.region), "/v1/region:rebuild-twin")
+		}
 		return errors.Join(errors.New("the empty region has no logs yet"), err)
 	}
 	if s.NeedsRebuild {

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/link"
 	"github.com/twinsurge/twinsurge/internal/node"
@@ -38,6 +39,7 @@ type Config struct {
 	NodeCores string            // those that every node keeps to from its start, as Linux's taskset lists them; any if empty
 	Witness   bool              // also run a witness, at a third site
 	Faults    bool              // give each node a FaultsFile to obey
+	NoInit    bool              // the caller runs "twinsurge init", as it must if the nodes have certificates
 	Progress  operator.Progress // told how Add and Remove are going; may be nil
 }
 
@@ -105,6 +107,9 @@ type Cluster struct {
 	down      func()
 	ended     chan struct{}
 
+	founding     sync.WaitGroup
+	stopFounding context.CancelFunc
+
 	mu       sync.Mutex
 	layout   *layout
 	stopping bool
@@ -123,7 +128,7 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 	return c, nil
 }
 
-// Launch starts every node, and doesn't wait for them.
+// Launch starts every node, and founds the cluster if its directory is new. It waits for neither.
 func Launch(config Config) (c *Cluster, err error) {
 	if config, err = config.prepared(); err != nil {
 		return nil, err
@@ -140,11 +145,12 @@ func Launch(config Config) (c *Cluster, err error) {
 	c = &Cluster{config: config, layout: l, lock: lock, link: link.New(max(l.RTT, 0)), ended: make(chan struct{})}
 	c.toWitness = [2]*link.Link{link.New(max(l.RTT, 0)), link.New(max(l.RTT, 0))}
 	c.down = sync.OnceFunc(c.shutDown)
-	if err := c.launch(); err != nil {
+	ctx, cancel := context.WithCancel(context.Background())
+	c.stopFounding = cancel
+	if err := c.launch(ctx); err != nil {
 		c.Down()
 		return nil, err
 	}
-	go c.watchForName()
 	return c, nil
 }
 
@@ -170,19 +176,17 @@ func (config Config) prepared() (_ Config, err error) {
 func (config Config) layout() (*layout, error) {
 	l, err := loadLayout(config.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		l = &layout{dir: config.Dir, Founders: cmp.Or(config.Nodes, DefaultNodes)}
+		l = &layout{dir: config.Dir, Cluster: identity.NewName().String(), Unfounded: true, Founders: cmp.Or(config.Nodes, DefaultNodes)}
 	} else if err != nil {
 		return nil, err
 	}
 	l.RTT = cmp.Or(config.RTT, l.RTT, DefaultRTT)
 	l.Faults = l.Faults || config.Faults
-	if len(config.NodeFlags) > 0 {
-		l.NodeFlags = config.NodeFlags
-	}
+	l.trialFlags = config.NodeFlags
 	return l, l.checkData()
 }
 
-func (c *Cluster) launch() error {
+func (c *Cluster) launch(ctx context.Context) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range c.layout.Members {
@@ -204,6 +208,9 @@ func (c *Cluster) launch() error {
 	}
 	if err := c.start(c.layout.everyone()...); err != nil {
 		return err
+	}
+	if c.layout.Unfounded && !c.config.NoInit {
+		c.founding.Go(func() { c.found(ctx) })
 	}
 	return c.serveControl()
 }
@@ -261,7 +268,8 @@ func (c *Cluster) Ended() <-chan struct{} { return c.ended }
 
 func (c *Cluster) shutDown() {
 	var nodes sync.WaitGroup
-	c.noteName()
+	c.stopFounding()
+	c.founding.Wait()
 	c.mu.Lock()
 	c.stopping = true
 	for _, m := range c.layout.everyone() {

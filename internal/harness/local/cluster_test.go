@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/node"
 )
 
 // TestMain lets this binary stand in for a node that is ready at once.
@@ -18,6 +20,7 @@ func TestMain(m *testing.M) {
 		fmt.Println("unknown flag")
 		os.Exit(1)
 	} else {
+		os.Mkdir(os.Args[slices.Index(os.Args, "--data-dir")+1]+"/cluster."+os.Getenv(node.ClusterVariable), 0o700)
 		http.ListenAndServe(os.Args[i+1], http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	}
 }
@@ -87,16 +90,26 @@ func TestFailedStartQuotesTheLogAndFreesTheDirectory(t *testing.T) {
 	up(t, Config{Dir: dir, NodeFlags: []string{"--shards", "8"}})
 }
 
+func TestFlagsThatTheNodesRefuseAreNotKept(t *testing.T) {
+	dir := t.TempDir()
+	up(t, Config{Dir: dir, Nodes: 1, NodeFlags: []string{"--shards", "8"}}).Down()
+	if _, err := Up(t.Context(), Config{Dir: dir, NodeFlags: []string{"--no-such-flag"}}); err == nil {
+		t.Fatal("the nodes took the flag")
+	}
+	c := up(t, Config{Dir: dir})
+	if args := c.layout.arguments(c.layout.Members[0]); !slices.Contains(args, "--shards") {
+		t.Fatalf("the earlier flags were forgotten: %v", args)
+	}
+}
+
 func TestANamedClusterWithNoDataIsRefusedAtOnce(t *testing.T) {
 	l := &layout{dir: t.TempDir(), Cluster: "34f6844def43c44f", Members: []*member{{Name: "east-1"}}}
 	check(t, l.save())
 	if _, err := (Config{Dir: l.dir}).layout(); err == nil || !strings.Contains(err.Error(), "remove "+l.dir) {
 		t.Errorf("its nodes would be started, to wait for ever: %v", err)
 	}
-	_, err := Config{Dir: l.dir, NodeFlags: []string{"--cluster", ""}}.layout()
-	check(t, err)
-	check(t, os.MkdirAll(l.describe(l.Members[0]).DataDir+"/log", 0o700))
-	_, err = Config{Dir: l.dir}.layout()
+	check(t, os.MkdirAll(l.describe(l.Members[0]).DataDir+"/cluster."+l.Cluster, 0o700))
+	_, err := Config{Dir: l.dir}.layout()
 	check(t, err)
 }
 

@@ -88,6 +88,7 @@ func (s service) Heal(_ bool, _ *bool) error           { s.c.Heal(); return nil 
 func (s service) Start(name string, _ *bool) error     { return s.c.Start(name) }
 func (s service) Kill(name string, _ *bool) error      { return s.c.Kill(name) }
 func (s service) Drop(name string, _ *bool) error      { return s.c.drop(name) }
+func (s service) Accept(_ bool, _ *bool) error         { return s.c.accept() }
 func (s service) Down(_ bool, _ *bool) error           { s.c.Down(); return nil }
 
 func (s service) Grow(g growth, names *[]string) (err error) {
@@ -147,6 +148,7 @@ func (r Remote) Isolate(region string) error { return r.call("Isolate", region, 
 func (r Remote) Heal() error                 { return r.call("Heal", true, nil) }
 func (r Remote) Start(name string) error     { return r.call("Start", name, nil) }
 func (r Remote) Kill(name string) error      { return r.call("Kill", name, nil) }
+func (r Remote) accept() error               { return r.call("Accept", true, nil) }
 func (r Remote) drop(name string) error      { return r.call("Drop", name, nil) }
 
 func (r Remote) Add(ctx context.Context, region string, count int, progress operator.Progress) ([]Node, error) {

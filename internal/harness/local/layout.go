@@ -20,7 +20,8 @@ import (
 // layout is what a cluster keeps in DIR/cluster.json, to come back the same
 // after Down. The nodes' data is in DIR/data/NAME and their logs in DIR/logs.
 type layout struct {
-	Cluster   string        `json:"cluster,omitempty"` // its name, once it has one; see learnName
+	Cluster   string        `json:"cluster,omitempty"`   // its name
+	Unfounded bool          `json:"unfounded,omitempty"` // the directory is new, and init has yet to succeed
 	RTT       time.Duration `json:"rtt_ns"`
 	Founders  int           `json:"founders"` // the nodes that each region began with
 	NodeFlags []string      `json:"node_flags"`
@@ -29,7 +30,8 @@ type layout struct {
 	Members   []*member     `json:"members"`
 	Witness   *member       `json:"witness,omitempty"`
 
-	dir string
+	dir        string
+	trialFlags []string // in place of NodeFlags, which they become once the nodes are ready with them
 }
 
 // member is a node's place in the layout.
@@ -145,6 +147,9 @@ func (l *layout) arguments(m *member) []string {
 	}
 	if m.flags != nil {
 		return append(args, *m.flags...)
+	}
+	if len(l.trialFlags) > 0 {
+		return append(args, l.trialFlags...)
 	}
 	return append(args, l.NodeFlags...)
 }

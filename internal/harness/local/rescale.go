@@ -7,8 +7,6 @@ import (
 	"os"
 	"slices"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/operator"
 )
@@ -19,6 +17,7 @@ type supervisor interface {
 	status() (Status, error)
 	grow(region string, count int) (names []string, err error)
 	drop(name string) error
+	accept() error
 }
 
 // WaitReady returns when every node's /readyz says so. It fails if one has
@@ -59,25 +58,22 @@ func waitReady(ctx context.Context, s supervisor, names []string) error {
 		if names != nil {
 			return "", nil
 		}
-		if waitingFor := status.nameAwaited(ctx); waitingFor != "" || status.Witness == nil {
-			return waitingFor, nil
+		if err := s.accept(); err != nil || status.Witness == nil {
+			return "", err
 		}
 		return status.witnessAwaited(ctx)
 	})
 }
 
-// nameAwaited waits while status shows that a cluster has no name, unless an older release or --hold-version keeps it from having one.
-func (s Status) nameAwaited(ctx context.Context) (waitingFor string) {
-	for _, region := range []event.Region{event.East, event.West} {
-		status, err := operator.Region{URLs: s.URLs(region.String())}.Status(ctx)
-		if err != nil || slices.ContainsFunc(status.Nodes, func(n *apiv1.NodeStatus) bool { return n.MaxVersion < uint32(identity.Since) }) {
-			return ""
-		}
-		if status.Cluster == "" {
-			waitingFor = "the cluster has no name yet"
-		}
+// accept records that the nodes have become ready, so the cluster is founded and its flags are good.
+func (c *Cluster) accept() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.layout.Unfounded = false
+	if len(c.layout.trialFlags) > 0 {
+		c.layout.NodeFlags = c.layout.trialFlags
 	}
-	return waitingFor
+	return c.layout.save()
 }
 
 // named returns the nodes with those names, or all if there are no names.

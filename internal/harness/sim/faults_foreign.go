@@ -2,35 +2,27 @@ package sim
 
 import (
 	"cmp"
-	"log/slog"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 )
 
-// The coordinator and the mesh are what keep another cluster's disk out, and they aren't simulated. Their stand-ins
-// ask the real package identity, as nodes with --cluster do. A disk's Label is the name of its cluster, unless that is this one.
+// The node and the mesh are what keep another cluster's disk out, and they aren't simulated. Their stand-ins
+// ask the real package identity. A disk's Label is the name of its cluster, unless that is this one.
 const (
 	ourName     identity.Name = 1
 	foreignName identity.Name = 3
 )
 
 func badgeOf(m *world.Machine) identity.Badge {
-	return identity.Badge{Node: m.Name, Region: m.Region, Cluster: cmp.Or(identity.Name(m.Disk.Label), ourName)}
+	return identity.Badge{Node: m.Name, Cluster: cmp.Or(identity.Name(m.Disk.Label), ourName)}
 }
 
 func strangers(from, to *world.Machine) bool { return badgeOf(from).Stranger(badgeOf(to)) }
 
 // apart reports whether the node follows no plan, for the name on its disk.
-func (n *server) apart() bool {
-	if n.Disk.Label == 0 {
-		return false
-	}
-	guard := identity.NewGuard(badgeOf(n.Machine), slog.New(slog.DiscardHandler))
-	guard.Require(ourName)
-	return guard.Doubt() != ""
-}
+func (n *server) apart() bool { return badgeOf(n.Machine).Cluster != ourName }
 
 // foreignDisk starts a node on the disk of its namesake in another cluster. Its own may be found again.
 func foreignDisk(g *region, d time.Duration) func() {

@@ -98,6 +98,9 @@ func (g *region) coordinate() {
 	}
 	if r.Elapsed()-g.plannedAt >= planner.Pace(len(g.nodes)) {
 		next, settled := g.planner.Next(g.plan, r.Elapsed())
+		if g.plan == nil && next != nil {
+			next.Founding = g.incarnation == 0 // the operator runs "twinsurge init" once
+		}
 		g.adopt(next)
 		g.settled, g.plannedAt = settled, r.Elapsed()
 	}
@@ -264,6 +267,9 @@ func (g *region) checkRecovery() {
 		g.run.Reached["region rebuilt"]++
 	}
 	g.established = true
+	for _, p := range g.plans { // as the coordinator does once every log has paired
+		p.Founding = false
+	}
 	if g.bad == nil || now < g.badUntil || now-g.wholeSince < 2*g.run.shape.checkpointEvery+2*time.Second {
 		return
 	}

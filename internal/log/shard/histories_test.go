@@ -227,8 +227,10 @@ func TestALogThatWasFoundedByMistakeGivesWayToTheRealOne(t *testing.T) {
 
 func TestAnotherClustersDiskDoesNotReplaceTheLog(t *testing.T) {
 	w := newTwins(t, 1)
+	w.founded = false
 	real := [2][]vfs.FS{w.bootEmpty(east), w.bootEmpty(west)}
 	w.Run(10 * time.Second)
+	w.founded = true
 	var foreign vfs.FS
 	for region, disks := range real {
 		for i, n := range w.nodes[region] {

@@ -16,22 +16,6 @@ func TestAChangedEventCountsThoughTheTwinHasTrimmedItsFirstVersion(t *testing.T)
 	}
 }
 
-// The west has lost every disk, and the east then boots without its volumes. No node has anything to tell the two from a new cluster.
-func TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo(t *testing.T) {
-	bug := known.Bug(t, "STATE-1")
-	w := newTwins(t, 1)
-	w.wipe(west)
-	own := w.bootEmpty(east)
-	acked := span("s", 0, 10)
-	w.send(east, []event.Span{acked})
-	for i, n := range w.nodes[east] {
-		w.swap(n, own[i])
-	}
-	if w.leader(east); !w.nodes[east][0].holds(acked) {
-		bug.Errorf("the cluster lacks events that were acknowledged while its last disks were away")
-	}
-}
-
 // Every disk is the latest, but the log can't know that.
 func TestARegionThatRestartsInACutVouchesForItsOwnEvents(t *testing.T) {
 	bug := known.Bug(t, "LOG-22")

@@ -19,6 +19,7 @@ import (
 // until its twin has recorded that one. A twin that has recorded another
 // refuses: this region has lost its data, and must be rebuilt. It remembers
 // that, or it would found a new cluster if the twin booted without its volumes.
+// Two new logs pair only while the plan says that the cluster is being founded.
 //
 // On an operator's word the survivor records the newcomer at some commit time X.
 // The newcomer copies the survivor's identities up to X (seeding), then copies
@@ -100,7 +101,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 		l.discord = disowned
 	case !known && ours.Phase != shardpb.Phase_PHASE_PAIRING:
 		l.discord = twinLost
-	case ours.Phase == shardpb.Phase_PHASE_PAIRING && theirs.Phase == shardpb.Phase_PHASE_PAIRING && (ours.AwaitsRefill || theirs.AwaitsRefill):
+	case ours.Phase == shardpb.Phase_PHASE_PAIRING && theirs.Phase == shardpb.Phase_PHASE_PAIRING && (!l.view.Local.Founding || ours.AwaitsRefill || theirs.AwaitsRefill):
 		l.discord = bothEmpty
 	}
 	if !known || theirs.TwinIncarnation != ours.Incarnation {

@@ -88,3 +88,25 @@ func TestARegionOnDisksFromBeforeItsTwinsRebuildIsTheOneToBeRebuilt(t *testing.T
 		}
 	}
 }
+
+// The west has lost every disk, and the east then boots without its volumes. Only the plan tells the two from a new cluster.
+func TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	acked := span("s", 0, 10)
+	w.send(east, []event.Span{acked})
+	w.wipe(west)
+	own := w.bootEmpty(east)
+	if w.Run(time.Minute); w.inPhase(east, shardpb.Phase_PHASE_OPEN)() || w.inPhase(west, shardpb.Phase_PHASE_OPEN)() {
+		t.Fatal("a log takes events, as that of a new cluster")
+	}
+	w.wantPairing(east, bothEmpty)
+	w.wantPairing(west, bothEmpty)
+	for i, n := range w.nodes[east] {
+		w.swap(n, own[i])
+	}
+	w.Run(10 * time.Second)
+	if w.wantPairing(west, disowned); !w.nodes[east][0].holds(acked) {
+		t.Fatal("the east lacks events that it had acknowledged")
+	}
+}

@@ -65,6 +65,7 @@ func (w *twins) wantLargest(region event.Region, store budget.Store, client admi
 // secondShard starts shard 1 in the same world.
 func (w *twins) secondShard() *twins {
 	second := *w
+	second.founded = false
 	second.nodes = [2][]*testNode{}
 	for _, first := range slices.Concat(w.nodes[:]...) {
 		n := &testNode{addr: first.addr, disk: vfs.NewMem()}

@@ -32,6 +32,7 @@ type twins struct {
 	memory  budget.Memory
 	nodes   [2][]*testNode
 	cut     bool
+	founded bool // the logs have paired once
 }
 
 type testNode struct {
@@ -55,6 +56,7 @@ func newTwins(t testing.TB, seed uint64, options ...func(*twins)) *twins {
 		}
 	}
 	w.settle()
+	w.founded = true
 	return w
 }
 
@@ -65,6 +67,7 @@ func (w *twins) start(n *testNode) {
 		return n.Shard
 	})
 	p := &plan.Plan{Shards: slices.Repeat([]plan.Shard{{Nodes: names, Founders: names}}, w.cluster.Shards)}
+	p.Founding = !w.founded
 	w.Tell(n.addr, &plan.View{Local: p, Twin: p})
 }
 

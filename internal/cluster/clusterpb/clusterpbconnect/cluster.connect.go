@@ -45,6 +45,8 @@ const (
 	CoordinatorRemoveProcedure = "/twinsurge.cluster.Coordinator/Remove"
 	// CoordinatorCompareProcedure is the fully-qualified name of the Coordinator's Compare RPC.
 	CoordinatorCompareProcedure = "/twinsurge.cluster.Coordinator/Compare"
+	// CoordinatorFoundProcedure is the fully-qualified name of the Coordinator's Found RPC.
+	CoordinatorFoundProcedure = "/twinsurge.cluster.Coordinator/Found"
 )
 
 // CoordinatorClient is a client for the twinsurge.cluster.Coordinator service.
@@ -53,7 +55,7 @@ type CoordinatorClient interface {
 	Hello(context.Context, *connect.Request[clusterpb.HelloRequest]) (*connect.Response[clusterpb.HelloResponse], error)
 	// Gives the planner a report, and gets back what has changed.
 	Sync(context.Context, *connect.Request[clusterpb.SyncRequest]) (*connect.Response[clusterpb.SyncResponse], error)
-	// Reads a node's plan. The other region makes only this call and Compare.
+	// Reads a node's plan, for a node of either region.
 	Fetch(context.Context, *connect.Request[clusterpb.FetchRequest]) (*connect.Response[clusterpb.FetchResponse], error)
 	// Reads a node's report, or all that the planner has.
 	Inspect(context.Context, *connect.Request[clusterpb.InspectRequest]) (*connect.Response[clusterpb.InspectResponse], error)
@@ -61,6 +63,8 @@ type CoordinatorClient interface {
 	Remove(context.Context, *connect.Request[clusterpb.RemoveRequest]) (*connect.Response[clusterpb.RemoveResponse], error)
 	// Trades settings with a node of either region, whatever its fingerprint.
 	Compare(context.Context, *connect.Request[clusterpb.Declaration]) (*connect.Response[clusterpb.Declaration], error)
+	// Asks whether a region of either side has data, and may order its first plan.
+	Found(context.Context, *connect.Request[clusterpb.FoundRequest]) (*connect.Response[clusterpb.FoundResponse], error)
 }
 
 // NewCoordinatorClient constructs a client for the twinsurge.cluster.Coordinator service. By
@@ -110,6 +114,12 @@ func NewCoordinatorClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(coordinatorMethods.ByName("Compare")),
 			connect.WithClientOptions(opts...),
 		),
+		found: connect.NewClient[clusterpb.FoundRequest, clusterpb.FoundResponse](
+			httpClient,
+			baseURL+CoordinatorFoundProcedure,
+			connect.WithSchema(coordinatorMethods.ByName("Found")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -121,6 +131,7 @@ type coordinatorClient struct {
 	inspect *connect.Client[clusterpb.InspectRequest, clusterpb.InspectResponse]
 	remove  *connect.Client[clusterpb.RemoveRequest, clusterpb.RemoveResponse]
 	compare *connect.Client[clusterpb.Declaration, clusterpb.Declaration]
+	found   *connect.Client[clusterpb.FoundRequest, clusterpb.FoundResponse]
 }
 
 // Hello calls twinsurge.cluster.Coordinator.Hello.
@@ -153,13 +164,18 @@ func (c *coordinatorClient) Compare(ctx context.Context, req *connect.Request[cl
 	return c.compare.CallUnary(ctx, req)
 }
 
+// Found calls twinsurge.cluster.Coordinator.Found.
+func (c *coordinatorClient) Found(ctx context.Context, req *connect.Request[clusterpb.FoundRequest]) (*connect.Response[clusterpb.FoundResponse], error) {
+	return c.found.CallUnary(ctx, req)
+}
+
 // CoordinatorHandler is an implementation of the twinsurge.cluster.Coordinator service.
 type CoordinatorHandler interface {
 	// Finds the planner, or whoever should become it.
 	Hello(context.Context, *connect.Request[clusterpb.HelloRequest]) (*connect.Response[clusterpb.HelloResponse], error)
 	// Gives the planner a report, and gets back what has changed.
 	Sync(context.Context, *connect.Request[clusterpb.SyncRequest]) (*connect.Response[clusterpb.SyncResponse], error)
-	// Reads a node's plan. The other region makes only this call and Compare.
+	// Reads a node's plan, for a node of either region.
 	Fetch(context.Context, *connect.Request[clusterpb.FetchRequest]) (*connect.Response[clusterpb.FetchResponse], error)
 	// Reads a node's report, or all that the planner has.
 	Inspect(context.Context, *connect.Request[clusterpb.InspectRequest]) (*connect.Response[clusterpb.InspectResponse], error)
@@ -167,6 +183,8 @@ type CoordinatorHandler interface {
 	Remove(context.Context, *connect.Request[clusterpb.RemoveRequest]) (*connect.Response[clusterpb.RemoveResponse], error)
 	// Trades settings with a node of either region, whatever its fingerprint.
 	Compare(context.Context, *connect.Request[clusterpb.Declaration]) (*connect.Response[clusterpb.Declaration], error)
+	// Asks whether a region of either side has data, and may order its first plan.
+	Found(context.Context, *connect.Request[clusterpb.FoundRequest]) (*connect.Response[clusterpb.FoundResponse], error)
 }
 
 // NewCoordinatorHandler builds an HTTP handler from the service implementation. It returns the path
@@ -212,6 +230,12 @@ func NewCoordinatorHandler(svc CoordinatorHandler, opts ...connect.HandlerOption
 		connect.WithSchema(coordinatorMethods.ByName("Compare")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorFoundHandler := connect.NewUnaryHandler(
+		CoordinatorFoundProcedure,
+		svc.Found,
+		connect.WithSchema(coordinatorMethods.ByName("Found")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinsurge.cluster.Coordinator/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case CoordinatorHelloProcedure:
@@ -226,6 +250,8 @@ func NewCoordinatorHandler(svc CoordinatorHandler, opts ...connect.HandlerOption
 			coordinatorRemoveHandler.ServeHTTP(w, r)
 		case CoordinatorCompareProcedure:
 			coordinatorCompareHandler.ServeHTTP(w, r)
+		case CoordinatorFoundProcedure:
+			coordinatorFoundHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -257,4 +283,8 @@ func (UnimplementedCoordinatorHandler) Remove(context.Context, *connect.Request[
 
 func (UnimplementedCoordinatorHandler) Compare(context.Context, *connect.Request[clusterpb.Declaration]) (*connect.Response[clusterpb.Declaration], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.cluster.Coordinator.Compare is not implemented"))
+}
+
+func (UnimplementedCoordinatorHandler) Found(context.Context, *connect.Request[clusterpb.FoundRequest]) (*connect.Response[clusterpb.FoundResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.cluster.Coordinator.Found is not implemented"))
 }
