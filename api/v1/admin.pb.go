@@ -22,6 +22,87 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type InitClusterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name that the nodes were given in --cluster.
+	Cluster       string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitClusterRequest) Reset() {
+	*x = InitClusterRequest{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitClusterRequest) ProtoMessage() {}
+
+func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
+func (*InitClusterRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *InitClusterRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+type InitClusterResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitClusterResponse) Reset() {
+	*x = InitClusterResponse{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitClusterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitClusterResponse) ProtoMessage() {}
+
+func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
+func (*InitClusterResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -30,7 +111,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[0]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +123,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[0]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +136,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 type Status struct {
@@ -89,7 +170,7 @@ type Status struct {
 	Settings map[string]string `protobuf:"bytes,17,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The newest version of the stored formats that may be written. It rises once every node of both regions reads the next.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// The name by which the nodes tell their cluster from others. Empty until the regions have paired, at cluster version 3.
+	// The name by which the nodes tell their cluster from others, as in --cluster.
 	Cluster string `protobuf:"bytes,37,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The regions' totals have been compared over the events committed before this time.
 	ComparedMs int64 `protobuf:"varint,18,opt,name=compared_ms,json=comparedMs,proto3" json:"compared_ms,omitempty"`
@@ -113,7 +194,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[1]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -125,7 +206,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[1]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -138,7 +219,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Status) GetRegion() string {
@@ -354,7 +435,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[2]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +447,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[2]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +460,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Problem) GetWhat() string {
@@ -432,7 +513,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[3]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +525,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[3]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +538,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -608,7 +689,7 @@ type RefusedClient struct {
 
 func (x *RefusedClient) Reset() {
 	*x = RefusedClient{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[4]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +701,7 @@ func (x *RefusedClient) String() string {
 func (*RefusedClient) ProtoMessage() {}
 
 func (x *RefusedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[4]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +714,7 @@ func (x *RefusedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedClient.ProtoReflect.Descriptor instead.
 func (*RefusedClient) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RefusedClient) GetClient() string {
@@ -777,7 +858,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[5]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +870,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[5]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +883,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1236,7 +1317,7 @@ type BudgetStatus struct {
 
 func (x *BudgetStatus) Reset() {
 	*x = BudgetStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1329,7 @@ func (x *BudgetStatus) String() string {
 func (*BudgetStatus) ProtoMessage() {}
 
 func (x *BudgetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1342,7 @@ func (x *BudgetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetStatus.ProtoReflect.Descriptor instead.
 func (*BudgetStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BudgetStatus) GetStore() string {
@@ -1316,7 +1397,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1409,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1422,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangeStatus) GetRange() uint32 {
@@ -1390,7 +1471,7 @@ type RangeCopy struct {
 
 func (x *RangeCopy) Reset() {
 	*x = RangeCopy{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1483,7 @@ func (x *RangeCopy) String() string {
 func (*RangeCopy) ProtoMessage() {}
 
 func (x *RangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1496,7 @@ func (x *RangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCopy.ProtoReflect.Descriptor instead.
 func (*RangeCopy) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeCopy) GetRange() uint32 {
@@ -1532,7 +1613,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1625,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1638,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1575,7 +1656,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1668,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1681,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type MoveZoneRequest struct {
@@ -1613,7 +1694,7 @@ type MoveZoneRequest struct {
 
 func (x *MoveZoneRequest) Reset() {
 	*x = MoveZoneRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1706,7 @@ func (x *MoveZoneRequest) String() string {
 func (*MoveZoneRequest) ProtoMessage() {}
 
 func (x *MoveZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1719,7 @@ func (x *MoveZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveZoneRequest.ProtoReflect.Descriptor instead.
 func (*MoveZoneRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoveZoneRequest) GetZone() string {
@@ -1658,7 +1739,7 @@ type MoveZoneResponse struct {
 
 func (x *MoveZoneResponse) Reset() {
 	*x = MoveZoneResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1751,7 @@ func (x *MoveZoneResponse) String() string {
 func (*MoveZoneResponse) ProtoMessage() {}
 
 func (x *MoveZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1764,7 @@ func (x *MoveZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveZoneResponse.ProtoReflect.Descriptor instead.
 func (*MoveZoneResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveZoneResponse) GetDone() bool {
@@ -1704,7 +1785,7 @@ type TakeOverRequest struct {
 
 func (x *TakeOverRequest) Reset() {
 	*x = TakeOverRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1797,7 @@ func (x *TakeOverRequest) String() string {
 func (*TakeOverRequest) ProtoMessage() {}
 
 func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1810,7 @@ func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TakeOverRequest) GetAfterTerm() uint32 {
@@ -1749,7 +1830,7 @@ type TakeOverResponse struct {
 
 func (x *TakeOverResponse) Reset() {
 	*x = TakeOverResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1842,7 @@ func (x *TakeOverResponse) String() string {
 func (*TakeOverResponse) ProtoMessage() {}
 
 func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1855,7 @@ func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TakeOverResponse) GetTerm() uint32 {
@@ -1795,7 +1876,7 @@ type ResumePricingRequest struct {
 
 func (x *ResumePricingRequest) Reset() {
 	*x = ResumePricingRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1888,7 @@ func (x *ResumePricingRequest) String() string {
 func (*ResumePricingRequest) ProtoMessage() {}
 
 func (x *ResumePricingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1901,7 @@ func (x *ResumePricingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePricingRequest.ProtoReflect.Descriptor instead.
 func (*ResumePricingRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResumePricingRequest) GetLatestDisks() bool {
@@ -1838,7 +1919,7 @@ type ResumePricingResponse struct {
 
 func (x *ResumePricingResponse) Reset() {
 	*x = ResumePricingResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1931,7 @@ func (x *ResumePricingResponse) String() string {
 func (*ResumePricingResponse) ProtoMessage() {}
 
 func (x *ResumePricingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1944,7 @@ func (x *ResumePricingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePricingResponse.ProtoReflect.Descriptor instead.
 func (*ResumePricingResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type StartOverRequest struct {
@@ -1874,7 +1955,7 @@ type StartOverRequest struct {
 
 func (x *StartOverRequest) Reset() {
 	*x = StartOverRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1967,7 @@ func (x *StartOverRequest) String() string {
 func (*StartOverRequest) ProtoMessage() {}
 
 func (x *StartOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1980,7 @@ func (x *StartOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartOverRequest.ProtoReflect.Descriptor instead.
 func (*StartOverRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type StartOverResponse struct {
@@ -1910,7 +1991,7 @@ type StartOverResponse struct {
 
 func (x *StartOverResponse) Reset() {
 	*x = StartOverResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2003,7 @@ func (x *StartOverResponse) String() string {
 func (*StartOverResponse) ProtoMessage() {}
 
 func (x *StartOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2016,7 @@ func (x *StartOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartOverResponse.ProtoReflect.Descriptor instead.
 func (*StartOverResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type RebuildTwinRequest struct {
@@ -1946,7 +2027,7 @@ type RebuildTwinRequest struct {
 
 func (x *RebuildTwinRequest) Reset() {
 	*x = RebuildTwinRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2039,7 @@ func (x *RebuildTwinRequest) String() string {
 func (*RebuildTwinRequest) ProtoMessage() {}
 
 func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2052,7 @@ func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildTwinRequest.ProtoReflect.Descriptor instead.
 func (*RebuildTwinRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type RebuildTwinResponse struct {
@@ -1982,7 +2063,7 @@ type RebuildTwinResponse struct {
 
 func (x *RebuildTwinResponse) Reset() {
 	*x = RebuildTwinResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2075,7 @@ func (x *RebuildTwinResponse) String() string {
 func (*RebuildTwinResponse) ProtoMessage() {}
 
 func (x *RebuildTwinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2088,7 @@ func (x *RebuildTwinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildTwinResponse.ProtoReflect.Descriptor instead.
 func (*RebuildTwinResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type AbandonReplicasRequest struct {
@@ -2021,7 +2102,7 @@ type AbandonReplicasRequest struct {
 
 func (x *AbandonReplicasRequest) Reset() {
 	*x = AbandonReplicasRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2114,7 @@ func (x *AbandonReplicasRequest) String() string {
 func (*AbandonReplicasRequest) ProtoMessage() {}
 
 func (x *AbandonReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2127,7 @@ func (x *AbandonReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonReplicasRequest.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AbandonReplicasRequest) GetNodes() []string {
@@ -2071,7 +2152,7 @@ type AbandonReplicasResponse struct {
 
 func (x *AbandonReplicasResponse) Reset() {
 	*x = AbandonReplicasResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2164,7 @@ func (x *AbandonReplicasResponse) String() string {
 func (*AbandonReplicasResponse) ProtoMessage() {}
 
 func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2177,7 @@ func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonReplicasResponse.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type ScanRangeRequest struct {
@@ -2111,7 +2192,7 @@ type ScanRangeRequest struct {
 
 func (x *ScanRangeRequest) Reset() {
 	*x = ScanRangeRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2204,7 @@ func (x *ScanRangeRequest) String() string {
 func (*ScanRangeRequest) ProtoMessage() {}
 
 func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2217,7 @@ func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeRequest.ProtoReflect.Descriptor instead.
 func (*ScanRangeRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScanRangeRequest) GetRange() uint32 {
@@ -2173,7 +2254,7 @@ type ScanRangeResponse struct {
 
 func (x *ScanRangeResponse) Reset() {
 	*x = ScanRangeResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2266,7 @@ func (x *ScanRangeResponse) String() string {
 func (*ScanRangeResponse) ProtoMessage() {}
 
 func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2279,7 @@ func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ScanRangeResponse) GetRows() []*ScanRangeResponse_Row {
@@ -2233,7 +2314,7 @@ type ScanRangeResponse_Row struct {
 
 func (x *ScanRangeResponse_Row) Reset() {
 	*x = ScanRangeResponse_Row{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2326,7 @@ func (x *ScanRangeResponse_Row) String() string {
 func (*ScanRangeResponse_Row) ProtoMessage() {}
 
 func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2339,7 @@ func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse_Row.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse_Row) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{24, 0}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *ScanRangeResponse_Row) GetCell() uint64 {
@@ -2279,7 +2360,10 @@ var File_twinsurge_v1_admin_proto protoreflect.FileDescriptor
 
 const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\"\x12\n" +
+	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\".\n" +
+	"\x12InitClusterRequest\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\x15\n" +
+	"\x13InitClusterResponse\"\x12\n" +
 	"\x10GetStatusRequest\"\xe1\b\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
@@ -2489,10 +2573,11 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fread_through_ms\x18\x03 \x01(\x03R\rreadThroughMs\x1aG\n" +
 	"\x03Row\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12,\n" +
-	"\x06shards\x18\x02 \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards2\xf3\a\n" +
+	"\x06shards\x18\x02 \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards2\xe4\b\n" +
 	"\x05Admin\x12U\n" +
 	"\tGetStatus\x12\x1e.twinsurge.v1.GetStatusRequest\x1a\x14.twinsurge.v1.Status\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
-	"/v1/status\x12s\n" +
+	"/v1/status\x12o\n" +
+	"\vInitCluster\x12 .twinsurge.v1.InitClusterRequest\x1a!.twinsurge.v1.InitClusterResponse\"\x1b\x82\xd3\xe4\x93\x02\x15:\x01*\"\x10/v1/cluster:init\x12s\n" +
 	"\n" +
 	"RemoveNode\x12\x1f.twinsurge.v1.RemoveNodeRequest\x1a .twinsurge.v1.RemoveNodeResponse\"\"\x82\xd3\xe4\x93\x02\x1c:\x01*\"\x17/v1/nodes/{name}:remove\x12d\n" +
 	"\bMoveZone\x12\x1d.twinsurge.v1.MoveZoneRequest\x1a\x1e.twinsurge.v1.MoveZoneResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/zones:move\x12i\n" +
@@ -2515,75 +2600,79 @@ func file_twinsurge_v1_admin_proto_rawDescGZIP() []byte {
 	return file_twinsurge_v1_admin_proto_rawDescData
 }
 
-var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_twinsurge_v1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),        // 0: twinsurge.v1.GetStatusRequest
-	(*Status)(nil),                  // 1: twinsurge.v1.Status
-	(*Problem)(nil),                 // 2: twinsurge.v1.Problem
-	(*NodeStatus)(nil),              // 3: twinsurge.v1.NodeStatus
-	(*RefusedClient)(nil),           // 4: twinsurge.v1.RefusedClient
-	(*ShardStatus)(nil),             // 5: twinsurge.v1.ShardStatus
-	(*BudgetStatus)(nil),            // 6: twinsurge.v1.BudgetStatus
-	(*RangeStatus)(nil),             // 7: twinsurge.v1.RangeStatus
-	(*RangeCopy)(nil),               // 8: twinsurge.v1.RangeCopy
-	(*RemoveNodeRequest)(nil),       // 9: twinsurge.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),      // 10: twinsurge.v1.RemoveNodeResponse
-	(*MoveZoneRequest)(nil),         // 11: twinsurge.v1.MoveZoneRequest
-	(*MoveZoneResponse)(nil),        // 12: twinsurge.v1.MoveZoneResponse
-	(*TakeOverRequest)(nil),         // 13: twinsurge.v1.TakeOverRequest
-	(*TakeOverResponse)(nil),        // 14: twinsurge.v1.TakeOverResponse
-	(*ResumePricingRequest)(nil),    // 15: twinsurge.v1.ResumePricingRequest
-	(*ResumePricingResponse)(nil),   // 16: twinsurge.v1.ResumePricingResponse
-	(*StartOverRequest)(nil),        // 17: twinsurge.v1.StartOverRequest
-	(*StartOverResponse)(nil),       // 18: twinsurge.v1.StartOverResponse
-	(*RebuildTwinRequest)(nil),      // 19: twinsurge.v1.RebuildTwinRequest
-	(*RebuildTwinResponse)(nil),     // 20: twinsurge.v1.RebuildTwinResponse
-	(*AbandonReplicasRequest)(nil),  // 21: twinsurge.v1.AbandonReplicasRequest
-	(*AbandonReplicasResponse)(nil), // 22: twinsurge.v1.AbandonReplicasResponse
-	(*ScanRangeRequest)(nil),        // 23: twinsurge.v1.ScanRangeRequest
-	(*ScanRangeResponse)(nil),       // 24: twinsurge.v1.ScanRangeResponse
-	nil,                             // 25: twinsurge.v1.Status.SettingsEntry
-	(*ScanRangeResponse_Row)(nil),   // 26: twinsurge.v1.ScanRangeResponse.Row
-	(*Watermarks)(nil),              // 27: twinsurge.v1.Watermarks
-	(*Gap)(nil),                     // 28: twinsurge.v1.Gap
-	(*Shards)(nil),                  // 29: twinsurge.v1.Shards
+	(*InitClusterRequest)(nil),      // 0: twinsurge.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),     // 1: twinsurge.v1.InitClusterResponse
+	(*GetStatusRequest)(nil),        // 2: twinsurge.v1.GetStatusRequest
+	(*Status)(nil),                  // 3: twinsurge.v1.Status
+	(*Problem)(nil),                 // 4: twinsurge.v1.Problem
+	(*NodeStatus)(nil),              // 5: twinsurge.v1.NodeStatus
+	(*RefusedClient)(nil),           // 6: twinsurge.v1.RefusedClient
+	(*ShardStatus)(nil),             // 7: twinsurge.v1.ShardStatus
+	(*BudgetStatus)(nil),            // 8: twinsurge.v1.BudgetStatus
+	(*RangeStatus)(nil),             // 9: twinsurge.v1.RangeStatus
+	(*RangeCopy)(nil),               // 10: twinsurge.v1.RangeCopy
+	(*RemoveNodeRequest)(nil),       // 11: twinsurge.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),      // 12: twinsurge.v1.RemoveNodeResponse
+	(*MoveZoneRequest)(nil),         // 13: twinsurge.v1.MoveZoneRequest
+	(*MoveZoneResponse)(nil),        // 14: twinsurge.v1.MoveZoneResponse
+	(*TakeOverRequest)(nil),         // 15: twinsurge.v1.TakeOverRequest
+	(*TakeOverResponse)(nil),        // 16: twinsurge.v1.TakeOverResponse
+	(*ResumePricingRequest)(nil),    // 17: twinsurge.v1.ResumePricingRequest
+	(*ResumePricingResponse)(nil),   // 18: twinsurge.v1.ResumePricingResponse
+	(*StartOverRequest)(nil),        // 19: twinsurge.v1.StartOverRequest
+	(*StartOverResponse)(nil),       // 20: twinsurge.v1.StartOverResponse
+	(*RebuildTwinRequest)(nil),      // 21: twinsurge.v1.RebuildTwinRequest
+	(*RebuildTwinResponse)(nil),     // 22: twinsurge.v1.RebuildTwinResponse
+	(*AbandonReplicasRequest)(nil),  // 23: twinsurge.v1.AbandonReplicasRequest
+	(*AbandonReplicasResponse)(nil), // 24: twinsurge.v1.AbandonReplicasResponse
+	(*ScanRangeRequest)(nil),        // 25: twinsurge.v1.ScanRangeRequest
+	(*ScanRangeResponse)(nil),       // 26: twinsurge.v1.ScanRangeResponse
+	nil,                             // 27: twinsurge.v1.Status.SettingsEntry
+	(*ScanRangeResponse_Row)(nil),   // 28: twinsurge.v1.ScanRangeResponse.Row
+	(*Watermarks)(nil),              // 29: twinsurge.v1.Watermarks
+	(*Gap)(nil),                     // 30: twinsurge.v1.Gap
+	(*Shards)(nil),                  // 31: twinsurge.v1.Shards
 }
 var file_twinsurge_v1_admin_proto_depIdxs = []int32{
-	2,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
-	3,  // 1: twinsurge.v1.Status.nodes:type_name -> twinsurge.v1.NodeStatus
-	5,  // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
-	7,  // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
-	27, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
-	25, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
-	28, // 6: twinsurge.v1.Status.gaps:type_name -> twinsurge.v1.Gap
-	4,  // 7: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
-	6,  // 8: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
-	28, // 9: twinsurge.v1.ShardStatus.gaps:type_name -> twinsurge.v1.Gap
-	8,  // 10: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
-	27, // 11: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
-	26, // 12: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
-	27, // 13: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	29, // 14: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
-	0,  // 15: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
-	9,  // 16: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
-	11, // 17: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
-	13, // 18: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
-	15, // 19: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
-	17, // 20: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
-	19, // 21: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
-	21, // 22: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
-	23, // 23: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
-	1,  // 24: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
-	10, // 25: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
-	12, // 26: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
-	14, // 27: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
-	16, // 28: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
-	18, // 29: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
-	20, // 30: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
-	22, // 31: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
-	24, // 32: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
-	24, // [24:33] is the sub-list for method output_type
-	15, // [15:24] is the sub-list for method input_type
+	4,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
+	5,  // 1: twinsurge.v1.Status.nodes:type_name -> twinsurge.v1.NodeStatus
+	7,  // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
+	9,  // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
+	29, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
+	27, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
+	30, // 6: twinsurge.v1.Status.gaps:type_name -> twinsurge.v1.Gap
+	6,  // 7: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
+	8,  // 8: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
+	30, // 9: twinsurge.v1.ShardStatus.gaps:type_name -> twinsurge.v1.Gap
+	10, // 10: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
+	29, // 11: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
+	28, // 12: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
+	29, // 13: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	31, // 14: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
+	2,  // 15: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
+	0,  // 16: twinsurge.v1.Admin.InitCluster:input_type -> twinsurge.v1.InitClusterRequest
+	11, // 17: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
+	13, // 18: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
+	15, // 19: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
+	17, // 20: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
+	19, // 21: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
+	21, // 22: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
+	23, // 23: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
+	25, // 24: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
+	3,  // 25: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
+	1,  // 26: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
+	12, // 27: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
+	14, // 28: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
+	16, // 29: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
+	18, // 30: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
+	20, // 31: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
+	22, // 32: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
+	24, // 33: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
+	26, // 34: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -2595,14 +2684,14 @@ func file_twinsurge_v1_admin_proto_init() {
 		return
 	}
 	file_twinsurge_v1_surge_proto_init()
-	file_twinsurge_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_twinsurge_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_admin_proto_rawDesc), len(file_twinsurge_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
