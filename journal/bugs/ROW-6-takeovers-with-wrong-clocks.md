@@ -1,20 +1,15 @@
 # ROW-6: Takeovers by both regions in turn can put epochs out of order, if the clocks are wrong
 
-**Open.** Recorded before 03d6772. It has no fix, but for `--after`.
+**Fixed.** Recorded before 03d6772.
 
 **How it shows.** The west is down, and the east takes over with its clocks an hour ahead. The east dies, the west returns and takes over, and its epochs are lower than the east's were. Both orders were truthful. No epoch is shared.
 
-**Cause.** A takeover's term is the time of day, or the term that the operator gives with `--after`.
+**Cause.** A takeover's term was the time of day. No rule on a region's own disks and clock can do better: if both regions were down, each sees the same whichever goes first.
 
-**Why no fix exists.** Let both regions be down, with no witness in reach. In one run the east starts, takes over and dies, and then the west does the same. In the other the west goes first.
-If clocks may be wrong, let each region's read the same in both runs. Then each has the same disks, clock and order in both, and picks the same term, so the second is the lower in one of them.
-Promise 5 wants it higher in both, and `region takeover` must price every zone without hearing the twin, which is what it is for.
+**Fix.** Only the operator is there for both. So a region that has been down since it last heard its twin refuses a takeover without `--after`: the term that the last one printed, or 0.
+A region that has not been down can't have missed a truthful takeover, and [a fixed stride](../terms.md) clears the rest.
 
-Only the operator is there for both. So each takeover prints its term, and the next takes it with `--after`; then no clock matters. The command can't demand that, since the first takeover has nothing to give.
-[PRICE-12](PRICE-12-epochs-go-back-with-right-clocks.md) has the case of right clocks.
+**A region on an old snapshot** used to resume on the witness's word, and passed over its lost terms by its own clock. It is now dormant, and opens only past its twin's time.
+If an operator resumes it instead, its epochs are in order only with a right clock, and if no zone term has risen since the copy. [No rule can do without that](../terms.md#what-no-rule-can-do).
 
-**A region on an old snapshot** goes by the time of day too, when it passes over the terms that it may have used since: see [PROM-7](PROM-7-old-snapshot-repeats-epochs.md). With clocks that are behind, in a cut, it gives lower epochs than it had.
-Start one snapshot twice, with clocks that read the same, and no witness or one that has restarted. It picks the same term both times, and the second must be above all that followed the first. To stay muted would keep an honest restart from resuming.
-A witness whose own clock is right could lend it for that count, which would narrow this and has not been tried. `TestARegionOnAnOldSnapshotGivesNoOldEpochThoughItsClocksAreBehind` shows it.
-
-**Shown by** `TestTwoTakeoversAreInOrderWhateverTheClocksRead` in internal/harness/sim. `TestATermThatTheOperatorCarriesOrdersTwoTakeovers` shows the way out.
+**Tests.** `TestTwoTakeoversAreInOrderWhateverTheClocksRead` and `TestARegionOnAnOldSnapshotGivesNoOldEpochThoughItsClocksAreBehind` in internal/harness/sim, and `TestRegionsThatDieInTurnTakeOverInOrder` in test.

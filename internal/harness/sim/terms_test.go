@@ -153,7 +153,6 @@ func TestAnAdmissionKeepsThePriceOfAZoneThatWasMoved(t *testing.T) {
 func TestTheTwinPutsTwoOverridesInOrder(t *testing.T) {
 	scenario(t, 3, calmRegions(3, 1), func(r *run, east, _ *region) {
 		cells, release := east.holdStill()
-		defer release()
 		r.clients.closing = true
 		last := east.awaitPrice(cells[0])
 		east.forfeit()
@@ -177,10 +176,11 @@ func TestTheTwinPutsTwoOverridesInOrder(t *testing.T) {
 				last = east.awaitPrice(cells[0])
 			}
 		}
-		first.restore(diskCopy{})
+		first.restore(diskCopy{view: first.view})
 		first.givenUp = false
 		first.start()
 		east.spared = false
+		release()
 		if got := east.awaitPrice(cells[0]); got.Epoch <= last.Epoch {
 			r.fail(fmt.Errorf("old epoch: %#x after %#x", got.Epoch, last.Epoch))
 		}
