@@ -39,6 +39,17 @@ var scenarios = map[string]string{
 	"a bound region confirms its own reads":      "APausedRegionGivesNoOldEpoch",
 	"a confirmation leaves out the twin's zones": "ARegionThatWakesToAConfirmationAloneGivesNoOldEpoch",
 
+	"a new life opens at once":                "AnOverrideInACutCommitsPastEveryWatermark",
+	"every election continues the life":       "AbandonedNodesThatReturnApartAcknowledgeNothing",
+	"a life never lapses":                     "ARegionThatCannotProveItsHistoryInACutWaitsToBeResumed",
+	"a crash ends the life":                   "ARegionThatCrashesInACutTakesEventsAgain",
+	"a mark proves any disk":                  "LogWaitsForTheOnlyDiskThatHasEverything",
+	"an override doesn't outwait the marks":   "AnOverrideInACutCommitsPastEveryWatermark",
+	"a lone survivor is admitted":             "AnOverrideInACutCommitsPastEveryWatermark",
+	"a minority can be resumed":               "EventsAcknowledgedAfterAnOverrideInACutAreKept",
+	"a new life opens behind the twin's time": "EventsAcknowledgedAfterAnOverrideInACutAreKept",
+	"a resumed log vouches for its disks":     "OldDisksVouchForNoPricesUntilTheyHearTheTwin",
+
 	"a lease outlasts the region's support":         "ASilentRegionIsTakenOverAndGetsItsZonesBack",
 	"support trusts the monotonic clock alone":      "ASilentRegionIsTakenOverAndGetsItsZonesBack",
 	"the witness's support comes without its zones": "TheWitnessTellsARegionThatItWasTakenOver",

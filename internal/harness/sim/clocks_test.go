@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -227,9 +228,8 @@ func TestAWatermarkOfARegionThatRanAheadCoversWhatItTakesAfterARebuild(t *testin
 	}
 }
 
-// To the region this is a plain cut, and its twin has restarted since.
-func TestAWatermarkCoversWhatIsTakenAfterARebuildThoughBothRegionsRanAhead(t *testing.T) {
-	bug := known.Bug(t, "ROW-5")
+// ROW-5. To the region this is a plain cut, and its twin has restarted since. So no disk remembers the watermark.
+func TestAWatermarkThatARebuildGoesBehindIsOfAnotherLife(t *testing.T) {
 	scenario(t, 1, withWildClocks, func(r *run, g, twin *region) {
 		g.restartWithClocksMoved(time.Minute)
 		twin.restartWithClocksMoved(time.Minute)
@@ -237,10 +237,25 @@ func TestAWatermarkCoversWhatIsTakenAfterARebuildThoughBothRegionsRanAhead(t *te
 		heal := cutRegions(g, 0)
 		twin.restartWithClocksMoved(-time.Minute)
 		r.pass(40 * time.Second)
-		if ahead := g.loseWithClocksMoved(-time.Minute, heal); ahead > 0 {
-			bug.Errorf("the region takes events %d ms before a watermark that it has given", ahead)
+		before := g.livesIn(g)
+		if g.loseWithClocksMoved(-time.Minute, heal) <= 0 {
+			r.fail(errors.New("the old watermark is no longer ahead"))
+		}
+		after := slices.Concat(g.livesIn(g), g.livesIn(twin))
+		if len(before) == 0 || len(after) == 0 || slices.Contains(after, before[0]) {
+			r.fail(fmt.Errorf("same life: reads named %v, and now name %v", before, after))
 		}
 	})
+}
+
+// livesIn returns the life that each replica in a region names beside g's watermark.
+func (g *region) livesIn(asked *region) (lives []uint32) {
+	for _, n := range asked.nodes {
+		if read, ok := g.run.readCell(n, crowded, n.Now().Second()); ok {
+			lives = append(lives, read.Lives[g.id])
+		}
+	}
+	return lives
 }
 
 func TestARegionsOwnWatermarkKeepsUpInACutWhoeverLeads(t *testing.T) {
@@ -434,7 +449,7 @@ func TestTakeoversAreInOrderOnceTheClocksAreRightAgain(t *testing.T) {
 			r.pass(time.Second)
 			restoreSecond()
 			second.expectTermDemanded()
-		if next := second.takeOverAfter(term); next <= term {
+			if next := second.takeOverAfter(term); next <= term {
 				r.fail(fmt.Errorf("the %v took over under term %d, and then the %v under %d", first.id, term, second.id, next))
 			}
 			restoreFirst()

@@ -56,8 +56,6 @@ func (r *run) askEveryNode(cell event.Cell, d time.Duration) {
 	}
 }
 
-
-
 // copyDisks stops a region, copies its disks and starts it again. It returns a function that starts the region on those copies.
 func (g *region) copyDisks() (putBack func()) {
 	var copies []diskCopy

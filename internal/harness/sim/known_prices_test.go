@@ -13,7 +13,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 )
 
-
 func TestACursorGetsThePricesOfDisksThatReturn(t *testing.T) {
 	showBug(t, "LOG-18", "the cursor passed over", slowClimbsUnwitnessed, func(r *run, east, west *region) {
 		cell, _ := west.returnWithUncrossedPrices()

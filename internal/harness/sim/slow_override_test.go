@@ -175,7 +175,6 @@ func (w *historyWatch) dieInAnEarlierCut() {
 	w.survivor.Kill()
 }
 
-
 // The last shipments of the history that was given up arrive just after the twin has said where it stands, and have prices.
 func TestLateShipmentsOfADeadHistoryHideNoPrices(t *testing.T) {
 	scenario(t, 2, calmRegions(3, 1), func(r *run, _, _ *region) {

@@ -733,6 +733,8 @@ func TestAWithdrawalThatAnOverrideLostIsMadeAgain(t *testing.T) {
 					east.find(name).start()
 				}
 				r.pass(10 * time.Second)
+				east.expectDormant(apiv1.DormantSettling)
+				r.await(east.refusesEvents)
 				east.acknowledge(policyOrder(3, &apiv1.Rule{Smoothing: new(0.5), Target: new("1.0")}))
 				r.pass(5 * time.Second)
 				east.expectPrice(silent, 10)

@@ -114,6 +114,12 @@ func (l *Ledger) PutBack(r event.Region, at time.Duration) {
 	l.eachSend(func(s *Send) { s.unnoticed = s.unnoticed || s.region == r && s.voidAt == at })
 }
 
+// LoseFutureAcks follows LoseRegion for one whose clocks ran ahead. Its gap ends
+// at the present time, and no disk is left to say that it had acknowledged beyond that.
+func (l *Ledger) LoseFutureAcks(r event.Region, now event.Millis) {
+	l.eachSend(func(s *Send) { s.unnoticed = s.unnoticed || s.region == r && s.commit > now })
+}
+
 // BackUp notes what a backup of a region is bound to hold, if taken now. The function that
 // it returns releases both regions from every other acknowledgement, as that backup is restored.
 func (l *Ledger) BackUp(r event.Region) (restore func(at time.Duration)) {
@@ -181,8 +187,8 @@ func (l *Ledger) Check() (reads, exact int, err error) {
 			exact++
 		}
 		if err := within(r.Reading.Reading, least, most); err != nil {
-			return len(l.reads), exact, fmt.Errorf("at %.4f s, %s read %v ending %d with watermarks %v: %w",
-				r.At.Seconds(), r.Node, r.Cell, r.End, r.Watermarks, err)
+			return len(l.reads), exact, fmt.Errorf("at %.4f s, %s read %v ending %d with watermarks %v and gaps %v: %w",
+				r.At.Seconds(), r.Node, r.Cell, r.End, r.Watermarks, r.Gaps, err)
 		}
 	}
 	return len(l.reads), exact, nil
