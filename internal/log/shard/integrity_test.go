@@ -4,8 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A leader that has been deposed can't commit, and may be as far behind as the hole. So may a receipt that was long on its way.
@@ -23,22 +27,31 @@ func TestAReceiptFromBeforeTheHoleDoesNotConfirmAnOverride(t *testing.T) {
 	w.kill(w.nodes[east][1])
 	w.goOnAlone(survivor)
 
-	survivor.Receive(from, stale)
-	w.Run(time.Second)
+	w.swap(w.nodes[east][0], vfs.NewMem())
+	w.wantDormant(east, apiv1.DormantTwin)
+	for range 10 {
+		w.leader(east).Receive(from, stale)
+		w.Run(200 * time.Millisecond)
+	}
+	w.wantDormant(east, apiv1.DormantAdmission)
 	if got := survivor.history.Extent().Integrity; !got.MayLackEvents() {
 		t.Errorf("the log is taken for whole: %+v", got)
 	}
 	w.cut = false
 	w.Run(5 * time.Second)
-	if got := survivor.history.Extent().Integrity; got.Unconfirmed || !got.LacksEvents {
+	w.wantDormant(east, apiv1.DormantRefused)
+	if got := survivor.history.Extent().Integrity; !got.LacksEvents {
 		t.Errorf("the twin has answered, and the log says %+v", got)
 	}
 }
 
 // attest gives the east an operator's word that its disks are the latest.
 func (w *twins) attest() {
-	w.Tell(w.leader(east).env.Self(), &shardpb.Order{Id: uint64(w.Uptime()), What: &shardpb.Order_ResumePricing{ResumePricing: true}, LatestDisks: true})
-	w.Run(time.Second)
+	order := &shardpb.Order{Id: uint64(w.Uptime()), What: &shardpb.Order_ResumePricing{ResumePricing: true}, LatestDisks: true}
+	for range time.Second / timing.Heartbeat { // as the Dispatcher does
+		w.Tell(w.leader(east).env.Self(), order)
+		w.Run(timing.Heartbeat)
+	}
 }
 
 func TestTheWordThatDisksAreTheLatestHoldsUntilTheRegionRestarts(t *testing.T) {
@@ -79,7 +92,8 @@ func TestALossIsFoundThoughTheDisksWereCalledTheLatest(t *testing.T) {
 	w.attest()
 	w.send(east, []event.Span{span("s", 10, 20)})
 	w.cut = false
-	w.wantInWest(20)
+	w.wantDormant(east, apiv1.DormantRefused)
+	w.wantSalvaged(west, 20)
 	w.cut = true
 	w.attest()
 	if l := w.leader(east); !l.history.Extent().Integrity.LacksEvents || l.history.Extent().Integrity.IntactThrough >= acked || len(l.Status().Forgetful) == 0 {

@@ -128,6 +128,7 @@ func TestARegionKeepsToTheRoomForIdentitiesOfItsSmallerTwin(t *testing.T) {
 				w.start(n)
 			}
 			larger()
+			w.resume(east)
 		}
 		w.fill(east, "greedy", "identities", tinySources("a"))
 		w.cut = false

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
@@ -64,6 +65,8 @@ func TestARegionOnDisksFromBeforeItsTwinsRebuildIsTheOneToBeRebuilt(t *testing.T
 
 	w.cut = true
 	w.restartEast(backup)
+	w.wantDormant(east, apiv1.DormantTwin)
+	w.resume(east)
 	w.send(east, []event.Span{span("s", 0, 10)})
 	w.cut = false
 	w.Run(3 * time.Second)

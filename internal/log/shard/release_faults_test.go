@@ -5,8 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -84,31 +83,36 @@ func TestAChangedResendOfWhatADrainHasTrimmedIsNotShipped(t *testing.T) {
 		w.kill(n)
 	}
 	w.startAll(west)
+	w.wantDormant(west, apiv1.DormantTwin)
+	if inWest.catchUp(w); !w.resumes(west) {
+		t.Fatal("the west is not resumed")
+	}
 	w.send(west, []event.Span{changedSpan(2, 6, 4, otherActor)})
 	inWest.wantSameAs(w, size)
 }
 
 // The west has passed over the east's version, so its position doesn't show that it has had that.
-func TestACopyIsKeptForAClashWithWhatTheTwinHasYetToShipAgain(t *testing.T) {
+func TestACopyIsKeptForAClashWithWhatARefusedTwinHasYetToHandOver(t *testing.T) {
 	t.Parallel()
 	w, size := withSmallWest(t)
 	inWest := newTally(west)
-	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
-	w.Run(time.Second)
-	w.kill(c)
+	w.giveUpAndLose(changedSpan(0, 10, 4, otherActor), func() {})
 	w.cut = true
-	w.send(east, []event.Span{changedSpan(0, 10, 4, otherActor)})
-	w.kill(a)
-	w.kill(b)
-	w.cut = false
-	w.goOnAlone(c)
-	w.settle()
-	w.kill(c)
-	w.cut, c.disk = true, vfs.NewMem()
 	w.startAll(east)
+	w.wantDormant(east, apiv1.DormantTwin)
+	w.resume(east)
 	w.send(west, []event.Span{span("s", 0, 10)})
 	w.sendBulk(4 * smallReserve)
 	w.cut = false
 	inWest.checkpointUntil(w, 10*time.Second, func() bool { return false })
-	inWest.wantSameAs(w, size)
+	*size = 1 << 30
+	w.wantDormant(east, apiv1.DormantRefused)
+	w.await("the salvage", time.Minute, w.leader(east).salvaged)
+	want := map[uint64]taken{99: {east: 1}}
+	for actor := range uint64(10) {
+		want[actor] = taken{1, 1, 1}
+	}
+	if want[4] = (taken{west: 1}); !maps.Equal(inWest.catchUp(w), want) {
+		t.Fatalf("the west counts %v", inWest.counts)
+	}
 }

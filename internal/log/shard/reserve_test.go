@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -73,13 +74,14 @@ func TestAReservationThatIsTooOldToShipIsNoEventLeftOut(t *testing.T) {
 	t.Parallel()
 	w := newTwins(t, 1, briefMemory)
 	w.cut = true
-	backup := w.restartEast(nil)
+	backup := w.backUp(east)
 	w.send(east, []event.Span{reservation})
 	w.Run(time.Second)
 	own := w.restartEast(backup)
 	w.cut = false
 	w.Run(90*time.Second + w.leader(east).Cluster.MaxAhead + time.Duration(ageSlack)*time.Millisecond)
 	w.putBack(east, own)
+	w.wantDormant(east, apiv1.DormantRefused)
 	if w.Run(5 * time.Second); w.leader(east).Status().EventsLeftOut != 0 {
 		t.Errorf("no event was sent, and status has %d that can't be shipped", w.leader(east).Status().EventsLeftOut)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -74,7 +75,7 @@ func (w *twins) putBack(region event.Region, disks []vfs.FS) (old []vfs.FS) {
 // Some of the events are resends of what the east, or the west's later log, has taken. Every leader offers them anew.
 func TestWhatDisksFromBeforeARebuildAcknowledgedReachesTheTwinOnce(t *testing.T) {
 	t.Parallel()
-	w := newTwins(t, 1, briefMemory)
+	w := newTwins(t, 1, func(w *twins) { w.cluster.MaxAge = 40 * time.Second }) // a refill takes over 30 s
 	w.send(west, []event.Span{span("s", 0, 2)})
 	w.Run(time.Second)
 	old := w.bootEmpty(west)
@@ -85,9 +86,11 @@ func TestWhatDisksFromBeforeARebuildAcknowledgedReachesTheTwinOnce(t *testing.T)
 
 	w.cut = true
 	w.putBack(west, old)
+	w.wantDormant(west, apiv1.DormantTwin)
+	w.resume(west)
 	w.send(west, []event.Span{span("s", 0, 10)})
 	w.send(east, []event.Span{span("s", 9, 12)})
-	w.Run(90 * time.Second)
+	w.Run(110 * time.Second)
 	w.cut = false
 	w.Run(5 * time.Second)
 	w.putBack(west, old)
@@ -112,6 +115,8 @@ func TestDisksFromBeforeARebuildAreNotGivenUpUntilTheTwinHasTheirEvents(t *testi
 	w.refill(west)
 	w.cut = true
 	later := w.putBack(west, old)
+	w.wantDormant(west, apiv1.DormantTwin)
+	w.resume(west)
 	w.send(west, []event.Span{span("s", 0, 10)})
 	size := new(int64)
 	for _, n := range w.nodes[east] {
@@ -126,7 +131,7 @@ func TestDisksFromBeforeARebuildAreNotGivenUpUntilTheTwinHasTheirEvents(t *testi
 
 	// The log that replaced it comes back, and must learn that it lacks them.
 	w.putBack(west, later)
-	if w.wantInWest(0); !w.leader(west).history.Extent().Integrity.MayLackEvents() {
+	if w.wantDormant(west, apiv1.DormantRefused); !w.leader(west).history.Extent().Integrity.MayLackEvents() {
 		t.Fatal("the west vouches for its events, and lacks some that the east counts as its")
 	}
 }

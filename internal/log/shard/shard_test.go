@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
@@ -196,55 +197,41 @@ func TestALargeEntryAfterALeapInTimeIsMergedAtOnce(t *testing.T) {
 	w.merged(west, 5*time.Second)
 }
 
-// East goes on from a replica that has forgotten merging west's events, and takes
-// a resend of them for new. West has trimmed the copies that it would compare.
+// East goes on from replicas that have forgotten merging west's events. It is resumed, and
+// takes a resend of them for new. West has trimmed the copies that it would compare.
 func TestARegionSurvivesItsTwinForgettingWhatItHadMerged(t *testing.T) {
-	w := newTwins(t, 1, func(w *twins) { w.tuning.TrimSlack, w.tuning.Log.SegmentBytes = 0, 512 })
-	stale := w.nodes[east][2]
-	w.Run(time.Second)
-	w.kill(stale)
-	w.send(west, []event.Span{span("s", 0, 10)})
-	accepted := w.leader(west).ledger.closed
-	w.await("west to trim", time.Minute, func() bool {
-		w.reportCheckpoints(west)
-		return !slices.ContainsFunc(w.nodes[west], func(n *testNode) bool { return n.history.Extent().Trimmed < accepted })
-	})
-	w.kill(w.nodes[east][0])
-	w.kill(w.nodes[east][1])
-	w.goOnAlone(stale)
-
-	for range 10 {
-		w.Run(130 * time.Millisecond)
-		if e, w := w.leader(east).Status().Pairing, w.leader(west).Status().Pairing; e != "stranded" || w != twinLost {
-			t.Fatalf("east says %q, and west %q", e, w)
-		}
-	}
+	w := newTwins(t, 1, trimsAtOnce)
+	w.forgetWhatTheWestTrimmed(west)
+	w.resume(east)
 	before := w.leader(west).ledger.closed
 	w.send(east, []event.Span{span("s", 0, 11)})
-	w.merged(west, 10*time.Second)
+	w.cut = false
+	w.wantDormant(east, apiv1.DormantRefused)
+	w.Run(time.Second)
+	for range 10 {
+		w.Run(130 * time.Millisecond)
+		if e, w := w.leader(east).Status(), w.leader(west).Status(); e.Pairing != "stranded" || !w.TwinRefused || w.Dormant != "" {
+			t.Fatalf("east says %v, and west %v", e, w)
+		}
+	}
 	counts := w.recount(west, before)
 	if counts[9] != (taken{east: 1, both: 1}) || counts[10] != (taken{east: 1}) {
 		t.Fatalf("west merged %v", counts)
 	}
 }
 
-// East forgets a batch, and takes it again with one event changed. West's record of
+// East forgets a batch, is resumed, and takes it again with one event changed. West's record of
 // the first says only that something differs, and it used to count them all again.
 func TestAChangedResendOfWhatTheTwinForgotCountsOnlyTheChange(t *testing.T) {
 	w := newTwins(t, 1)
-	stale := w.nodes[east][2]
-	w.Run(time.Second)
-	w.kill(stale)
-	w.send(east, []event.Span{span("s", 0, 10)})
-	w.merged(west, 10*time.Second)
-	w.kill(w.nodes[east][0])
-	w.kill(w.nodes[east][1])
-	w.goOnAlone(stale)
-
-	events, _ := event.DecodeBlock(nil, span("s", 0, 10).Block)
-	events[4].Actor = 10
-	w.send(east, []event.Span{event.NewSpan("s", 0, events)})
-	w.merged(west, 10*time.Second)
+	w.goOnFromBehind(0, func() {
+		w.send(east, []event.Span{span("s", 0, 10)})
+		w.merged(west, 10*time.Second)
+	})
+	w.resume(east)
+	w.send(east, []event.Span{changedSpan(0, 10, 4, func(e *event.Event) { e.Actor = 10 })})
+	w.cut = false
+	w.rebuild(east)
 	counts := w.recount(west, 0)
 	for actor := range uint64(11) {
 		if counts[actor] != (taken{east: 1}) || w.leader(west).ledger.clashes != 1 {
@@ -269,20 +256,31 @@ func TestAResendReachesTheTwinAfterAnOverrideHasUndoneAnother(t *testing.T) {
 		w.kill(b)
 		w.cut = false
 		w.goOnAlone(c)
+		old := w.swap(b, vfs.NewMem())
 		w.settle()
+		w.kill(b)
 		w.kill(c)
+		b.disk = old
 		w.cut = cutMeanwhile
-		w.goOnAlone(a)
+		w.goOnWithout(c)
+		w.swap(c, vfs.NewMem())
 
 		if w.cut { // the west can't know that the east has these
 			w.send(west, []event.Span{span("s", 18, 20)})
+			w.wantDormant(east, apiv1.DormantTwin)
+			w.resume(east)
+		} else {
+			w.Run(5 * time.Second)
+			w.rebuild(east)
 		}
 		changed, _ := event.DecodeBlock(nil, span("s", 1, 3).Block)
 		changed[0].Actor = 99 // which a part of a batch doesn't show, so it passes for a duplicate
 		w.send(east, []event.Span{event.NewSpan("s", 1, changed)}, []event.Span{span("s", 2, 15)}, []event.Span{span("s", 12, 22)}, []event.Span{span("s", 12, 22)})
-		w.cut = false
-		w.settle()
-		w.wantEachOnce(22)
+		if w.cut {
+			w.cut = false
+			w.wantKeptThroughRebuild(22)
+		}
+		w.wantInWest(22)
 	}
 }
 

@@ -57,10 +57,10 @@ func claim(fd, size int) ([]byte, error) {
 	return unix.Mmap(fd, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
-// SinceBoot returns how long the machine has been up, suspensions included.
+// SinceBoot returns how long the machine has been up, by the clock behind Go's own monotonic time.
 func SinceBoot() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
 		panic(err) // every kernel that Go runs on has this clock
 	}
 	return time.Duration(now.Nano())

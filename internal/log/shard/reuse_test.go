@@ -2,17 +2,14 @@ package shard
 
 import (
 	"maps"
-	"slices"
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
-	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
 // changedSpan is span("s", from, to) with the event at one seq changed.
@@ -26,34 +23,50 @@ func otherActor(e *event.Event) { e.Actor = 99 }
 
 func trimsAtOnce(w *twins) { w.tuning.TrimSlack, w.tuning.Log.SegmentBytes = 0, 512 }
 
-// reuseWhatTheWestTrimmed has a region take events 0 to 9. The east loses them, and takes another version once
-// the west has only their record. It returns what the west then merges.
-func (w *twins) reuseWhatTheWestTrimmed(first event.Region, second event.Span) map[uint64]taken {
-	stale := w.nodes[east][2]
-	w.Run(time.Second)
-	w.kill(stale)
-	w.send(first, []event.Span{span("s", 0, 10)})
-	w.settle()
-	stored := w.leader(west).ledger.closed
-	w.await("west to trim", time.Minute, func() bool {
-		w.reportCheckpoints(west)
-		return !slices.ContainsFunc(w.nodes[west], func(n *testNode) bool { return n.history.Extent().Trimmed < stored })
+// forgetWhatTheWestTrimmed has a region take events 0 to 9. Once the west has only their record, the east loses them, in a cut.
+func (w *twins) forgetWhatTheWestTrimmed(first event.Region) {
+	w.goOnFromBehind(0, func() {
+		w.send(first, []event.Span{span("s", 0, 10)})
+		w.settle()
+		w.awaitTrim(west)
 	})
-	w.kill(w.nodes[east][0])
-	w.kill(w.nodes[east][1])
-	w.goOnAlone(stale)
-	before := w.leader(west).ledger.closed
-	w.send(east, []event.Span{second})
-	w.merged(west, 10*time.Second)
-	return w.recount(west, before)
 }
 
+// The twin has only the first batch's digest, which doesn't say which event differs. So the east must not take another version for new.
+func TestALogThatHasLostABatchAcknowledgesNoOtherVersionOfIt(t *testing.T) {
+	t.Parallel()
+	for first := range event.Region(2) {
+		w := newTwins(t, 1, trimsAtOnce)
+		w.forgetWhatTheWestTrimmed(first)
+		before := w.leader(west).ledger.closed
+		w.cut = false
+		w.rebuild(east)
+		if ack, err := w.try(east, "client", changedSpan(0, 10, 4, otherActor)); refusal.ReasonOf(err) != refusal.IdentityReused {
+			t.Errorf("%v first: another version got %+v, %v", first, ack, err)
+		}
+		if ack, err := w.try(east, "client", span("s", 0, 10)); err != nil || ack.Duplicates != 10 {
+			t.Errorf("%v first: a resend got %+v, %v", first, ack, err)
+		}
+		if w.settle(); len(w.recount(west, before)) > 0 {
+			t.Errorf("%v first: the west has since merged %v", first, w.recount(west, before))
+		}
+	}
+}
+
+// Only an operator who resumes the log can let it take the other version.
 func TestAReuseCountsNoUnchangedEventAgainThoughTheTwinHasTrimmedIt(t *testing.T) {
 	later := func(e *event.Event) { e.Actor, e.Time = 99, e.Time+1 }
 	for first := range event.Region(2) {
 		for name, change := range map[string]func(*event.Event){"actor": otherActor, "time": later} {
 			w := newTwins(t, 1, trimsAtOnce)
-			counts := w.reuseWhatTheWestTrimmed(first, changedSpan(0, 10, 4, change))
+			w.forgetWhatTheWestTrimmed(first)
+			w.resume(east)
+			before := w.leader(west).ledger.closed
+			w.send(east, []event.Span{changedSpan(0, 10, 4, change)})
+			w.cut = false
+			w.wantDormant(east, apiv1.DormantRefused)
+			w.Run(5 * time.Second)
+			counts := w.recount(west, before)
 			for actor := range uint64(10) {
 				if c := counts[actor]; c.east != c.both {
 					t.Errorf("%v first, another %s: event %d is counted again, as %+v", first, name, actor, c)
@@ -69,41 +82,43 @@ func TestAReuseCountsNoUnchangedEventAgainThoughTheTwinHasTrimmedIt(t *testing.T
 	}
 }
 
+// wantTheSameInBoth checks that the west has come to count what the refused east does, and that a rebuild and a resend add nothing.
 func (w *twins) wantTheSameInBoth() {
 	w.t.Helper()
-	w.Run(10 * time.Second)
-	w.settle()
-	if inEast, inWest := w.recount(east, 0), w.recount(west, 0); !maps.Equal(inEast, inWest) {
-		w.t.Fatalf("the east counts %v, and the west %v", inEast, inWest)
+	inEast := w.recount(east, 0)
+	w.wantKeptThroughRebuild(10)
+	if inWest := w.recount(west, 0); !maps.Equal(inEast, inWest) {
+		w.t.Fatalf("the east counted %v, and the west counts %v", inEast, inWest)
 	}
 }
 
 // A part of a batch passes for a duplicate whatever its content, so the twin must be sent what the log holds.
 func TestAChangedResendIsNotShippedInPlaceOfWhatTheTwinPassedOver(t *testing.T) {
 	w := newTwins(t, 1)
-	w.giveUpAndLose(w.settle)
+	w.giveUpAndLose(span("s", 0, 10), func() {})
 	w.cut = true
 	w.startAll(east)
+	w.wantDormant(east, apiv1.DormantTwin)
+	w.resume(east)
 	w.send(east, []event.Span{changedSpan(2, 6, 4, otherActor)})
 	w.cut = false
 	w.wantTheSameInBoth()
-	w.wantEachOnce(10)
 }
 
-// The east merges the west's version before it logs its own again.
-func TestBothVersionsCountInBothRegionsAfterAnOlderHistoryReturns(t *testing.T) {
-	for _, theirs := range []event.Span{span("s", 0, 10), changedSpan(0, 10, 4, otherActor), changedSpan(2, 12, 4, otherActor)} {
+// The west has taken its own version meanwhile. The east gets the west's counts by its rebuild.
+func TestBothVersionsCountAfterAnOlderHistoryReturns(t *testing.T) {
+	t.Parallel()
+	for i, theirs := range []event.Span{span("s", 0, 10), changedSpan(0, 10, 4, otherActor), changedSpan(2, 12, 4, otherActor)} {
 		w := newTwins(t, 1)
-		w.giveUpAndLose(func() {
-			w.settle()
-			w.send(west, []event.Span{theirs})
-		})
-		w.loseReceipts(func() {
-			w.startAll(east)
-			w.Run(5 * time.Second)
-		})
-		w.wantTheSameInBoth()
-		w.wantEachOnce(10)
+		w.giveUpAndLose(span("s", 0, 10), func() { w.send(west, []event.Span{theirs}) })
+		w.startAll(east)
+		w.wantSalvaged(west, 10)
+		w.rebuild(east)
+		w.wantInWest(10)
+		counts, changed := w.recount(west, 0), min(i, 1)
+		if counts[99] != (taken{west: changed}) || counts[4].east != 1 || counts[5] != (taken{1, 1, 1}) || w.leader(east).ledger.clashes != uint64(changed) {
+			t.Errorf("the west counts %v, and the east reports %d clashes", counts, w.leader(east).ledger.clashes)
+		}
 	}
 }
 
@@ -115,7 +130,9 @@ func TestAResendIsAcknowledgedWhateverItsClientHoldsAfterAnOverride(t *testing.T
 	for _, n := range w.nodes[east] {
 		w.kill(n)
 	}
-	w.goOnAlone(w.nodes[east][0])
+	w.goOnWithout(w.nodes[east][2])
+	w.wantDormant(east, apiv1.DormantTwin)
+	w.resume(east)
 	accepted := w.leader(east).ledger.accepted
 	for i, when := range []string{"in the cut", "after it"} {
 		if ack, err := w.try(east, "greedy", tinySources("a")(i)...); err != nil || ack.Duplicates != 500 {
@@ -129,7 +146,7 @@ func TestAResendIsAcknowledgedWhateverItsClientHoldsAfterAnOverride(t *testing.T
 	}
 }
 
-// Together the clients hold most of the memory for identities, so what is logged again doesn't fit in it.
+// Together the clients hold most of the memory for identities, so a second copy of those wouldn't fit in it.
 func TestEveryResendIsAcknowledgedAfterARestartInACut(t *testing.T) {
 	t.Parallel()
 	w := newTwins(t, 1, smallMachines, func(w *twins) { w.memory = budget.Memory{Limit: 6 << 20, Available: 6 << 20} })
@@ -141,7 +158,9 @@ func TestEveryResendIsAcknowledgedAfterARestartInACut(t *testing.T) {
 	}
 	before := w.leader(east).ledger.dedupe.Bytes()
 	for range 2 {
-		w.restartEast(nil)
+		w.restart(east)
+		w.wantDormant(east, apiv1.DormantTwin)
+		w.resume(east)
 		for _, client := range clients {
 			for i := range stored[client] {
 				w.wantTaken(east, client, tinySources(string(client))(i)...)
@@ -151,15 +170,4 @@ func TestEveryResendIsAcknowledgedAfterARestartInACut(t *testing.T) {
 	if after := w.leader(east).ledger.dedupe.Bytes(); after > 2*before {
 		t.Errorf("the identities took %d bytes, and now take %d", before, after)
 	}
-}
-
-// loseReceipts keeps the east from hearing how far the west has come, and from nothing else.
-func (w *twins) loseReceipts(meanwhile func()) {
-	usual := w.Lose
-	w.Lose = func(from, to actor.Addr, msg proto.Message) bool {
-		_, receipt := msg.(*shardpb.Receipt)
-		return receipt && to.Region == east || usual(from, to, msg)
-	}
-	meanwhile()
-	w.Lose = usual
 }
