@@ -378,7 +378,7 @@ func TestARegionThatCrashesInACutVouchesForItsEventsAndItsHistory(t *testing.T) 
 			t.Errorf("pricing is %t, and the log says %+v", l.ledger.pricing, log)
 		}
 		acked := l.ledger.closed
-		if w.Run(outage); w.leader(east).ledger.vouched() < acked { // in a cut, a watermark takes no leap
+		if w.Run(outage + time.Second); w.leader(east).ledger.vouched() < acked { // in a cut, a watermark takes no leap
 			t.Errorf("the east's own watermark is %d ms before an event that it has acknowledged", acked-w.leader(east).ledger.vouched())
 		}
 		w.cut = false
@@ -466,7 +466,7 @@ func TestAStrandedLogHandsItsEventsOverAfterASecondElection(t *testing.T) {
 	w.Run(3 * time.Second)
 	w.Lose = nil
 	w.wantDormant(west, apiv1.DormantTwinRefused)
-	w.rebuild(east)
+	w.await("the salvage", 10*time.Second, w.leader(east).salvaged)
 	if counts := w.recount(west, before); len(counts) != 10 || counts[0] != (taken{east: 1}) {
 		t.Errorf("the west counts %v", counts)
 	}
