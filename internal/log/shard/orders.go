@@ -80,7 +80,11 @@ func (l *leader) objection(msg *shardpb.Order) string {
 
 // ripe holds a zone back until the twin could price it at once. It may not before it
 // has merged our last price, so after a cut or an outage nobody would for a long time.
+// It also holds a rebuild back until the twin's new log has heard this one, or the order would be done and adopt nobody.
 func (l *leader) ripe(msg *shardpb.Order) bool {
+	if msg.GetRebuildTwin() {
+		return l.twinStartedOver() || l.theirs.Incarnation == l.tip.pairing.TwinIncarnation
+	}
 	_, handsOver := msg.What.(*shardpb.Order_HandOver)
 	return !handsOver || l.settled(msg) || l.level() && l.twinCanPrice()
 }
