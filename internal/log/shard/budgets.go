@@ -35,6 +35,7 @@ type accountant struct {
 	cells, windows budget.Room // at the node that has least
 	checkpoints    budget.Room
 	known          knownCells
+	sinceMeasure   map[admission.Client]int64 // what each has added to the checkpoints since their measure last changed
 
 	recent, earlier charges // since charges were last written, and the time before
 
@@ -68,7 +69,7 @@ func newCharges(since time.Duration) charges {
 
 func newAccountant(s *Shard) accountant {
 	return accountant{Shard: s, cells: budget.Unlimited, windows: budget.Unlimited, checkpoints: budget.Unlimited, recent: newCharges(0),
-		found: map[admission.Client]budget.Findings{}, siblings: map[event.Shard]sibling{}}
+		sinceMeasure: map[admission.Client]int64{}, found: map[admission.Client]budget.Findings{}, siblings: map[event.Shard]sibling{}}
 }
 
 // holdings has the part of a ledger that says who holds each store.
@@ -105,9 +106,13 @@ func (s *Shard) memory() budget.Memory {
 func (a *accountant) assessRoom(readers *feed.Tracker) {
 	a.cells, a.windows = readers.Room()
 	a.cells.Free = min(a.cells.Free, a.memory().ForCellSets(a.cells.Used).Free)
+	measured := a.checkpoints.Used
 	// The others carry a node that alone is short of disk.
 	if a.checkpoints = readers.RoomOnDisk(len(a.view.Local.Members) >= plan.Copies); a.checkpoints != budget.Unlimited {
 		a.checkpoints.Free -= a.keptForTwin
+	}
+	if a.checkpoints.Used != measured || a.checkpoints == budget.Unlimited {
+		clear(a.sinceMeasure)
 	}
 	a.ours = a.limits()
 	if a.watchCells(0) {
@@ -174,6 +179,8 @@ func (a *accountant) openTab(client admission.Client) tab {
 		budget.Cells:       left(budget.Cells)/a.leaders() - lately.cells,
 		budget.Windows:     left(budget.Windows)/a.leaders() - growth(lately.charged, budget.Windows),
 		budget.Checkpoints: left(budget.Checkpoints)/a.leaders()/a.savingRounds() - growth(lately.charged, budget.Checkpoints)}
+	// Any limit above zero lets a whole request in, so near its share a client could add one every second until the next checkpoint.
+	t.limit[budget.Checkpoints] = min(t.limit[budget.Checkpoints], left(budget.Checkpoints)-a.sinceMeasure[client])
 	return t
 }
 
@@ -247,6 +254,7 @@ func (a *accountant) closeTab(t *tab, at event.Millis) {
 	u := a.recent.usage[t.client]
 	u.add(t.used)
 	a.recent.usage[t.client], a.recent.events = u, a.recent.events+t.used.events
+	a.sinceMeasure[t.client] += growth(t.used.charged, budget.Checkpoints)
 	a.charge(t.client, t.used.charged, at)
 }
 
