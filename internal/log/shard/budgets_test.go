@@ -208,6 +208,7 @@ func TestOnlyTheClientThatFillsTheDiskInACutIsRefused(t *testing.T) {
 		n.disk = smallDisk{n.disk, uint64(w.tuning.DiskReserve) + 4<<20}
 		w.start(n)
 	}
+	w.admitted(east)
 	w.cut = true
 	w.fill(east, "greedy", "disk", func(i int) []event.Span { return []event.Span{span(fmt.Sprint(i), 0, 10_000)} })
 	w.Run(time.Second)

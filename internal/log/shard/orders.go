@@ -80,11 +80,7 @@ func (l *leader) objection(msg *shardpb.Order) string {
 
 // ripe holds a zone back until the twin could price it at once. It may not before it
 // has merged our last price, so after a cut or an outage nobody would for a long time.
-// It also holds a rebuild back until the twin's new log has heard this one, or the order would be done and adopt nobody.
 func (l *leader) ripe(msg *shardpb.Order) bool {
-	if msg.GetRebuildTwin() {
-		return l.twinStartedOver() || l.theirs.Incarnation == l.tip.pairing.TwinIncarnation
-	}
 	_, handsOver := msg.What.(*shardpb.Order_HandOver)
 	return !handsOver || l.settled(msg) || l.level() && l.twinCanPrice()
 }
@@ -121,10 +117,17 @@ func (l *leader) settled(msg *shardpb.Order) bool {
 	return true
 }
 
+// wouldAdoptNobody reports whether an order to rebuild the twin would be done to no effect, as the last greeting is from before the twin's new log heard this one.
+func (l *leader) wouldAdoptNobody(msg *shardpb.Order) bool {
+	return msg.GetRebuildTwin() && !l.twinStartedOver() && l.theirs.Incarnation != l.tip.pairing.TwinIncarnation
+}
+
 // carryOut puts the new orders in an entry.
 func (l *leader) carryOut(p *proposal) {
 	// The log may have been refused since it took an order on. Whoever gave the order asks again, and is told.
-	l.orders = slices.DeleteFunc(l.orders, func(o *order) bool { return o.proposedAt == 0 && l.lifeObjection(o.Order) != nil })
+	l.orders = slices.DeleteFunc(l.orders, func(o *order) bool {
+		return o.proposedAt == 0 && (l.lifeObjection(o.Order) != nil || l.wouldAdoptNobody(o.Order))
+	})
 	for _, o := range l.orders {
 		if o.proposedAt != 0 || !l.due(o) {
 			continue
