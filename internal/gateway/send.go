@@ -98,7 +98,7 @@ func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.
 				return false
 			}
 			receipts[i] = *r
-			return r.refused == nil || r.refused.Reason != refusal.Unavailable
+			return r.refused == nil || r.refused.Reason != refusal.Unavailable || r.refused.Dormant
 		}}
 	run(ctx, &s)
 	releasePermit(ctx)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,6 +111,24 @@ func TestSendOutlastsTheLossOfALeader(t *testing.T) {
 			time.AfterFunc(500*time.Millisecond, func() { w.set(func() { w.leader[0] = 2 }) })
 			if ack, err := w.nodes[0][0].send(packed("a", 0, someEvents(10))); err != nil || ack.Accepted != 10 {
 				t.Errorf("%s: got %v, %v", fault, ack, err)
+			}
+		}
+	})
+}
+
+func TestADormantLogRefusesAtOnceAtEveryNode(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.set(func() {
+			for s := range event.Shard(w.cluster.Shards) {
+				w.refusing[s] = &refusal.Error{Reason: refusal.Unavailable, Message: "it waits for its twin", Dormant: true}
+			}
+		})
+		for _, n := range w.nodes[0] {
+			began := time.Now()
+			_, err := n.send(packed("a", 0, someEvents(10)))
+			if took := time.Since(began); reasonOf(err) != refusal.Unavailable || !strings.Contains(err.Error(), "waits for its twin") || took > 200*time.Millisecond {
+				t.Errorf("after %v, %s answered %v", took, n.Node, err)
 			}
 		}
 	})

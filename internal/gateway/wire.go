@@ -159,12 +159,12 @@ func encodeRefusal(r *refusal.Error) *relaypb.Refusal {
 	if r == nil {
 		return nil
 	}
-	return &relaypb.Refusal{Reason: string(r.Reason), Message: printable(r.Message), TryNode: r.TryNode, NoRoom: r.NoRoom, Resource: r.Resource}
+	return &relaypb.Refusal{Reason: string(r.Reason), Message: printable(r.Message), TryNode: r.TryNode, NoRoom: r.NoRoom, Dormant: r.Dormant, Resource: r.Resource}
 }
 
 func decodeRefusal(r *relaypb.Refusal) *refusal.Error {
 	if r == nil {
 		return nil
 	}
-	return &refusal.Error{Reason: refusal.Reason(r.Reason), Message: r.Message, TryNode: r.TryNode, NoRoom: r.NoRoom, Resource: r.Resource}
+	return &refusal.Error{Reason: refusal.Reason(r.Reason), Message: r.Message, TryNode: r.TryNode, NoRoom: r.NoRoom, Dormant: r.Dormant, Resource: r.Resource}
 }

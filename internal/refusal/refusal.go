@@ -42,6 +42,7 @@ type Error struct {
 	Message  string
 	TryNode  string        // with Elsewhere: the node to ask instead, if known
 	NoRoom   bool          // with Elsewhere: this log replica has stopped because its disk is full
+	Dormant  bool          // with Unavailable: the log's leader says so for the whole region, so no other node need be asked
 	Wait     time.Duration // with Overloaded or Unavailable: how long to stay away, if more than a moment
 	Resource string        // with Overloaded: what ran out, in a word or two that can label a metric
 }

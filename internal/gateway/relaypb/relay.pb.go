@@ -30,6 +30,7 @@ type Refusal struct {
 	TryNode       string                 `protobuf:"bytes,3,opt,name=try_node,json=tryNode,proto3" json:"try_node,omitempty"`
 	NoRoom        bool                   `protobuf:"varint,4,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	Resource      string                 `protobuf:"bytes,5,opt,name=resource,proto3" json:"resource,omitempty"`
+	Dormant       bool                   `protobuf:"varint,6,opt,name=dormant,proto3" json:"dormant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +98,13 @@ func (x *Refusal) GetResource() string {
 		return x.Resource
 	}
 	return ""
+}
+
+func (x *Refusal) GetDormant() bool {
+	if x != nil {
+		return x.Dormant
+	}
+	return false
 }
 
 type PingRequest struct {
@@ -1373,13 +1381,14 @@ var File_twinsurge_relay_relay_proto protoreflect.FileDescriptor
 
 const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/relay/relay.proto\x12\x0ftwinsurge.relay\x1a\x1btwinsurge/lease/lease.proto\x1a\x18twinsurge/v1/admin.proto\x1a\x18twinsurge/v1/surge.proto\"\x8b\x01\n" +
+	"\x1btwinsurge/relay/relay.proto\x12\x0ftwinsurge.relay\x1a\x1btwinsurge/lease/lease.proto\x1a\x18twinsurge/v1/admin.proto\x1a\x18twinsurge/v1/surge.proto\"\xa5\x01\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
 	"\btry_node\x18\x03 \x01(\tR\atryNode\x12\x17\n" +
 	"\ano_room\x18\x04 \x01(\bR\x06noRoom\x12\x1a\n" +
-	"\bresource\x18\x05 \x01(\tR\bresource\"\r\n" +
+	"\bresource\x18\x05 \x01(\tR\bresource\x12\x18\n" +
+	"\adormant\x18\x06 \x01(\bR\adormant\"\r\n" +
 	"\vPingRequest\"\x0e\n" +
 	"\fPingResponse\"E\n" +
 	"\aAppends\x12:\n" +

@@ -72,10 +72,10 @@ func (g *Group) meet(from string, theirs rival) {
 	blank := g.machine.Standing() < quorumpb.Standing_STANDING_PAIRED && state.Floor == wal.ID{}
 	switch {
 	case g.wentOnBeside(theirs):
-		if (g.displacedBy(theirs) || !g.running() && g.inForce(theirs)) && g.dispensable(theirs, 0) {
+		if (g.displacedBy(theirs) || !g.running() && g.inForce(theirs)) && g.dispensable(theirs) {
 			g.join(theirs)
 		}
-	case g.outlivedBy(theirs) && g.displacedBy(theirs) && g.dispensable(theirs, state.Lineage.Fork.Index): // the entries up to the fork were the rival's to acknowledge
+	case g.outlivedBy(theirs) && g.displacedBy(theirs) && g.dispensable(theirs):
 		g.giveWay(wal.State{Lineage: theirs.Lineage})
 	case g.running(): // no other stranger's word ends a log that is running
 	case theirs.Term < state.Lineage.Term:
@@ -144,10 +144,11 @@ func (g *Group) displacedBy(theirs rival) bool {
 	return theirs.said.GetReceiverVotes() // so this node has been on another disk since, and its own log can't be running
 }
 
-// dispensable reports whether the twin has all that this log may have acknowledged after an index. That
+// dispensable reports whether the twin has all that this log may have acknowledged in its own lineage. That
 // takes in the entries that are not applied, since the disk is the last to hear of a commit.
 // A twin that has since been rebuilt from the rival's log may have lost what it confirmed.
-func (g *Group) dispensable(theirs rival, after uint64) bool {
+func (g *Group) dispensable(theirs rival) bool {
+	after := g.log.State().Lineage.Fork.Index
 	if theirs.said == nil || theirs.said.TwinRebuiltAt > g.machine.TwinRebuiltAt() || g.log.Damaged() || !g.machine.Crossed(after) {
 		return false
 	}

@@ -55,12 +55,14 @@ func (a *Append) size() (bytes int) {
 // refusing says why events can't be taken now, or returns nil.
 func (l *leader) refusing() error {
 	switch {
-	case l.discord == disowned:
+	case l.discord == disowned && !l.superseded:
 		return refusal.New(refusal.Unavailable, "the other region knows an earlier life of this one; send there, and see 'twinsurge status'")
 	case !l.open():
 		return refusal.New(refusal.Unavailable, "this region is still %s with the other; resend, or send there", l.opening())
 	case l.dormant():
-		return refusal.New(refusal.Unavailable, "%s; send to the other region, and see 'twinsurge status'", l.whyDormant())
+		err := refusal.New(refusal.Unavailable, "%s; send to the other region, and see 'twinsurge status'", l.whyDormant())
+		err.Dormant = true
+		return err
 	case l.draining():
 		return refusal.New(refusal.Unavailable, "this region is about to be rebuilt; send to the other")
 	case l.aheadBy() > 0:

@@ -26,7 +26,7 @@ func (s *Shard) batches(source string, seq uint64) (b Batches, _ error) {
 		return b, s.notLeading()
 	}
 	l, region := s.leader, s.env.Self().Region
-	if !l.open() {
+	if !l.open() || l.dormant() {
 		return b, l.refusing()
 	}
 	b.Through[region], b.Through[region.Twin()] = l.tip.closed, l.tip.twinClosed
