@@ -210,6 +210,29 @@ paths:
                         application/json:
                             schema:
                                 $ref: '#/components/schemas/ReadCellsResponse'
+    /v1/cluster:init:
+        post:
+            tags:
+                - Admin
+            description: |-
+                Founds a new cluster, in both regions. It is refused as unavailable until both
+                 answer, and as a conflict if any node has data.
+            operationId: Admin_InitCluster
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/InitClusterRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/InitClusterResponse'
     /v1/events:
         post:
             tags:
@@ -780,6 +803,15 @@ components:
             description: |-
                 Commit times that a region has given up, in "region abandon", a rebuild or a restore. What it acknowledged
                  with a commit_ms in (after_ms, through_ms] may be missing, whatever the watermarks say. Send that again.
+        InitClusterRequest:
+            type: object
+            properties:
+                cluster:
+                    type: string
+                    description: The name that the nodes were given in --cluster.
+        InitClusterResponse:
+            type: object
+            properties: {}
         LiftCapResponse:
             type: object
             properties:
@@ -1664,7 +1696,7 @@ components:
                     format: uint32
                 cluster:
                     type: string
-                    description: The name by which the nodes tell their cluster from others. Empty until the regions have paired, at cluster version 3.
+                    description: The name by which the nodes tell their cluster from others, as in --cluster.
                 compared_ms:
                     type: string
                     description: The regions' totals have been compared over the events committed before this time.
