@@ -117,10 +117,17 @@ func (l *leader) settled(msg *shardpb.Order) bool {
 	return true
 }
 
+// wouldAdoptNobody reports whether an order to rebuild the twin would be done to no effect, as the last greeting is from before the twin's new log heard this one.
+func (l *leader) wouldAdoptNobody(msg *shardpb.Order) bool {
+	return msg.GetRebuildTwin() && !l.twinStartedOver() && l.theirs.Incarnation != l.tip.pairing.TwinIncarnation
+}
+
 // carryOut puts the new orders in an entry.
 func (l *leader) carryOut(p *proposal) {
 	// The log may have been refused since it took an order on. Whoever gave the order asks again, and is told.
-	l.orders = slices.DeleteFunc(l.orders, func(o *order) bool { return o.proposedAt == 0 && l.lifeObjection(o.Order) != nil })
+	l.orders = slices.DeleteFunc(l.orders, func(o *order) bool {
+		return o.proposedAt == 0 && (l.lifeObjection(o.Order) != nil || l.wouldAdoptNobody(o.Order))
+	})
 	for _, o := range l.orders {
 		if o.proposedAt != 0 || !l.due(o) {
 			continue
