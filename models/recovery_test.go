@@ -66,7 +66,6 @@ var recoveryFlaws = map[recovery.Bounds]string{
 	threeStops:     `SLOW_CLOCK`,
 
 	{Logs: 1, Copies: 1, Stops: 3}:               `STALE_REQUEST`,
-	{Logs: 1, Copies: 2, Stops: 2, Moves: 1}:     `BOTH_GO_BACK`,
 	{Logs: 1, Witness: true, Stops: 1, Moves: 4}: `EARLY_HANDOVER`,
 	{Logs: 1, Stops: 2, Moves: 3}:                `REPEAT_RAISES`,
 	{Logs: 1, Witness: true, Stops: 1, Moves: 3}: `EQUAL_STRIDES`,
@@ -89,7 +88,7 @@ func TestRecoveryHolds(t *testing.T) {
 					t.Errorf("never reached: %s", goal)
 				}
 			}
-			t.Log(result.States, "states")
+			t.Log(bounds, "has", result.States, "states")
 		})
 	}
 }

@@ -106,7 +106,7 @@ func (s *search) faultSteps(c scene, step stepper) {
 			c.us.ghost = true
 		})
 	}
-	if !s.mayStart(c) || c.rival.running && c.stops == s.Stops {
+	if c.rival.running && c.stops == s.Stops {
 		return
 	}
 	recent := 0
@@ -149,11 +149,6 @@ func (s *search) faultSteps(c scene, step stepper) {
 		c.us.counted |= c.rival.counted // the ranges are on other nodes
 		c.us.refuses = c.us.counted&^c.us.events() != 0 && s.flaw != "RANGE_READS_ON"
 	})
-}
-
-// mayStart is the assumption that twin logs don't both lose their memory between two meetings.
-func (s *search) mayStart(c scene) bool {
-	return !c.us.stale || !c.wentBack[1-c.region] || s.flaw == "BOTH_GO_BACK"
 }
 
 func (s *search) stop(c scene) {
@@ -375,7 +370,7 @@ func (s *search) admit(c scene) {
 		c.us.renew(c.us.proposed)
 	}
 	c.us.floor = max(c.us.floor, c.us.proposed)
-	c.us.passedOver = c.us.passedOver || !c.us.renews && s.flaw != "NO_PASS_OVER"
+	c.us.passedOver = s.flaw != "NO_PASS_OVER"
 	c.us.closed = max(c.us.closed, c.us.twinTime)
 	c.us.lifeFloor = c.us.proposed
 	c.us.standing = admitted
@@ -398,7 +393,6 @@ func (s *search) linkSteps(c scene, step stepper) {
 		return
 	}
 	step("hears its twin", func(c scene) {
-		c.rival.request = request{} // empty entries move the twin's position, which a request names
 		c.us.merge(c.twin.table)
 		c.us.muted = false
 		c.us.supported = !c.us.exempt
