@@ -379,3 +379,24 @@ func (g *region) restoreMixedDisks() (stray *server, restoreAgain func()) {
 		}
 	}
 }
+
+// Only A and B have the events of a cut. The twin has heard of none, so it would admit a log that C and an old copy of B had elected.
+func TestTheTwinIsNoSubstituteForTheOnlyDiskThatHasEverything(t *testing.T) {
+	scenario(t, 2, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery, s.tuning.TrimSlack = 40*ms, time.Hour }, func(r *run, east, _ *region) {
+		a, b, c := east.nodes[0], east.nodes[1], east.nodes[2]
+		heal := cutRegions(east, 0)
+		r.pass(time.Second)
+		c.Kill()
+		old := b.copyDisk()
+		r.pass(3 * time.Second)
+		a.Kill()
+		b.restore(old)
+		b.start()
+		c.start()
+		heal()
+		r.pass(10 * time.Second)
+		_, _, err := r.ledger.Check()
+		r.fail(err)
+		a.start()
+	})
+}
