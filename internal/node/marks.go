@@ -41,7 +41,7 @@ func MarksPath(runDir, cluster, name string) string {
 // openMarks sets n.Marks. The actors must have stopped before release is called. A clean stop deletes
 // the marks, since a machine is most often saved or cloned with its memory while its services are stopped.
 func (n *node) openMarks(start time.Time) (release func(clean bool), err error) {
-	if n.RunDir == "" || n.ClusterName == 0 {
+	if n.RunDir == "" {
 		return func(bool) {}, nil
 	}
 	file, err := n.mapMarks()

@@ -5,10 +5,9 @@ But status asked for a rebuild, also once the four were back, and that would hav
 
 **Cause.** The seeds know of no other nodes, so to them this is a region that lost every disk, which must be founded again. Status went only by the logs of the new region.
 
-**Fix.** The founding can't be prevented, and harms nothing: the new region has [no name](STATE-2-two-clusters-merge.md), and it and the old nodes refuse each other.
-A stranger of the same region that has the twin's name is now known for what it is (`Guard.Elders`). While one is heard, status names it and asks for no rebuild, so `region rebuild` waits.
-If the old nodes stay down, a rebuild is the operator's word that their disks are lost.
+**Fix.** [The seeds make no plan until an operator orders it](../founding.md). Status names the nodes that the twin remembers, and the seeds take the plan of any that returns.
+If the old nodes stay down, a rebuild is the operator's word that their disks are lost. An earlier fix let the seeds found a region, and kept it apart from the old nodes.
 
-**Cost.** To rebuild a region beside a node that still runs on its old disk, that node must first be stopped or emptied. The twin's status still advises the rebuild, which then waits.
+**Cost.** To rebuild a region beside a node that still runs on its old disk, that node must first be stopped or emptied.
 
 **Test.** `TestSeedsThatAreWipedWhileTheOthersAreDownDisplaceNothing`.

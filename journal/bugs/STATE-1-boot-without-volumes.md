@@ -1,6 +1,7 @@
 # STATE-1: a region that booted once without its volumes deleted its real logs
 
-**Open.** Fixed for nodes that have `--cluster`. Without it, a region whose twin is empty too is left, and no fix can exist: see below.
+**Fixed.** [Only `twinsurge init` founds a cluster](../founding.md), and two new logs pair only during it. The tests are `TestOnlyInitFoundsACluster`, `TestNodesThatAllStartEmptyFoundNothing`
+and `TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo`. The rest of this file describes the earlier, partial fixes.
 
 **How it showed.** All three nodes started on empty directories, and were given their own disks back one at a time. Each deleted its logs, and 50 of 150 acknowledged events were gone.
 Three new nodes that founded a region of their own did the same to the real one, at its next rolling restart.
@@ -25,9 +26,8 @@ An older program neither says nor heeds that, so it holds once the nodes are upg
 
 **Without the flag there is no fix.** Take the first start of a new cluster, and a start of an old one with no volume mounted in either region. The command lines are the same, every directory is empty, and so every message is the same.
 A witness keeps nothing on disk, an etcd of one's own is optional, and a node has no other place to write. The first must take events with no further step, as the README promises, and the second must not.
-The simulator's fault leaves this case out, and `TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo` shows it.
 
 **The simulated operator** used to abandon a replica that keeps an earlier history while its node ran, which the command refuses. In one of 5,000 seeds that were heavy with overrides, the region so had two leaders, and a read lacked events.
 It now stops the node first, as the runbook says. The real API did allow the same loss: see [ROW-7](ROW-7-abandon-beside-a-running-log.md).
 
-**Tests.** `TestNodesThatKnowTheirClusterFoundNoOther`, the scenario `both_regions_without_volumes`, the simulator's fault "boot without volumes", `TestTwoLateVolumesLoseNothing`, and `TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack` and its neighbours in `internal/log/shard/histories_test.go`.
+**Tests.** The scenario `both_regions_without_volumes`, the simulator's fault "boot without volumes", `TestTwoLateVolumesLoseNothing`, and `TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack` and its neighbours in `internal/log/shard/histories_test.go`.

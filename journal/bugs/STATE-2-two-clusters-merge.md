@@ -1,6 +1,6 @@
 # STATE-2. Two clusters that touched at one address merged
 
-**Open.** Found at 03d6772, and fixed for nodes that have `--cluster`. Without it one case is left, which has no fix: see what it leaves.
+**Fixed.** Found at 03d6772. [Every node needs its cluster's name](../founding.md), and refuses every other. The rest of this file describes the earlier, partial fixes.
 
 **How it showed.** A node of cluster B came up at the address of a dead node of A. Within seconds the two easts were one region, and A's nodes gave B's counts. Two clusters on one etcd also shared an election.
 
@@ -22,11 +22,11 @@ A newcomer takes the name together with its first plan. At first it took it a ca
 
 **What it leaves.** Two clusters that both still have version 2 can't tell each other apart. A copy restored from a backup has its original's name.
 Without `--cluster`, a node on an empty disk, with no seed that has a plan, at the address and under the name of another cluster's dead node, is taken for that node: nothing tells it from one whose disk was replaced.
-It joins that cluster, and so do the events that are sent to it. `TestAnEmptyNodeIsNotTakenForAnotherClustersDeadOne` shows that.
+It joins that cluster, and so do the events that are sent to it. `TestAnEmptyNodeIsNotTakenForAnotherClustersDeadOne` showed that.
 
 With [the flag](STATE-1-boot-without-volumes.md) it refuses that cluster's call, and still needs no seed to be found by its own.
 
 **Why there is no fix without it.** In one run the node is A's, its disk was replaced, and its seeds are gone; in the other it is B's, and its seeds are down. It has the same name, address and empty disk, gets no answer from its seeds, and the same call from A's planner.
 A sees the same too. The first must rejoin with no operator, as a node on an empty disk is promised to, and the second must not. Waiting for a seed would only break the one promise for the other.
 
-**Tests.** `TestAnEmptyNodeThatKnowsItsClusterAnswersOnlyItsCall`, `TestClustersThatTouchStayApart`, `TestClustersShareTheUsersEtcd`, and those of internal/cluster/identity.
+**Tests.** `TestAnEmptyNodeIsNotTakenForAnotherClustersDeadOne`, `TestClustersThatTouchStayApart`, `TestClustersShareTheUsersEtcd`, `TestANodeWithoutItsClustersNameSaysWhichFlagToAdd`, and those of internal/cluster/identity.

@@ -1,6 +1,6 @@
 # STATE-3. One node on another cluster's directory replaced its region's data
 
-**Open.** Found at 03d6772, and fixed for nodes that have `--cluster`. Without it a whole region on such directories is left, which has no fix: see what it leaves.
+**Fixed.** Found at 03d6772. [Every node needs its cluster's name](../founding.md), and exits on a directory that has another. The rest of this file describes the earlier, partial fixes.
 
 **How it showed.** east-1 was started on the directory of its namesake in a younger cluster. At the next election the sound replicas deleted their logs for its log, and status advised overwriting the twin, which had the last copy.
 
@@ -18,11 +18,11 @@ A whole region on one other cluster's directories would outvote its twin, and th
 One at a new address waits for all its seeds, for up to that second, and doesn't start while its twin is on the wrong disks.
 
 **What it leaves.** Without `--cluster`, a region that is wholly on one other cluster's directories still runs if its twin is silent as it starts, or if that cluster had the same addresses. So does one node, if no seed answers.
-The others refuse them, and status says so, but they give the other cluster's counts and take events into its logs. `TestARegionOnAnotherClustersDirectoriesStopsWhenItsTwinReturns` shows that.
+The others refuse them, and status says so, but they give the other cluster's counts and take events into its logs. `TestARegionOnAnotherClustersDirectoriesStopsWhenItsTwinReturns` showed that.
 
 With [the flag](STATE-1-boot-without-volumes.md) such a node follows no plan, whoever answers. `cluster up` passes it, unless no directory at all has the cluster's name and some have another: that is how a backup is restored.
 
 **Why there is no fix without it.** B's east on its own disks, started at these addresses while its twin is dead or cut off, must take events and serve reads. A's east on B's disks must not. Nothing in the flags, the disks or the silence differs.
 Once a twin of another name answers, the answers have been given. To stop then would also let any region on the wrong disks stop the sound one.
 
-**Tests.** `TestNodesThatKnowTheirClusterServeNoOtherWhileTheirSeedsAreSilent`, `TestDirectoriesFromBeforeTheNameAreOfTheirCluster`, `TestAnotherClustersDirectoryIsRefusedAndNothingChanges`, `TestANodeOnAnotherClustersDirectoryTakesNoPart`, `TestARegionFoundedAgainIsOfTheClusterOnlyOnceItIsRefilled`, `TestARegionOnAnotherClustersDirectoriesTakesNoPartWhileItsTwinRuns`, `TestSeedsOutvoteADirectory`.
+**Tests.** `TestARegionOnAnotherClustersDirectoriesServesNothingThoughItsTwinIsSilent`, `TestAnotherClustersDirectoryIsRefusedAndNothingChanges`, `TestDirectoriesFromBeforeClustersHadNamesAllImplyOne`.

@@ -5,10 +5,9 @@ One seed founded the region again, and was refused as a stranger from then on (P
 
 **Cause.** Wiped seeds know only each other. The region's planner calls on silent nodes once a second, and the seeds could elect a planner and found a region in 0.7 s.
 
-**Fix.** If the twin has known a plan of the region, a planner that has none waits 3 s before it founds one, and so hears that call first.
+**The first fix** had a planner without a plan wait 3 s if the twin had known its region. A slower call still lost the race.
 
-**Cost.** A region that has lost every disk is founded 3 s later. A new cluster doesn't wait. No format or message changes.
+**Fix.** [An empty region makes no plan until an operator orders it](../founding.md). Even then its planner first asks every member of the twin's copy of the last plan, and takes the plan of any that answers.
 
-**What it doesn't cover.** If the twin doesn't answer either, or the call takes longer, the seeds can still found the region again. Status then names the nodes that have its data, and the step to take, as before.
-
-**Test.** `TestWipedSeedsRejoinARegionThatHasGoneOnWithoutThem` in internal/cluster/coordinator. It goes by a race, and failed in 4 of 12 runs without the fix.
+**Test.** `TestWipedSeedsRejoinARegionThatHasGoneOnWithoutThem` in internal/cluster/coordinator. It failed now and then after the first fix, and had a race of its own:
+it waited until each seed had received a plan, and then read the view that the node is given after an fsync, which could still be empty. It now waits for the view, and holds the planner's call back for longer than those 3 s.
