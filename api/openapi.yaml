@@ -892,6 +892,7 @@ components:
                     type: string
                 published_ms:
                     type: string
+                    description: When it came into force.
                 watermark_ms:
                     type: string
                     description: The watermark at the latest time the value was found still right.
@@ -919,6 +920,11 @@ components:
                     description: |-
                         Only in the history, and left out of a publication. A takeover has overruled the cell's later
                          publications, and at this time the owner put on record what it gives in their place.
+                as_of_ms:
+                    type: string
+                    description: |-
+                        A time at which it was in force, by the cluster's own clocks. Asking at_ms for this time gives the same
+                         publication, whatever any clock reads, unless a takeover has overruled it. Keep it with a fare.
         NodeStatus:
             type: object
             properties:

@@ -190,3 +190,37 @@ func TestAListAndAnExportEndASurgeThatATakeoverEnded(t *testing.T) {
 		return unless(slices.Contains(rows, list.Publications[len(list.Publications)-1]), "it has %+v, %v\n%s", rows, err, exported)
 	})
 }
+
+func TestTheHistoryBearsOutEveryReadOfAClimbingPrice(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--ranges", "8", "--price-step", "1")
+	type answer struct {
+		publication
+		AsOfMs int64 `json:"as_of_ms,string"`
+	}
+	ask := func(region, query string) (got answer) {
+		eventually(t, "the "+region+" answers "+query, func() error { return get(c.any(region)+"/v1/cells/"+cells[0]+"/multiplier"+query, &got) })
+		return got
+	}
+	type read struct {
+		answer
+		start, end int64
+	}
+	var reads []read
+	c.crowd(cells[0])
+	for deadline := time.Now().Add(patience); len(reads) == 0 || reads[len(reads)-1].Multiplier < 5; time.Sleep(20 * time.Millisecond) {
+		must(t, unless(time.Now().Before(deadline), "the price has not reached 5.0"))
+		start := time.Now().UnixMilli()
+		got := ask(regions[len(reads)%2], "")
+		reads = append(reads, read{got, start, time.Now().UnixMilli()})
+	}
+	for i, r := range reads {
+		at := func(ms int64) publication { return ask(regions[i/2%2], fmt.Sprint("?at_ms=", ms)).publication }
+		if past := at(r.AsOfMs); past.Version != r.Version || past.PublishedMs != r.PublishedMs || past.Multiplier != r.Multiplier {
+			t.Errorf("a read gave %+v, and at_ms gives %+v for its as_of_ms", r, past)
+		}
+		if before, after := at(r.start-1), at(r.end+1); before.Version > r.Version || after.Version < r.Version {
+			t.Errorf("a read gave %+v, and the history has %+v at its start and %+v at its end", r, before, after)
+		}
+	}
+}

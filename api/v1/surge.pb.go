@@ -1678,7 +1678,8 @@ type Multiplier struct {
 	Version     uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	OwnerRegion string                 `protobuf:"bytes,8,opt,name=owner_region,json=ownerRegion,proto3" json:"owner_region,omitempty"`
 	OwnerNode   string                 `protobuf:"bytes,9,opt,name=owner_node,json=ownerNode,proto3" json:"owner_node,omitempty"`
-	PublishedMs int64                  `protobuf:"varint,10,opt,name=published_ms,json=publishedMs,proto3" json:"published_ms,omitempty"`
+	// When it came into force.
+	PublishedMs int64 `protobuf:"varint,10,opt,name=published_ms,json=publishedMs,proto3" json:"published_ms,omitempty"`
 	// The watermark at the latest time the value was found still right.
 	WatermarkMs int64 `protobuf:"varint,11,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
 	Partial     bool  `protobuf:"varint,12,opt,name=partial,proto3" json:"partial,omitempty"`
@@ -1693,7 +1694,10 @@ type Multiplier struct {
 	Inputs map[string]float64 `protobuf:"bytes,16,rep,name=inputs,proto3" json:"inputs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Only in the history, and left out of a publication. A takeover has overruled the cell's later
 	// publications, and at this time the owner put on record what it gives in their place.
-	ReaffirmedMs  *int64 `protobuf:"varint,17,opt,name=reaffirmed_ms,json=reaffirmedMs,proto3,oneof" json:"reaffirmed_ms,omitempty"`
+	ReaffirmedMs *int64 `protobuf:"varint,17,opt,name=reaffirmed_ms,json=reaffirmedMs,proto3,oneof" json:"reaffirmed_ms,omitempty"`
+	// A time at which it was in force, by the cluster's own clocks. Asking at_ms for this time gives the same
+	// publication, whatever any clock reads, unless a takeover has overruled it. Keep it with a fare.
+	AsOfMs        int64 `protobuf:"varint,18,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1843,6 +1847,13 @@ func (x *Multiplier) GetInputs() map[string]float64 {
 func (x *Multiplier) GetReaffirmedMs() int64 {
 	if x != nil && x.ReaffirmedMs != nil {
 		return *x.ReaffirmedMs
+	}
+	return 0
+}
+
+func (x *Multiplier) GetAsOfMs() int64 {
+	if x != nil {
+		return x.AsOfMs
 	}
 	return 0
 }
@@ -2919,7 +2930,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
 	"\fowner_region\x18\x03 \x01(\tR\vownerRegion\x12\x18\n" +
-	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xe6\x04\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\"\x80\x05\n" +
 	"\n" +
 	"Multiplier\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1e\n" +
@@ -2942,7 +2953,8 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x03cap\x18\x0e \x01(\tR\x03cap\x12\x18\n" +
 	"\aproduct\x18\x0f \x01(\tR\aproduct\x12<\n" +
 	"\x06inputs\x18\x10 \x03(\v2$.twinsurge.v1.Multiplier.InputsEntryR\x06inputs\x12(\n" +
-	"\rreaffirmed_ms\x18\x11 \x01(\x03H\x00R\freaffirmedMs\x88\x01\x01\x1a9\n" +
+	"\rreaffirmed_ms\x18\x11 \x01(\x03H\x00R\freaffirmedMs\x88\x01\x01\x12\x18\n" +
+	"\bas_of_ms\x18\x12 \x01(\x03R\x06asOfMs\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x10\n" +

@@ -136,6 +136,6 @@ func printPrice(out io.Writer, price client.Price) {
 		return
 	}
 	m := price.Multiplier
-	fmt.Fprintf(out, "\nmultiplier now ×%.1f (demand %d, supply %d), from %s, epoch %d, version %d%s\n",
-		m.Multiplier, m.Demand, m.Supply, m.OwnerNode, m.Epoch, m.Version, either(m.Partial, ", partial", ""))
+	fmt.Fprintf(out, "\nmultiplier now ×%.1f (demand %d, supply %d), from %s, epoch %d, version %d, as of %d%s\n",
+		m.Multiplier, m.Demand, m.Supply, m.OwnerNode, m.Epoch, m.Version, m.AsOfMs, either(m.Partial, ", partial", ""))
 }

@@ -284,6 +284,7 @@ func (g *Gateway) inForce(view history.View, q *recollection, watermark event.Mi
 	}
 	m := g.recorded(r)
 	m.Partial = incomplete
+	m.AsOfMs = max(m.AsOfMs, int64(min(q.To, watermark)))
 	return m, err
 }
 
@@ -322,6 +323,7 @@ func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Mi
 // recorded returns a publication as it was when it was made, and so the same from either region.
 func (g *Gateway) recorded(r *history.Record) *apiv1.Multiplier {
 	m := g.message(&quote{Publication: r.Publication, region: r.Region, node: r.Node}, r.Since())
+	m.AsOfMs = int64(max(r.Since(), r.Published))
 	if r.Reaffirmed {
 		m.ReaffirmedMs = new(int64(r.Commit))
 	}

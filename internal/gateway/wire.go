@@ -134,6 +134,7 @@ func encodeQuotes(quotes []quote, node string) *relaypb.Quotes {
 		m.Demand, m.Supply, m.Epoch, m.Version = q.Demand, q.Supply, uint64(q.Epoch), q.Version
 		m.PublishedMs, m.WatermarkMs, m.PolicyVersion, m.Cap = int64(q.Published), int64(q.Watermark), q.Policy, q.Cap
 		m.Receipt = []byte(q.Receipt)
+		m.AsOfMs = int64(q.AsOf)
 		res.Quotes[i] = m
 	}
 	return res
@@ -147,6 +148,7 @@ func decodeQuotes(res *relaypb.Quotes, region event.Region) []quote {
 		q.Demand, q.Supply, q.Epoch, q.Version = m.Demand, m.Supply, lease.Epoch(m.Epoch), m.Version
 		q.Published, q.Watermark, q.Policy, q.Cap = event.Millis(m.PublishedMs), event.Millis(m.WatermarkMs), m.PolicyVersion, m.Cap
 		q.region, q.node, q.Receipt = region, res.Node, rule.Receipt(m.Receipt)
+		q.AsOf = event.Millis(m.AsOfMs)
 	}
 	return quotes
 }

@@ -668,9 +668,8 @@ type TailResponse struct {
 	// The log has been trimmed past `after`.
 	Trimmed bool `protobuf:"varint,3,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// With only the quotes of the zones that were asked for.
-	Steps []*leasepb.Step `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
-	// Each claim among them has the quotes of all zones, and says what overrules it. An older node doesn't see to that.
-	WholeClaims   bool `protobuf:"varint,5,opt,name=whole_claims,json=wholeClaims,proto3" json:"whole_claims,omitempty"`
+	// Each claim among them has the quotes of all zones, and says what overrules it.
+	Steps         []*leasepb.Step `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,13 +730,6 @@ func (x *TailResponse) GetSteps() []*leasepb.Step {
 		return x.Steps
 	}
 	return nil
-}
-
-func (x *TailResponse) GetWholeClaims() bool {
-	if x != nil {
-		return x.WholeClaims
-	}
-	return false
 }
 
 // Reads the history of prices.
@@ -1235,6 +1227,7 @@ type Quotes_Quote struct {
 	PolicyVersion  uint64                 `protobuf:"varint,11,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	Cap            uint64                 `protobuf:"fixed64,12,opt,name=cap,proto3" json:"cap,omitempty"`
 	Receipt        []byte                 `protobuf:"bytes,13,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	AsOfMs         int64                  `protobuf:"varint,14,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1360,6 +1353,13 @@ func (x *Quotes_Quote) GetReceipt() []byte {
 	return nil
 }
 
+func (x *Quotes_Quote) GetAsOfMs() int64 {
+	if x != nil {
+		return x.AsOfMs
+	}
+	return 0
+}
+
 var File_twinsurge_relay_relay_proto protoreflect.FileDescriptor
 
 const file_twinsurge_relay_relay_proto_rawDesc = "" +
@@ -1411,10 +1411,10 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"$\n" +
 	"\fQuoteRequest\x12\x14\n" +
-	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\xdf\x03\n" +
+	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\xf9\x03\n" +
 	"\x06Quotes\x125\n" +
 	"\x06quotes\x18\x01 \x03(\v2\x1d.twinsurge.relay.Quotes.QuoteR\x06quotes\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\x1a\x89\x03\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x1a\xa3\x03\n" +
 	"\x05Quote\x122\n" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x06R\x04cell\x12\x16\n" +
@@ -1429,17 +1429,17 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	" \x01(\x03R\vwatermarkMs\x12%\n" +
 	"\x0epolicy_version\x18\v \x01(\x04R\rpolicyVersion\x12\x10\n" +
 	"\x03cap\x18\f \x01(\x06R\x03cap\x12\x18\n" +
-	"\areceipt\x18\r \x01(\fR\areceipt\"O\n" +
+	"\areceipt\x18\r \x01(\fR\areceipt\x12\x18\n" +
+	"\bas_of_ms\x18\x0e \x01(\x03R\x06asOfMs\"O\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
-	"\x05zones\x18\x03 \x03(\x06R\x05zones\"\xa6\x01\n" +
+	"\x05zones\x18\x03 \x03(\x06R\x05zones\"\x89\x01\n" +
 	"\fTailResponse\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x03R\x04head\x12\x18\n" +
 	"\atrimmed\x18\x03 \x01(\bR\atrimmed\x12+\n" +
-	"\x05steps\x18\x04 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12!\n" +
-	"\fwhole_claims\x18\x05 \x01(\bR\vwholeClaims\"\xdd\x01\n" +
+	"\x05steps\x18\x04 \x03(\v2\x15.twinsurge.lease.StepR\x05stepsJ\x04\b\x05\x10\x06\"\xdd\x01\n" +
 	"\rRecallRequest\x124\n" +
 	"\x02at\x18\x01 \x01(\v2\".twinsurge.v1.GetMultiplierRequestH\x00R\x02at\x12:\n" +
 	"\x04list\x18\x02 \x01(\v2$.twinsurge.v1.ListMultipliersRequestH\x00R\x04list\x126\n" +

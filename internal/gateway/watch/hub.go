@@ -195,6 +195,7 @@ func (h *Hub) deliver(r event.Range, step *board.Step) {
 	for _, list := range [][]board.Dated{step.Restated, step.Published} {
 		for i := range list {
 			q, zone := Publication{Publication: step.Publication(&list[i]), Region: step.Region, Node: step.Node}, list[i].Cell.Zone()
+			q.AsOf = max(q.Published, step.Commit)
 			if h.watched(zone) && h.inOrder(zone, r, q.Epoch) {
 				h.mark(zone, q.Cell.Product(), h.latest.keep(&q))
 				h.surges.note(zone, r, &q.Quote)

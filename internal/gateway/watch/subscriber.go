@@ -38,6 +38,7 @@ type lastWord struct {
 	board.Quote
 	epoch     lease.Epoch
 	watermark event.Millis
+	asOf      event.Millis
 	publisher int
 }
 
@@ -59,7 +60,7 @@ func (l *latest) keep(q *Publication) (slot int) {
 		}
 		l.slots[q.Cell] = slot
 	}
-	l.pages[slot/cellsPerPage][slot%cellsPerPage] = lastWord{q.Quote, q.Epoch, q.Watermark, l.number(publisher{q.Region, q.Node})}
+	l.pages[slot/cellsPerPage][slot%cellsPerPage] = lastWord{q.Quote, q.Epoch, q.Watermark, q.AsOf, l.number(publisher{q.Region, q.Node})}
 	if delete(l.receipts, slot); q.Receipt != "" {
 		l.receipts[slot] = rule.Receipt(strings.Clone(string(q.Receipt))) // or it would keep its whole step
 	}
@@ -78,7 +79,7 @@ func (l *latest) number(p publisher) int {
 func (l *latest) at(slot int) Publication {
 	word := &l.pages[slot/cellsPerPage][slot%cellsPerPage]
 	from := l.publishers[word.publisher]
-	return Publication{Publication: board.Publication{Quote: word.Quote, Epoch: word.epoch, Watermark: word.watermark, Receipt: l.receipts[slot]},
+	return Publication{Publication: board.Publication{Quote: word.Quote, Epoch: word.epoch, Watermark: word.watermark, AsOf: word.asOf, Receipt: l.receipts[slot]},
 		Region: from.region, Node: from.node}
 }
 

@@ -44,6 +44,15 @@ type tail struct {
 	held        []*relaypb.TailResponse
 	delivered   event.Millis
 	deliveredAt time.Time
+
+	early []arrival // the first waits for its date, and the rest for their turn
+}
+
+// arrival is a step, and when it came by this node's timer and by the log's time.
+type arrival struct {
+	*leasepb.Step
+	at      time.Time
+	logTime event.Millis
 }
 
 func (t *tail) run(life context.Context) {
@@ -60,6 +69,7 @@ func (t *tail) run(life context.Context) {
 
 // poll reads on, and reports whether the log has more already.
 func (t *tail) poll(life context.Context) (more bool) {
+	defer t.atOnce(life, t.deliverDue)
 	zones, newcomers := t.wanted(t.shard)
 	res := t.logs.Tail(t.attempt, &relaypb.TailRequest{Shard: uint32(t.shard), After: int64(t.after), Zones: zones})
 	through := event.Millis(res.GetThrough())
@@ -72,14 +82,15 @@ func (t *tail) poll(life context.Context) (more bool) {
 	if res.Trimmed {
 		t.dismiss(life, errLogTrimmed)
 		t.held = nil
+		t.early = nil
 	}
 	t.after, t.movedAt = through, time.Now()
 	if t.held = append(t.held, res); !t.catchingUp() {
-		t.atOnce(life, func() {
-			for _, res := range t.held {
-				t.deliverAll(res)
+		for _, held := range t.held {
+			for _, step := range held.Steps {
+				t.early = append(t.early, arrival{step, t.movedAt, event.Millis(res.Head)})
 			}
-		})
+		}
 		t.held, t.delivered, t.deliveredAt = nil, through, t.movedAt
 	}
 	t.welcome(t.shard, newcomers)
@@ -93,17 +104,25 @@ func (t *tail) catchingUp() bool {
 	return t.delivered != 0 && len(t.held) < maxHeld && t.movedAt.Sub(t.deliveredAt)-came > timing.Silence
 }
 
-func (t *tail) deliverAll(res *relaypb.TailResponse) {
-	for _, step := range res.Steps {
-		r := event.Range(step.Range)
-		if seen := t.seen[r]; t.step.Parse(step) == nil && t.step.Commit > seen[t.step.Region] {
+// deliverDue passes on the steps whose dates have come, so that a stream gives no price before a read would.
+func (t *tail) deliverDue() {
+	for len(t.held) == 0 && len(t.early) > 0 {
+		next := t.early[0]
+		r := event.Range(next.Range)
+		if seen := t.seen[r]; t.step.Parse(next.Step) == nil && t.step.Commit > seen[t.step.Region] {
+			lead := min(t.step.Date()-next.logTime, board.LongestLead)
+			if time.Since(next.at).Milliseconds() < int64(lead) {
+				return
+			}
 			seen[t.step.Region] = t.step.Commit
 			t.seen[r] = seen
-			if res.WholeClaims && t.step.Claims() {
-				t.endSurges(r, &t.step, lease.DecodeZones(step.Overruled))
+			if t.step.Claims() {
+				t.endSurges(r, &t.step, lease.DecodeZones(next.Overruled))
 			}
 			t.deliver(r, &t.step)
 		}
+		t.early[0] = arrival{}
+		t.early = t.early[1:]
 	}
 }
 
@@ -119,7 +138,7 @@ func Answer(log History, cluster *settings.Cluster, req *relaypb.TailRequest) *r
 	if req.After == 0 && extent.Dated { // a stream that began here would be given what was published before a crash
 		return new(relaypb.TailResponse)
 	}
-	res := &relaypb.TailResponse{Head: int64(extent.Head.Closed), Through: int64(extent.Head.Closed), WholeClaims: true}
+	res := &relaypb.TailResponse{Head: int64(extent.Head.Closed), Through: int64(extent.Head.Closed)}
 	if res.Trimmed = req.After != 0 && event.Millis(req.After) < extent.Trimmed; res.Trimmed || req.After == 0 {
 		return res
 	}

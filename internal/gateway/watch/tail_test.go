@@ -107,3 +107,26 @@ func TestAStreamLearnsOfANewHolderFromItsStepsInAnyZone(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamGivesNoPublicationBeforeItsDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, logs := settings.Default(), make(scriptedLogs)
+		cluster.Shards, cluster.Ranges = 1, 1
+		hub := NewHub(&cluster, logs, 1<<20)
+		s := hub.Join(everyZone, 0, "reader")
+		defer hub.Leave(s)
+		q := board.Dated{ZoneTerm: 1}
+		q.Cell, q.Published = 0x892a100d2c3ffff, 1000
+		step := board.Step{Draft: true, Published: []board.Dated{q}}
+		logs <- &relaypb.TailResponse{Head: 1010, Through: 1010, Steps: []*leasepb.Step{{CommitMs: 1010, Body: step.Body()}}}
+		close(logs) // the log falls silent
+		time.Sleep(239 * time.Millisecond)
+		if got, _ := hub.Take(s); len(got) != 0 {
+			t.Errorf("at 1249 the stream got %+v", got)
+		}
+		time.Sleep(100 * time.Millisecond)
+		if got, _ := hub.Take(s); len(got) != 1 || got[0].Published != 1250 || got[0].AsOf != 1250 {
+			t.Errorf("at 1349 the stream got %+v", got)
+		}
+	})
+}

@@ -36,6 +36,7 @@ func (r *run) readSomething() {
 }
 
 // readPrice holds the leases alone to account, until clocks have been paused. From then on it waits for the log's word, as a gateway always does.
+// So it does for an answer that a step in flight may have replaced.
 func (r *run) readPrice(n *server, cell event.Cell) bool {
 	got, err := n.Prices.Multiplier(cell)
 	if err != nil {
@@ -47,10 +48,10 @@ func (r *run) readPrice(n *server, cell event.Cell) bool {
 		read.settled, read.given = true, given
 		r.judgePriceReads()
 	}
-	if r.shape.pauses {
+	if r.shape.pauses || got.UnlessStep != 0 {
 		n.confirm(got, func(given bool) { settle(given || read.given) })
 	}
-	if !r.paused {
+	if !r.paused && got.UnlessStep == 0 {
 		settle(true)
 	}
 	return true
@@ -123,8 +124,10 @@ func (g *region) readSteps() {
 				g.noteTwinPrices(&step)
 				continue
 			}
-			if len(step.Published) > 0 && step.Commit-step.Published[0].Published > lease.CommitWithin(r.shape.cluster.Lease) {
-				r.fail(fmt.Errorf("late price: %+v was committed at %d, and the history may have been called whole without it", step.Published[0], step.Commit))
+			for _, q := range step.Published {
+				if q.Published <= step.Commit {
+					r.fail(fmt.Errorf("late price: %+v was committed at %d, and the history may have been called whole without it", q, step.Commit))
+				}
 			}
 			if step.Claims() {
 				r.Reached["zone claimed"]++

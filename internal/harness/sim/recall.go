@@ -16,7 +16,7 @@ import (
 
 const (
 	skew = event.Millis(timing.Skew / ms)
-	// lead is how far a date may be past the true time while clocks are right: dates rise by ticks, also across owners.
+	// lead is how far the date of a publication that is given out may be past the true time, while most clocks are right.
 	lead = skew + board.Tick
 )
 
@@ -25,17 +25,27 @@ type showing struct {
 	board.Publication
 	by          *region
 	first, last event.Millis
-	latestDate  event.Millis // see run.latestDate
+	asOf        [2]event.Millis // the least and the greatest that came with it
+	latestDate  event.Millis    // see run.latestDate
 }
 
 // mayBeLost goes by its making too, as a range that outlives its log's entries gives their last publication again.
 // The date alone would also excuse one that a slow clock has put before the loss.
 func (s *showing) mayBeLost() bool {
-	made := s.by.run.made[making{s.Cell, s.Version, s.Published}]
-	return min(s.first, max(s.Published, made)-lead) <= s.by.lostAt
+	return s.by.lostAt != 0 && min(s.first, max(s.Published, s.by.run.madeAt(&s.Quote))-lead) <= s.by.lostAt
 }
 
-// making names a publication, under whatever epoch it is given.
+// madeAt returns when a publication was first proposed. The log may have postponed the date that it had then.
+func (r *run) madeAt(q *board.Quote) event.Millis {
+	for date := q.Published; date > q.Published-2*lease.CommitWithin(r.shape.cluster.Lease); date -= board.Tick {
+		if at := r.made[making{q.Cell, q.Version, date}]; at != 0 {
+			return at
+		}
+	}
+	return q.Published
+}
+
+// making names a publication as it was drafted, under whatever epoch it is given.
 type making struct {
 	cell      event.Cell
 	version   uint64
@@ -68,10 +78,13 @@ type spell struct{ from, to event.Millis }
 func (g *region) noteClocks() {
 	nodes := g.present()
 	right := slices.DeleteFunc(slices.Clone(nodes), (*server).clockIsWrong)
+	now := g.run.Now()
+	if len(right) < len(nodes) && g.run.clockWrongFrom == 0 {
+		g.run.clockWrongFrom = now
+	}
 	if len(nodes)-len(right) < 2 {
 		return
 	}
-	now := g.run.Now()
 	if n := len(g.spells) - 1; n >= 0 && now <= g.spells[n].to {
 		g.spells[n].to = now + timing.Backlog
 	} else {
@@ -89,9 +102,10 @@ func (r *run) noteShown(read *priceRead) {
 	shown := r.shown[read.got.Cell]
 	if n := len(shown) - 1; n >= 0 && shown[n].Epoch == read.got.Epoch && shown[n].Quote == read.got.Quote {
 		shown[n].last = read.now
+		shown[n].asOf = [2]event.Millis{min(shown[n].asOf[0], read.got.AsOf), max(shown[n].asOf[1], read.got.AsOf)}
 		return
 	}
-	r.shown[read.got.Cell] = append(shown, showing{read.got, read.n.region, read.now, read.now, r.latestDate(read)})
+	r.shown[read.got.Cell] = append(shown, showing{read.got, read.n.region, read.now, read.now, [2]event.Millis{read.got.AsOf, read.got.AsOf}, r.latestDate(read)})
 }
 
 // latestDate bounds the time that a publication may name. Once a log has run ahead in a spell, that goes by how far it came.
@@ -177,10 +191,10 @@ func (r *run) checkRecalled(h *recollection, cell event.Cell, final event.Millis
 		if s.Published > s.latestDate {
 			return fmt.Errorf("dated ahead: %+v was given out at %d", s.Publication, s.first)
 		}
-		if s.Published > final || s.Published == 0 || s.mayBeLost() && !s.crossed() {
+		if s.Published > final || s.mayBeLost() && !s.crossed() {
 			continue
 		}
-		if !slices.ContainsFunc(h.listed, func(l history.Record) bool { return sameQuote(&l.Quote, &s.Quote) }) {
+		if s.Published != 0 && !slices.ContainsFunc(h.listed, func(l history.Record) bool { return sameQuote(&l.Quote, &s.Quote) }) {
 			return fmt.Errorf("history lacks: %s has no %+v, which the %v gave out at %d", h.node, s.Publication, s.by.id, s.first)
 		}
 		if r.Reached["publication found in the history"]++; s.mayBeLost() { // which was in force then is not known
@@ -193,18 +207,27 @@ func (r *run) checkRecalled(h *recollection, cell event.Cell, final event.Millis
 	return nil
 }
 
-// checkInForce allows for a publication's date being before its commit, and for a holder that has yet to hear of that commit.
+// checkInForce wants a publication to be in force at each as_of_ms that came with it, whatever the clocks read.
+// It must also be in force at the true times of its first read and its last, but for the error of the clocks.
 func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) error {
 	if r.prices.Unordered {
 		return nil
 	}
-	cluster := &r.shape.cluster
-	since, until := max(s.first, s.Published)+skew, s.last-lease.CommitWithin(cluster.Lease)-skew
-	for _, at := range []event.Millis{since, until} {
-		if at > final || at <= h.Start() {
+	const earlier, same, later = -1, 0, 1
+	for _, c := range []struct {
+		what    string
+		at      event.Millis
+		allowed int // besides the same
+	}{
+		{"its first as_of_ms", s.asOf[0], same},
+		{"its last as_of_ms", s.asOf[1], same},
+		{"its first read", s.first + r.clockError(s.first), later},
+		{"its last read", s.last - r.clockError(s.last), earlier},
+	} {
+		if c.at > final || c.at <= h.Start() {
 			continue
 		}
-		got, err := h.At(s.Cell, cluster.Home(s.Cell.Zone()), at)
+		got, err := h.At(s.Cell, r.shape.cluster.Home(s.Cell.Zone()), c.at)
 		if err != nil {
 			return err
 		}
@@ -212,17 +235,28 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 			got = new(history.Record)
 			got.Value = rule.Par
 		}
-		if got.Published > at {
-			return fmt.Errorf("not in force: %s has %+v at %d, before it was published", h.node, *got, at)
+		if got.Published > c.at {
+			return fmt.Errorf("not in force: %s has %+v at %d, before it was published", h.node, *got, c.at)
 		}
-		if at == until && r.regions[got.Region].mayDateEarly(at) {
-			continue
+		order := earlier
+		if sameQuote(&got.Quote, &s.Quote) || s.Published == 0 && got.Value == rule.Par {
+			order = same
+		} else if got.Epoch > s.Epoch || got.Epoch == s.Epoch && got.Version > s.Version {
+			order = later
 		}
-		later := got.Epoch > s.Epoch || got.Epoch == s.Epoch && got.Version > s.Version
-		if !sameQuote(&got.Quote, &s.Quote) && later != (at == since) {
-			return fmt.Errorf("not in force: %s has %+v at %d, and clients were given %+v from %d to %d", h.node, *got, at, s.Publication, s.first, s.last)
+		misdated := c.allowed == earlier && r.regions[got.Region].mayDateEarly(c.at) || c.allowed == later && s.latestDate > s.first+lead
+		if order != same && order != c.allowed && !misdated {
+			return fmt.Errorf("not in force at %s: %s has %+v at %d, and clients were given %+v from %d to %d", c.what, h.node, *got, c.at, s.Publication, s.first, s.last)
 		}
 		r.Reached["past price judged"]++
 	}
 	return nil
+}
+
+// clockError is how far from a true time the cluster's own may be, while most clocks are right.
+func (r *run) clockError(at event.Millis) event.Millis {
+	if r.clockWrongFrom == 0 || at < r.clockWrongFrom-timing.Overloaded {
+		return event.Millis(r.shape.skew/ms) + 1
+	}
+	return lead + skew
 }

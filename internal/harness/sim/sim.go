@@ -38,21 +38,22 @@ type Result struct {
 // run is one seed's cluster, clients and faults.
 type run struct {
 	*world.World
-	shape        shape
-	regions      [2]*region
-	priceReads   []*priceRead // those not yet judged
-	shown        map[event.Cell][]showing
-	made         map[making]event.Millis // the true time
-	ranAheadTo   event.Millis            // see latestDate
-	thirdSite    *thirdSite              // nil without a witness
-	foreignDisks map[string]diskCopy     // see foreignDisk
-	ledger       *audit.Ledger
-	prices       *audit.Prices
-	clients      clients
-	storm        storm
-	outOfTime    bool // see attendClocks
-	paused       bool // some machine has been, with its clocks
-	err          error
+	shape          shape
+	regions        [2]*region
+	priceReads     []*priceRead // those not yet judged
+	shown          map[event.Cell][]showing
+	made           map[making]event.Millis // the true time
+	clockWrongFrom event.Millis            // when a clock was first seen to be wrong, or zero
+	ranAheadTo     event.Millis            // see latestDate
+	thirdSite      *thirdSite              // nil without a witness
+	foreignDisks   map[string]diskCopy     // see foreignDisk
+	ledger         *audit.Ledger
+	prices         *audit.Prices
+	clients        clients
+	storm          storm
+	outOfTime      bool // see attendClocks
+	paused         bool // some machine has been, with its clocks
+	err            error
 }
 
 // Run plays one seed, and describes it to transcript unless that is nil.

@@ -123,7 +123,7 @@ func (l *leader) greeted(g *shardpb.Greeting) bool {
 	}
 	if !same && g.Zones != nil {
 		zones := g.Zones
-		if l.tip.twinClosed < event.Millis(g.ZonesAt) { // a zone that is handed to us travels behind its last price
+		if min(l.tip.twinClosed, l.tip.closed) < event.Millis(g.ZonesAt) { // a zone that is handed to us travels behind its last price, and its last read's as_of_ms
 			zones = lease.Withhold(zones, l.ledger.region)
 		}
 		l.learned = lease.MergeZones(l.learned, zones) // greetings can overtake each other

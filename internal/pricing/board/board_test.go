@@ -253,3 +253,28 @@ func reloaded(b *Board) (*Board, error) {
 	again := New(b.cluster)
 	return again, again.Restore(b.Snapshot()())
 }
+
+// The log is slow by turns, and the holder drafts each step from the last as it was committed.
+func TestNoSecondHoldsMoreThanAStepThoughTheLogPostponesSome(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	q, now, published := New(cluster).Quote(stadium), noon, []Quote(nil)
+	for range 2000 {
+		now += event.Millis(random.IntN(300))
+		next, moved := q.Toward(rule.Tenths(10+random.IntN(41)), termsOf(5, 50), NextTick(now))
+		if !moved {
+			continue
+		}
+		now += event.Millis(random.IntN(2) * random.IntN(900))
+		if q = logged(t, &Step{Draft: true, Commit: now, Published: []Dated{{Quote: next}}}).Published[0].Quote; q.Published <= now {
+			t.Fatalf("%+v was committed at %d", q, now)
+		}
+		published = append(slices.DeleteFunc(published, func(old Quote) bool { return q.Published-old.Published >= second }), q)
+		var total rule.Tenths
+		for _, recent := range published {
+			total += distance(recent.Value, recent.Previous)
+		}
+		if total > 5 || len(published) > ticksPerSecond {
+			t.Fatalf("one second has %+v", published)
+		}
+	}
+}

@@ -11,7 +11,13 @@ const (
 	Tick           event.Millis = second / ticksPerSecond
 	second                      = 1000
 	ticksPerSecond              = 4
+
+	// LongestLead is how far a date can be past a right clock: the next tick, one more if the cell's last publication took that, and timing.Skew.
+	LongestLead = 3 * Tick
 )
+
+// NextTick returns the first date after a time.
+func NextTick(after event.Millis) event.Millis { return (after/Tick + 1) * Tick }
 
 // Quote is one publication of a cell's multiplier, with its inputs.
 type Quote struct {
@@ -43,6 +49,10 @@ type Publication struct {
 	Epoch     lease.Epoch
 	Watermark event.Millis // of the latest inputs from which it was published or found still right
 	Receipt   rule.Receipt
+	// AsOf is a time at which the history has this publication in force. Records of the history leave it out.
+	AsOf event.Millis
+	// UnlessStep is the seq of the owner's step in flight, if that has replaced the publication provided that the log has accepted it.
+	UnlessStep uint64
 	// CapsUntil is the commit time, in the lease's log, by which a cap may bind that the owner has not heard of.
 	// It is set only in the owner's answer to a read, and only above par.
 	CapsUntil event.Millis
@@ -61,7 +71,7 @@ func (p *Publication) Obeys(caps *lease.Confirmed) bool {
 
 // ConfirmedBy reports whether an answer may be given out, on the word of a question that left after it was asked for.
 func (p *Publication) ConfirmedBy(c *lease.Confirmed) bool {
-	return c.Covers(p.Cell, p.Epoch) && c.Within(p.CapsUntil)
+	return c.Covers(p.Cell, p.Epoch) && c.Within(p.CapsUntil) && (p.UnlessStep == 0 || c.Steps(p.Cell) < p.UnlessStep)
 }
 
 // Toward returns the publication that follows q at about now, on the way to
@@ -92,6 +102,17 @@ func (q *Quote) Toward(target rule.Tenths, terms rule.Terms, now event.Millis) (
 		return q.Toward(target, terms, q.Published+second) // a clock was far ahead, and to wait for its time would freeze the price
 	}
 	return next, next.Value != q.Value
+}
+
+// postpone moves a publication's date on, unless it is that late already.
+func (q *numbers) postpone(to event.Millis) {
+	if to <= q.Published {
+		return
+	}
+	moves := q.earlier
+	clear(q.earlier[:])
+	copy(q.earlier[min((to-q.Published)/Tick, ticksPerSecond-1):], moves[:])
+	q.Published = to
 }
 
 func distance(a, b rule.Tenths) rule.Tenths { return max(a, b) - min(a, b) }

@@ -22,6 +22,9 @@ type Step struct {
 	// Watermark is that of the inputs for which, with this step, every price that the node owned was right.
 	Watermark event.Millis
 	Published []Dated
+	// Draft is set by a holder, whose dates are only the earliest. Parse postpones them past the commit time, and clears Draft.
+	// So whoever has read a log up to some time has every publication that is dated by then.
+	Draft bool
 	// PolicyWatermark, unless it is zero, is a later one for the quotes that name Policy.
 	// Watermark is then held back by cells that still go by an earlier policy.
 	PolicyWatermark event.Millis
@@ -49,6 +52,14 @@ type Dated struct {
 // Claims reports whether the step is a claim.
 func (s *Step) Claims() bool { return s.Afresh || len(s.Claim) > 0 }
 
+// Date returns when the last of the step's publications comes into force, or zero if it has none.
+func (s *Step) Date() (latest event.Millis) {
+	for i := range s.Published {
+		latest = max(latest, s.Published[i].Published)
+	}
+	return latest
+}
+
 // Publication returns one of the step's quotes as it was given out.
 func (s *Step) Publication(q *Dated) Publication {
 	watermark := s.Watermark
@@ -60,7 +71,7 @@ func (s *Step) Publication(q *Dated) Publication {
 
 // Body returns the step as the log holds it. It is shortest if the quotes are in order of cell.
 func (s *Step) Body() []byte {
-	pb := &boardpb.Step{Node: s.Node, WatermarkMs: int64(s.Watermark), Afresh: s.Afresh, PolicyVersion: s.Policy, PolicyWatermarkMs: int64(s.PolicyWatermark),
+	pb := &boardpb.Step{Node: s.Node, WatermarkMs: int64(s.Watermark), Afresh: s.Afresh, DatedByCommit: s.Draft, PolicyVersion: s.Policy, PolicyWatermarkMs: int64(s.PolicyWatermark),
 		Published: packList(s.Published), Restated: packList(s.Restated), Carried: packList(s.Carried), Reaffirmed: packList(s.Reaffirmed)}
 	if len(s.Claim) > 0 {
 		pb.Claim = lease.EncodeZones(s.Claim)
@@ -90,8 +101,14 @@ func (s *Step) Parse(in *leasepb.Step) error {
 	if pb.Claim != nil {
 		s.Claim = lease.DecodeZones(pb.Claim)
 	}
+	publish := func(q *Dated) {
+		s.Published = append(s.Published, *q)
+		if pb.DatedByCommit {
+			s.Published[len(s.Published)-1].postpone(NextTick(s.Commit))
+		}
+	}
 	return errors.Join(
-		unpack(pb.Published, func(q *Dated) { s.Published = append(s.Published, *q) }),
+		unpack(pb.Published, publish),
 		unpack(pb.Restated, func(q *Dated) { s.Restated = append(s.Restated, *q) }),
 		unpack(pb.Carried, func(q *Dated) { s.Carried = append(s.Carried, *q) }),
 		unpack(pb.Reaffirmed, func(q *Dated) { s.Reaffirmed = append(s.Reaffirmed, *q) }))

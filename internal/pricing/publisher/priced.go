@@ -42,6 +42,8 @@ type holding struct {
 	draftedAt         time.Duration // when the one in flight was first made
 	confirmedAt       time.Duration // when the leader last said that one was committed
 
+	schedule schedule
+
 	checked  look // the last that found nothing to change, or whose step was committed
 	drafted  look // the first that was made into the step in flight
 	declared bool // it has proposed a feed.Complete since the rings last aged
@@ -69,14 +71,19 @@ func lookAt(b *books, windows event.Millis) look {
 	return l
 }
 
-// lastChecked returns the latest watermark at which a cell's price is known to have been right, and whether it has been priced in that term.
-func (r *priced) lastChecked(cell event.Cell, term uint64) (_ event.Millis, inTerm bool) {
-	if r.term == term && r.checked.Book != nil {
-		if from, _ := r.checked.of(cell); from.Book != nil {
-			return max(r.checkedAt, min(r.checked.windows, from.through)), true
+// lastChecked returns the latest watermark at which a cell's price is known to have been right, and whether it has been priced in this term.
+// next is the committed step that will replace the price, or nil.
+func (r *priced) lastChecked(cell event.Cell, next *upcoming) (_ event.Millis, inTerm bool) {
+	checked, at := &r.checked, r.checkedAt
+	if next != nil {
+		checked, at = &next.checked, next.checkAt
+	}
+	if checked.Book != nil {
+		if from, _ := checked.of(cell); from.Book != nil {
+			return max(at, min(checked.windows, from.through)), true
 		}
 	}
-	return r.checkedAt, false
+	return at, false
 }
 
 const unsettled rule.Tenths = 0
@@ -112,6 +119,9 @@ func (r *priced) Apply(step *leasepb.Step) {
 		return
 	}
 	r.noteOverride(parsed)
+	if parsed.Region == r.region && step.Term == r.term {
+		r.keepOutgoing(parsed)
+	}
 	r.Board.Apply(parsed)
 	r.history.Add(step, parsed)
 	if parsed.Region == r.region {

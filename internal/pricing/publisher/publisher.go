@@ -33,7 +33,8 @@ import (
 
 const (
 	// tickPhase puts a tick late in a send beat: that beat's acks are out, and the steps ride in the next one's entry.
-	tickPhase = event.Millis(timing.Beat * 7 / 10 / time.Millisecond)
+	// It leaves a step two more beats to be committed before its date.
+	tickPhase = board.Tick - event.Millis((2*timing.Beat+timing.Beat*3/10)/time.Millisecond)
 
 	// A range looks for quotes to forget once in forgetTicks, and forgets those that have been at par for longer than the history.
 	// It ages its rings as often.
@@ -145,8 +146,12 @@ func (p *Publisher) with(id event.Range, fn func(*priced, replica.Locked)) {
 	}
 }
 
+func (p *Publisher) untilTick() time.Duration {
+	return span(board.Tick - (p.env.Now()-tickPhase)%board.Tick)
+}
+
 func (p *Publisher) keepTicking() {
-	p.env.After(span(board.Tick-(p.env.Now()-tickPhase)%board.Tick), func() {
+	p.env.After(p.untilTick(), func() {
 		p.tick()
 		p.keepTicking()
 	})
@@ -208,11 +213,17 @@ func (p *Publisher) follow(id event.Range, r *priced, locked replica.Locked) lea
 	if tenure.Term != 0 {
 		r.heldAt = p.env.Uptime()
 	}
+	p.enter(id, r, locked, tenure)
+	return tenure
+}
+
+// enter begins a term if it is new, and brings its schedule up to the present.
+func (p *Publisher) enter(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure) {
 	if tenure.Term != r.term {
 		r.holding = holding{term: tenure.Term}
 		locked.Windows().Unwatch()
 	}
-	return tenure
+	r.schedule.advance(max(tenure.Date(p.env.Now(), p.env.Uptime()), p.read(id, locked), r.foreseen))
 }
 
 // draft is one shard's Proposal in the making.
@@ -222,10 +233,12 @@ type draft struct {
 
 	heard  rule.Heard // the caps that it obeys
 	surges []surge
+	date   event.Millis // the earliest that its publications can get
 }
 
 func (p *Publisher) propose(s event.Shard, d *draft) {
 	if len(d.surges) > 0 {
+		d.CapsUntilMs = min(d.CapsUntilMs, int64(d.date+longestPostponement-1))
 		p.vet(d, func() { p.send(s, d) })
 	} else if d.Proposal != nil {
 		p.send(s, d)

@@ -23,11 +23,12 @@ var (
 	errNotOwner   = refusal.New(refusal.NotOwner, "the other region prices this cell; ask there")
 	errCapUnheard = refusal.New(refusal.Elsewhere, "this node hasn't heard lately which caps are in force")
 	errStepUnread = refusal.New(refusal.Elsewhere, "this node has yet to read its latest prices from the log")
+	errNotInForce = refusal.New(refusal.Elsewhere, "the cell's latest publication comes into force in a moment")
 	errAbstains   = refusal.New(refusal.Unsound, "the region that owns this cell has lost events, and gives no price until its zones are moved or it is rebuilt; see 'twinsurge status'")
 )
 
 // Multiplier implements gateway.Prices. The lease is checked under the range's lock, so there was a
-// moment during the call at which this node owned the cell and the answer was its latest.
+// moment during the call at which this node owned the cell and the answer was in force.
 func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	id := cell.Range(p.Cluster.Ranges)
 	locked, served := p.State.Lock(id)
@@ -54,7 +55,17 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	if edition.Book == nil {
 		return board.Publication{}, errNoLease
 	}
-	out := board.Publication{Quote: r.Quote(cell), Receipt: r.Receipt(cell), Epoch: lease.EpochOf(zoneTerm, tenure.Term), Watermark: min(locked.Watermark(), edition.through)}
+	p.enter(id, r, locked, tenure)
+	q, next, known := r.inForce(cell)
+	if !known {
+		return board.Publication{}, errNotInForce
+	}
+	out := board.Publication{Quote: q.Quote, Receipt: q.Receipt, Epoch: lease.EpochOf(zoneTerm, tenure.Term), Watermark: min(locked.Watermark(), edition.through)}
+	// A step that the range has yet to read is dated after its commit, and an upcoming one after the present.
+	out.AsOf = max(out.Published, p.read(id, locked), r.foreseen)
+	if r.inFlight() && r.schedule.mayHaveMoved(cell) {
+		out.UnlessStep = r.proposed
+	}
 	c, ring := &window.Change{Cell: cell}, r.Rings.Of(cell)
 	c.Distinct, c.Slot = locked.Windows().Distinct(cell)
 	in := inputs(terms.Rule, locked.Windows(), c)
@@ -75,11 +86,11 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 		}
 		out.Heard = books.heard
 	}
-	switch checkedAt, inTerm := r.lastChecked(cell, tenure.Term); {
+	switch checkedAt, inTerm := r.lastChecked(cell, next); {
 	case out.Value == target && out.Published == 0:
 		out.Cap = heldBy
 	case out.Value == min(terms.Goal(out.Value, target), ceiling):
-	case out.Value <= ceiling && !p.worthAWait(r, checkedAt, out.Watermark, inTerm):
+	case out.Value <= ceiling && !p.worthAWait(r, checkedAt, out.Watermark, inTerm) && !p.worthItsDate(r, cell, checkedAt, next):
 		out.Watermark = min(out.Watermark, checkedAt)
 	default: // the holder's next step is a moment away, and spares the reader a partial answer, or one above a cap
 		return board.Publication{}, errNoLease
@@ -113,6 +124,17 @@ func (p *Publisher) worthAWait(r *priced, checked, windows event.Millis, inTerm 
 	// A step that just missed a tick would otherwise be given, ever older, for the whole of the next.
 	rested := p.env.Uptime() - r.confirmedAt
 	return (!inTerm || readersTurn <= rested && rested < span(board.Tick)) && windows-checked < timing.Overloaded
+}
+
+// worthItsDate reports whether a price that is nearly partial should give way to the committed step that replaces it.
+// That step must still be fresh after its date for long enough that a reader gets its turn.
+func (p *Publisher) worthItsDate(r *priced, cell event.Cell, checked event.Millis, next *upcoming) bool {
+	if next == nil {
+		return false
+	}
+	const fresh = timing.Partial - timing.Lagging
+	then, _ := r.lastChecked(cell, nil)
+	return r.schedule.present-checked >= fresh && span(next.date-then)+readersTurn < span(fresh) && r.Quote(cell).Published <= next.date
 }
 
 // Term returns the term under which this node holds a range's lease, or zero.

@@ -33,7 +33,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		return
 	}
 	s := &p.step
-	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.oldest().through), Published: s.Published[:0]}
+	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Draft: true, Watermark: min(locked.Watermark(), books.oldest().through), Published: s.Published[:0]}
 	if books.unready { // whether or not it knows of a cell that waits: a silent one has no ring yet
 		s.Watermark = min(s.Watermark, r.checkedAt)
 	}
@@ -73,10 +73,12 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		s.Policy, s.PolicyWatermark = books.Version, latest
 	}
 	if d.Proposal == nil {
-		*d = draft{Proposal: &leasepb.Proposal{ZonesSeen: tenure.Digest, StampMs: int64(tenure.Stamp), CapsUntilMs: int64(capsUntil)}, leader: tenure.Leader, heard: books.heard}
+		*d = draft{Proposal: &leasepb.Proposal{ZonesSeen: tenure.Digest, StampMs: int64(tenure.Stamp), CapsUntilMs: int64(capsUntil)}, leader: tenure.Leader, heard: books.heard,
+			date: board.NextTick(r.schedule.present)}
 	}
 	d.noteSurges(s.Published)
 	d.noteSurges(s.Reaffirmed)
+	r.schedule.noteDraft(s.Published, !r.inFlight())
 	if r.inFlight() {
 		d.leader = ""
 	} else {
@@ -143,9 +145,9 @@ func (r *priced) settle(slot window.Slot, own rule.Tenths) {
 
 // move fills in the publications of the cells that are off their targets, and the notices.
 func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure, books *books, declaring bool) {
-	now, announcing := tenure.Date(p.env.Now(), p.env.Uptime()), r.announcing()
-	// The feed may be seconds behind that date. The present can't come back, so a clock alone must not move it.
-	windows.Advance(min(now, tenure.LogTime(p.env.Uptime())).Second(), 0)
+	now, announcing := board.NextTick(r.schedule.present), r.announcing()
+	// The feed may be seconds behind that date. The windows can't come back, so a clock alone must not move them.
+	windows.Advance(min(r.schedule.present, tenure.LogTime(p.env.Uptime())).Second(), 0)
 	r.changes(windows, func(changes []window.Change) {
 		aims := p.aim(r, windows, changes, tenure)
 		cell := func(i int) event.Cell { return aims[i].Cell }

@@ -99,6 +99,10 @@ func (p *Publisher) capsUntil(b *books, id event.Range) (until event.Millis, fre
 	return 0, false
 }
 
+// longestPostponement keeps a surge's date within a second of its draft, which obeyed every cap acknowledged by then.
+// So a streamed surge that is dated in the last second obeys every cap that is timing.Fresh old, as the client libraries assume.
+const longestPostponement = 3 * board.Tick
+
 // surge is a price in a draft that a cap might lower.
 type surge struct {
 	cell  event.Cell
@@ -116,14 +120,14 @@ func (d *draft) noteSurges(quotes []board.Dated) {
 // vet calls send if a draft obeys every cap that has been acknowledged by now. One that is not sent is like one that is lost.
 // Any change of the caps could stop it, and a run of them every step, so it waits to see whether the change concerns it.
 //
-// A draft is not sent after the tick that it is dated by. An answer that comes later does for the next tick's,
+// A draft is not sent once the next tick is near. An answer that comes later does for the next tick's,
 // or a slow log would stop every surge.
 func (p *Publisher) vet(d *draft, send func()) {
 	if p.inquiry.late.KnownTo(d.heard.Closed, d.heard.Digest) {
 		send()
 		return
 	}
-	deadline := p.env.Uptime() + span(board.Tick-p.env.Now()%board.Tick) - timing.Beat
+	deadline := p.env.Uptime() + p.untilTick() - timing.Beat
 	var judge func(*lease.Confirmed)
 	judge = func(caps *lease.Confirmed) {
 		if p.env.Uptime() >= deadline {

@@ -58,7 +58,8 @@ func appendMultiplierJSON(b []byte, m *apiv1.Multiplier) []byte {
 	if m.ReaffirmedMs != nil {
 		b = append(strconv.AppendInt(append(b, `,"reaffirmed_ms":"`...), *m.ReaffirmedMs, 10), '"')
 	}
-	return append(b, '}')
+	b = strconv.AppendInt(append(b, `,"as_of_ms":"`...), m.AsOfMs, 10)
+	return append(b, `"}`...)
 }
 
 // appendInputsJSON takes names that need no escapes, and finite numbers.

@@ -50,6 +50,7 @@ const (
 	HistoryLacks     Rule = "history_lacks"
 	HistoryDiverged  Rule = "history_diverged"
 	HistoryAt        Rule = "history_at"
+	AsOf             Rule = "as_of"
 	AcrossCut        Rule = "across_cut"
 	Paused           Rule = "paused"
 	Stale            Rule = "stale"
@@ -93,6 +94,8 @@ type Verdict struct {
 	HistoryChecked int64 `json:"history_checked"`
 	// PastChecked counts the answers for a past time that had only one right answer.
 	PastChecked int64 `json:"past_checked"`
+	// InForceChecked counts the publications whose reads were held to those histories.
+	InForceChecked int64 `json:"in_force_checked"`
 	// LongestPauseMS is the longest that a request was held up, by mode.
 	LongestPauseMS map[record.Mode]int64 `json:"longest_pause_ms"`
 	// OldestPriceMS is the greatest age of a multiplier's watermark in a read, in the modes that owe a fresh one.

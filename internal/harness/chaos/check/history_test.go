@@ -75,7 +75,7 @@ func (s *story) readPrice(region int, ms int64, epoch, version uint64, tenths, p
 	return s.call(region, ms, ms+10, record.Call{Price: &record.Price{Cells: []string{park}, Answers: []record.Multiplier{{
 		Cell: park, Multiplier: float64(tenths) / 10, Previous: float64(tenths-5) / 10, Demand: 120,
 		Epoch: epoch, Version: version, OwnerRegion: "east", OwnerNode: []string{"east-1", "east-2"}[epoch%2],
-		PublishedMS: t0 + publishedMS, WatermarkMS: t0 + ms - 200,
+		PublishedMS: t0 + publishedMS, AsOfMS: t0 + max(publishedMS, ms), WatermarkMS: t0 + ms - 200,
 	}}}})
 }
 

@@ -41,6 +41,7 @@ type sighting struct {
 	at record.Time
 	// Of the reads that gave it, if any did.
 	firstAnswered, lastAsked *priceRead
+	lastAsOfMS               int64
 }
 
 type priceHistory struct {
@@ -68,6 +69,10 @@ func (c *Checker) checkPrices(call *record.Call) {
 			continue
 		}
 		sighted.note(&priceRead{call.Start, call.End, got})
+		sighted.lastAsOfMS = max(sighted.lastAsOfMS, got.AsOfMS)
+		if got.AsOfMS < max(got.PublishedMS, 1) {
+			c.blame(call, AsOf, "%+v is as of a time before it came into force", got)
+		}
 		c.noteAge(call, got)
 		c.checkReach(call, got)
 		c.checkStillRight(call, got)

@@ -41,12 +41,16 @@ func (c *Checker) checkHistory(call *record.Call) {
 		if listed.FromMS <= s.PublishedMS && s.PublishedMS <= listed.ToMS && !kept[identify(s.Multiplier)] && !c.mayBeLost(s) {
 			c.blame(call, HistoryLacks, "%+v, which was given out at %v, is not among the cell's %d publications", s.Multiplier, s.at, len(listed.Publications))
 		}
+		c.checkInForce(call, s)
 	}
 }
 
 // checkPast wants the last publication that the history lists by the time in question. In a fault, that may be one which a takeover overruled.
 func (c *Checker) checkPast(call *record.Call) {
 	past, histories := call.Past, c.histories[call.Past.Cell]
+	if past.Read != nil {
+		c.checkAsOf(call)
+	}
 	if !call.OK() || past.Answer.Partial || len(histories) == 0 {
 		return
 	}

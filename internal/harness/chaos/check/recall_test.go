@@ -61,3 +61,43 @@ func TestAPastMultiplierMustBeTheOneInForce(t *testing.T) {
 		s.expect(t, breaks)
 	}
 }
+
+func TestAReadMustHaveBeenInForce(t *testing.T) {
+	wrongClocks := record.Conditions{Mode: record.Faulty, ClockOff: true}
+	for name, c := range map[string]struct {
+		breaks Rule
+		doctor func(s *story, past *record.Past)
+	}{
+		"all is well": {kept, func(*story, *record.Past) {}},
+		"as of its successor's date, by wrong clocks": {AsOf, func(s *story, _ *record.Past) {
+			s.under(wrongClocks)
+			priceOf(s.price1).AsOfMS = priceOf(s.price2).PublishedMS
+		}},
+		"as of a time before its date": {AsOf, func(s *story, _ *record.Past) { priceOf(s.price1).AsOfMS = priceOf(s.price1).PublishedMS - 1 }},
+		"at_ms gives another, by wrong clocks": {AsOf, func(s *story, past *record.Past) {
+			s.under(wrongClocks)
+			past.Answer = *priceOf(s.price2)
+		}},
+		"read before its date": {HistoryAt, func(s *story, _ *record.Past) {
+			s.price2.End = record.FromMS(priceOf(s.price2).PublishedMS - 20)
+			s.price2.Start = s.price2.End
+		}},
+		"read after its successor's date": {HistoryAt, func(s *story, _ *record.Past) {
+			late := priceOf(s.price2).PublishedMS - t0 + 20
+			again := *priceOf(s.price1)
+			s.call(east, late, late+10, record.Call{Price: &record.Price{Cells: []string{park}, Answers: []record.Multiplier{again}}})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory()
+			listed := []record.Multiplier{*priceOf(s.price1), *priceOf(s.price2), *priceOf(s.handedOver), *priceOf(s.settled)}
+			for region := range record.Regions {
+				s.call(region, 21_000, 21_010, record.Call{History: &record.History{Cell: park, FromMS: t0, ToMS: t0 + 20_000, Publications: listed}})
+			}
+			past := &record.Past{Cell: park, AtMS: listed[0].AsOfMS, Answer: listed[0], Read: &record.Fare{Multiplier: listed[0], At: s.price1.End}}
+			s.call(east, 21_020, 21_030, record.Call{Past: past})
+			c.doctor(s, past)
+			s.expect(t, c.breaks)
+		})
+	}
+}

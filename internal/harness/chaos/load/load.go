@@ -55,6 +55,7 @@ type Load struct {
 	city    city
 	sources sources
 	past    past
+	fares   fares
 
 	sends, reads, rereads slots
 	work                  sync.WaitGroup
@@ -68,7 +69,7 @@ func New(config Config) *Load {
 	random := rand.New(rand.NewPCG(config.Seed, 1))
 	return &Load{
 		Config: config, caller: newCaller(config.Recorder),
-		city: newCity(random, config.Products), sources: newSources(random),
+		city: newCity(random, config.Products), sources: newSources(random), fares: fares{byCell: map[string]*sample{}},
 		sends: make(slots, maxSends), reads: make(slots, maxReads), rereads: make(slots, maxRereads),
 	}
 }
@@ -236,15 +237,20 @@ func (l *Load) readHistories(ctx context.Context, end int64) {
 	_ = readers.Wait()
 }
 
-// readPast asks what was in force at, or soon after, some of a history's publications.
+// readPast asks what was in force at, or soon after, some of a history's publications, and at the as_of_ms of some reads.
 func (l *Load) readPast(ctx context.Context, random *rand.Rand, region int, h *record.History) {
 	const samples = 4
-	for range min(samples, len(h.Publications)) {
-		published := h.Publications[random.IntN(len(h.Publications))].PublishedMS
-		if at := published + random.Int64N(8)*125; h.FromMS <= at && at <= h.ToMS {
-			past := &record.Past{Cell: h.Cell, AtMS: at}
+	ask := func(at int64, read *record.Fare) {
+		if h.FromMS <= at && at <= h.ToMS {
+			past := &record.Past{Cell: h.Cell, AtMS: at, Read: read}
 			l.call(ctx, l.pickNode(random, region), &record.Call{Past: past}, pathOf(h.Cell, "/multiplier", url.Values{"at_ms": {fmt.Sprint(at)}}), nil, &past.Answer)
 		}
+	}
+	for range min(samples, len(h.Publications)) {
+		ask(h.Publications[random.IntN(len(h.Publications))].PublishedMS+random.Int64N(8)*125, nil)
+	}
+	for _, read := range l.fares.of(h.Cell) {
+		ask(read.AsOfMS, &read)
 	}
 }
 

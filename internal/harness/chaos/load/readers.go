@@ -21,7 +21,7 @@ func (l *Load) startReads(ctx context.Context, random *rand.Rand) {
 		}
 	}
 	prices := func(names []string) question {
-		return func(node Node, since record.Time) *record.Call { return l.price(ctx, node, since, names) }
+		return func(node Node, since record.Time) *record.Call { return l.fares.note(l.price(ctx, node, since, names)) }
 	}
 	ask := func(q question) { l.start(l.reads, random, func(own *rand.Rand) { l.ask(ctx, own, q) }) }
 

@@ -94,6 +94,7 @@ type Multiplier struct {
 	OwnerRegion string  `json:"owner_region"`
 	OwnerNode   string  `json:"owner_node"`
 	PublishedMS int64   `json:"published_ms,string"`
+	AsOfMS      int64   `json:"as_of_ms,string"`
 	WatermarkMS int64   `json:"watermark_ms,string"`
 	Partial     bool    `json:"partial"`
 

@@ -171,6 +171,14 @@ type Past struct {
 	Cell   string     `json:"cell"`
 	AtMS   int64      `json:"at_ms"`
 	Answer Multiplier `json:"answer,omitzero"`
+	// Read is set if AtMS is its as_of_ms.
+	Read *Fare `json:"read,omitempty"`
+}
+
+// A Fare is a multiplier that a read returned at some time.
+type Fare struct {
+	Multiplier `json:"answer"`
+	At         Time `json:"at"`
 }
 
 // A File holds a record as JSON lines, compressed with zstd.

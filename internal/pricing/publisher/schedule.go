@@ -1,0 +1,108 @@
+package publisher
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+)
+
+// schedule tells a range's holder which publication of a cell is in force. A step is committed before its date,
+// so for a moment the Board is ahead of what reads must give. journal/dates-after-commits.md has the reasons.
+//
+// Invariants: present never goes back, so no read follows a later publication with an earlier one. Only the steps
+// of the holder's own term are kept, since a predecessor with a faster clock may already have given its last one out.
+type schedule struct {
+	present event.Millis
+
+	// moving has, in order, the cells in any draft of the step in flight. No such draft is dated before movingFrom.
+	moving     []event.Cell
+	movingFrom event.Millis
+
+	upcoming []upcoming // the oldest first
+}
+
+// upcoming is what a committed step replaces once its date has come.
+type upcoming struct {
+	date     event.Millis  // the latest in the step
+	outgoing []board.Dated // in order of cell
+	checked  look          // the holder's last before the step
+	checkAt  event.Millis  // likewise: see priced.checkedAt
+}
+
+// advance moves the present on, and forgets what is no longer in force.
+func (s *schedule) advance(to event.Millis) {
+	s.present = max(s.present, to)
+	s.upcoming = slices.DeleteFunc(s.upcoming, func(u upcoming) bool { return u.date <= s.present })
+}
+
+// noteDraft records a draft's cells. The log may accept any draft of a step, so a later one adds to the first.
+func (s *schedule) noteDraft(published []board.Dated, first bool) {
+	if first {
+		s.moving = s.moving[:0]
+		s.movingFrom = board.NextTick(s.present)
+	}
+	for i := range published {
+		s.moving = append(s.moving, published[i].Cell)
+	}
+	if !first {
+		slices.Sort(s.moving)
+		s.moving = slices.Compact(s.moving)
+	}
+}
+
+// mayHaveMoved reports whether the step in flight would be in force for a cell by now, if the log has accepted it.
+func (s *schedule) mayHaveMoved(cell event.Cell) bool {
+	_, moving := slices.BinarySearch(s.moving, cell)
+	return moving && s.movingFrom <= s.present
+}
+
+// awaits reports whether a publication has yet to come into force. One that a wrong clock has dated far ahead is not waited for.
+func (s *schedule) awaits(q *board.Quote) bool {
+	return s.present < q.Published && q.Published <= s.present+board.LongestLead
+}
+
+// before returns the publication that q replaces, and its step, or nil if it is no longer known.
+func (s *schedule) before(q *board.Quote) (*board.Dated, *upcoming) {
+	for i := range s.upcoming {
+		step := &s.upcoming[i]
+		at, found := slices.BinarySearchFunc(step.outgoing, q.Cell, func(d board.Dated, cell event.Cell) int { return cmp.Compare(d.Cell, cell) })
+		if found && step.outgoing[at].Version+1 == q.Version {
+			return &step.outgoing[at], step
+		}
+	}
+	return nil, nil
+}
+
+// keepOutgoing saves what one of the holder's own steps is about to replace on the Board.
+// What a claim replaces may never have been in force under the claim's epoch, so readers wait for the claim's date.
+func (r *priced) keepOutgoing(s *board.Step) {
+	r.schedule.advance(s.Commit)
+	if s.Claims() || len(s.Published) == 0 {
+		return
+	}
+	step := upcoming{outgoing: make([]board.Dated, 0, len(s.Published)), checked: r.checked, checkAt: r.checkedAt}
+	r.Prefetch(len(s.Published), func(i int) event.Cell { return s.Published[i].Cell })
+	for i := range s.Published {
+		if q := &s.Published[i].Quote; r.schedule.awaits(q) {
+			step.date = max(step.date, q.Published)
+			step.outgoing = append(step.outgoing, board.Dated{Quote: r.Quote(q.Cell), Receipt: r.Receipt(q.Cell)})
+		}
+	}
+	r.schedule.upcoming = append(r.schedule.upcoming, step)
+}
+
+// inForce returns a cell's publication at the present, and the committed step that will replace it, if any.
+// known is false while only a publication that has yet to come into force is at hand.
+func (r *priced) inForce(cell event.Cell) (q board.Dated, next *upcoming, known bool) {
+	q = board.Dated{Quote: r.Quote(cell), Receipt: r.Receipt(cell)}
+	for r.schedule.awaits(&q.Quote) {
+		var earlier *board.Dated
+		if earlier, next = r.schedule.before(&q.Quote); earlier == nil {
+			return q, nil, false
+		}
+		q = *earlier
+	}
+	return q, next, true
+}
