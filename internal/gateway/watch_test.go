@@ -28,6 +28,7 @@ import (
 
 func publication(cell event.Cell, epoch lease.Epoch, version uint64, value rule.Tenths) (p board.Publication) {
 	p.Epoch, p.Watermark, p.Published = epoch, testNow-100, testNow-500
+	p.AsOf = testNow - 50
 	p.Cell, p.Value, p.Previous, p.Demand, p.Supply, p.Version = cell, value, 12, 54, 30, version
 	return p
 }

@@ -61,6 +61,7 @@ type Publisher struct {
 	view   *plan.View
 	round  time.Duration // of the feed
 
+	behind   atomic.Int64 // how far this node's clock trails the foremost log's, in milliseconds
 	ticks    int
 	tickedAt time.Duration
 	// stalledAt is when the node started, or was last found to have missed ticks.
@@ -146,13 +147,23 @@ func (p *Publisher) with(id event.Range, fn func(*priced, replica.Locked)) {
 	}
 }
 
+// now returns the time that ticks and dates go by. The logs would postpone every step of a holder whose clock trailed theirs.
+func (p *Publisher) now() event.Millis { return p.env.Now() + event.Millis(p.behind.Load()) }
+
+// keepUpWithLogs makes up for a slow clock, within timing.Skew. It goes by whole beats, so that ticks keep their place in the beat.
+func (p *Publisher) keepUpWithLogs() {
+	behind := span(p.Leases.Reached() - p.env.Now()).Round(timing.Beat)
+	p.behind.Store(min(max(behind, 0), timing.Skew).Milliseconds())
+}
+
 func (p *Publisher) untilTick() time.Duration {
-	return span(board.Tick - (p.env.Now()-tickPhase)%board.Tick)
+	return span(board.Tick - (p.now()-tickPhase)%board.Tick)
 }
 
 func (p *Publisher) keepTicking() {
 	p.env.After(p.untilTick(), func() {
 		p.tick()
+		p.keepUpWithLogs()
 		p.keepTicking()
 	})
 }
@@ -223,7 +234,7 @@ func (p *Publisher) enter(id event.Range, r *priced, locked replica.Locked, tenu
 		r.holding = holding{term: tenure.Term}
 		locked.Windows().Unwatch()
 	}
-	r.schedule.advance(max(tenure.Date(p.env.Now(), p.env.Uptime()), p.read(id, locked), r.foreseen))
+	r.schedule.advance(max(tenure.Date(p.now(), p.env.Uptime()), p.read(id, locked), r.foreseen))
 }
 
 // draft is one shard's Proposal in the making.
