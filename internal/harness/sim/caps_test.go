@@ -244,7 +244,7 @@ func TestAHolderThatWasPausedWithItsLogPublishesNothingAboveACap(t *testing.T) {
 func TestAStepThatAPauseOvertookIsNotPublishedAboveACap(t *testing.T) {
 	showBug(t, "PROM-12", "after the cap was due", twoLogsThatPause, crowdedBesideTheCaps(func(r *run, east *region, cell event.Cell) {
 		r.pass(2 * time.Second)
-		for r.Now()%board.Tick != 30 { // just before the holder's tick
+		for r.Now()%board.Tick != 130 { // just before the holder's tick
 			r.pass(ms)
 		}
 		east.leaderOf(1).Stall(actor.Log, 50*ms) // so that the step is waiting there

@@ -127,14 +127,14 @@ func (p *Publisher) worthAWait(r *priced, checked, windows event.Millis, inTerm 
 }
 
 // worthItsDate reports whether a price that is nearly partial should give way to the committed step that replaces it.
-// That step must still be fresh after its date for long enough that a reader gets its turn.
+// That step must still be fresh after its date for long enough that a reader gets its turn. As in worthAWait, the end of a cut is no reason to wait.
 func (p *Publisher) worthItsDate(r *priced, cell event.Cell, checked event.Millis, next *upcoming) bool {
 	if next == nil {
 		return false
 	}
 	const fresh = timing.Partial - timing.Lagging
 	then, _ := r.lastChecked(cell, nil)
-	return r.schedule.present-checked >= fresh && span(next.date-then)+readersTurn < span(fresh) && r.Quote(cell).Published <= next.date
+	return r.schedule.present-checked >= fresh && span(next.date-then)+readersTurn < span(fresh) && then-checked < timing.Overloaded
 }
 
 // Term returns the term under which this node holds a range's lease, or zero.

@@ -1,0 +1,40 @@
+# Dates after commits
+
+## The problem
+
+On a healthy cluster, the history contradicted 39 of 100 reads of a climbing price. A holder drafted a step 35 ms after a tick, and dated it at that tick. Reads gave the price before until the step was committed, 50 to 150 ms after its date.
+A fare could be proved only by its `published_ms`, which for a resting price has left the history.
+
+## The options
+
+| | | |
+|---|---|---|
+| 1 | Round the date up. Give the price before until then, and from then on wait for the step | A trial took contradictions from 298 of 646 to none of 631. But a holder can't tell a slow step from a lost or refused one, so a moving cell would give no price for as long as its proposals are lost, or the log's time is in doubt |
+| 2 | The log refuses a step whose date has passed | Not built. A log that takes over 115 ms to hear of a draft would never move a price |
+| 3 | The date is the commit time itself | Not built. Nothing waits for a date, but commits jitter, so four a second need dates ahead all the same, and every stored row and segment counts in ticks |
+| 4 | Give the new price, and hold the answer until its date | Not built. A third of the reads of a moving cell would wait up to 100 ms |
+| 5 | **Round the date up, and let the commit postpone it** | Chosen. 0 of 100 |
+
+## How it works
+
+A draft has the earliest dates. `board.Step.Parse` raises them to the first tick after the step's commit time, so every replica, stream and history agrees, and the log still knows nothing of a step's body.
+Whoever has read a log up to a time then has every publication that is dated by it. That time is a read's `as_of_ms`, and needs no clock and no lease.
+A zone's new region waits until its own commit time has passed the handover's, or a slow clock there could date a step before the last read at the old one.
+
+- **Before the date**, the holder gives the publication that the step replaces (`publisher/schedule.go`). A successor waits for the date instead, as its predecessor's clock may have been faster. So does the holder after a claim.
+- **After the date of a draft that has not come back**, the holder gives the old price on condition. The leader confirms every read anyway, and now says how many steps it has accepted. If this one is not among them, it will be dated after the read.
+- **Streams** hold a step until its date, or a library would see a version that reads have yet to give.
+- **Caps** are as before: a read above a cap is refused until the drop is in force.
+- **The limit on steps** holds, since postponing only moves a publication away from those before it, and the next is drafted from the committed one.
+
+Steps are now drafted 115 ms before their date, which leaves two beats for the commit. A price comes into force that long after its draft, where it took the commit's own 20 to 120 ms.
+
+## Wrong guesses
+
+- That a holder could tick by its own clock. One that was 200 ms behind the log's leader had every step postponed, and a moving price's watermark reached 1,010 ms. Ticks now follow the foremost log, within `timing.Skew`.
+- That `as_of_ms` could be how far the feed has come. A holder gets its own steps from the leader sooner, so after a takeover that time was before the claim which the read rested on.
+- That right clocks make a right commit time. A leader that has stalled finds old readings of its voters' clocks, and in seed 57 committed a step 490 ms in the past. See [JUDGE-1](bugs/JUDGE-1-dated-ahead-by-a-wrong-clock.md).
+
+## Not done
+
+The history is now whole up to its watermark, so `at_ms` need not wait `lease.CommitWithin`. It still does, because a backlog from an earlier release has steps that are dated before their commits.
