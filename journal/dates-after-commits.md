@@ -17,7 +17,7 @@ A fare could be proved only by its `published_ms`, which for a resting price has
 
 ## How it works
 
-A draft has the earliest dates. `board.Step.Parse` raises them to the first tick after the step's commit time, so every replica, stream and history agrees, and the log still knows nothing of a step's body.
+A draft has the earliest dates. The leader appends its commit time to the body, and `board.Step.Parse` raises the dates to the first tick after that, so every replica, stream and history agrees.
 Whoever has read a log up to a time then has every publication that is dated by it. That time is a read's `as_of_ms`, and needs no clock and no lease.
 A zone's new region waits until its own commit time has passed the handover's, or a slow clock there could date a step before the last read at the old one.
 
@@ -32,6 +32,7 @@ Steps are now drafted 115 ms before their date, which leaves two beats for the c
 ## Wrong guesses
 
 - That a holder could tick by its own clock. One that was 200 ms behind the log's leader had every step postponed, and a moving price's watermark reached 1,010 ms. Ticks now follow the foremost log, within `timing.Skew`.
+- That a flag in the body would do, with the time taken from the step's head. A step that a recovery logs again gets a new commit time there, and its publications changed their dates.
 - That `as_of_ms` could be how far the feed has come. A holder gets its own steps from the leader sooner, so after a takeover that time was before the claim which the read rested on.
 - That right clocks make a right commit time. A leader that has stalled finds old readings of its voters' clocks, and in seed 57 committed a step 490 ms in the past. See [JUDGE-1](bugs/JUDGE-1-dated-ahead-by-a-wrong-clock.md).
 

@@ -117,8 +117,8 @@ func TestAStreamGivesNoPublicationBeforeItsDate(t *testing.T) {
 		defer hub.Leave(s)
 		q := board.Dated{ZoneTerm: 1}
 		q.Cell, q.Published = 0x892a100d2c3ffff, 1000
-		step := board.Step{Draft: true, Published: []board.Dated{q}}
-		logs <- &relaypb.TailResponse{Head: 1010, Through: 1010, Steps: []*leasepb.Step{{CommitMs: 1010, Body: step.Body()}}}
+		step := board.Step{Published: []board.Dated{q}}
+		logs <- &relaypb.TailResponse{Head: 1010, Through: 1010, Steps: []*leasepb.Step{{CommitMs: 1010, Body: board.DateAfter(step.Body(), 1010)}}}
 		close(logs) // the log falls silent
 		time.Sleep(239 * time.Millisecond)
 		if got, _ := hub.Take(s); len(got) != 0 {

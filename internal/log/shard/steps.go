@@ -64,7 +64,7 @@ func (f *fence) acceptSteps(p *proposal, paused bool) {
 		for _, s := range o.Steps {
 			if f.leases.Accepts(s, o.ZonesSeen) && f.leases.Timely(o.Proposal, event.Millis(p.Closed)) {
 				f.leases.Advance(s)
-				p.Steps = append(p.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body, Notices: s.Notices,
+				p.Steps = append(p.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: f.dated(s.Body, event.Millis(p.Closed)), Notices: s.Notices,
 					Region: uint32(f.ledger.region), CommitMs: p.Closed})
 			}
 		}
@@ -72,6 +72,13 @@ func (f *fence) acceptSteps(p *proposal, paused bool) {
 			p.after = append(p.after, func() { f.confirm(o.from, accepted) })
 		}
 	}
+}
+
+func (f *fence) dated(body []byte, commit event.Millis) []byte {
+	if f.DateAfter == nil {
+		return body
+	}
+	return f.DateAfter(body, commit)
 }
 
 // timeInDoubt reports whether a commit time may be seconds behind: the log has yet to believe a leap, or the twin holds

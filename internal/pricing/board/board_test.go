@@ -265,7 +265,11 @@ func TestNoSecondHoldsMoreThanAStepThoughTheLogPostponesSome(t *testing.T) {
 			continue
 		}
 		now += event.Millis(random.IntN(2) * random.IntN(900))
-		if q = logged(t, &Step{Draft: true, Commit: now, Published: []Dated{{Quote: next}}}).Published[0].Quote; q.Published <= now {
+		step := Step{Published: []Dated{{Quote: next}}}
+		if err := step.Parse(&leasepb.Step{Body: DateAfter(step.Body(), now)}); err != nil {
+			t.Fatal(err)
+		}
+		if q = step.Published[0].Quote; q.Published <= now {
 			t.Fatalf("%+v was committed at %d", q, now)
 		}
 		published = append(slices.DeleteFunc(published, func(old Quote) bool { return q.Published-old.Published >= second }), q)

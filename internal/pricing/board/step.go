@@ -2,6 +2,7 @@ package board
 
 import (
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,9 +23,6 @@ type Step struct {
 	// Watermark is that of the inputs for which, with this step, every price that the node owned was right.
 	Watermark event.Millis
 	Published []Dated
-	// Draft is set by a holder, whose dates are only the earliest. Parse postpones them past the commit time, and clears Draft.
-	// So whoever has read a log up to some time has every publication that is dated by then.
-	Draft bool
 	// PolicyWatermark, unless it is zero, is a later one for the quotes that name Policy.
 	// Watermark is then held back by cells that still go by an earlier policy.
 	PolicyWatermark event.Millis
@@ -71,12 +69,22 @@ func (s *Step) Publication(q *Dated) Publication {
 
 // Body returns the step as the log holds it. It is shortest if the quotes are in order of cell.
 func (s *Step) Body() []byte {
-	pb := &boardpb.Step{Node: s.Node, WatermarkMs: int64(s.Watermark), Afresh: s.Afresh, DatedByCommit: s.Draft, PolicyVersion: s.Policy, PolicyWatermarkMs: int64(s.PolicyWatermark),
+	pb := &boardpb.Step{Node: s.Node, WatermarkMs: int64(s.Watermark), Afresh: s.Afresh, PolicyVersion: s.Policy, PolicyWatermarkMs: int64(s.PolicyWatermark),
 		Published: packList(s.Published), Restated: packList(s.Restated), Carried: packList(s.Carried), Reaffirmed: packList(s.Reaffirmed)}
 	if len(s.Claim) > 0 {
 		pb.Claim = lease.EncodeZones(s.Claim)
 	}
-	body, err := proto.Marshal(pb)
+	return appendTo(nil, pb)
+}
+
+// DateAfter returns a step's body with its publications postponed past the time at which the log accepts it.
+// So whoever has read a log up to some time has every publication that is dated by then.
+func DateAfter(body []byte, commit event.Millis) []byte {
+	return appendTo(slices.Clip(body), &boardpb.Step{DatedAfterMs: int64(commit)})
+}
+
+func appendTo(body []byte, pb *boardpb.Step) []byte {
+	body, err := proto.MarshalOptions{}.MarshalAppend(body, pb)
 	if err != nil {
 		panic(err)
 	}
@@ -103,8 +111,8 @@ func (s *Step) Parse(in *leasepb.Step) error {
 	}
 	publish := func(q *Dated) {
 		s.Published = append(s.Published, *q)
-		if pb.DatedByCommit {
-			s.Published[len(s.Published)-1].postpone(NextTick(s.Commit))
+		if pb.DatedAfterMs != 0 {
+			s.Published[len(s.Published)-1].postpone(NextTick(event.Millis(pb.DatedAfterMs)))
 		}
 	}
 	return errors.Join(

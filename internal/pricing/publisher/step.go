@@ -33,7 +33,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		return
 	}
 	s := &p.step
-	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Draft: true, Watermark: min(locked.Watermark(), books.oldest().through), Published: s.Published[:0]}
+	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.oldest().through), Published: s.Published[:0]}
 	if books.unready { // whether or not it knows of a cell that waits: a silent one has no ring yet
 		s.Watermark = min(s.Watermark, r.checkedAt)
 	}

@@ -43,8 +43,9 @@ type Step struct {
 	PolicyWatermarkMs int64  `protobuf:"varint,9,opt,name=policy_watermark_ms,json=policyWatermarkMs,proto3" json:"policy_watermark_ms,omitempty"`
 	// From cluster version 3: see board.Step.Reaffirmed.
 	Reaffirmed []*Quotes `protobuf:"bytes,10,rep,name=reaffirmed,proto3" json:"reaffirmed,omitempty"`
-	// The dates in published are only the earliest: each is raised to the first tick after the step's commit time.
-	DatedByCommit bool `protobuf:"varint,11,opt,name=dated_by_commit,json=datedByCommit,proto3" json:"dated_by_commit,omitempty"`
+	// The commit time, which the leader that accepts the step appends. The dates in published are
+	// only the earliest: each is raised to the first tick after this.
+	DatedAfterMs  int64 `protobuf:"varint,11,opt,name=dated_after_ms,json=datedAfterMs,proto3" json:"dated_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,11 +150,11 @@ func (x *Step) GetReaffirmed() []*Quotes {
 	return nil
 }
 
-func (x *Step) GetDatedByCommit() bool {
+func (x *Step) GetDatedAfterMs() int64 {
 	if x != nil {
-		return x.DatedByCommit
+		return x.DatedAfterMs
 	}
-	return false
+	return 0
 }
 
 // Quotes that have these fields in common.
@@ -492,7 +493,7 @@ var File_twinsurge_board_board_proto protoreflect.FileDescriptor
 
 const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\xda\x03\n" +
+	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\xd8\x03\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fwatermark_ms\x18\x02 \x01(\x03R\vwatermarkMs\x125\n" +
@@ -506,8 +507,8 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\n" +
 	"reaffirmed\x18\n" +
 	" \x03(\v2\x17.twinsurge.board.QuotesR\n" +
-	"reaffirmed\x12&\n" +
-	"\x0fdated_by_commit\x18\v \x01(\bR\rdatedByCommit\"\xf1\x01\n" +
+	"reaffirmed\x12$\n" +
+	"\x0edated_after_ms\x18\v \x01(\x03R\fdatedAfterMs\"\xf1\x01\n" +
 	"\x06Quotes\x12\x1b\n" +
 	"\tzone_term\x18\x01 \x01(\rR\bzoneTerm\x12%\n" +
 	"\x0epolicy_version\x18\x02 \x01(\x04R\rpolicyVersion\x12\x10\n" +
