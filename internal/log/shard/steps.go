@@ -18,7 +18,7 @@ const maxStepBytesPerEntry = 4 << 20
 
 // fence lets into the log only the prices of a range's present holder.
 //
-// Steps ride in entries that were being written anyway, and no throttle holds them
+// Steps mostly ride in entries that were being written anyway, and no throttle holds them
 // back: under overload prices matter most, and a range has only one step in flight.
 type fence struct {
 	*Shard
@@ -50,6 +50,11 @@ func (f *fence) offer(from actor.Addr, msg *leasepb.Proposal) {
 	} else {
 		f.offers = append(f.offers, offer{from, msg})
 	}
+}
+
+// overdue reports whether steps need an entry of their own to be in time for their date, as no sender has caused one in this beat.
+func (f *fence) overdue(quiet time.Duration) bool {
+	return len(f.offers) > 0 && quiet > timing.Beat*3/4
 }
 
 // acceptSteps moves the waiting steps that pass the fence into an entry. Nobody is told of one that doesn't.

@@ -74,14 +74,14 @@ func (p *Publication) ConfirmedBy(c *lease.Confirmed) bool {
 	return c.Covers(p.Cell, p.Epoch) && c.Within(p.CapsUntil) && (p.UnlessStep == 0 || c.Steps(p.Cell) < p.UnlessStep)
 }
 
-// Toward returns the publication that follows q at about now, on the way to
+// Toward returns the publication that follows q at the tick after now, on the way to
 // the target, unless the price is there or may not move yet. The caller fills in its inputs.
 //
 // A second's allowance is spread over its ticks. A price that took it all at once would
 // stand off its target for the rest of the second, under a watermark that grew old.
 func (q *Quote) Toward(target rule.Tenths, terms rule.Terms, now event.Millis) (next Quote, moved bool) {
 	next.Cell, next.Version, next.Previous = q.Cell, q.Version+1, q.Value
-	next.Published = max(now/Tick*Tick, q.Published+Tick) // the last owner's clock may have been ahead
+	next.Published = max(NextTick(now), q.Published+Tick) // the last owner's clock may have been ahead
 	if now < q.Published && q.Published <= now+second && q.Value <= terms.Ceiling {
 		next.Value = q.Value
 		return next, false // or a price that keeps moving would stay ahead of the time, and get further with each owner
