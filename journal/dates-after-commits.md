@@ -33,7 +33,7 @@ Steps are now drafted 115 ms before their date, which leaves two beats for the c
 
 - That a holder could tick by its own clock. One that is over 100 ms behind the log's leader would have every step postponed. Ticks now follow the foremost log, within `timing.Skew`.
 - That a step could wait for the next entry. A quiet log writes one only every 100 to 125 ms, so about a third of one run's steps missed their date, and a moving price's watermark reached 1,010 ms. Waiting steps now get an entry at the next beat.
-- That a postponed cell should go on moving at every tick. One late commit then left it a tick late for as long as it moved. It now skips that tick.
+- That a postponed cell should go on moving at every tick. One late commit then left it a tick late for as long as it moved. To skip a tick each time was no better: under a slow log, 5.0 was reached at 0.27 a second. Now a tick is skipped only once a step has been on time again.
 - That a flag in the body would do, with the time taken from the step's head. A step that a recovery logs again gets a new commit time there, and its publications changed their dates.
 - That `as_of_ms` could be how far the feed has come. A holder gets its own steps from the leader sooner, so after a takeover that time was before the claim which the read rested on.
 - That right clocks make a right commit time. A leader that has stalled finds old readings of its voters' clocks, and in seed 57 committed a step 490 ms in the past. See [JUDGE-1](bugs/JUDGE-1-dated-ahead-by-a-wrong-clock.md).

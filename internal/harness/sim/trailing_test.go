@@ -69,8 +69,9 @@ func (r *run) crowdThatLeaves(g *region, cell event.Cell) event.Millis {
 	return leaves
 }
 
+// expectCrowdGone judges the publications that were drafted from a time on. Each is dated after its draft.
 func (g *region) expectCrowdGone(cell event.Cell, from event.Millis) {
-	for _, p := range g.published(cell, from) {
+	for _, p := range g.published(cell, from+1) {
 		if p.Demand >= 600 {
 			g.run.fail(fmt.Errorf("a demand of %d was published %d ms after it was over", p.Demand, p.Published-from))
 		}

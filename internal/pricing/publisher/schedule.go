@@ -15,6 +15,9 @@ import (
 // of the holder's own term are kept, since a predecessor with a faster clock may already have given its last one out.
 type schedule struct {
 	present event.Millis
+	// taken is the first tick after the last step's commit. If the log is so slow that it is still to come,
+	// the next step is drafted for the tick after it, or prices would move at only every other one.
+	taken event.Millis
 
 	// moving has, in order, the cells in any draft of the step in flight. No such draft is dated before movingFrom.
 	moving     []event.Cell
@@ -79,6 +82,7 @@ func (s *schedule) before(q *board.Quote) (*board.Dated, *upcoming) {
 // What a claim replaces may never have been in force under the claim's epoch, so readers wait for the claim's date.
 func (r *priced) keepOutgoing(s *board.Step) {
 	r.schedule.advance(s.Commit)
+	r.schedule.taken = board.NextTick(s.Commit)
 	if s.Claims() || len(s.Published) == 0 {
 		return
 	}

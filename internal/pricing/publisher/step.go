@@ -145,9 +145,9 @@ func (r *priced) settle(slot window.Slot, own rule.Tenths) {
 
 // move fills in the publications of the cells that are off their targets, and the notices.
 func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure, books *books, declaring bool) {
-	now, announcing := r.schedule.present, r.announcing()
+	now, announcing := max(r.schedule.present, r.schedule.taken), r.announcing()
 	// The feed may be seconds behind that date. The windows can't come back, so a clock alone must not move them.
-	windows.Advance(min(now, tenure.LogTime(p.env.Uptime())).Second(), 0)
+	windows.Advance(min(r.schedule.present, tenure.LogTime(p.env.Uptime())).Second(), 0)
 	r.changes(windows, func(changes []window.Change) {
 		aims := p.aim(r, windows, changes, tenure)
 		cell := func(i int) event.Cell { return aims[i].Cell }
