@@ -256,7 +256,8 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 // clockError is how far from a true time the cluster's own may be, while most clocks are right.
 func (r *run) clockError(at event.Millis) event.Millis {
 	if r.clockWrongFrom == 0 || at < r.clockWrongFrom-timing.Overloaded {
-		return event.Millis(r.shape.skew/ms) + 1
+		drift := min(r.shape.skew, r.shape.cluster.Lease*maxDrift/1000) // a holder whose clock is slow carries the log's time on by Uptime
+		return event.Millis((r.shape.skew+drift)/ms) + 1
 	}
 	return lead + skew
 }

@@ -165,6 +165,9 @@ func (s *Support) has(from supporter, now time.Duration) bool {
 // tooFar reports whether neither supporter could confirm a read in time. Only an exempt region can then give prices.
 func (s *Support) tooFar(now time.Duration) bool { return now-s.promptAt > s.Period }
 
+// near is stricter than not being tooFar, so that slow answers don't keep ending a request for an exemption.
+func (s *Support) near(now time.Duration) bool { return now-s.promptAt <= s.Period/3 }
+
 // Decide adds to the change of the entry with that commit time, which is about to be proposed
 // after those that made table. byOperator says that an operator's order exempts the region.
 func (s *Support) Decide(table *lease.Table, change *leasepb.Change, commit event.Millis, byOperator bool, now time.Duration) Decision {
@@ -196,7 +199,7 @@ func (s *Support) nextStance(stance *leasepb.Stance, commit event.Millis, byOper
 		return become(leasepb.Mode_MODE_ASKING)
 	case mode == leasepb.Mode_MODE_BOUND && (s.lacks(s.twin, now) || s.lacks(s.witness, now) || s.tooFar(now)):
 		return become(leasepb.Mode_MODE_ASKING)
-	case mode != leasepb.Mode_MODE_BOUND && s.has(s.twin, now) && s.has(s.witness, now) && !s.tooFar(now):
+	case mode != leasepb.Mode_MODE_BOUND && s.has(s.twin, now) && s.has(s.witness, now) && s.near(now):
 		return become(leasepb.Mode_MODE_BOUND)
 	case mode == leasepb.Mode_MODE_ASKING && (s.twin.stance == since || s.witness.stance == since):
 		return &leasepb.Stance{Mode: leasepb.Mode_MODE_EXEMPT, SinceMs: since}

@@ -152,7 +152,7 @@ func (p *Publisher) now() event.Millis { return p.env.Now() + event.Millis(p.beh
 
 // keepUpWithLogs makes up for a slow clock, within timing.Skew. It goes by whole beats, so that ticks keep their place in the beat.
 func (p *Publisher) keepUpWithLogs() {
-	behind := span(p.Leases.Reached() - p.env.Now()).Round(timing.Beat)
+	behind := span(p.Leases.Reached() - p.env.Now()).Truncate(timing.Beat)
 	p.behind.Store(min(max(behind, 0), timing.Skew).Milliseconds())
 }
 
