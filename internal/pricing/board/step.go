@@ -2,6 +2,7 @@ package board
 
 import (
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -49,6 +50,14 @@ type Dated struct {
 // Claims reports whether the step is a claim.
 func (s *Step) Claims() bool { return s.Afresh || len(s.Claim) > 0 }
 
+// Date returns when the last of the step's publications comes into force, or zero if it has none.
+func (s *Step) Date() (latest event.Millis) {
+	for i := range s.Published {
+		latest = max(latest, s.Published[i].Published)
+	}
+	return latest
+}
+
 // Publication returns one of the step's quotes as it was given out.
 func (s *Step) Publication(q *Dated) Publication {
 	watermark := s.Watermark
@@ -65,7 +74,17 @@ func (s *Step) Body() []byte {
 	if len(s.Claim) > 0 {
 		pb.Claim = lease.EncodeZones(s.Claim)
 	}
-	body, err := proto.Marshal(pb)
+	return appendTo(nil, pb)
+}
+
+// DateAfter returns a step's body with its publications postponed past the time at which the log accepts it.
+// So whoever has read a log up to some time has every publication that is dated by then.
+func DateAfter(body []byte, commit event.Millis) []byte {
+	return appendTo(slices.Clip(body), &boardpb.Step{DatedAfterMs: int64(commit)})
+}
+
+func appendTo(body []byte, pb *boardpb.Step) []byte {
+	body, err := proto.MarshalOptions{}.MarshalAppend(body, pb)
 	if err != nil {
 		panic(err)
 	}
@@ -90,8 +109,14 @@ func (s *Step) Parse(in *leasepb.Step) error {
 	if pb.Claim != nil {
 		s.Claim = lease.DecodeZones(pb.Claim)
 	}
+	publish := func(q *Dated) {
+		s.Published = append(s.Published, *q)
+		if pb.DatedAfterMs != 0 {
+			s.Published[len(s.Published)-1].postpone(NextTick(event.Millis(pb.DatedAfterMs)))
+		}
+	}
 	return errors.Join(
-		unpack(pb.Published, func(q *Dated) { s.Published = append(s.Published, *q) }),
+		unpack(pb.Published, publish),
 		unpack(pb.Restated, func(q *Dated) { s.Restated = append(s.Restated, *q) }),
 		unpack(pb.Carried, func(q *Dated) { s.Carried = append(s.Carried, *q) }),
 		unpack(pb.Reaffirmed, func(q *Dated) { s.Reaffirmed = append(s.Reaffirmed, *q) }))
