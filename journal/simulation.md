@@ -51,7 +51,7 @@ Those came from about 25,000 seeds, on the code as it changed. `scripts/simulate
 
 Every seventh seed also gets one of the faults in `faults_history.go`: a disk from before an override, a rebuild or a restore, or an override in a cut with a slow clock.
 They found [STATE-13](bugs/STATE-13-later-disk-spoils-checkpoints.md), [LOG-16](bugs/LOG-16-loss-hidden-by-a-commit-time.md) and [LOG-17](bugs/LOG-17-reuse-logged-again-is-dropped.md).
-A restore releases both regions from what the backup lacks, and readers from the order of their epochs, as the guide says; an epoch must still have one owner. After the slow clock every acknowledgement is owed, but not by the watermarks from before the override, which is [LOG-3](bugs/LOG-3-override-with-a-slow-clock.md).
+[Dormancy has since ended these excuses](checking-recovery.md). A restore released both regions from what the backup lacks, and readers from the order of their epochs, as the guide says; an epoch must still have one owner. After the slow clock every acknowledgement is owed, but not by the watermarks from before the override, which is [LOG-3](bugs/LOG-3-override-with-a-slow-clock.md).
 
 With those fixed, seeds 1,001 to 3,000 were run at d0a0b1c with such a fault in every one. None lost an event or gave a wrong answer, and **one did not recover**: seed 2057, which was [LOG-21](bugs/LOG-21-left-over-override-waits-for-ever.md).
 
@@ -168,7 +168,6 @@ That is [LOG-5](bugs/LOG-5-clocks-ahead-at-start.md), and a storm can still meet
 
 - The gateway, the mesh, etcd, the clock filter and the client library. The plan reaches nodes through a stand-in. `twinsurge chaos` runs all of these.
 - Volume. No queue fills, and a seed sends about a thousand events.
-- A region's own reads in a run in which it gave up acknowledged data, other than the last. [The regions must come to agree](overrides.md), and its twin's reads are all checked.
 - Recovery of a region whose time ran far ahead, if its twin's did too or its twin is being rebuilt: only answers are checked.
 
 ## Changes to the checks, read a second time

@@ -383,7 +383,7 @@ func (g *region) restoreMixedDisks() (stray *server, restoreAgain func()) {
 // Only A and B have the events of a cut. The twin has heard of none, so it would admit a log that C and an old copy of B had elected.
 func TestTheTwinIsNoSubstituteForTheOnlyDiskThatHasEverything(t *testing.T) {
 	scenario(t, 2, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery, s.tuning.TrimSlack = 40*ms, time.Hour }, func(r *run, east, _ *region) {
-		a, b, c := east.nodes[0], east.nodes[1], east.nodes[2]
+		a, b, c := east.nodes[2], east.nodes[0], east.nodes[1]
 		heal := cutRegions(east, 0)
 		r.pass(time.Second)
 		c.Kill()
