@@ -5,7 +5,7 @@ The simulator excused the very faults that they close: acknowledgements behind a
 
 ## The model
 
-[models/recovery](../models/README.md) is a search in Go. Spin was not tried: the state is mostly sets and tables, and each of 45 variants would be a compile of its own.
+[models/recovery](../models/README.md) is a search in Go. Spin was not tried: the state is mostly sets and tables, and each of 43 variants would be a compile of its own.
 
 - **One budget for all faults failed.** With three faults of any kind and a witness it had 3.3 million states, and still missed two takeovers in turn, which take four. Stops and moves now have separate budgets, and nine searches spend them differently.
 - **Replicas are not in the state.** The 729 fates of three voters are tried once, and leave a few outcomes.
