@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -86,27 +85,22 @@ func TestOperatorCanGiveUpEntriesThatNoDiskHolds(t *testing.T) {
 		o := execute("", "status", "--region", east, "--dir", c.dir)
 		return unless(strings.Contains(o.stdout, "--lost-entries"), "it says %s", o.stdout)
 	})
-	eventually(t, "east goes on", func() error {
-		execute("", "region", "abandon", "--lost-entries", "--region", east, "--yes", "--dir", c.dir)
-		return errors.Join(c.lacksOnlyPrices(east), c.lacksOnlyPrices(west))
-	})
-	c.send(l, east, everyday())
-	c.verify(l) // before a rebuild could hide a loss of events
+	c.run("region", "abandon", "--lost-entries", "--region", east, "--yes")
 
-	// A's old disk lacks the prices that the first events moved, if there were any.
+	// A's old disk lacks the prices that the first events moved, if there were any, and those logs are refused.
+	c.waitForStatus(east, "every log is admitted or refused", func(s status) bool {
+		return len(s.Shards) > 0 && !slices.ContainsFunc(s.Shards, func(shard shardStatus) bool {
+			return shard.Leader == "" || shard.Dormant != "" && shard.Dormant != "refused"
+		})
+	})
+	if said := c.run("status"); strings.Contains(said, "has lost entries") {
+		t.Errorf("east has lost events, which a rebuild would hide:\n%s", said)
+	}
 	c.run("region", "rebuild", east, "--timeout", patience.String())
+	c.resend(east, first)
+	c.send(l, east, everyday())
 	c.waitUntilHealthy()
 	c.verify(l)
-}
-
-// lacksOnlyPrices fails unless a region is healthy, but for prices that an override has cost east.
-func (c *cluster) lacksOnlyPrices(region string) error {
-	var s struct{ Problems []struct{ What string } }
-	err := get(c.any(region)+"/v1/status", &s)
-	for _, p := range s.Problems {
-		err = errors.Join(err, unless(strings.Contains(p.What, "the history of east lacks prices"), "%s says: %s", region, p.What))
-	}
-	return err
 }
 
 func TestAFullDiskRefusesEventsOnlyIfMostAre(t *testing.T) {

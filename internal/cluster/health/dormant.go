@@ -30,7 +30,7 @@ func (a *assessment) explainDormancy(shards []*apiv1.ShardStatus) (why, nextStep
 	case apiv1.DormantRefused:
 		return fmt.Sprintf("the log lacks entries that %s has seen, as on an old copy of the disks or after an abandon", twin), a.adviseRefused(shards)
 	case apiv1.DormantVoters:
-		return "the log is on one disk, and waits for a second", "start another node of this region, on an empty disk if need be, or add one"
+		return "the log is on one disk, and waits for a second", "start another node of this region, on an empty disk if need be; or add nodes, and `twinsurge node remove` those that are gone"
 	case apiv1.DormantTwinRefused:
 		return fmt.Sprintf("the log has restarted, and %s can't admit it, having lost entries of its own", twin), a.adviseRebuild(twin)
 	case apiv1.DormantClock:

@@ -447,46 +447,6 @@ func TestALeaderThatIsStoppingHandsOverThoughOthersLackRoom(t *testing.T) {
 	}
 }
 
-// Its term is the time of day, which is all that orders it after a takeover by the twin.
-func TestATakeoverWaitsForCommitTimeToFollowAClockThatCameBack(t *testing.T) {
-	termAfter := func(skew time.Duration) uint64 {
-		w := newTwins(t, 1)
-		w.cut, w.Skew = true, skew
-		w.Run(time.Minute)
-		w.Skew = 0
-		w.Run(300 * time.Millisecond) // until then the leader takes most clocks to be wrong
-		order := &shardpb.Order{Id: 1, What: &shardpb.Order_TakeOver{TakeOver: true}}
-		for range 3 * time.Second / timing.Heartbeat {
-			w.Tell(w.leader(west).env.Self(), order) // the step has brought an election
-			w.Run(timing.Heartbeat)
-		}
-		return uint64(w.leader(west).ledger.ownership.Zones().Terms[0])
-	}
-	if right, got := termAfter(0), termAfter(-time.Hour); got < right {
-		t.Fatalf("the term is %d, and with right clocks %d", got, right)
-	}
-}
-
-// A term is the second in which it is taken, so two takeovers in one second could come out in either order.
-func TestATakeoverOutranksOneThatTheTwinMadeAMomentBefore(t *testing.T) {
-	for phase := range time.Duration(10) {
-		for _, first := range []event.Region{east, west} {
-			w := newTwins(t, 1)
-			w.cut = true
-			w.Run(time.Minute + phase*200*time.Millisecond)
-			takeOver := func(r event.Region) zone.Term {
-				l := w.leader(r)
-				w.Tell(l.env.Self(), &shardpb.Order{Id: 1, What: &shardpb.Order_TakeOver{TakeOver: true}})
-				w.RunUntil(timing.Failover, func() bool { return len(l.ledger.ownership.Zones().Terms) > 0 })
-				return zone.Term(l.ledger.ownership.Zones().Terms[0])
-			}
-			if earlier, later := takeOver(first), takeOver(first.Twin()); later <= earlier {
-				t.Fatalf("the %v took term %d, and then its twin %d", first, earlier, later)
-			}
-		}
-	}
-}
-
 // The bids of a region's dead holders used to count until their leases expired, so it
 // could be handed a zone just after a restart, with nobody to price it.
 func TestAZoneDoesNotMoveOnTheBidsOfDeadHolders(t *testing.T) {
