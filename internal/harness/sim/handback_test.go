@@ -11,46 +11,90 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// Each region loses a part of a climb, which the other holds. No event is lost.
+// The west loses a part of a climb, and the east, which holds that, is rebuilt from it. A climb of the east's has not crossed either.
 // With five nodes, ranges that are ahead of the log run on, and have a part of what is returned.
 func TestARebuildKeepsThePricesThatTheTwinHasLostToo(t *testing.T) {
 	for _, nodes := range []int{3, 5} {
 		scenario(t, 3, slowClimbs(nodes), func(r *run, east, west *region) {
-			cells := r.loseAClimbEach()
-			held := [2][]history.Record{east.scanned(cells[event.West], event.West), west.scanned(cells[event.East], event.East)}
-			listed := len(east.published(cells[event.West], 1))
-			if len(east.status().Shards[0].LackingPrices) != 2 || nodes == 3 && listed <= len(west.published(cells[event.West], 1)) {
-				r.fail(fmt.Errorf("the regions don't both lack prices: status says %v", east.status().Problems))
+			cells := r.loseAClimb()
+			held := [2][]history.Record{east.scanned(cells[event.East], event.East), east.scanned(cells[event.West], event.West)}
+			for by, cell := range cells {
+				if nodes == 3 && len(held[by]) <= len(west.scanned(cell, event.Region(by))) {
+					r.fail(fmt.Errorf("the west lacks none of the %v's prices: status says %v", event.Region(by), west.status().Problems))
+				}
 			}
-			east.spared = false
-			r.pass(time.Minute)
-			west.spared = false
-			r.await(r.unhealthy)
-			if now := len(east.published(cells[event.West], 1)); now < listed {
-				r.fail(fmt.Errorf("the rebuild has dropped %d of the %d publications that the east held", listed-now, listed))
-			}
+			r.rebuildEast(cells[event.West], held[event.West])
 			for _, g := range r.regions {
-				g.expectScanned(cells[event.West], event.West, held[event.East])
-				g.expectScanned(cells[event.East], event.East, held[event.West])
+				g.expectScanned(cells[event.East], event.East, held[event.East])
 			}
 		})
 	}
 }
 
+// Each region loses a part of a climb in a different log, so each is refused. Status alone leads to the rebuild.
+func TestARebuildBetweenTwoRefusedRegionsKeepsThePricesOfBoth(t *testing.T) {
+	scenario(t, 2, func(s *shape) { slowClimbs(6)(s); s.cluster.Shards, s.cluster.Ranges = 2, 8 }, func(r *run, east, west *region) {
+		var cells [2]event.Cell
+		var logs [2][]*server
+		for _, g := range r.regions {
+			own, release := g.holdStill()
+			defer release()
+			g.spared = true
+			cells[g.id] = own[slices.IndexFunc(own, func(c event.Cell) bool { return g.rangeOf(c).LeaseShard(2) == event.Shard(g.id) })]
+			for _, name := range g.plan.LogNodes(event.Shard(g.id)) {
+				logs[g.id] = append(logs[g.id], g.find(name))
+			}
+		}
+		for _, g := range r.regions {
+			r.crowd(g, cells[g.id], event.RideRequest)
+			r.pass(stride) // or the two crowds would have one source
+		}
+		r.pass(2 * time.Second)
+		logs[event.East][0].Kill()
+		logs[event.West][0].Kill()
+		r.pass(8 * time.Second)
+		held := [2][]history.Record{west.scanned(cells[event.East], event.East), east.scanned(cells[event.West], event.West)}
+		for _, g := range r.regions {
+			g.goOnFrom(logs[g.id], logs[g.id][0])
+		}
+		r.pass(10 * time.Second)
+		for _, g := range r.regions {
+			startEmpty(logs[g.id][1:])
+			g.outages--
+			defer func() { g.outages++ }()
+		}
+		r.pass(10 * time.Second)
+		for _, g := range r.regions {
+			if s := g.status().Shards[g.id]; s.Dormant != apiv1.DormantRefused {
+				r.fail(fmt.Errorf("a log of the %v has lost prices, and says %v", g.id, s))
+			}
+		}
+		east.spared = false
+		r.pass(time.Minute)
+		west.spared = false
+		r.await(r.unhealthy)
+		for _, g := range r.regions {
+			for by, cell := range cells {
+				g.expectScanned(cell, event.Region(by), held[by])
+			}
+		}
+	})
+}
+
 // The twin's ranges have saved nothing of what was returned when they are killed, and the rebuilt region has started over.
 func TestReturnedPricesOutliveACrashOfTheTwin(t *testing.T) {
 	scenario(t, 3, slowClimbs(3), func(r *run, east, west *region) {
-		cell := r.loseAClimbEach()[event.West]
+		cell := r.loseAClimb()[event.West]
 		held := east.scanned(cell, event.West)
-		for east.spared = false; !east.startedOver; {
-			r.pass(10 * ms)
-		}
+		east.startOverNow()
 		for _, n := range west.nodes {
 			n.Kill()
 		}
@@ -75,26 +119,47 @@ func slowClimbs(nodes int) func(*shape) {
 	}
 }
 
-// loseAClimbEach overrides each region in turn while a cell of its own climbs, and rebuilds neither.
-func (r *run) loseAClimbEach() (cells [2]event.Cell) {
-	for _, g := range r.regions {
-		g.spared = true
-	}
+// loseAClimb overrides the west while a cell of each region climbs. It is refused, and not rebuilt.
+func (r *run) loseAClimb() (cells [2]event.Cell) {
 	centre, _ := r.border()
 	for _, g := range r.regions {
+		g.spared = true
 		near := around(centre, 6)
 		cells[g.id] = near[slices.IndexFunc(near, func(c event.Cell) bool { return r.shape.cluster.Home(c.Zone()) == g.id })]
 		r.crowd(g, cells[g.id], event.RideRequest)
-		r.pass(2 * time.Second)
-		g.abandonBehind(8 * time.Second)
-		r.pass(45 * time.Second)
+		r.pass(stride) // or the two crowds would have one source
 	}
+	r.pass(2 * time.Second)
+	west := r.regions[event.West]
+	west.abandonBehind(8 * time.Second)
+	r.pass(45 * time.Second)
+	west.expectDormant(apiv1.DormantRefused)
 	return cells
+}
+
+// startOverNow begins a rebuild that status doesn't ask for, as it would if another of the region's logs had lost more.
+func (g *region) startOverNow() {
+	r := g.run
+	paired := func() bool { s := g.status().Shards[0]; return s.Role != "leader" || s.Pairing == "paired" }
+	for deadline := r.Elapsed() + recoverWithin; paired(); {
+		if r.Elapsed() > deadline {
+			r.fail(fmt.Errorf("the %v has not started over: %v", g.id, g.status().Problems))
+			return
+		}
+		g.startOver()
+		for next := r.Elapsed() + orderTimeout; paired() && r.Elapsed() < next; {
+			r.pass(10 * ms)
+		}
+	}
+	g.spared = false
 }
 
 // scanned returns the records that one region made of a cell, in the order of a scan with small pages.
 func (g *region) scanned(cell event.Cell, by event.Region) []history.Record {
-	return g.holderOf(cell).scanned(cell, by)
+	if len(g.holders(g.rangeOf(cell))) > 0 {
+		return g.holderOf(cell).scanned(cell, by)
+	}
+	return g.find(g.plan.Ranges[g.rangeOf(cell)].Replicas[0]).scanned(cell, by) // a dormant log has no holders
 }
 
 func (n *server) scanned(cell event.Cell, by event.Region) (records []history.Record) {
@@ -121,7 +186,7 @@ func TestPricesAreHandedBackByRangesThatAreNotServed(t *testing.T) {
 		slowClimbs(3)(s)
 		s.cluster.Shards, s.cluster.Ranges = 2, 1
 	}, func(r *run, east, west *region) {
-		cell := r.loseAClimbEach()[event.West]
+		cell := r.loseAClimb()[event.West]
 		held := east.scanned(cell, event.West)
 		east.established, east.startedOver = false, true
 		r.await(func() error {
@@ -148,16 +213,10 @@ func TestPricesAreHandedBackByRangesThatAreNotServed(t *testing.T) {
 	})
 }
 
-// rebuildBoth has the east rebuilt and then the west, if status asks, and wants both to have the west's records that the east held.
-func (r *run) rebuildBoth(cell event.Cell, held []history.Record) {
+// rebuildEast has the east rebuilt and then the west, if status asks, and wants both to have the west's records that the east held.
+func (r *run) rebuildEast(cell event.Cell, held []history.Record) {
 	east, west := r.regions[event.East], r.regions[event.West]
-	east.spared = false
-	r.await(func() error {
-		if !east.startedOver && r.Reached["region started over"] == 0 {
-			return fmt.Errorf("the east has not started over: %v", east.status().Problems)
-		}
-		return nil
-	})
+	east.startOverNow()
 	r.pass(30 * time.Second)
 	west.spared = false
 	r.await(r.unhealthy)
@@ -168,7 +227,7 @@ func (r *run) rebuildBoth(cell event.Cell, held []history.Record) {
 
 func TestPricesAreHandedBackThroughAChangeOfLeader(t *testing.T) {
 	scenario(t, 3, slowClimbs(3), func(r *run, east, _ *region) {
-		cell, pages := r.loseAClimbEach()[event.West], 0
+		cell, pages := r.loseAClimb()[event.West], 0
 		r.Network.Lose = func(msg any) bool {
 			if m, ok := msg.(*leasepb.Recalled); ok && len(m.Page) > 0 {
 				if pages++; pages == 1 {
@@ -178,7 +237,7 @@ func TestPricesAreHandedBackThroughAChangeOfLeader(t *testing.T) {
 			}
 			return false
 		}
-		if r.rebuildBoth(cell, east.scanned(cell, event.West)); pages == 0 {
+		if r.rebuildEast(cell, east.scanned(cell, event.West)); pages == 0 {
 			r.fail(errors.New("no page was seen"))
 		}
 	})
@@ -187,15 +246,17 @@ func TestPricesAreHandedBackThroughAChangeOfLeader(t *testing.T) {
 // Some ranges have no replica on the leader's node, so that all their answers can be lost.
 func TestStatusSaysWhyARebuildWaitsForARange(t *testing.T) {
 	scenario(t, 1, func(s *shape) { slowClimbs(3)(s); s.cluster.Ranges = 3 }, func(r *run, east, _ *region) {
-		cell := r.loseAClimbEach()[event.West]
+		cell := r.loseAClimb()[event.West]
 		r.Network.Lose = func(msg any) bool { _, page := msg.(*leasepb.Recalled); return page }
-		east.spared = false
-		r.pass(30 * time.Second)
+		for range 30 {
+			east.startOver()
+			r.pass(time.Second)
+		}
 		if problems := fmt.Sprint(east.status().Problems); !strings.Contains(problems, "the rebuild waits, as range") {
 			r.fail(fmt.Errorf("status says %s", problems))
 		}
 		r.Network.Lose = nil
-		r.rebuildBoth(cell, east.scanned(cell, event.West))
+		r.rebuildEast(cell, east.scanned(cell, event.West))
 	})
 }
 
@@ -237,7 +298,75 @@ func TestPricesThatOnlyOneReplicaHasAreHandedBack(t *testing.T) {
 			}
 			releaseEast()
 			releaseWest()
-			r.rebuildBoth(cell, held)
+			r.rebuildEast(cell, held)
 		})
 	}
+}
+
+// The west is on old disks, and the east, which holds what those lack, is rebuilt from it.
+func TestPricesAreHandedBackToOldDisks(t *testing.T) {
+	scenario(t, 1, slowClimbs(3), func(r *run, east, west *region) {
+		east.spared, west.spared = true, true
+		cells, release := west.holdStill()
+		putBack := west.snapshotInASurge(cells[0])
+		r.pass(15 * time.Second)
+		putBack()
+		release()
+		r.pass(30 * time.Second)
+		west.expectDormant(apiv1.DormantRefused)
+		r.rebuildEast(cells[0], east.scanned(cells[0], event.West))
+	})
+}
+
+// The west's hole ends later than its override's first commit time.
+func TestPricesAreHandedBackAfterAnOverrideWithASlowClock(t *testing.T) {
+	scenario(t, 1, slowClimbs(3), func(r *run, east, west *region) {
+		east.spared, west.spared = true, true
+		cells, release := west.holdStill()
+		r.crowd(west, cells[0], event.RideRequest)
+		r.pass(2 * time.Second)
+		survivor := west.nodes[0]
+		survivor.Kill()
+		r.pass(20 * time.Second)
+		held, end := east.scanned(cells[0], event.West), survivor.goOnInCut(15*time.Second)
+		survivor.start()
+		r.pass(8 * time.Second)
+		end()
+		release()
+		r.pass(40 * time.Second)
+		west.expectDormant(apiv1.DormantRefused)
+		r.rebuildEast(cells[0], held)
+	})
+}
+
+// The disks are from the start of a climb. They are resumed in a cut and price another cell, and are refused at the heal.
+func TestWhatOldDisksPublishedOnAnOperatorsWordStaysInTheHistory(t *testing.T) {
+	scenario(t, 2, slowClimbsUnwitnessed, func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		putBack := east.snapshotInASurge(cells[0])
+		r.pass(15 * time.Second)
+		east.spared = true
+		crossed, heal := west.scanned(cells[0], event.East), cutRegions(east, 0)
+		putBack()
+		r.prices.Abandon(r.Elapsed(), r.Elapsed()+time.Minute) // the price can't but jump
+		r.pass(timing.Stuck)
+		east.resume(resumeOrder)
+		r.crowd(east, cells[1], event.RideRequest)
+		r.pass(5 * time.Second)
+		given := east.scanned(cells[1], event.East)
+		if len(given) == 0 {
+			r.fail(errors.New("the old disks have published nothing"))
+		}
+		east.reboot()
+		heal()
+		release()
+		r.pass(5 * time.Second)
+		east.expectDormant(apiv1.DormantRefused)
+		east.spared = false
+		r.await(r.unhealthy)
+		for _, g := range r.regions {
+			g.expectScanned(cells[0], event.East, crossed)
+			g.expectScanned(cells[1], event.East, given)
+		}
+	})
 }

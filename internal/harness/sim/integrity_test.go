@@ -9,15 +9,15 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
-	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
-	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 func quietly(s *shape) {
@@ -124,26 +124,60 @@ func TestARegionThatHasLostEventsLeavesPricingToItsTwin(t *testing.T) {
 				r.fail(fmt.Errorf("%s prices without the crowd: %+v", n.Name, got))
 			}
 		}
-		owner.insist(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(zone.AllOf(owner.id))}}, func() {})
+		owner.expectDormant(apiv1.DormantRefused)
+		owner.twin().insist(takeOverOrder, func() {})
 		r.pass(15 * time.Second)
 		owner.twin().expectPrice(crowded, r.shape.cluster.Price.Max)
 		owner.spared = false
 	})
 }
 
-// Nobody could do better then, and a takeover would never finish.
-func TestARegionThatHasLostEventsPricesWhileItsTwinIsSilent(t *testing.T) {
+func TestARegionThatHasLostEventsStaysRefusedWhileItsTwinIsSilent(t *testing.T) {
 	scenario(t, 3, func(s *shape) { quietly(s); s.witness = false }, func(r *run, east, _ *region) {
-		owner, before := r.regions[r.shape.cluster.Home(crowded.Zone())], r.Now()
-		r.loseCrowd(func() {})
+		owner := r.loseCrowd(func() {})
 		r.pass(5 * time.Second)
 		heal := cutRegions(east, 0)
-		if got := owner.awaitPrice(crowded); got.Watermark > before+4000 {
-			r.fail(fmt.Errorf("%+v vouches for the crowd, which came at %d", got, before+4000))
+		for range 40 {
+			owner.order(resumeOrder, func(error) {})
+			r.keepReading(owner, time.Second)
+			for _, n := range owner.nodes {
+				if got, err := n.Prices.Multiplier(crowded); err == nil {
+					r.fail(fmt.Errorf("%s prices without the crowd: %+v", n.Name, got))
+				}
+			}
 		}
+		owner.expectDormant(apiv1.DormantRefused)
 		heal()
 		owner.spared = false
 	})
+}
+
+// awaitVerdict waits until the twin has admitted or refused the region's first log, and calls meanwhile as it does.
+func (g *region) awaitVerdict(meanwhile func()) {
+	g.run.await(func() error {
+		meanwhile()
+		if s := g.status().Shards[0]; s.Role != "leader" || s.Resumed || s.Dormant != "" && s.Dormant != apiv1.DormantRefused {
+			return fmt.Errorf("the twin has yet to judge the log: %v", s)
+		}
+		return nil
+	})
+}
+
+// resumeBehind has a log lose what is committed meanwhile, and go on in a cut on an operator's word: one
+// replica was down, one is put on an old copy of its disk, and the third is given up.
+func (g *region) resumeBehind(log []*server, meanwhile func()) (heal func()) {
+	log[0].Kill()
+	old := log[1].copyDisk()
+	g.run.pass(3 * time.Second)
+	meanwhile()
+	g.run.pass(time.Second)
+	heal = cutRegions(g, 0)
+	log[1].restore(old)
+	g.goOnFrom(log, log[:2]...)
+	startEmpty(log[2:])
+	g.run.pass(timing.Lapse + timing.Stuck)
+	g.resume(resumeOrder)
+	return heal
 }
 
 // With five nodes, some ranges outlive the log's replicas. The twin never had the crowd, so the log can't tell that it is resent.
@@ -163,6 +197,8 @@ func TestARangeThatCountedLostEventsDoesNotShowThemTwice(t *testing.T) {
 			r.keepReading(east, 3*time.Second)
 		}
 		heal()
+		east.awaitVerdict(func() { r.readEverywhere(east) })
+		send(east)
 		r.keepReading(east, 15*time.Second)
 		for _, n := range east.nodes {
 			for _, cell := range cells {
@@ -244,6 +280,7 @@ func TestPricesThatAnEarlierOverrideLostAreReportedAfterATrim(t *testing.T) {
 			east.goOnFrom(log, log[0])
 			startEmpty(log[1:])
 			heal()
+			east.awaitVerdict(done)
 			r.pass(20 * time.Second)
 		}
 		if lacking := east.status().Shards[0].LackingPrices; lacking != nil {
@@ -309,6 +346,7 @@ func TestARangeThatFollowedAnotherHistoryIsNotVouchedForByThisOne(t *testing.T) 
 		east.goOnFrom(log, log[0])
 		r.pass(5 * time.Second)
 		east.goOnFrom(log, log[1:]...)
+		east.awaitVerdict(func() { r.readHistory(holders[1], cell) })
 		for range 20 {
 			r.pass(stride)
 			r.readHistory(holders[1], cell)
@@ -335,14 +373,15 @@ func TestAStrayedRangeIsNotClearedByAComparisonThatItMissed(t *testing.T) {
 		east.goOnFrom(log, log[0])
 		r.pass(2 * time.Second)
 		strayed := holders[0]
-		strayed.Freeze(time.Minute)
+		strayed.Freeze(timing.Lapse + time.Minute)
 		strayed.do(func() {
 			r.every(10*ms, func() { r.readCell(strayed, cell, r.Now().Second()+1) })
 		})
-		send(east)
 		startEmpty(log[1:])
 		heal()
 		release()
+		east.awaitVerdict(done)
+		send(east)
 		r.pass(70 * time.Second)
 		east.spared = false
 	})
@@ -356,14 +395,7 @@ func TestAStrayedRangeIsNotClearedByAComparisonThatProvedNothing(t *testing.T) {
 		cell, holders, log := east.apartFromTheLog(cells)
 		send := r.newCrowd([]event.Cell{cell})
 		east.spared, r.clients.closing = true, true
-		log[0].Kill()
-		r.pass(3 * time.Second)
-		send(west)
-		r.pass(time.Second)
-		heal := cutRegions(east, 0)
-		east.goOnFrom(log, log[0])
-		startEmpty(log[1:])
-		r.pass(2 * time.Second)
+		heal := east.resumeBehind(log, func() { send(west) })
 		send(east)
 		r.pass(time.Second)
 		heal()
@@ -398,6 +430,7 @@ func TestARangeThatMissedPricesInAnotherHistoryIsNotClearedByItsCounts(t *testin
 		holders[1].start()
 		startEmpty(log[:1])
 		heal()
+		east.awaitVerdict(func() { r.readHistory(holders[1], cell) })
 		for range 20 {
 			r.pass(time.Second)
 			r.readHistory(holders[1], cell)
@@ -420,14 +453,7 @@ func TestStatusReportsARangeThatRefusesItsCounts(t *testing.T) {
 		cell, holders, log := east.apartFromTheLog(cells)
 		send := r.newCrowd([]event.Cell{cell})
 		east.spared, r.clients.closing = true, true
-		log[0].Kill()
-		r.pass(3 * time.Second)
-		send(west)
-		r.pass(time.Second)
-		heal := cutRegions(east, 0)
-		east.goOnFrom(log, log[0])
-		startEmpty(log[1:])
-		r.pass(2 * time.Second)
+		heal := east.resumeBehind(log, func() { send(west) })
 		send(east)
 		r.pass(time.Second)
 		heal()
@@ -466,6 +492,7 @@ func TestARangeThatMissedPricesRemembersThatThroughARestart(t *testing.T) {
 		holders[1].Kill()
 		holders[1].start()
 		heal()
+		east.awaitVerdict(func() { r.readHistory(holders[1], cell) })
 		for range 30 {
 			r.pass(time.Second)
 			r.readHistory(holders[1], cell)

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// The events that the twin passed over cross behind all that the survivor took in the rest of the cut.
-// The watermarks that were given out before the heal are excused, and none that has moved since.
-func TestTheTwinsWatermarkWaitsForWhatItPassedOver(t *testing.T) {
+// The survivor's clock is behind the twin's watermark, so it takes none of the events that are offered. Their senders try again later.
+func TestTheTwinsWatermarkPassesNothingThatASlowSurvivorAcknowledges(t *testing.T) {
 	scenario(t, 3, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery = 40 * ms }, func(r *run, east, west *region) {
 		survivor, cell := east.nodes[0], r.clients.cells[0]
 		survivor.Kill()
@@ -22,7 +22,8 @@ func TestTheTwinsWatermarkWaitsForWhatItPassedOver(t *testing.T) {
 			r.pass(time.Second)
 			r.crowdAt(east, cell, event.RideRequest, r.Now()-16_000)
 		}
-		r.pass(time.Minute) // a backlog that is merged in several entries
+		r.pass(time.Minute)
+		east.expectDormant(apiv1.DormantVoters)
 		end()
 		for range 300 {
 			r.pass(10 * ms)

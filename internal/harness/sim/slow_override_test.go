@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
@@ -21,82 +22,40 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 )
 
-// The witness knows how far the twin may have come, so the survivor waits for its own time to pass that.
-func TestPricesMadeAfterAnOverrideWithASlowClockChangeNoWholeHistory(t *testing.T) {
-	priced := false
-	scenario(t, 10, func(s *shape) { calmRegions(3, 1)(s); withWitness(s) }, func(r *run, _, _ *region) {
-		r.awaitWitness()
-		w := r.watchTwinsHistory()
-		end := w.overrideSlowly(100)
-		w.surge(25) // there is none if the twin has taken the zones over meanwhile
-		view, marks := w.read()
-		whole := marks[w.home.id] - lease.CommitWithin(r.shape.cluster.Lease)
-		before, _ := view.Between(w.cell, 0, whole, math.MaxInt)
-		end()
-		view = w.wantEachOnce()
-		if after, _ := view.Between(w.cell, 0, whole, math.MaxInt); !slices.EqualFunc(before, after, sameRecord) {
-			r.fail(fmt.Errorf("the history up to %d was called whole with %+v, and now has %+v", whole, before, after))
-		}
-		priced = priced || len(w.given) > 0
-	})
-	if !priced {
-		t.Error("no survivor priced again in the cut")
-	}
-}
-
-// With no witness, nothing says how far the entries that were given up went. The twin's scan is past the survivor's first
-// prices, by those of the lost entries. The survivor goes on pricing past the twin's position, and may restart in the cut.
-func TestPricesResumedAfterAnOverrideWithASlowClockStayInTheHistory(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
+// The twin's scan is past the survivor's time, by the prices of the lost entries.
+func TestASurvivorWithASlowClockChangesNoWholeHistory(t *testing.T) {
+	for _, witnessed := range []bool{false, true} {
+		scenario(t, 3, func(s *shape) { calmRegions(3, 1)(s); s.witness = witnessed }, func(r *run, _, _ *region) {
 			w := r.watchTwinsHistory()
 			end := w.overrideSlowly(100)
-			w.resume()
-			if w.surge(20); len(w.given) == 0 || w.given[0].Published > w.Now()-3000 || w.given[len(w.given)-1].Published < w.Now() {
-				r.fail(fmt.Errorf("the survivor did not price on both sides of %d: %+v", w.Now(), w.given))
+			view, marks := w.read()
+			whole := marks[w.home.id] - lease.CommitWithin(r.shape.cluster.Lease)
+			before, _ := view.Between(w.cell, 0, whole, math.MaxInt)
+			for range 7 {
+				w.home.order(resumeOrder, func(error) {})
+				w.surge(5)
 			}
-			if survivor := w.survivor; restarts {
-				survivor.Kill()
-				survivor.start()
-				r.pass(4 * time.Second)
+			if w.home.expectDormant(apiv1.DormantVoters); len(w.scanned) == 0 || len(w.given) > 0 {
+				r.fail(fmt.Errorf("the twin has %d of the lost prices, and the survivor gave %+v", len(w.scanned), w.given))
 			}
 			end()
-			w.wantEachOnce()
+			view = w.wantEachOnce()
+			if after, _ := view.Between(w.cell, 0, whole, math.MaxInt); !slices.EqualFunc(before, after, sameRecord) {
+				r.fail(fmt.Errorf("the history up to %d was called whole with %+v, and now has %+v", whole, before, after))
+			}
 		})
 	}
 }
 
-// The twin has lost prices too, and is rebuilt first. It hands the copies back, which the survivor has under other commit times.
-func TestCopiesOfPricesThatAreHandedBackCountOnce(t *testing.T) {
-	scenario(t, 1, slowClimbs(3), func(r *run, _, _ *region) {
-		w := r.watchTwinsHistory()
-		r.loseAClimbEach()
-		end := w.overrideSlowly(0)
-		w.resume()
-		if w.surge(12); len(w.given) == 0 {
-			r.fail(errors.New("the survivor gives no price in the cut"))
-		}
-		end()
-		r.pass(20 * time.Second)
-		twin := w.home.twin()
-		twin.spared = false
-		for try := 0; !twin.startedOver; try++ {
-			if twin.startOver(); try > 30 {
-				r.fail(errors.New("the twin doesn't start over"))
-			}
-			r.pass(time.Second)
-		}
-		r.pass(time.Minute)
-		w.home.spared = false
-		w.wantEachOnce()
-	})
-}
-
 // The survivor last ran in an earlier cut, after a restart. To it, the prices of that cut have yet to be shipped.
 func TestPricesThatAnotherHistoryHasShippedAreNotShippedAgain(t *testing.T) {
-	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
+	scenario(t, 2, calmRegions(3, 1), func(r *run, _, _ *region) {
 		w := r.watchTwinsHistory()
-		w.dieInAnEarlierCut()
+		heal := cutRegions(w.home, 0)
+		w.restartAndPrice(8)
+		r.pass(time.Second)
+		w.survivor.Kill()
+		heal()
 		r.pass(5 * time.Second)
 		end := w.survivor.goOnInCut(0)
 		w.survivor.start()
@@ -106,182 +65,98 @@ func TestPricesThatAnotherHistoryHasShippedAreNotShippedAgain(t *testing.T) {
 	})
 }
 
-// As above, but it then prices by a slow clock, and restarts. Only the earlier cut's prices have been shipped.
-func TestPricesThatAnotherHistoryHasNotShippedOutlastARestart(t *testing.T) {
-	scenario(t, 2, calmRegions(3, 1), func(r *run, _, _ *region) {
-		w := r.watchTwinsHistory()
-		w.dieInAnEarlierCut()
-		end := w.overrideSlowly(100)
-		w.resume()
-		w.surge(12)
-		w.survivor.Kill()
-		w.survivor.start()
-		r.pass(4 * time.Second)
-		end()
-		w.wantEachOnce()
-	})
-}
-
-// As above, but each start in the earlier cut has begun an era.
-func TestPricesOutlastManyRestartsInOneDoubt(t *testing.T) {
-	scenario(t, 1, calmRegions(3, 1), overrideAfterRestarts(8, false))
-}
-
-// The lists of eras used to hold 128. They now have only those with prices.
-func TestPricesOutlastAnyNumberOfRestartsInOneDoubt(t *testing.T) {
-	scenario(t, 1, calmRegions(3, 1), overrideAfterRestarts(130, true))
-}
-
-func overrideAfterRestarts(restarts int, prices bool) func(r *run, _, _ *region) {
-	return func(r *run, _, _ *region) {
+// That is more lives than a log remembers of those that its twin has recorded.
+func TestPricesOutlastAnyNumberOfRestartsInOneCut(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
 		w := r.watchTwinsHistory()
 		heal := cutRegions(w.home, 0)
-		for i := range event.Cell(restarts) {
-			w.home.restartWithClocksMoved(0)
-			if r.pass(5 * time.Second); prices {
-				w.resume()
-				r.crowd(w.home, w.cell&^(0o77<<18)|i/7%7<<21|i%7<<18, event.RideRequest) // in each of 49 cells in turn
-				r.pass(2 * time.Second)
-			}
+		for range 40 {
+			w.restartAndPrice(4)
 		}
-		w.dieInAnEarlierCut()
 		heal()
-		end := w.overrideSlowly(100)
-		w.resume()
-		w.surge(12)
-		w.survivor.Kill()
-		w.survivor.start()
-		r.pass(4 * time.Second)
-		end()
-		w.wantEachOnce()
-	}
-}
-
-// dieInAnEarlierCut has the region restart and price in a cut, which heals without the survivor.
-func (w *historyWatch) dieInAnEarlierCut() {
-	defer cutRegions(w.home, 0)()
-	for _, n := range w.home.nodes {
-		n.Kill()
-	}
-	for _, n := range w.home.nodes {
-		n.start()
-	}
-	w.pass(4 * time.Second)
-	w.resume()
-	if w.surge(8); len(w.given) == 0 {
-		w.fail(errors.New("there is no price in the first cut"))
-	}
-	w.pass(time.Second)
-	w.survivor.Kill()
-}
-
-// The last shipments of the history that was given up arrive just after the twin has said where it stands, and have prices.
-func TestLateShipmentsOfADeadHistoryHideNoPrices(t *testing.T) {
-	scenario(t, 2, calmRegions(3, 1), func(r *run, _, _ *region) {
-		w := r.watchTwinsHistory()
-		deliver, end := w.priceBehindLateShipments()
-		r.Network.Lose = func(msg any) bool {
-			if receipt, ok := msg.(*shardpb.Receipt); ok && receipt.Greeting.Pairing.OverriddenAt == 0 {
-				r.Network.Lose = nil
-				r.After(100*ms, deliver)
-			}
-			return false
+		if w.wantEachOnce(); r.Reached["region started over"] > 0 {
+			r.fail(errors.New("the latest disks were refused"))
 		}
-		end()
-		w.wantEachOnce()
 	})
 }
 
-// The survivor has numbered its copies by the twin's position, and the link fails again before they cross. Its probes then show no doubt.
-func TestLateShipmentsHideNoPricesThoughTheLinkFailsAgain(t *testing.T) {
-	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
-		w := r.watchTwinsHistory()
-		deliver, end := w.priceBehindLateShipments()
-		w.failAfterTheAnswer(deliver, func() {})
-		end()
-		w.wantEachOnce()
-	})
+func (w *historyWatch) restartAndPrice(seconds uint64) {
+	given := len(w.given)
+	w.home.reboot()
+	w.pass(4 * time.Second)
+	w.home.resume(resumeOrder)
+	if w.surge(seconds); len(w.given) == given {
+		w.fail(errors.New("there is no price in the cut"))
+	}
 }
 
-// The twin's new leader knows nothing of the answer.
-func TestLateShipmentsHideNoPricesThoughTheTwinChangesLeader(t *testing.T) {
-	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
-		w := r.watchTwinsHistory()
-		deliver, end := w.priceBehindLateShipments()
-		w.failAfterTheAnswer(deliver, func() {
+// The last shipments of the life that was given up have events and prices. If they come before the twin has recorded the
+// survivor, it is refused. Later they move nothing, whether the twin has changed leader or hears a late probe first.
+func TestLateShipmentsOfADeadLifeHideNoPrices(t *testing.T) {
+	for name, late := range map[string]func(w *historyWatch, deliver func()){
+		"before the request": func(w *historyWatch, deliver func()) { w.After(time.Second, deliver) },
+		"as the request is on its way": func(w *historyWatch, deliver func()) {
+			w.Network.Lose = func(msg any) bool {
+				if m, ok := msg.(interface{ GetGreeting() *shardpb.Greeting }); ok && m.GetGreeting().GetRecovery().GetRequest() != nil {
+					w.Network.Lose = nil
+					w.After(0, deliver)
+				}
+				return false
+			}
+		},
+		"in a further cut": func(w *historyWatch, deliver func()) {
+			w.home.awaitVerdict(done)
+			defer cutRegions(w.home, 0)()
+			w.surge(3)
+			w.wantIgnored(deliver)
+		},
+		"at a new leader, behind a late probe": func(w *historyWatch, deliver func()) {
+			w.home.awaitVerdict(done)
+			defer cutRegions(w.home, 0)()
 			leader := w.home.twin().leader()
 			leader.Kill()
-			r.After(5*time.Second, leader.start)
+			w.surge(4)
+			leader.start()
+			w.held = slices.Insert(w.held, 0, &shardpb.Shipment{Greeting: w.held[0].Greeting, Probe: true})
+			w.wantIgnored(deliver)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 2, func(s *shape) { calmRegions(3, 1)(s); s.witness, s.tuning.TrimSlack = false, time.Hour }, func(r *run, _, _ *region) {
+				w := r.watchTwinsHistory()
+				r.pass(15 * time.Second) // for the leases to settle
+				r.clients.closing = true
+				w.survivor.Kill()
+				r.pass(19 * time.Second)
+				w.crowd(w.home, w.cell, event.RideRequest)
+				deliver := w.holdShipmentsFor(time.Second)
+				end := w.survivor.goOnInCut(15 * time.Second)
+				w.survivor.start()
+				r.await(w.home.leaderless)
+				r.pass(4 * time.Second)
+				w.home.spared = true
+				end()
+				late(w, deliver)
+				w.home.awaitVerdict(done)
+				w.home.spared = false
+				r.pass(20 * time.Second)
+				r.await(r.unhealthy)
+				if w.surge(8); len(w.given) == 0 {
+					r.fail(errors.New("the region gives no price"))
+				}
+				w.wantEachOnce()
+			})
 		})
-		end()
-		w.wantEachOnce()
-	})
-}
-
-// The twin hears a late probe of the history that was given up, and then its shipments.
-func TestLateShipmentsHideNoPricesBehindALateProbe(t *testing.T) {
-	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
-		w := r.watchTwinsHistory()
-		deliver, end := w.priceBehindLateShipments()
-		w.failAfterTheAnswer(deliver, func() {
-			n := w.home.twin().leader()
-			n.do(func() { n.Shards[0].Receive(w.heldFrom, &shardpb.Shipment{Greeting: w.held[0].Greeting, Probe: true}) })
-		})
-		end()
-		w.wantEachOnce()
-	})
-}
-
-// The first late shipment came from the survivor's node, which so hears where the twin stands before any probe has crossed. The rest follow.
-func TestLateShipmentsHideNoPricesBehindAnUnaskedReceipt(t *testing.T) {
-	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
-		w := r.watchTwinsHistory()
-		deliver, end := w.priceBehindLateShipments()
-		r.Network.Lose = func(msg any) bool {
-			s, ships := msg.(*shardpb.Shipment)
-			return ships && s.Greeting.Pairing.OverriddenAt != 0
-		}
-		n := w.home.twin().leader()
-		n.do(func() { n.Shards[0].Receive(w.heldFrom.At(w.survivor.Name), w.held[0]) })
-		r.After(2*time.Second, func() { deliver(); r.Network.Lose = nil })
-		end()
-		w.wantEachOnce()
-	})
-}
-
-// failAfterTheAnswer lets the twin say once where it stands. For 3 s then only the survivor's probes cross, and the late shipments come first.
-func (w *historyWatch) failAfterTheAnswer(deliver, meanwhile func()) {
-	answered := false
-	w.Network.Lose = func(msg any) bool {
-		switch msg := msg.(type) {
-		case *shardpb.Receipt:
-			if msg.Greeting.Pairing.OverriddenAt != 0 {
-				return false
-			} else if answered {
-				return true
-			}
-			answered = true
-			w.After(500*ms, meanwhile)
-			w.After(3*time.Second, func() { deliver(); w.Network.Lose = nil })
-		case *shardpb.Shipment:
-			return !msg.Probe && msg.Greeting.Pairing.OverriddenAt != 0
-		}
-		return false
 	}
 }
 
-// priceBehindLateShipments has the survivor price in a cut by a slow clock, while the last shipments of the others are held up.
-func (w *historyWatch) priceBehindLateShipments() (deliver, end func()) {
-	w.survivor.Kill()
-	w.pass(19 * time.Second)
-	w.crowd(w.home, w.cell, event.RideRequest)
-	deliver = w.holdShipmentsFor(time.Second)
-	end = w.survivor.goOnInCut(15 * time.Second)
-	w.survivor.start()
-	w.pass(4 * time.Second)
-	w.resume()
-	w.surge(14)
-	return deliver, end
+func (w *historyWatch) wantIgnored(deliver func()) {
+	position := func() int64 { return w.home.twin().status().Shards[0].TwinClosedMs }
+	before := position()
+	deliver()
+	if w.surge(2); position() != before || w.home.status().Shards[0].Dormant != "" {
+		w.fail(fmt.Errorf("the twin has moved by %d ms, and the survivor says %v", position()-before, w.home.status().Shards[0]))
+	}
 }
 
 // holdShipmentsFor keeps those of the cell's region from the twin, until deliver is called.
@@ -359,10 +234,6 @@ func (w *historyWatch) overrideSlowly(lostRiders uint64) (end func()) {
 	survivor.start()
 	w.pass(4 * time.Second)
 	return end
-}
-
-func (w *historyWatch) resume() {
-	w.home.insist(&shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}}, func() {})
 }
 
 // surge keeps the cell's price moving for some seconds, with ever more riders and drivers by turns.

@@ -10,12 +10,12 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// The log drops a node that is down, and that node then goes on alone. The others return apart from it, and both sides take events in a cut.
+// The log drops a node that is down, and that node then goes on alone. The others return apart from it, and neither side takes events in a cut.
 func TestTwoLogsOfOneRegionBecomeOne(t *testing.T) {
 	scenario(t, 8, func(s *shape) { calmRegions(4, 1)(s); s.sendEvery, s.replaceAfter = 200*ms, 5*time.Second }, func(r *run, east, _ *region) {
-		r.clients.careful = true // of two versions that the sides acknowledge, only one counts
 		survivor := east.find(east.plan.Shards[0].Nodes[2])
 		others := slices.DeleteFunc(east.present(), func(n *server) bool { return n == survivor })
 		leads := func(n *server) bool {
@@ -24,7 +24,7 @@ func TestTwoLogsOfOneRegionBecomeOne(t *testing.T) {
 		survivor.Kill()
 		release := survivor.hold()
 		r.pass(20 * time.Second)
-		defer cutRegions(east, 0)()
+		heal := cutRegions(east, 0)
 		endOverride := survivor.goOnInCut(0)
 		release()
 		r.await(func() error {
@@ -33,7 +33,7 @@ func TestTwoLogsOfOneRegionBecomeOne(t *testing.T) {
 			}
 			return nil
 		})
-		r.pass(2 * time.Second)
+		r.pass(timing.Lapse) // until the command has ended
 
 		mend := r.Network.Sever(func(from, to *world.Machine) bool {
 			return from.Region == to.Region && (from == survivor.Machine) != (to == survivor.Machine)
@@ -42,7 +42,10 @@ func TestTwoLogsOfOneRegionBecomeOne(t *testing.T) {
 		if r.pass(8 * time.Second); !leads(survivor) || !slices.ContainsFunc(others, leads) {
 			r.fail(errors.New("the two sides don't both lead"))
 		}
+		r.expectDormant(others, apiv1.DormantTwin)
+		r.expectDormant([]*server{survivor}, apiv1.DormantSettling, apiv1.DormantVoters)
 		mend()
+		heal()
 		r.pass(5 * time.Second)
 		if leaders := slices.DeleteFunc(east.present(), func(n *server) bool { return !leads(n) }); len(leaders) > 1 {
 			r.fail(errors.New("the log still has two leaders"))

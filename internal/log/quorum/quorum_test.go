@@ -44,12 +44,13 @@ func (d *diary) Follow()        {}
 func (d *diary) Unbroken() bool { return false }
 func (d *diary) Failed(error)   {}
 
-func (d *diary) MustCross([]byte) bool       { return true }
-func (d *diary) Crossed(uint64) bool         { return !d.holdsOn }
-func (d *diary) StrandsReaders() bool        { return d.strands }
-func (d *diary) TwinRebuiltAt() int64        { return 0 }
-func (d *diary) RebuiltAt() int64            { return 0 }
-func (d *diary) Standing() quorumpb.Standing { return quorumpb.Standing_STANDING_PAIRED }
+func (d *diary) MustCross([]byte, int64) bool { return true }
+func (d *diary) Crossed(uint64, int64) bool   { return !d.holdsOn }
+func (d *diary) StrandsReaders() bool         { return d.strands }
+func (d *diary) TwinRebuiltAt() int64         { return 0 }
+func (d *diary) ReplacedAt() int64            { return 0 }
+func (d *diary) RebuiltAt() int64             { return 0 }
+func (d *diary) Standing() quorumpb.Standing  { return quorumpb.Standing_STANDING_PAIRED }
 
 func (d *diary) Verdict() quorumpb.Verdict {
 	if d.Life().Cause == quorumpb.Cause_CAUSE_OVERRIDDEN {

@@ -61,7 +61,7 @@ func (g *Group) sameLineage(from string, e *quorumpb.Envelope) bool {
 		delete(g.rivals, from)
 		return !g.stopped()
 	}
-	if e.Body != nil || e.Leads != 0 && theirs.Term < g.log.State().Lineage.Term { // see herald
+	if e.Body != nil || e.Herald {
 		g.send(from, &quorumpb.Envelope{})
 	}
 	return false
@@ -144,16 +144,20 @@ func (g *Group) displacedBy(theirs rival) bool {
 	return theirs.said.GetReceiverVotes() // so this node has been on another disk since, and its own log can't be running
 }
 
-// dispensable reports whether the twin has all that this log may have acknowledged in its own lineage. That
-// takes in the entries that are not applied, since the disk is the last to hear of a commit.
+// dispensable reports whether the twin has all that this log may have acknowledged in its own lineage, but for what the rival's
+// override gave up. That takes in the entries that are not applied, since the disk is the last to hear of a commit.
 // A twin that has since been rebuilt from the rival's log may have lost what it confirmed.
 func (g *Group) dispensable(theirs rival) bool {
 	after := g.log.State().Lineage.Fork.Index
-	if theirs.said == nil || theirs.said.TwinRebuiltAt > g.machine.TwinRebuiltAt() || g.log.Damaged() || !g.machine.Crossed(after) {
+	var givenUp int64
+	if theirs.Term > g.Lineage() {
+		givenUp = theirs.said.GetReplacedAt()
+	}
+	if theirs.said == nil || theirs.said.TwinRebuiltAt > g.machine.TwinRebuiltAt() || g.log.Damaged() || !g.machine.Crossed(after, givenUp) {
 		return false
 	}
 	for index := max(g.applied, after) + 1; index <= g.log.Last().Index; index++ {
-		if e, err := g.log.Entry(index); err != nil || !e.Roster && g.machine.MustCross(e.Data) {
+		if e, err := g.log.Entry(index); err != nil || !e.Roster && g.machine.MustCross(e.Data, givenUp) {
 			return false
 		}
 	}
@@ -240,7 +244,7 @@ func (g *Group) herald() {
 	for _, node := range g.others(g.wish.Nodes, g.wish.Leaving) {
 		s, asked := g.strangers[node]
 		if !slices.Contains(g.roster.nodes(true), node) && (!asked || now-s.heard > timing.Silence) {
-			g.send(node, &quorumpb.Envelope{})
+			g.send(node, &quorumpb.Envelope{Herald: true})
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (l *leader) loss() shardpb.Loss {
 // twinsLoss goes by the twin's last word, since it may have been given its right disks back.
 func (l *leader) twinsLoss() shardpb.Loss {
 	switch {
-	case l.life.State().Record.GetOutdated():
+	case l.life.State().Record.GetOutdated() && l.life.Stage() != recovery.Refused: // a sound twin drains to a refused log by salvage too
 		return shardpb.Loss_LOSS_EVENTS
 	case paired(l.tip.pairing, l.theirs):
 		return l.theirs.Forgot

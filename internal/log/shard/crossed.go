@@ -20,14 +20,14 @@ func (s *Shard) mustCross(e *shardpb.Entry) bool {
 }
 
 // MustCross implements quorum.Machine.
-func (s *Shard) MustCross(data []byte) bool {
+func (s *Shard) MustCross(data []byte, afterMs int64) bool {
 	e := new(shardpb.Entry)
-	return wire.Unmarshal(data, e) != nil || s.mustCross(e)
+	return wire.Unmarshal(data, e) != nil || e.Closed > afterMs && s.mustCross(e)
 }
 
 // Crossed implements quorum.Machine. The twin has merged whatever is trimmed.
-func (s *Shard) Crossed(afterIndex uint64) bool {
-	at := max(s.ledger.twinSaw, event.Millis(s.ledger.pairing.GetSalvagedThrough()), s.history.Extent().Trimmed, s.history.closedAt(afterIndex))
+func (s *Shard) Crossed(afterIndex uint64, afterMs int64) bool {
+	at := max(s.ledger.twinSaw, event.Millis(max(afterMs, s.ledger.pairing.GetSalvagedThrough())), s.history.Extent().Trimmed, s.history.closedAt(afterIndex))
 	if s.ledger.lastAmended > at {
 		return false
 	}

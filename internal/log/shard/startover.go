@@ -47,7 +47,7 @@ func (l *leader) drained() bool {
 		return false
 	}
 	if l.salvages() {
-		return l.salvaged() && len(l.petitions) == 0 && l.leftOut == 0 && l.draft.Digest() == l.salvagedDigest
+		return l.salvaged() && l.leftOut == 0 && l.draft.Digest() == l.salvagedDigest
 	}
 	return l.linked() && l.acked >= l.drainFrom && l.history.acceptedAfter(l.acked) == 0
 }

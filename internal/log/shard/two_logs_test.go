@@ -286,8 +286,9 @@ func (w *twoLogs) overrideFromAnEmptyDisk() {
 	w.goOnAlone(w.survivor)
 }
 
+// The disk has an election that the survivor missed, and uncrossed events which the override gave up.
 // The rebuilt log is whole, so a range that it took for another log's would be stranded, and so would every checkpoint.
-func TestADiskThatReturnsAfterARebuildIsKeptAndStrandsNoRange(t *testing.T) {
+func TestADiskThatReturnsAfterARebuildRejoinsAndStrandsNoRange(t *testing.T) {
 	t.Parallel()
 	w := newTwins(t, 1)
 	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
@@ -317,8 +318,7 @@ func TestADiskThatReturnsAfterARebuildIsKeptAndStrandsNoRange(t *testing.T) {
 
 	read := c.history.Extent().Head
 	w.swap(a, old)
-	w.Run(10 * time.Second)
-	if w.wantLaterHistory(a, "b", "c"); !a.holds(span("s", 0, 10)) || !declares(w.leader(west), acked) {
+	if w.awaitVote(a); len(a.astrayFiles()) == 0 || !declares(w.leader(west), acked) {
 		t.Errorf("the disk has lost the events that were given up, or they are in none of the gaps %v", w.leader(west).Status().Gaps)
 	}
 	if !w.feeds(c, read) {

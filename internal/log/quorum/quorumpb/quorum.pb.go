@@ -203,6 +203,8 @@ type Envelope struct {
 	Leads uint64 `protobuf:"varint,10,opt,name=leads,proto3" json:"leads,omitempty"`
 	// Of the life that it leads, if any.
 	Verdict Verdict `protobuf:"varint,15,opt,name=verdict,proto3,enum=twinsurge.quorum.Verdict" json:"verdict,omitempty"`
+	// It has no body, and a replica of another lineage is to answer it all the same.
+	Herald bool `protobuf:"varint,16,opt,name=herald,proto3" json:"herald,omitempty"`
 	// With any body but Raft's and a roll call, which pass only between members. An older program neither sends nor heeds it.
 	Ancestry *Ancestry `protobuf:"bytes,30,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -302,6 +304,13 @@ func (x *Envelope) GetVerdict() Verdict {
 		return x.Verdict
 	}
 	return Verdict_VERDICT_NONE
+}
+
+func (x *Envelope) GetHerald() bool {
+	if x != nil {
+		return x.Herald
+	}
+	return false
 }
 
 func (x *Envelope) GetAncestry() *Ancestry {
@@ -568,6 +577,8 @@ type Ancestry struct {
 	RebuiltAt int64 `protobuf:"varint,3,opt,name=rebuilt_at,json=rebuiltAt,proto3" json:"rebuilt_at,omitempty"`
 	// See Machine.TwinRebuiltAt.
 	TwinRebuiltAt int64 `protobuf:"varint,4,opt,name=twin_rebuilt_at,json=twinRebuiltAt,proto3" json:"twin_rebuilt_at,omitempty"`
+	// See Machine.ReplacedAt.
+	ReplacedAt int64 `protobuf:"varint,6,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
 	// The receiver's node has a vote in the sender's roster.
 	ReceiverVotes bool `protobuf:"varint,5,opt,name=receiver_votes,json=receiverVotes,proto3" json:"receiver_votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -628,6 +639,13 @@ func (x *Ancestry) GetRebuiltAt() int64 {
 func (x *Ancestry) GetTwinRebuiltAt() int64 {
 	if x != nil {
 		return x.TwinRebuiltAt
+	}
+	return 0
+}
+
+func (x *Ancestry) GetReplacedAt() int64 {
+	if x != nil {
+		return x.ReplacedAt
 	}
 	return 0
 }
@@ -1211,7 +1229,7 @@ var File_twinsurge_quorum_quorum_proto protoreflect.FileDescriptor
 
 const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\x9d\x05\n" +
+	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xb5\x05\n" +
 	"\bEnvelope\x123\n" +
 	"\alineage\x18\x01 \x01(\v2\x19.twinsurge.quorum.LineageR\alineage\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
@@ -1221,7 +1239,8 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\bstanding\x18\v \x01(\x0e2\x1a.twinsurge.quorum.StandingR\bstanding\x12\x14\n" +
 	"\x05leads\x18\n" +
 	" \x01(\x04R\x05leads\x123\n" +
-	"\averdict\x18\x0f \x01(\x0e2\x19.twinsurge.quorum.VerdictR\averdict\x126\n" +
+	"\averdict\x18\x0f \x01(\x0e2\x19.twinsurge.quorum.VerdictR\averdict\x12\x16\n" +
+	"\x06herald\x18\x10 \x01(\bR\x06herald\x126\n" +
 	"\bancestry\x18\x1e \x01(\v2\x1a.twinsurge.quorum.AncestryR\bancestry\x12\x14\n" +
 	"\x04raft\x18\x04 \x01(\fH\x00R\x04raft\x12/\n" +
 	"\x05hello\x18\x05 \x01(\v2\x17.twinsurge.quorum.HelloH\x00R\x05hello\x12;\n" +
@@ -1241,13 +1260,15 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tfork_term\x18\x03 \x01(\x04R\bforkTerm\x12\x1d\n" +
 	"\n" +
 	"fork_index\x18\x04 \x01(\x04R\tforkIndex\x12\x16\n" +
-	"\x06parent\x18\x05 \x01(\x04R\x06parent\"\xc7\x01\n" +
+	"\x06parent\x18\x05 \x01(\x04R\x06parent\"\xe8\x01\n" +
 	"\bAncestry\x123\n" +
 	"\x06starts\x18\x01 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1d\n" +
 	"\n" +
 	"rebuilt_at\x18\x03 \x01(\x03R\trebuiltAt\x12&\n" +
-	"\x0ftwin_rebuilt_at\x18\x04 \x01(\x03R\rtwinRebuiltAt\x12%\n" +
+	"\x0ftwin_rebuilt_at\x18\x04 \x01(\x03R\rtwinRebuiltAt\x12\x1f\n" +
+	"\vreplaced_at\x18\x06 \x01(\x03R\n" +
+	"replacedAt\x12%\n" +
 	"\x0ereceiver_votes\x18\x05 \x01(\bR\rreceiverVotes\"5\n" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +

@@ -3,24 +3,35 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"testing"
-	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 )
 
-func TestACursorGetsThePricesOfDisksThatReturn(t *testing.T) {
-	showBug(t, "LOG-18", "the cursor passed over", slowClimbsUnwitnessed, func(r *run, east, west *region) {
-		cell, _ := west.returnWithUncrossedPrices()
-		read, cursor := east.scanFrom(history.Cursor{}, cell)
-		west.spared = false
-		r.await(r.unhealthy)
-		r.pass(5 * time.Second)
-		east.expectTheRest(read, cursor, cell)
+// The prices join the history behind the cursor, which was told of the gap as it passed.
+func TestACursorMissesThePricesOfDisksThatReturnOnlyInADeclaredGap(t *testing.T) {
+	scenario(t, 3, slowClimbsUnwitnessed, func(r *run, east, west *region) {
+		cell, given := west.returnWithUncrossedPrices()
+		read, _ := east.scanFrom(history.Cursor{}, cell)
+		v, _, err := east.holderOf(cell).Prices.PriceHistory(east.rangeOf(cell))
+		r.fail(err)
+		missed := slices.DeleteFunc(given, func(p history.Record) bool { return slices.Contains(read, p) })
+		if len(missed) == 0 {
+			r.fail(errors.New("the prices had crossed"))
+		}
+		for _, p := range missed {
+			if !slices.ContainsFunc(v.Scope.Gaps, func(g *apiv1.Gap) bool {
+				return g.Region == "west" && g.AfterMs < int64(p.Commit) && int64(p.Commit) <= g.ThroughMs
+			}) {
+				r.fail(fmt.Errorf("the cursor passed over %+v, and was told of the gaps %v", p, v.Scope.Gaps))
+			}
+		}
 	})
 }
 
