@@ -21,6 +21,7 @@ func TestACursorMissesThePricesOfDisksThatReturnOnlyInADeclaredGap(t *testing.T)
 		read, _ := east.scanFrom(history.Cursor{}, cell)
 		v, _, err := east.holderOf(cell).Prices.PriceHistory(east.rangeOf(cell))
 		r.fail(err)
+		west.spared = false
 		missed := slices.DeleteFunc(given, func(p history.Record) bool { return slices.Contains(read, p) })
 		if len(missed) == 0 {
 			r.fail(errors.New("the prices had crossed"))

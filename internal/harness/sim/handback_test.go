@@ -349,7 +349,7 @@ func TestWhatOldDisksPublishedOnAnOperatorsWordStaysInTheHistory(t *testing.T) {
 		crossed, heal := west.scanned(cells[0], event.East), cutRegions(east, 0)
 		putBack()
 		r.prices.Abandon(r.Elapsed(), r.Elapsed()+time.Minute) // the price can't but jump
-		r.pass(timing.Stuck)
+		r.pass(timing.Gone)
 		east.resume(resumeOrder)
 		r.crowd(east, cells[1], event.RideRequest)
 		r.pass(5 * time.Second)
