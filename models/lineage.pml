@@ -1,13 +1,13 @@
 /*
  * When two lineages of a log meet (internal/log/quorum/rivals.go): no replica gives up
- * an acknowledged entry, unless an operator has since chosen a log that lacks it.
+ * an acknowledged entry, unless the twin has it, or an operator has since chosen a log that lacks it.
  *
  * Each node has a disk in use and one on the shelf, which starts empty, and may change them over
  * at any restart. So a region may boot on empty mount points, and found a log that even finds a twin.
  * It is assumed that once an operator has given a word, only one node changes disks, and
  * that nodes are abandoned only while no log runs. restart.pml has the elections themselves.
- * The twin keeps what it has confirmed. Only an override that is outlived may rely on that.
- * With DROPPED the first lineage's roster lacks node 2, so the others can go on after it has abandoned them (heir.go).
+ * The twin keeps what it has confirmed. Which side of an override it admits is left open, and so is dormancy: any leader may acknowledge.
+ * With DROPPED the first lineage's roster lacks node 2, so the others can go on after it has abandoned them, as they also can on their marks.
  *
  * Lineages are numbered in the order of their terms. A log is the set of its acknowledged entries.
  *
@@ -16,10 +16,11 @@
  *   ANY_LATER    a later lineage need not have been chosen by an operator
  *   ANY_PAIRED   it is enough that it has a twin
  *   REFOUNDED    a founding counts as an override if empty replicas had heard of one
- *   NO_BEQUEST   abandoned replicas that went on give way without handing anything over
- *   RUNNING_ONLY they hand it over only while they lead
+ *   UNCROSSED    abandoned replicas that went on give way, whatever the twin has confirmed
+ *   RUNNING_ONLY they wait for the twin only while they lead
  *   ANY_EARLIER  any log gives way to an earlier one that is in force, and not only a blank one
- *   OUTLIVED     an override that never got back to three disks gives way to the log that it replaced, whatever the twin has confirmed
+ *   OUTLIVED     an override gives way to the log that it replaced, whatever the twin has confirmed
+ *   ANY_FORK     it takes that log to have all that came before the fork
  */
 
 #ifndef LINEAGES
@@ -47,14 +48,13 @@ typedef Disk {
 	byte log;
 	byte era;	/* of its last entry; counted only with DROPPED */
 	byte standing;	/* by its entries; NONE if it has none */
-	bit few;	/* its roster is what an override left */
 	bit current	/* some of them were written under its lineage */
 }
 Disk disk[N], shelf[N];
 
 byte lineages = 1, entries, swaps, eras;
 byte forfeit;		/* the entries that an operator has given up */
-byte crossed = 1;	/* the first, and those that the twin has confirmed to a sole voter */
+byte crossed = 1;	/* the first, and those that the twin has confirmed */
 bit spoken;
 byte bad = NOBODY;	/* the node that has changed disks since */
 byte alone = NOBODY;	/* the node that leads as the only voter */
@@ -92,12 +92,17 @@ byte i, t;
 #else
 #define mayGoBack(n) blank(n)
 #endif
-#ifdef OUTLIVED
-#define dispensable(n) true
+#ifdef ANY_FORK
+#define keptBy(n, p) ours(n).fork
 #else
-#define dispensable(n) within(disk[n].log, crossed)
+#define keptBy(n, p) (within(ours(n).fork, disk[p].log) -> ours(n).fork : 0)
 #endif
-#define outlived(n, p) (disk[n].few && ours(n).parent == disk[p].kin && leads(p) && member(n, disk[p].kin))
+#define dispensable(n, p) within(disk[n].log, crossed | keptBy(n, p))
+#ifdef OUTLIVED
+#define outlived(n, p) (overrides(n, p) && leads(p))
+#else
+#define outlived(n, p) (overrides(n, p) && leads(p) && dispensable(n, p))
+#endif
 #define astray(n, p) (disk[n].standing != NONE && (ours(p).parent != disk[n].kin || !within(disk[n].log, ours(p).fork)))
 
 #ifdef DROPPED
@@ -107,14 +112,14 @@ byte i, t;
 #define ERAS         0
 #define member(n, l) true
 #endif
-#if !defined(DROPPED) || defined(NO_BEQUEST)
+#if !defined(DROPPED) || defined(UNCROSSED)
 #define wentOn(n, p) false
 #elif defined(RUNNING_ONLY)
 #define wentOn(n, p) leads(n)
 #else
 #define wentOn(n, p) (leads(n) || ours(p).parent != disk[n].kin || disk[n].era > ours(p).forkEra)
 #endif
-#define owes(n, p) (disk[p].kin > disk[n].kin && ours(p).overrides > 0 && chosen(p, n) && !blank(n) && wentOn(n, p))
+#define wentOnBeside(n, p) (disk[p].kin > disk[n].kin && ours(p).overrides > 0 && chosen(p, n) && !blank(n) && wentOn(n, p))
 
 inline stop(n) {
 	if
@@ -125,8 +130,8 @@ inline stop(n) {
 
 inline giveWay(n, p) {
 	printf("%d gives way to %d\n", n, p);
-	assert(within(disk[n].log, forfeit | disk[p].log | ours(p).fork | (outlived(n, p) -> crossed : 0)));
-	disk[n].kin = disk[p].kin; disk[n].log = 0; disk[n].standing = NONE; disk[n].current = 0; disk[n].few = 0
+	assert(within(disk[n].log, forfeit | disk[p].log | ours(p).fork | crossed));
+	disk[n].kin = disk[p].kin; disk[n].log = 0; disk[n].standing = NONE; disk[n].current = 0
 }
 
 inline lead(n) {
@@ -162,7 +167,7 @@ inline acknowledge(n) {
 	disk[n].log = disk[n].log | 1 << entries
 }
 
-inline copy(n, l) { disk[n].log = disk[l].log; disk[n].era = disk[l].era; disk[n].standing = disk[l].standing; disk[n].current = 1; disk[n].few = 0; disk[l].few = 0 }
+inline copy(n, l) { disk[n].log = disk[l].log; disk[n].era = disk[l].era; disk[n].standing = disk[l].standing; disk[n].current = 1 }
 
 #define exchange(field) t = disk[me].field; disk[me].field = shelf[me].field; shelf[me].field = t; t = 0
 #define backs(n, c)     (disk[n].kin == disk[c].kin && within(disk[n].log, disk[c].log) && disk[n].standing <= disk[c].standing && !leads(n))
@@ -173,9 +178,10 @@ proctype pair(byte me, peer) {
 	:: d_step { leads(peer) && disk[me].kin == disk[peer].kin && member(me, disk[me].kin) -> copy(me, peer) }
 	:: d_step { mayAcknowledge(peer) && disk[me].kin == disk[peer].kin && member(me, disk[me].kin) -> acknowledge(peer); copy(me, peer) }
 	:: d_step { !leads(me) && disk[peer].kin > disk[me].kin && !astray(me, peer) -> disk[me].kin = disk[peer].kin; disk[me].current = 0 }
-	:: d_step { !leads(me) && disk[peer].kin > disk[me].kin && astray(me, peer) && inForce(peer) && (blank(me) || chosen(peer, me)) && !owes(me, peer) -> giveWay(me, peer) }
-	:: d_step { owes(me, peer) && leads(peer) -> stop(me); disk[peer].log = disk[peer].log | disk[me].log; giveWay(me, peer) }
-	:: d_step { !leads(me) && disk[peer].kin < disk[me].kin && shown(peer) >= PAIRED && (mayGoBack(me) && inForce(peer) || outlived(me, peer) && dispensable(me)) -> giveWay(me, peer) }
+	:: d_step { !leads(me) && disk[peer].kin > disk[me].kin && astray(me, peer) && inForce(peer) && (blank(me) || chosen(peer, me)) && !wentOnBeside(me, peer) -> giveWay(me, peer) }
+	:: d_step { wentOnBeside(me, peer) && inForce(peer) && dispensable(me, peer) -> stop(me); giveWay(me, peer) }
+	:: d_step { outlived(me, peer) -> stop(me); giveWay(me, peer) }
+	:: d_step { !leads(me) && disk[peer].kin < disk[me].kin && shown(peer) >= PAIRED && mayGoBack(me) && inForce(peer) -> giveWay(me, peer) }
 	od
 }
 
@@ -186,14 +192,14 @@ proctype node(byte me) {
 		printf("%d changes disks\n", me);
 		stop(me);
 		swaps++; bad = (spoken -> me : NOBODY);
-		exchange(kin); exchange(log); exchange(era); exchange(standing); exchange(current); exchange(few) }
+		exchange(kin); exchange(log); exchange(era); exchange(standing); exchange(current) }
 	:: d_step { unanimous(me) && disk[me].standing != NONE -> lead(me) }
 	:: d_step { unanimous(me) && disk[me].standing == NONE && lineages < LINEAGES -> branch(me, 0) }
-	:: d_step { noneRuns && lineages < LINEAGES -> choose(me); branch(me, 1); alone = me; disk[me].few = 1 }
+	:: d_step { noneRuns && lineages < LINEAGES -> choose(me); branch(me, 1); alone = me }
 	:: d_step { leads(me) && disk[me].standing == FOUNDED -> disk[me].standing = PAIRED }
 	:: d_step { leads(me) && disk[me].standing == FOUNDED -> choose(me); disk[me].standing = REBUILT }
 	:: d_step { mayAcknowledge(me) && alone == me -> acknowledge(me) }
-	:: d_step { alone == me -> crossed = crossed | disk[me].log }
+	:: d_step { leads(me) -> crossed = crossed | disk[me].log }
 	od
 }
 

@@ -300,7 +300,10 @@ func (g *Group) win(c *campaign) {
 		voters = append(voters, member{c.answers[node].GetId(), node, true})
 		g.unbroken = g.unbroken || c.answers[node].GetUnbroken()
 	}
-	g.env.Logger().Info("won a unanimous election", "term", c.term, "voters", voters.nodes(true), "new_life", g.begun.ID != 0)
+	g.env.Logger().Info("won a unanimous election", "term", c.term, "voters", voters.nodes(true))
+	if g.begun.ID != 0 {
+		g.env.Logger().Info("the election begins a new life of the log", "cause", g.begun.Cause.String())
+	}
 	g.newRaft(c.term-1, 0)
 	g.configure(slices.Concat(voters, g.emptySeats(c.absent)))
 	g.raft.Campaign()

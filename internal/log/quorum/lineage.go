@@ -40,9 +40,6 @@ func (g *Group) Overrides() (count, era uint64) {
 // Lineage returns the term in which this log's began.
 func (g *Group) Lineage() uint64 { return g.log.State().Lineage.Term }
 
-// Era changes at each unanimous election.
-func (g *Group) Era() uint64 { return g.log.State().Term / eraTerms }
-
 // mayHaveLostSoleCopy reports whether an override may have left one voter to commit
 // by itself, beyond the candidate's log. Unless a mark proves its disk, that may have
 // gone back since, and no election could tell, so this one counts as a further override.

@@ -21,15 +21,17 @@ import (
 
 // diary is a replica whose state is the list of its entries.
 type diary struct {
-	*Group  // nil while it is down
-	name    string
-	disk    *vfs.MemFS
-	mark    [MarkBytes]byte
-	entries []string
-	strands bool // its readers
-	holdsOn bool
-	frozen  bool
-	queued  []func() // while it is frozen
+	*Group   // nil while it is down
+	name     string
+	disk     *vfs.MemFS
+	mark     [MarkBytes]byte
+	entries  []string
+	strands  bool   // its readers
+	lastAt   uint64 // the index of the last of them
+	cutOff   bool   // from its twin
+	admitted bool   // even without an override
+	frozen   bool
+	queued   []func() // while it is frozen
 }
 
 func (d *diary) Receive(from actor.Addr, msg any) {
@@ -45,14 +47,15 @@ func (d *diary) Unbroken() bool { return false }
 func (d *diary) Failed(error)   {}
 
 func (d *diary) MustCross([]byte) bool       { return true }
-func (d *diary) Crossed(uint64) bool         { return !d.holdsOn }
 func (d *diary) StrandsReaders() bool        { return d.strands }
 func (d *diary) TwinRebuiltAt() int64        { return 0 }
 func (d *diary) RebuiltAt() int64            { return 0 }
 func (d *diary) Standing() quorumpb.Standing { return quorumpb.Standing_STANDING_PAIRED }
 
+func (d *diary) Crossed(after uint64) bool { return !d.cutOff || d.lastAt <= after }
+
 func (d *diary) Verdict() quorumpb.Verdict {
-	if d.Life().Cause == quorumpb.Cause_CAUSE_OVERRIDDEN {
+	if d.admitted || d.Life().Cause == quorumpb.Cause_CAUSE_OVERRIDDEN {
 		return quorumpb.Verdict_VERDICT_ADMITTED
 	}
 	return quorumpb.Verdict_VERDICT_NONE
@@ -60,11 +63,13 @@ func (d *diary) Verdict() quorumpb.Verdict {
 
 func (d *diary) Restore([]byte) error {
 	d.entries = nil
+	d.lastAt = 0
 	return nil
 }
 
 func (d *diary) Apply(c Committed) error {
 	d.entries = append(d.entries, string(c.Data))
+	d.lastAt = c.Index
 	return nil
 }
 
@@ -247,6 +252,33 @@ func TestAbandonedNodesFoundNoSecondLogBesideOneThatTheyHadDropped(t *testing.T)
 		}
 		if w.Run(time.Minute); w.a.Leader() != w.c.Leader() {
 			w.t.Errorf("%q and %q both lead", w.a.Leader(), w.c.Leader())
+		}
+	})
+}
+
+// The override's disk has the last copy of an entry from before the fork.
+func TestAnOverrideKeepsWhatTheLogThatOutlivedItHasLost(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.settle()
+		w.cutPower(w.c)
+		oldA, oldB := w.a.synced(), w.b.synced()
+		w.write("acknowledged")
+		w.cutPower(w.a, w.b)
+		w.start(w.a)
+		w.a.Abandon([]string{"b", "c"}, nil)
+		w.Run(3 * time.Second)
+		w.cutPower(w.a)
+		override := w.a.disk
+		w.a.disk, w.b.disk = oldA, oldB
+		w.start(w.a, w.b, w.c)
+		w.wantEverywhere("first", "settled")
+		w.b.admitted, w.c.admitted = true, true
+		w.cutPower(w.a)
+		w.a.disk = override
+		w.a.cutOff = true
+		w.start(w.a)
+		if w.Run(10 * time.Second); !slices.Contains(w.a.entries, "acknowledged") {
+			w.t.Fatal("the entry is in no log, and no operator gave it up")
 		}
 	})
 }

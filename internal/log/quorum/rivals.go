@@ -144,11 +144,14 @@ func (g *Group) displacedBy(theirs rival) bool {
 	return theirs.said.GetReceiverVotes() // so this node has been on another disk since, and its own log can't be running
 }
 
-// dispensable reports whether the twin has all that this log may have acknowledged in its own lineage. That
+// dispensable reports whether the twin or the rival has all that this log may have acknowledged. That
 // takes in the entries that are not applied, since the disk is the last to hear of a commit.
 // A twin that has since been rebuilt from the rival's log may have lost what it confirmed.
 func (g *Group) dispensable(theirs rival) bool {
-	after := g.log.State().Lineage.Fork.Index
+	var after uint64 // the rival has the entries up to here, unless its disks have gone back since the fork
+	if fork := g.log.State().Lineage.Fork; theirs.said.GetApplied() >= fork.Index && decodeAncestry(theirs.said.GetStarts()).termAt(fork.Index) == fork.Term {
+		after = fork.Index
+	}
 	if theirs.said == nil || theirs.said.TwinRebuiltAt > g.machine.TwinRebuiltAt() || g.log.Damaged() || !g.machine.Crossed(after) {
 		return false
 	}
@@ -172,7 +175,7 @@ func (g *Group) inForce(theirs rival) bool {
 }
 
 // contradictedBy reports whether a leader of a later era has other entries where this replica has applied its own.
-// Every disk had then gone back when it was elected, as in a restore. It is for a leader that shows no ancestry.
+// Every disk had then gone back when it was elected, as in a restore. Raft's own messages carry no ancestry.
 func (g *Group) contradictedBy(m *raftpb.Message) bool {
 	if m.GetType() != raftpb.MsgApp || m.GetTerm()/eraTerms <= g.log.Last().Term/eraTerms || m.GetTerm() < g.log.State().Term {
 		return false

@@ -63,6 +63,7 @@ func TestAReuseCountsNoUnchangedEventAgainThoughTheTwinHasTrimmedIt(t *testing.T
 			w.resume(east)
 			before := w.leader(west).ledger.closed
 			w.send(east, []event.Span{changedSpan(0, 10, 4, change)})
+			acked := w.leader(east).ledger.closed
 			w.cut = false
 			w.wantDormant(east, apiv1.DormantRefused)
 			w.Run(5 * time.Second)
@@ -77,6 +78,9 @@ func TestAReuseCountsNoUnchangedEventAgainThoughTheTwinHasTrimmedIt(t *testing.T
 			}
 			if clashes := w.leader(west).ledger.clashes; clashes != 1 {
 				t.Errorf("%v first, another %s: %d clashes are reported", first, name, clashes)
+			}
+			if counts[99] != (taken{east: 1}) && !declares(w.leader(west), acked) {
+				t.Errorf("%v first, another %s: the changed event is neither counted nor in a gap", first, name)
 			}
 		}
 	}
