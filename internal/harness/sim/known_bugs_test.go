@@ -56,20 +56,18 @@ func (r *run) askEveryNode(cell event.Cell, d time.Duration) {
 	}
 }
 
-
-
 // copyDisks stops a region, copies its disks and starts it again. It returns a function that starts the region on those copies.
 func (g *region) copyDisks() (putBack func()) {
 	var copies []diskCopy
 	for _, n := range g.nodes {
-		n.Kill()
+		n.Reboot()
 		copies = append(copies, diskCopy{n.Disk.Copy(), n.view})
 	}
 	for _, n := range g.nodes {
 		n.start()
 	}
 	return func() {
-		g.run.ledger.LoseRegion(g.id, g.run.Elapsed())
+		g.run.ledger.PutBack(g.id, g.run.Elapsed())
 		g.forfeited = true
 		for i, c := range copies {
 			g.nodes[i].restore(c)
