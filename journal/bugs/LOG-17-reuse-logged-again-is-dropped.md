@@ -9,4 +9,4 @@ After the rebuild neither region counted the second, and no clash was reported.
 
 **Cost.** If the region has trimmed its copy, or is of an earlier release, it ships a resend's content. Should the sender have changed that, the twin now counts it and reports a clash, and status asks for a rebuild.
 
-**Test.** `TestAReuseThatIsLoggedAgainCountsInTheTwin`.
+**Test.** `TestAReuseByAResumedLogCountsInTheTwin`.

@@ -1,11 +1,14 @@
 # LOG-22: After a restart in a cut, a region's own watermark stands still
 
-**Open.** It came with the fix of [LOG-13](LOG-13-forgotten-override-in-a-cut.md), which was a wrong answer and so the worse bug. The check against the promises found it.
+**Fixed.** A region whose processes crash and return within 30 s proves its disks by [its marks](../marks.md), and its watermark goes on. In a cut it takes no leap, so it trails by the length of that outage until the heal.
+After any other restart the region acknowledges nothing until it hears the twin or an operator. The rest of this page is about that case.
+
+It came with the fix of [LOG-13](LOG-13-forgotten-override-in-a-cut.md), which was a wrong answer and so the worse bug. The check against the promises found it.
 
 **How it shows.** A whole region restarts in a cut, and acknowledges an event. Its reads hold the event, but their entry for that region in `watermarks` stays behind its `commit_ms` until the twin is heard or rebuilt.
 At 03d6772 that entry moved, and a sender could tell by it that its event was in. `watermark_ms` and `partial` are as before.
 
-**Why no fix keeps LOG-13's.** East stops in a cut, and starts an hour later on the disks that it stopped with. Take two pasts:
+**Why the disks alone can't vouch.** East stops in a cut, and starts an hour later on the disks that it stopped with. Take two pasts:
 
 1. Nothing ran in that hour.
 2. East ran on other disks, which were a backup's or a rebuild's, or on one node that an operator sent on alone and whose disk then went back. That life was cut off from everyone, as it may be and still take events (P9, P39). It acknowledged an event, and stopped.
@@ -22,8 +25,8 @@ A second look found that this stands. These ways round it fail:
 - **Commit times that stay below any other life's.** Each life starts from the same disks and follows the same rule, so theirs would be the same times.
 - **Let `region resume` release it.** That order says only that the twin has not taken over, which is true in both pasts.
 
-**The operator's word.** `region resume --latest-disks` says which past it is, and the entry then moves: see [LOG-27](LOG-27-scans-wait-after-a-restart-in-a-cut.md). What stays open is the time before it is given.
+**The operator's word.** `region resume --latest-disks` says which past it is, and the entry then moves: see [LOG-27](LOG-27-scans-wait-after-a-restart-in-a-cut.md). A plain `region resume` leaves it held.
 
 The wait of `min_watermark_ms` is no worse than at 03d6772: it goes by `watermark_ms`, which a cut holds anyway.
 
-**Shown by** `TestARegionThatRestartsInACutVouchesForItsOwnEvents` in internal/log/shard.
+**Tested by** `TestARegionThatCrashesInACutVouchesForItsEventsAndItsHistory` and `TestARegionThatRestartsVouchesForItsEventsOnceItHearsTheTwin` in internal/log/shard.

@@ -7,7 +7,8 @@ Status asked for a rebuild, but the west never drained: the east merged nothing 
 But a leader that has had no shipment yet sends receipts unasked, for as long as it isn't linked, and it never is to a stranded twin. Those linked the west's second leader before it had probed, and kept it linked.
 
 **Fix.** The tickets of [JUDGE-2](JUDGE-2-prices-after-an-override-with-a-slow-clock.md) have replaced that rule. Any receipt has the ticket that is needed, and a log in doubt probes until its own probe is answered.
+Tickets have since gone too: a stranded log is refused, and hands its events over as salvage, which needs no link between two particular leaders.
 
 **Cost.** None was seen.
 
-**Test.** `TestAStrandedLogShipsAfterASecondElection` in internal/log/shard.
+**Test.** `TestAStrandedLogHandsItsEventsOverAfterASecondElection` in internal/log/shard.

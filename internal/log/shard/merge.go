@@ -144,8 +144,9 @@ func (l *leader) mergeEntry(p *proposal, theirs *shardpb.Shipped) {
 	if len(theirs.Spans)+len(steps) > 0 {
 		p.Merged = append(p.Merged, merged)
 	}
+	clashes := p.Clashes
 	if l.reconciler.reconcile(p, merged); theirs.Salvaged {
-		l.mergedSalvage(p, theirs, merged)
+		l.mergedSalvage(p, theirs, merged, p.Clashes > clashes)
 	}
 }
 

@@ -129,7 +129,7 @@ func (l *leader) onSalvaged(r *shardpb.Receipt) {
 type salvaging struct {
 	from    actor.Addr
 	id      uint64
-	end     *shardpb.Shipped
+	commits []event.Millis // in the twin's log, of the entries yet to be merged
 	leftOut uint64
 }
 
@@ -144,15 +144,19 @@ func (l *leader) takeSalvage(from actor.Addr, s *shardpb.Shipment) {
 	l.draft = l.draft.Merge(s.Register)
 	// Whatever it acknowledged since the recorded life was last heard is younger than this.
 	ours := &memory{oldest: l.received - millis(l.Cluster.MaxAge) - 2*ageSlack, spared: spared(l.tip.pairing)}
+	l.salvaging = &salvaging{from: from, id: s.Salvage}
 	for _, e := range append(slices.Clip(s.Entries), new(shardpb.Shipped)) {
+		l.salvaging.commits = append(l.salvaging.commits, event.Millis(e.Closed))
 		before := ours.leftOut
 		spans := ours.known(e.Spans)
 		if ours.leftOut > before {
 			l.life.Declare(gaps.Of(l.ledger.region.Twin(), event.Millis(s.After), event.Millis(e.Closed)))
 		}
 		e = &shardpb.Shipped{Closed: int64(l.received), Spans: spans, Steps: pagesOf(e.Steps), Salvaged: true}
-		l.queue, l.queuedBytes, l.salvaging = append(l.queue, e), l.queuedBytes+sizeOf(e), &salvaging{from, s.Salvage, e, ours.leftOut}
+		l.queue = append(l.queue, e)
+		l.queuedBytes += sizeOf(e)
 	}
+	l.salvaging.leftOut = ours.leftOut
 }
 
 // pagesOf leaves out the holders' steps, which would move the prices in force.
@@ -181,12 +185,16 @@ func appendRuns(spans []byte, s *event.Span, events []event.Event, verdicts []de
 }
 
 // mergedSalvage follows the merge of one of that shipment's entries.
-func (l *leader) mergedSalvage(p *proposal, theirs *shardpb.Shipped, merged *shardpb.Merged) {
+func (l *leader) mergedSalvage(p *proposal, theirs *shardpb.Shipped, merged *shardpb.Merged, clashed bool) {
 	merged.Closed = 0 // or a range that stands at the twin's position would pass over it
 	if len(merged.Fresh)+len(merged.Echoes)+len(merged.Steps) > 0 {
 		l.life.OutdateTwin()
 	}
-	if s := l.salvaging; theirs == s.end {
+	s := l.salvaging
+	if clashed { // our version may be trimmed, and its digest doesn't say which event differs
+		l.life.Declare(gaps.Of(l.ledger.region.Twin(), s.commits[0]-1, s.commits[0]))
+	}
+	if s.commits = s.commits[1:]; len(s.commits) == 0 {
 		l.salvaging = nil
 		p.after = append(p.after, func() {
 			l.sendToTwin(s.from, &shardpb.Receipt{Greeting: l.greeting(), Salvaged: s.id, LeftOut: s.leftOut})

@@ -193,7 +193,7 @@ type Envelope struct {
 	Lineage *Lineage               `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	ClockMs int64                  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	DiskLow bool                   `protobuf:"varint,3,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
-	// The bytes that are free for its logs. Zero says nothing, as from an older program.
+	// The bytes that are free for its logs. Zero until that is known.
 	DiskFree int64 `protobuf:"varint,130,opt,name=disk_free,json=diskFree,proto3" json:"disk_free,omitempty"`
 	// The sender's, so that a message that was overtaken doesn't speak for its clock or disk.
 	UptimeMs int64 `protobuf:"varint,9,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
@@ -203,7 +203,7 @@ type Envelope struct {
 	Leads uint64 `protobuf:"varint,10,opt,name=leads,proto3" json:"leads,omitempty"`
 	// Of the life that it leads, if any.
 	Verdict Verdict `protobuf:"varint,15,opt,name=verdict,proto3,enum=twinsurge.quorum.Verdict" json:"verdict,omitempty"`
-	// With any body but Raft's and a roll call, which pass only between members. An older program neither sends nor heeds it.
+	// With any body but Raft's and a roll call, which pass only between members.
 	Ancestry *Ancestry `protobuf:"bytes,30,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -412,7 +412,7 @@ func (*Envelope_Pledge) isEnvelope_Body() {}
 
 func (*Envelope_RollCall) isEnvelope_Body() {}
 
-// RollCall asks a voter whether it is still in a leader's term, and comes back if so. From cluster version 3.
+// RollCall asks a voter whether it is still in a leader's term, and comes back if so.
 type RollCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -903,9 +903,9 @@ type Pledge struct {
 	Unbroken bool `protobuf:"varint,5,opt,name=unbroken,proto3" json:"unbroken,omitempty"`
 	// It refuses only for the sake of a committed entry that it knew of, and does not hold.
 	Misses bool `protobuf:"varint,6,opt,name=misses,proto3" json:"misses,omitempty"`
-	// It holds no entry and knows of none, as on a new disk. An older program never says so.
+	// It holds no entry and knows of none, as on a new disk.
 	Empty bool `protobuf:"varint,7,opt,name=empty,proto3" json:"empty,omitempty"`
-	// Where its log ends. An older program doesn't say.
+	// Where its log ends.
 	LastIndex uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// Earlier Raft IDs of the sender, of which it has forgotten nothing: see quorum/mark.go.
 	FormerIds []uint64 `protobuf:"varint,9,rep,packed,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
@@ -1018,7 +1018,7 @@ func (x *Pledge) GetInTouch() bool {
 type Roster struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
-	// Only in a snapshot, and not in an older program's: where the latest terms began.
+	// Only in a snapshot, and not in one of an early format: where the latest terms began.
 	Starts []*TermStart `protobuf:"bytes,2,rep,name=starts,proto3" json:"starts,omitempty"`
 	// In an entry, the life that begins there, if any. In a snapshot, the life that it is in.
 	Life *Life `protobuf:"bytes,3,opt,name=life,proto3" json:"life,omitempty"`
