@@ -59,7 +59,7 @@ func (l *leader) hearTerms(g *shardpb.Greeting) {
 	l.theirZones = g.ZonesDigest
 	if g.Zones != nil && g.ZonesDigest != l.ledger.ownership.ZonesDigest() {
 		zones := g.Zones
-		if l.tip.twinClosed < event.Millis(g.ZonesAt) { // a zone that is handed to us travels behind its last price
+		if min(l.tip.twinClosed, l.tip.closed) < event.Millis(g.ZonesAt) { // a zone that is handed to us travels behind its last price, and its last read's as_of_ms
 			zones = l.fence.leases.Withhold(zones)
 		}
 		l.learned = lease.MergeZones(l.learned, zones)
