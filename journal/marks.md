@@ -27,6 +27,11 @@ With the last choice only a unanimous election can begin a life, so the verdict 
 - **A step of the time of day by 30 s or more forward looks like a paused machine.** On one node it costs what a restart of its replicas does. On most nodes at once it begins a new life.
 - An election waits one whole survey, 150 to 300 ms, for a silent node. That node may hold an override, and must have the time to say so.
 
+## Checked
+
+`models/restart.pml` holds with `MARKS`: 1.9 million states, 1.1 million from `C_TWICE`, and 8.8 million with `MOVES`. Its three new variants fail, as they must. It leaves out lives, overrides and marks among five voters.
+A planted mark that proves any disk is caught by the simulator's script of the hard case at once. Random seeds had not caught it after 170 s on a busy machine.
+
 ## Wrong guesses
 
 - The first trial forgot that a trim drops the roster before the last. No mark would have counted in a log older than 20 s. `TestMarksCountOnceTheRostersAreTrimmedAway` covers it.

@@ -35,8 +35,6 @@ var Bugs = []Bug{
 
 	{"a majority of pledges is enough", "log/quorum/election.go",
 		"g.excuse(c)", "c.electors = c.electors[:1]; g.excuse(c)", "lost:"},
-	{"a mark isn't compared with the disk", "log/quorum/mark.go",
-		"!held || header.Term != m.Last.Term || g.currentMark().State != m.State", "!held && header.Term != header.Term", "lost:"},
 	{"trimming what the twin needs", "log/shard/space.go",
 		", s.ledger.twinSaw)\n\tfor len(s.marks)", ")\n\tfor len(s.marks)", "stuck:"},
 	{"a backlog that waits for room is called merged", "log/shard/merge.go",
