@@ -48,13 +48,3 @@ func (g *region) scanFrom(cursor history.Cursor, cell event.Cell) (records []his
 	}
 	return slices.DeleteFunc(records, func(r history.Record) bool { return r.Cell != cell }), page.Next
 }
-
-// expectTheRest goes on with a scan, which must then have given all that a new one gives.
-func (g *region) expectTheRest(read []history.Record, cursor history.Cursor, cell event.Cell) {
-	rest, _ := g.scanFrom(cursor, cell)
-	all, _ := g.scanFrom(history.Cursor{}, cell)
-	read = append(read, rest...)
-	if missed := slices.DeleteFunc(all, func(r history.Record) bool { return slices.Contains(read, r) }); len(missed) > 0 {
-		g.run.fail(fmt.Errorf("the cursor passed over %d records", len(missed)))
-	}
-}

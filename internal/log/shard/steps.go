@@ -17,7 +17,7 @@ const maxStepBytesPerEntry = 4 << 20
 
 // fence lets into the log only the prices of a range's present holder.
 //
-// Steps ride in entries that were being written anyway, and no throttle holds them
+// Steps mostly ride in entries that were being written anyway, and no throttle holds them
 // back: under overload prices matter most, and a range has only one step in flight.
 type fence struct {
 	*Shard
@@ -51,6 +51,11 @@ func (f *fence) offer(from actor.Addr, msg *leasepb.Proposal) {
 	}
 }
 
+// overdue reports whether steps need an entry of their own to be in time for their date, as no sender has caused one in this beat.
+func (f *fence) overdue(quiet time.Duration) bool {
+	return len(f.offers) > 0 && quiet > timing.Beat*3/4
+}
+
 // acceptSteps moves the waiting steps that pass the fence into an entry. Nobody is told of one that doesn't.
 // None does while the log's time is in doubt, since prices are dated by it.
 func (f *fence) acceptSteps(p *proposal, paused bool) {
@@ -63,7 +68,7 @@ func (f *fence) acceptSteps(p *proposal, paused bool) {
 		for _, s := range o.Steps {
 			if f.leases.Accepts(s, o.ZonesSeen) && f.leases.Timely(o.Proposal, event.Millis(p.Closed)) {
 				f.leases.Advance(s)
-				p.Steps = append(p.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body, Notices: s.Notices,
+				p.Steps = append(p.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: f.dated(s.Body, event.Millis(p.Closed)), Notices: s.Notices,
 					Region: uint32(f.ledger.region), CommitMs: p.Closed})
 			}
 		}
@@ -71,6 +76,13 @@ func (f *fence) acceptSteps(p *proposal, paused bool) {
 			p.after = append(p.after, func() { f.confirm(o.from, accepted) })
 		}
 	}
+}
+
+func (f *fence) dated(body []byte, commit event.Millis) []byte {
+	if f.DateAfter == nil {
+		return body
+	}
+	return f.DateAfter(body, commit)
 }
 
 // timeInDoubt reports whether a commit time may be seconds behind: the log has yet to believe a leap, or the twin holds

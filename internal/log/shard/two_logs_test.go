@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
@@ -125,8 +126,11 @@ func TestAbandonedNodesThatReturnAcknowledgeNothingAndJoinTheAdmittedLog(t *test
 		w.cut = false
 		w.on(w.abandoned, func() { w.wantDormant(east, apiv1.DormantRefused) })
 		w.sendTo(survivors, span("s", 10, 20))
-		w.Run(time.Second)
-		read := w.abandoned[0].history.Extent().Head
+		var read feed.Position
+		w.await("a commit time of both logs", 10*time.Second, func() bool {
+			read = w.abandoned[0].history.Extent().Head
+			return !w.survivor.history.lacks(read.Closed)
+		})
 		w.awaitOneLog(w.survivor)
 		w.settle()
 		w.wantEachOnce(20)
