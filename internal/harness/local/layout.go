@@ -148,10 +148,14 @@ func (l *layout) arguments(m *member) []string {
 	if m.flags != nil {
 		return append(args, *m.flags...)
 	}
+	return append(args, l.nodeFlags()...)
+}
+
+func (l *layout) nodeFlags() []string {
 	if len(l.trialFlags) > 0 {
-		return append(args, l.trialFlags...)
+		return l.trialFlags
 	}
-	return append(args, l.NodeFlags...)
+	return l.NodeFlags
 }
 
 // portBlock is the first of a node's four ports. The link listens on it for as

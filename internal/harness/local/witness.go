@@ -22,8 +22,8 @@ func (b portBlock) witnessFrom(region event.Region) string {
 // witnessArguments gives it the nodes' certificate, if they have one.
 func (l *layout) witnessArguments() []string {
 	args := []string{"witness", "--listen", l.Witness.Ports.client(), "--peer-listen", l.Witness.Ports.peer()}
-	if i := slices.Index(l.NodeFlags, "--certs"); i >= 0 {
-		args = append(args, l.NodeFlags[i:min(i+2, len(l.NodeFlags))]...)
+	if i := slices.Index(l.nodeFlags(), "--certs"); i >= 0 {
+		args = append(args, l.nodeFlags()[i:min(i+2, len(l.nodeFlags()))]...)
 	}
 	return args
 }
