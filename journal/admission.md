@@ -1,119 +1,52 @@
-# One admission control, and who is asking
+# The twin admits each life of a log
 
-**The problem.** The defences in [overload](overload.md) kept a node alive, but none of them knew who was asking. One read token could hold all 256 MiB of request memory with idle streams,
-one writer could with unfinished bodies, and a thousand past windows of a crowded cell kept a recount's slot for minutes. A shard counted bytes, so 50,000 equal events in 50 bytes were free.
-Whatever ran out, everyone was refused, while `/readyz` said 200.
+## The problem
+
+A log that had been overridden or wholly restarted acknowledged events first, and asked its twin afterwards. Each fork that this allowed had a repair: events and prices were logged again, shipments bore tickets,
+the twin kept track of sides, and abandoned replicas bequeathed their entries. Four rounds of fixes closed about as many bugs as they opened, and LOG-3, LOG-35, ROW-8 and STATE-18 were held to have no fix.
+Each of those arguments assumed that such a log must take events unheard.
 
 ## The design
 
-Every request has a client: its token's ID, or else its address. It goes with the request to other nodes and into the shard. Two small types then do all the sharing.
+`quorum` says when a new life begins. `internal/log/recovery` keeps it dormant until the twin has recorded it, and the twin takes shipments only from the life that it has recorded. The package comment has the four steps.
+A log that fails the test is refused for good, gives the twin its events as salvage, and is rebuilt.
 
-- **`Fair`** serves first whoever has had the least lately. The node's queue charges it the time that a turn took, and the shard what the events weigh. It forgets by work done and not by the clock, since a throttle
-  that has stopped for a second would otherwise make the flooder look as modest as anyone.
-- **`Budget`** refuses the largest holder first.
+It costs availability in double faults. A region that loses power in a cut takes no events until the heal or `region resume`, and one that has lost only prices now stops until its rebuild, where it used to serve.
 
-| was | is |
-|---|---|
-| Six lines, each with a slot for every core | One queue, by client and then by priority, and a second of the same type for past windows |
-| The byte budget | A `Budget` |
-| The doorman, with a sampler of its own | The controller's window, shared by client, on the governor's sample |
-| The damper, one for the node, and slow accepting | A debt for each flow; TLS handshakes wait in the queue |
-| Foreseeing a shard's refusal | A flow deep in debt is refused before its body is read |
-| Vacancy | A cold range gets one lap, and the refusal is charged like any other |
-| A shard's queue, first come first served | A `Fair`. A modest client may overdraw the bucket |
+## Choices
 
-Rebuffs stay. While a log has no leader no client is to blame, and charging the search to the client would refuse its writes to the healthy shards too. `Courtesy` keeps its own measure, since it
-decides every 200 µs, and the governor samples every 100 ms.
+| question | chosen | instead of | why |
+|---|---|---|---|
+| What must the log have of the twin's position? | The twin's last entries with events and with prices, and none of its own between those and the position | The very entry | An idle log closes time ten times a second, so almost any laggard lacks an empty entry that crossed, and would cost a rebuild of the region. The second half is for a deposed leader's uncommitted proposals, which an override commits. |
+| Does a dormant log close time? | Yes, with empty entries | No entries at all | Leases, ranges and the hand-back of prices all need entries. It can run ahead of the clocks in a cut, as before. |
+| How does a life get past the last one's watermarks? | It waits 3 s, asks, and opens once its own time passes the twin's answer | Committing the twin's time plus 3 s | A leap would carry a twin's wrong clock into a sound region. A slow clock now costs a wait of its own length. |
+| When does the twin record a lone survivor? | Only once it has two voters, and 30 s have passed | At once | A recorded life shuts out every other set of disks. Until then, the abandoned disks can still be admitted in its place, with no rebuild. |
+| Can a refused log admit its twin? | No | Yes | Its record of the twin may be as old as the rest. An operator is needed anyway, and the rebuild admits the survivor. |
+| Who can refuse an admitted life? | The recorded twin, or a life that asks to succeed it | Any greeting | Or one region on the wrong disks would stop both. |
+| When does a refused log hand its events over? | At once | At the rebuild | They were acknowledged, and the operator may empty those disks. If the twin lacked any, every life of that region is refused until the rebuild, even one that was serving. |
+| Which earlier lives are remembered? | Those that asked to be recorded, and 32 before the last admitted one | All | Restarts in a cut then don't lengthen the list. |
 
-## Options
+## Gaps
 
-**Priorities before clients**, as CockroachDB has them, would let a read token stop every write. So a client's share comes first, and priorities order only its own work, by weight, since a cluster without tokens often has one address for all.
+A life that opens after an override, a refill on empty disks, and a dormant survivor of a rebuild each declare the commit times from the twin's position to the present. The twin declares those of salvage that was too old to take.
+The list is a set that only grows, and rides in greetings until the digests agree, so the entry that moves a watermark past a gap already has it.
+A gap says that events *may* be missing. Most overrides lose nothing, and no survivor can know that.
 
-**Evicting** the largest holder of memory is exactly fair, but a request can only be evicted by breaking its connection, which tells the client nothing. Keeping room free needs no eviction. The usual rule from
-switch buffers, that a holder may have as much as is left free, lets twelve tokens in a row leave 64 KiB. Dividing by the holder's rank leaves 20 MiB.
+We did not declare a gap at every restart. A whole log that is put back to a copy, while the twin has heard nothing later, sends and receives exactly what it would after a power cut on that copy's disks.
+A gap for that case would be a gap for every power cut, and nobody would heed them.
 
-## What it does
+## What went, and what stayed
 
-`scripts/flood` holds all six nodes to three cores, which take 1.5M to 2.5M events/s. An ordinary token sends 20,000 events/s to each region and reads at every node, beside a flooder that never waits.
-Each row is one run of 20 or 30 s, from the flood's first moment. The machine had a load average of 25 to 90 on 32 cores, and the nodes were given a higher priority than the rest.
+`doubt`, `stepsagain`, `reship`, `sides`, `bequest`, `quorum/heir`, the tickets and 17 fields of `Pairing` went. The design had wanted `reship` kept, but no ack rests any more on an entry that the twin has passed over: such a log is refused, and salvages all that is unconfirmed.
+It had wanted `crossed` gone, but two sides of an override can still both run, and a replica must know whether the twin has its events before it gives way.
+`salvage`, `handback`, `spared` and `leftout` stay. The hand-back now recalls both regions' prices, so a rebuild in either direction keeps what a range holds.
 
-| the flooder offers, a second | it gets | ordinary: refused | ack p99 | partial reads |
-|---|--:|--:|--:|--:|
-| 20M packed events, **before** (f165dd1) | 1.3M | 1,255 | 1.7 s; 9.3 s by the Go client | 34 of 1,075 |
-| 25M packed events | 1.4M to 1.8M | 0 | 337 to 391 ms | 0 |
-| 50M equal events | 2.4M | 0 | 356 ms | 0 |
-| 20M by the Go client, to both regions | 1.9M | 0 | 268 ms | 0 |
-| 2.4M by the Go client, beside an ordinary 300,000 a region | 0.9M | 0 | 154 ms, from 85 | 0 |
-| 3.9M cells read | 245,000 | 0 | 314 ms | 0 |
-| 4.2M events in JSON, on 4,000 connections | 790,000 | 0 | **540 ms** | 0 |
-| 14,000 requests of one event, likewise | 10,000 | 0 | **735 ms** | 0 |
-| 15M packed events, to both regions | 1.1M | 0 | **898 ms** | **222 of 1,791** |
+## What failed
 
-In the last three, what the nodes can't refuse takes much of their cores: a thousand handshakes a second at first, and then reading 150 to 400 MB/s of bodies to throw them away.
-A flooder's new connections are known only by address, so an ordinary client at the same address waits behind them.
-
-The attack with 64 senders of equal events has 0 of 250 reads partial. `paused-owner` at scale 0.1 on three cores was steady again in 10 s, with 8.6 GiB of 12.8.
-On the normal path, eight runs each at scale 0.25 gave 302,000 events a CPU-second before and 293,000 after, each ±12,000. A profile puts all of admission at about 1% of a node.
-
-## The second round
-
-On quiet cores two of those three still missed, and so did the review's `flood` on two cores: 52 to 76 of 250 reads were partial, in three runs of three.
-
-| cause | change |
-|---|---|
-| The flooded region kept its own lag under 500 ms while its twin fell 3 s behind. `twinLimit` waited for 2 s, and had by then learnt the flood as ordinary. | A receipt carries the lag of the twin's ranges. A flood that is already being held gives way to that, down to twice the ordinary rate, and is not learnt. |
-| With refusals held for 800 ms, 4,000 connections still asked 5,000 times a second, and kept the cores 97% busy. | Refusals get a twentieth of the CPU, not a tenth, and are held for up to 2 s. |
-| A cold shard's first step was 3 MB/s: 2M events in two seconds, most of them for new cells. | Beside another client the step is about a fifth of that, and grows. |
-| Now and then an ordinary write was refused in the first second. We think that it had more requests in progress than the flooder, whose were a thousand times as large. | Memory counts in who is modest. |
-
-One run of 30 s each, on quiet cores. Where it says "at most", the flooder had all its 4,000 connections waiting.
-
-| the flooder offers, a second | it gets | ordinary: refused | ack p99, before | now | partial reads, before | now |
-|---|--:|--:|--:|--:|--:|--:|
-| JSON: at most 2.7M events, of 10M | 940,000 | 0 | 600 ms | 305 ms | 0 | 0 |
-| One event a request: at most 18,000 | 16,000 | 0 | 264 ms | 234 ms | 0 | 0 |
-| 15M packed events, to both regions (before: 20M) | 1.4M | 0 | 737 ms | 307 ms | 34 of 1,200 | 0 |
-| 25M packed events | 800,000 | 0 | | 256 ms | | 0 |
-
-`flood` now holds, and did so in a run of 85 s, in which the flooder got 2.8M events/s where it had got 2.1M to 2.7M. Every other attack holds, also with cells of resolution 9 and only known fields.
-
-**What falls short.**
-
-- **The first two seconds of a flood to both regions.** Acks then take up to 0.7 to 1.2 s, while a fifth of the CPU goes to handshakes, half of them between nodes. Two runs on busy cores, before the last
-  change above, missed for the whole 30 s: 578 ms with 1 read partial, and 2.2 s with 162 partial and a write refused. Banning sooner, an eightieth of the CPU for refusals, and fewer large calls to each peer
-  took a third off at best, and each would also slow a lone sender in an overload. None was kept.
-- **A large sender that starts from nothing beside another client gets going slowly**: about 30 s to the capacity, if it ignores `Retry-After`.
-- `paused-owner` at scale 0.1 on four quiet cores met its gate: checkpoints 13.4 s, 5.9 GiB, steady in 10 s. On four busy cores it did not. A checkpoint reached 16.4 s as the overload began,
-  and one late interval had acks of 205 ms.
-
-**A false alarm.** A small `bench` left "has used up its share of request memory" in `status`. Its recount scans 32 ranges at once, and each scan was charged for its limit of 10,000 rows: 10 MB for a page of a hundred.
-It is now charged for the rows found.
-
-## How many mechanisms
-
-A review counted 23. Of those 15 are left, and two are new, for things that nothing had bounded: [the budgets of stores](budgets.md) and the table of connections.
-
-| | left | gone |
-|---|---|---|
-| Client | The lane's window, the buffer's bound, the gap between stuck requests | Stragglers |
-| Node | The controller, the cache of refusals | Vacancy. The doorman, byte budget, lines and damper became the controller's window, budget, queue and debts |
-| Shard | The throttle, `twinLimit`, the twin's ration, the backlog's rate | |
-| Replica | The bound on unsaved events, the number of loaders | |
-| Background | Its priority, slower polling under load | The trickle, the replay's speed, the checkpoints' pacer |
-| Runtime | The governor, the collector's steering | |
-
-Three more were tried without. With no cache of the throttle's refusals, an overloaded log was asked 200 times instead of 24 at most. With no ration, a flood in the twin left the ranges 16 to 53 s behind, and our own senders refused.
-No test misses the gap between stuck requests, and the node's debts may well have made it needless. It stays until the collapse that it answered is a test.
-
-## Wrong guesses
-
-- **That fair shares would be enough.** With only those, the ordinary client was no longer refused, but the throttle still ran the region at a lag of 700 ms with every core busy: ack p99 1.6 s, and 132 of 1,201 reads partial.
-  So the throttle has a strict curve while it holds a flood back, which stops at 500 ms above the least lag seen. The flooder got more by it, not less: 2.0M events/s against 1.4M.
-- **That the lag shows an overload in time.** A flood into one cell had no lag at all, and then 1.5 s of it, every 7 s: its range had stopped for a checkpoint, and 9 to 53 of 250 reads were partial. A node now
-  says that it is strained at half of its limit on unsaved events. The limit rose by half, so that the twin, which hears no such thing from us, has room too.
-- **That recent use tells who floods.** While a lag is made up the flooder gets nothing, and within a second a large steady sender had had more, and was refused in its place. So a shard also remembers whom it has refused.
-- **That half of the cores is a safe bound on recounts.** On a machine with a load average of 190, they took what little a node had, and 38 of 50 ordinary writes failed. Their slots now follow the same signal as the window.
-- **That slow accepting could just go.** Four thousand handshakes at once stopped the nodes for 5 s, and logs lost their leaders.
-- **That 64 idle connections to a peer were plenty.** Under a flood of small forwarded writes, dialling the rest again and again took a quarter of the CPU.
-- **That reading bodies to throw them away was the cost of a JSON flood.** It was 5% of the CPU.
-- **That the flooder and the measuring client could share a process.** Seconds of what looked like the nodes' delay were the flooder's own handshakes.
+- **Simulator seed 693**, the one failure of the first 750, stuck with two histories. A disk had one election more than the survivors, and an uncrossed tail, which a bequest used to hand over. Its entries lie in the override's gap, so they no longer hold it back.
+- The gateway went on asking other nodes for 5.05 s after a dormant leader's refusal. The refusal now ends the search.
+- A drain to a refused twin could wait for ever. It waited for a moment with no question about the caps, and publishers keep asking.
+- An override that the plan had dropped never heard of the admitted log, since only a later lineage answered a leader's call.
+- With `contested` gone, a range that had read dormant abandoned replicas could go on in the survivor's log at the same commit time. A position now says that its log was never overridden, where it used to say nothing.
+- An election on old disks commits their uncommitted tail before the entry that makes the log dormant, and ranges took its commit times for watermarks. The feed now shows both together.
+- We guessed that two regions restored to different moments refuse each other. In one log they can't, as each would need an entry later than the other's backup. It takes two logs, or a fork.

@@ -1,10 +1,12 @@
 # LOG-18: events that were only on disks which were away past the age limit are dropped
 
-**Open.** It is what the fixes of [PROM-6](PROM-6-old-disks-acknowledge.md) and [LOG-4](LOG-4-older-history-returns.md) leave.
+**Closed: the loss is declared.** Reads, scans and status list the commit times as a gap, before any watermark passes them: see [admission](../admission.md#gaps). It is what the fixes of [PROM-6](PROM-6-old-disks-acknowledge.md) and [LOG-4](LOG-4-older-history-returns.md) leave.
 
 **How it shows.** A region acknowledges events that don't cross. It then runs on other disks, after a rebuild or on a backup, until those events are older than `--max-age`. For one that was sent late, that can be a minute.
 The first disks return. Their log holds the events, but the twin leaves them out, and the rebuild that status asks for takes them out of the counts.
-What such disks acknowledge after their return is kept.
+Such disks return dormant, and are refused.
+
+A region that was put on a backup while the twin heard nothing later looks like one that lost power. That gap is declared only if the first disks return.
 
 **What is done.** It is no longer silent, and deletes nothing: see `internal/log/shard/leftout.go`. Status says before the rebuild how many events can't be shipped, and every replica keeps its log's files as `*.astray`.
 The number is an upper bound, as the twin may have had some. Those files take the disk that the log took, until an operator deletes them, so a rebuild on a full disk may have to wait for that. A replica that restarts before it has trimmed that entry sets its files aside again. No command reads them.
@@ -21,6 +23,5 @@ Taking the events all the same would count resent ones twice, for good.
 **Prices** that only those disks held do join the history, at any age, by [LOG-23](LOG-23-old-disks-vouch-for-the-history.md). They keep their commit times, so a cursor that has passed those doesn't get them. A new scan does.
 The cursor can't wait for disks that may never return. Nor can a sink be given them later: it has written the same cells under later epochs, and is promised both to miss nothing and never to go back (P65). A plain scan could give them out of order, and every reader would then have to drop them as a sink must.
 
-**Abandoned nodes** that [went on by themselves](LOG-31-abandoned-nodes-elect-a-second-leader.md) hand their events over as a resend, so the same limit holds for those. Each replica hands over its own copy, and status counts each.
-
-**Tests.** `TestWhatDisksHeldThroughALongAbsenceReachesTheTwin`, `TestWhatAbandonedNodesAcknowledgedCountsAtAnyAge`, and `TestACursorGetsThePricesOfDisksThatReturn` in internal/harness/sim.
+**Tests.** `TestNoWatermarkPassesLostEventsBeforeTheirGapIsDeclared`, `TestWhatDisksHeldThroughALongAbsenceIsDeclaredAndKept` and `TestWhatAbandonedNodesAcknowledgedCountsPastTheAgeLimit` in internal/log/shard,
+and `TestACursorMissesThePricesOfDisksThatReturnOnlyInADeclaredGap` in internal/harness/sim.

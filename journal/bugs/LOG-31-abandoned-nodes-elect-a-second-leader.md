@@ -33,3 +33,5 @@ A running log that was rebuilt after the override doesn't stand aside. The twin 
 - Any disk from before two overrides stood aside, though it had never gone on. If it came back in a restart of the whole region, it waited for a leader that needed its pledge: `TestADiskFromBeforeTwoOverridesDoesNotHoldUpARestart`. A disk that did go on, such as that of an override that was abandoned in turn, still waits so, and status names two histories.
 
 **Tests.** `TestAbandonedNodesFoundNoSecondLogBesideOneThatTheyHadDropped` in internal/log/quorum, internal/log/shard/bequest_test.go, `TestTwoLogsOfOneRegionBecomeOne` in the simulator, and `two_running_logs` in test/promises.
+
+**Since then** [admission](../admission.md) has replaced this repair. The tests are now those in internal/log/shard/two_logs_test.go.

@@ -27,3 +27,5 @@ Never to give way would have brought LOG-32 back, and a mark that only the repli
 **Limits.** A position that an earlier release gave or saved names no override, and goes by its commit time alone. So does one in the abandoned log, when it is shown to the override: the bequest of [LOG-31](LOG-31-abandoned-nodes-elect-a-second-leader.md) covers that once the logs meet, and [LOG-35](LOG-35-two-logs-before-they-meet.md) has the time before.
 
 **Tests.** In internal/log/shard, `TestASurvivorThatRestartsDoesNotJoinTheAbandonedLog` for the first fix, and outlived_test.go for the second. `TestAManifestKeepsAllOfAPosition` in internal/state/checkpoint.
+
+**Since then** [admission](../admission.md) has replaced this repair. The tests are now `TestTheTwinAdmitsOnlyOneOfTwoLogs`, in which the survivor may join, and its ranges are found astray.

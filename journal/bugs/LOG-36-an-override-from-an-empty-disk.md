@@ -11,3 +11,5 @@ acknowledged 10 events in a cut, and restarted. They heard that node and set the
 If such a disk returns in a restart of the whole region, the log waits for an operator. Events that the command gave up may count after all.
 
 **Test.** `TestAbandonedNodesHandOverToAnOverrideFromAnEmptyDisk` in internal/log/shard, and the model with those settings.
+
+**Since then** [admission](../admission.md) has replaced this repair. The tests are now `TestAbandonedNodesThatWentOnKeepTheirLogBesideAFurtherOverride`.

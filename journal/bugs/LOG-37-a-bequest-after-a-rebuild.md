@@ -11,3 +11,5 @@ It took a disk that had been elected since the fork. The fix of [LOG-36](LOG-36-
 **Cost.** None.
 
 **Test.** `TestADiskThatHandsOverAfterARebuildStrandsNoRange` in internal/log/shard.
+
+**Since then** [admission](../admission.md) has replaced this repair. The tests are now `TestADiskThatReturnsAfterARebuildRejoinsAndStrandsNoRange`, in which the events that the override gave up stay in a declared gap.

@@ -10,3 +10,5 @@ A range that had read that entry would have counted its events twice, if the sur
 **Cost.** An entry that was never committed counts too, so the two logs may be taken to have run at once, with all that this costs, though no range had read it.
 
 **Test.** `TestTheLastEntryOfAbandonedNodesIsContestedToo` in internal/log/shard.
+
+**Since then** [admission](../admission.md) has replaced this repair. The tests are now `TestAbandonedNodesThatReturnAcknowledgeNothingAndJoinTheAdmittedLog`.

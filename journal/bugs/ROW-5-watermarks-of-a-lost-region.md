@@ -1,6 +1,6 @@
 # ROW-5: A lost region's watermarks don't cover later acks, if both regions' clocks were wrong
 
-**Open.** No fix exists. Row 5 of the review's older failures (seeds 36276 and 98516 at 9233f05) is a region that is lost while its clocks are ahead. [LOG-14](LOG-14-future-watermarks-outlive-a-rebuild.md) fixes that unless its twin's were wrong too.
+**Closed: each watermark names its life,** in `lives`, and a reader discards it when that changes. Nothing can make such a watermark true. Row 5 of the review's older failures (seeds 36276 and 98516 at 9233f05) is a region that is lost while its clocks are ahead. [LOG-14](LOG-14-future-watermarks-outlive-a-rebuild.md) fixes that unless its twin's were wrong too.
 
 **How it shows.** Both regions start a minute ahead, and the link is cut. The west restarts with right clocks, and its logs stand still. The east runs on for 40 s, and loses every disk.
 It is rebuilt when the west's time has come, and what it then acknowledges has commit times before its last watermarks, against P7. No count is wrong.
@@ -12,4 +12,6 @@ If it was down for longer than the lead, it sees nothing at all, only a shorter 
 
 **The simulator** used to excuse any watermark from the future of a region that was then lost (6652b7b). It now does so only if the twin's logs have been ahead too.
 
-**Shown by** `TestAWatermarkCoversWhatIsTakenAfterARebuildThoughBothRegionsRanAhead` in internal/harness/sim.
+**What is left.** The gap that the rebuild declares ends at the twin's time. What the lost region acknowledged by its wrong time lies beyond that, by the same argument, so senders must resend everything after the gap's start.
+
+**Test.** `TestAWatermarkThatARebuildGoesBehindIsOfAnotherLife` in internal/harness/sim.

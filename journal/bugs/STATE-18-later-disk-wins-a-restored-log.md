@@ -1,6 +1,6 @@
 # STATE-18: a disk from after the backup wins a restored log's election, and ranges are lost
 
-**Open.** Fixed unless an operator abandons a node beside a later disk, the later disks have a copy of every range between them, or a later disk's log had started over for a rebuild.
+**Fixed.** Where the later disk still wins, the log stays [dormant](../admission.md), so to restore every node again forgets nothing that was acknowledged.
 It was found by running [STATE-15](STATE-15-later-disk-before-a-restored-log-runs.md)'s script on more shapes, and is older than that fix.
 
 **How it showed.** In a region of more than three, one node was left on its later disk as a restored region first started, and all the replicas of one of its logs were up. Status then said that no node had a checkpoint of some ranges, and they gave no answer.
@@ -28,7 +28,7 @@ In the simulator a restart of four or seven nodes has its leaders after 1.3 s, w
 A copy that is only kept counts once it is verified. If some range has none on a running node, the log waits for one or for an operator, where only that range used to.
 A field in the pledge, which an older program doesn't send; its replica is taken to be level. A field in status.
 
-**What is left.** The later history still wins:
+**Where it takes a second restore.** The later history still wins:
 
 - If an operator abandons one of the log's nodes while a later disk is in place. To wait then too would keep `region abandon` from letting a log go on whose ranges were on the lost nodes (P40).
 - If the later disks have a copy of every range between them. Where each log has a replica on one, all go on from there, and no range is lost: the restore just hasn't happened. That is so for two later disks of four, and three of five.
@@ -39,8 +39,8 @@ A field in the pledge, which an older program doesn't send; its replica is taken
   [A patch](STATE-18-later-disk-that-started-over.patch) brings that back, by counting an unapplied entry only if most replicas' logs reach it. With it the test below no longer shows the bug, and STATE-32's test and the other tests of later disks pass.
   It has had no wider run, does nothing for a disk that has applied the entry, and may bring STATE-32's wait back where most replicas lack it.
 
-To refuse events once a range is found lost was rejected: the log has acknowledged some by then, and a region that has really lost a range would stop taking any.
+No order opens a dormant log while some range has no copy that follows it, nor before every log has answered that order without objection. To refuse events only once a range is found lost would be too late.
 
 **Tests.** `TestALaterDiskThatStartsWithARestoredRegionCostsNoRange`, `TestSeveralLaterDisksThatStartWithARestoredRegionCostNoRange` and `TestALogThatIsAheadAloneGoesOnIfItsRangesCan` in internal/harness/sim,
 `TestAReplicaThatIsAheadAloneWaitsForItsReadersOrAnOperator` and `TestReplicasThatAreLevelWaitForTheirReadersToo` in internal/log/quorum, and `later_disk_in_restore` in test/promises.
-`TestALaterDiskCostsNoRangeThoughAnotherNodeIsAbandoned` and `TestALaterDiskThatHadStartedOverDoesNotEmptyARestoredLog` show the rest.
+`TestALaterDiskCostsNoRangeThoughAnotherNodeIsAbandoned`, `TestALaterDiskThatHadStartedOverCostsOnlyAnotherRestore`, and `TestNoOrderOpensALogThatARangeCannotFollow` in internal/log/shard show the refusal.
