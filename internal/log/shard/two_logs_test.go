@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
@@ -125,8 +126,11 @@ func TestAbandonedNodesThatReturnAcknowledgeNothingAndJoinTheAdmittedLog(t *test
 		w.cut = false
 		w.on(w.abandoned, func() { w.wantDormant(east, apiv1.DormantRefused) })
 		w.sendTo(survivors, span("s", 10, 20))
-		w.Run(time.Second)
-		read := w.abandoned[0].history.Extent().Head
+		var read feed.Position
+		w.await("a commit time of both logs", 10*time.Second, func() bool {
+			read = w.abandoned[0].history.Extent().Head
+			return !w.survivor.history.lacks(read.Closed)
+		})
 		w.awaitOneLog(w.survivor)
 		w.settle()
 		w.wantEachOnce(20)
@@ -286,8 +290,9 @@ func (w *twoLogs) overrideFromAnEmptyDisk() {
 	w.goOnAlone(w.survivor)
 }
 
+// The disk has an election that the survivor missed, and uncrossed events which the override gave up.
 // The rebuilt log is whole, so a range that it took for another log's would be stranded, and so would every checkpoint.
-func TestADiskThatReturnsAfterARebuildIsKeptAndStrandsNoRange(t *testing.T) {
+func TestADiskThatReturnsAfterARebuildRejoinsAndStrandsNoRange(t *testing.T) {
 	t.Parallel()
 	w := newTwins(t, 1)
 	a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
@@ -317,8 +322,7 @@ func TestADiskThatReturnsAfterARebuildIsKeptAndStrandsNoRange(t *testing.T) {
 
 	read := c.history.Extent().Head
 	w.swap(a, old)
-	w.Run(10 * time.Second)
-	if w.wantLaterHistory(a, "b", "c"); !a.holds(span("s", 0, 10)) || !declares(w.leader(west), acked) {
+	if w.awaitVote(a); len(a.astrayFiles()) == 0 || !declares(w.leader(west), acked) {
 		t.Errorf("the disk has lost the events that were given up, or they are in none of the gaps %v", w.leader(west).Status().Gaps)
 	}
 	if !w.feeds(c, read) {
