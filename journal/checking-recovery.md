@@ -54,6 +54,18 @@ One of those resumes old disks, and only its epochs may go back.
 | none | PRICE-12 | `TestOverridesInOneCutKeepEpochsInOrder` |
 | `TestWhatDisksFromBeforeARebuildAcknowledgedIsKept` | | wants the refusal, resumes, and then checks as before |
 | `TestAWithdrawalThatAnOverrideLostIsMadeAgain` | | wants the refusal, waits for the admission, and then checks as before |
+| PricesMadeAfterAnOverrideWithASlowClockChangeNoWholeHistory | JUDGE-2 | ASurvivorWithASlowClockChangesNoWholeHistory: no price, resume refused, with and without a witness (3 seeds each; was 10) |
+| PricesResumedAfterAnOverrideWithASlowClockStayInTheHistory, PricesThatAnotherHistoryHasNotShippedOutlastARestart | JUDGE-2 | the refusal above; WhatOldDisksPublishedOnAnOperatorsWordStaysInTheHistory |
+| CopiesOfPricesThatAreHandedBackCountOnce | JUDGE-2 | none: there are no copies. expectScanned in the hand-back tests wants each record once |
+| PricesOutlast{Many,AnyNumberOf}RestartsInOneDoubt | JUDGE-2 | PricesOutlastAnyNumberOfRestartsInOneCut (40 restarts, past the 32 lives kept; was 130, past 128 eras) |
+| LateShipments… (5) | JUDGE-2 | LateShipmentsOfADeadLifeHideNoPrices, four moments of delivery |
+| TheTwinsWatermarkWaitsForWhatItPassedOver | LOG-3 | TheTwinsWatermarkPassesNothingThatASlowSurvivorAcknowledges |
+| ACursorGetsThePricesOfDisksThatReturn (marked) | LOG-18 | ACursorMissesThePricesOfDisksThatReturnOnlyInADeclaredGap |
+| ARegionThatHasLostEventsPricesWhileItsTwinIsSilent | | ARegionThatHasLostEventsStaysRefusedWhileItsTwinIsSilent (the opposite, by design) |
+| ARegionThatHasLostEventsLeavesPricingToItsTwin | | same, by takeover in place of zone move |
+| the 8 hand-back tests | ROW-10 | one log can't be refused in both regions, so the west is refused and the script orders the east's rebuild. New: ARebuildBetweenTwoRefusedRegionsKeepsThePricesOfBoth (two logs, led by status; it passes even without the recall of the twin's prices, which the others catch) |
+| 6 tests of strayed and missed ranges | | also wait for the twin's verdict; 2 more go on by a majority override and resume (resumeBehind) |
+| TwoLogsOfOneRegionBecomeOne | LOG-31 | both sides refuse in the cut; one leader 5 s after the heal |
 
 Ten new bugs are planted, and all are caught. Dormancy hides two planted bugs of elections from random seeds: the twin refuses the log before a read can show the loss.
 Neither was caught in 100 s of seeds. `TestTheTwinIsNoSubstituteForTheOnlyDiskThatHasEverything` catches both.

@@ -388,11 +388,6 @@ func TestANeighboursTargetOutlastsItsSilence(t *testing.T) {
 	}
 }
 
-// tameClocks leaves out the fault after which a range's present need not be the reader's.
-func tameClocks(s *shape) {
-	s.wildClocks, s.faults = false, slices.DeleteFunc(s.faults, func(f fault) bool { return f.name == "many clocks jump" })
-}
-
 func TestSmoothedPricesComeRightAfterAStorm(t *testing.T) {
 	for seed := range *smoothingSeeds {
 		cryptotest.SetGlobalRandom(t, seed)
