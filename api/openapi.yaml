@@ -1210,6 +1210,9 @@ components:
                     items:
                         type: string
                     description: Its products, besides the default one. In a packed block they are numbered from 1 in this order.
+                cluster:
+                    type: string
+                    description: The cluster's name, as status gives it.
             description: 'Routes are hints: a request sent to the wrong node is forwarded.'
         Routes_Choice:
             type: object

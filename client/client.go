@@ -169,6 +169,9 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 // Region returns the region that the Client prefers.
 func (c *Client) Region() string { return c.table.Load().own.name }
 
+// ClusterName returns the cluster's name, as status shows it.
+func (c *Client) ClusterName() string { return c.table.Load().name }
+
 // Resolution returns the H3 resolution of the cluster's cells. It refuses any other.
 func (c *Client) Resolution() int { return c.Grid().Resolution }
 

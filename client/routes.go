@@ -31,6 +31,7 @@ type table struct {
 	twin *region // nil if it is unknown, or the Client is pinned
 
 	grid event.Grid
+	name string // the cluster's
 }
 
 type region struct {
@@ -141,7 +142,7 @@ func (c *Client) informants() []target {
 
 // adopt replaces the table, and reports false if routes lacks the own region.
 func (c *Client) adopt(routes *apiv1.Routes) bool {
-	next := table{grid: event.Grid{Resolution: int(routes.Resolution), Products: routes.Products}}
+	next := table{grid: event.Grid{Resolution: int(routes.Resolution), Products: routes.Products}, name: routes.Cluster}
 	preferred := c.cfg.Region
 	if old := c.table.Load(); old != nil {
 		preferred, next.twin = old.own.name, old.twin

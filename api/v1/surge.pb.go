@@ -2422,7 +2422,9 @@ type Routes struct {
 	// The H3 resolution of the cluster's cells.
 	Resolution uint32 `protobuf:"varint,2,opt,name=resolution,proto3" json:"resolution,omitempty"`
 	// Its products, besides the default one. In a packed block they are numbered from 1 in this order.
-	Products      []string `protobuf:"bytes,3,rep,name=products,proto3" json:"products,omitempty"`
+	Products []string `protobuf:"bytes,3,rep,name=products,proto3" json:"products,omitempty"`
+	// The cluster's name, as status gives it.
+	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2476,6 +2478,13 @@ func (x *Routes) GetProducts() []string {
 		return x.Products
 	}
 	return nil
+}
+
+func (x *Routes) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 // Events that were stored together: a batch, or the part of one that was new.
@@ -2993,13 +3002,14 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x17WatchMultipliersRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x18\n" +
 	"\aproduct\x18\x02 \x01(\tR\aproduct\"\x12\n" +
-	"\x10GetRoutesRequest\"\xb1\x03\n" +
+	"\x10GetRoutesRequest\"\xcb\x03\n" +
 	"\x06Routes\x125\n" +
 	"\aregions\x18\x01 \x03(\v2\x1b.twinsurge.v1.Routes.RegionR\aregions\x12\x1e\n" +
 	"\n" +
 	"resolution\x18\x02 \x01(\rR\n" +
 	"resolution\x12\x1a\n" +
-	"\bproducts\x18\x03 \x03(\tR\bproducts\x1a@\n" +
+	"\bproducts\x18\x03 \x03(\tR\bproducts\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\x1a@\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +

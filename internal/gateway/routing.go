@@ -175,7 +175,7 @@ func (g *Gateway) getRoutes(context.Context, *apiv1.GetRoutesRequest) (*apiv1.Ro
 	if err := g.placed(); err != nil {
 		return nil, err
 	}
-	routes := &apiv1.Routes{Resolution: uint32(g.grid.Resolution), Products: g.grid.Products}
+	routes := &apiv1.Routes{Resolution: uint32(g.grid.Resolution), Products: g.grid.Products, Cluster: g.ClusterName}
 	for _, region := range []event.Region{g.Region, g.Region.Twin()} {
 		if p := g.placement(region); p.plan != nil {
 			routes.Regions = append(routes.Regions, p.describe(region))
