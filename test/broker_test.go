@@ -2,16 +2,19 @@ package test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
@@ -50,6 +53,9 @@ type broker struct {
 	secured string // its address with TLS and SASL
 	ca      string
 	admin   *kadm.Client
+	data    string // its directory of logs
+	command []string
+	process *exec.Cmd
 }
 
 func startBroker(t *testing.T) *broker {
@@ -57,9 +63,9 @@ func startBroker(t *testing.T) *broker {
 	if jars, _ := filepath.Glob(filepath.Join(kafkaJars, "*.jar")); len(jars) == 0 {
 		lacking(t, "Apache Kafka (scripts/get-kafka)")
 	}
-	b := &broker{t: t, address: freeAddress(t), secured: freeAddress(t), ca: filepath.Join(dir, "certs", "ca.pem")}
+	b := &broker{t: t, address: freeAddress(t), secured: freeAddress(t), ca: filepath.Join(dir, "certs", "ca.pem"), data: filepath.Join(dir, "data")}
 	properties := filepath.Join(dir, "properties")
-	must(t, os.WriteFile(properties, fmt.Appendf(nil, brokerProperties, b.address, freeAddress(t), filepath.Join(dir, "data"),
+	must(t, os.WriteFile(properties, fmt.Appendf(nil, brokerProperties, b.address, freeAddress(t), b.data,
 		b.secured, keystore(t, filepath.Dir(b.ca)), kafkaPassword), 0o644))
 	jvm := []string{"-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1", "-cp", filepath.Join(kafkaJars, "*")}
 	format := []string{"kafka.tools.StorageTool", "format", "-t", "dHdpbnN1cmdlLXRlc3RzIQ", "-c", properties,
@@ -67,13 +73,28 @@ func startBroker(t *testing.T) *broker {
 	if out, err := exec.Command(java, append(jvm, format...)...).CombinedOutput(); err != nil {
 		t.Fatalf("formatting Kafka's storage: %v\n%s", err, out)
 	}
-	daemon(t, java, append(jvm, "kafka.Kafka", properties)...)
+	b.command = slices.Concat([]string{java}, jvm, []string{"kafka.Kafka", properties})
+	b.start()
+	return b
+}
+
+func (b *broker) start() {
+	b.process = daemon(b.t, b.command[0], b.command[1:]...)
 	b.admin = kadm.NewClient(b.client())
-	eventually(t, "Kafka is up", func() error {
-		brokers, err := b.admin.ListBrokers(t.Context())
+	eventually(b.t, "Kafka is up", func() error {
+		brokers, err := b.admin.ListBrokers(b.t.Context())
 		return unless(len(brokers) == 1, "%v", err)
 	})
-	return b
+}
+
+// fakeBroker is franz-go's imitation of Kafka, which starts at once. It has a cluster ID of its own.
+func fakeBroker(t *testing.T) (*broker, *kfake.Cluster) {
+	fake, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.ClusterID(rand.Text()))
+	must(t, err)
+	t.Cleanup(fake.Close)
+	b := &broker{t: t, address: fake.ListenAddrs()[0]}
+	b.admin = kadm.NewClient(b.client())
+	return b, fake
 }
 
 // keystore makes an authority in dir, and returns a file with a key and its certificate.
@@ -109,7 +130,7 @@ func freeAddress(t *testing.T) string {
 }
 
 func (b *broker) client(options ...kgo.Opt) *kgo.Client {
-	c, err := kgo.NewClient(append(options, kgo.SeedBrokers(b.address))...)
+	c, err := kgo.NewClient(append(options, kgo.SeedBrokers(b.address), kgo.MetadataMinAge(100*time.Millisecond))...)
 	must(b.t, err)
 	b.t.Cleanup(c.Close)
 	return c
@@ -124,6 +145,27 @@ func (b *broker) create(partitions int32, topics ...string) {
 			return unless(err == nil && ends.Error() == nil && len(ends[topic]) == int(partitions), "%v, %v", err, ends.Error())
 		})
 	}
+}
+
+// set changes one of a topic's settings, and waits until the broker has it.
+func (b *broker) set(topic, name, value string) {
+	altered, err := b.admin.AlterTopicConfigs(b.t.Context(), []kadm.AlterConfig{{Name: name, Value: &value}}, topic)
+	must(b.t, err)
+	must(b.t, altered[0].Err)
+	eventually(b.t, topic+" has its "+name, func() error {
+		described, err := b.admin.DescribeTopicConfigs(b.t.Context(), topic)
+		return unless(err == nil && slices.ContainsFunc(described[0].Configs, func(c kadm.Config) bool { return c.Key == name && c.MaybeValue() == value }), "%v", err)
+	})
+}
+
+func (b *broker) makeAnew(topic string) {
+	_, err := b.admin.DeleteTopic(b.t.Context(), topic)
+	must(b.t, err)
+	eventually(b.t, topic+" is gone", func() error {
+		topics, err := b.admin.ListTopics(b.t.Context())
+		return unless(err == nil && !topics.Has(topic), "got %v, %v", topics.Names(), err)
+	})
+	b.create(1, topic)
 }
 
 // committed returns the sum of a group's offsets in a topic, and of the topic's ends.

@@ -73,8 +73,13 @@ type trio struct {
 	running   [3]*exec.Cmd
 }
 
+// trioAndCluster starts the brokers only once the test has its turn, or they would run while it waits.
+func trioAndCluster(t *testing.T) (*trio, *cluster) {
+	c := newCluster(t)
+	return startTrio(t), c
+}
+
 func startTrio(t *testing.T) *trio {
-	onRequest(t)
 	k, dir := &trio{broker: &broker{t: t}}, t.TempDir()
 	jvm := []string{tool(t, "java"), "-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1", "-cp", filepath.Join(kafkaJars, "*")}
 	controllers := []string{freeAddress(t), freeAddress(t), freeAddress(t)}
@@ -88,6 +93,10 @@ func startTrio(t *testing.T) *trio {
 	k.start(0, 1, 2)
 	k.address = k.addresses[0]
 	k.admin = kadm.NewClient(k.client())
+	eventually(t, "Kafka is up", func() error {
+		brokers, err := k.admin.ListBrokers(t.Context())
+		return unless(len(brokers) == 3, "%v", err)
+	})
 	return k
 }
 
@@ -124,7 +133,8 @@ func (k *trio) waitUntilInSync(topic string) {
 
 // A follower dies, so that for some seconds the leader has the first sink's last records and shows them to nobody yet.
 func TestASinkThatRestartsJustAfterABrokerDiedKeepsOrder(t *testing.T) {
-	k, c := startTrio(t), newCluster(t)
+	onRequest(t)
+	k, c := trioAndCluster(t)
 	k.create(1, "prices")
 	topics, err := k.admin.ListTopics(t.Context(), "prices")
 	must(t, err)
@@ -161,11 +171,17 @@ func latestInOrder(t *testing.T, records []*kgo.Record) map[string]multiplier {
 
 // The connectors, and a Python Producer on streams, have tokens of the least scope. Only this test starts a connector again.
 func TestThreeBrokersAndASecuredClusterThroughFaults(t *testing.T) {
-	k, c := startTrio(t), newSecuredCluster(t)
+	onRequest(t)
+	c := newSecuredCluster(t)
+	k := startTrio(t)
 	k.create(1, "rides")
 	k.create(3, "rides.dead", "prices")
 	p := &pipeline{cluster: c.cluster, broker: k.broker, producer: k.client(), ledger: new(ledger)}
 	reader, running := c.token("--scope", "read"), map[string]*exec.Cmd{}
+	var status struct{ Cluster string }
+	_, body, _ := c.ask("east-1", reader, "/v1/status", "")
+	must(t, json.Unmarshal([]byte(body), &status))
+	p.name = status.Cluster
 	connectors := map[string][]string{"sink": c.as(reader, "west-1", "kafka", "sink", "prices")}
 	for _, region := range regions {
 		connectors[region] = c.as(c.token("--scope", "write", "--source-prefix", "kafka/"), region+"-3", "kafka", "source", "rides", "--region", region)
@@ -225,7 +241,7 @@ func TestThreeBrokersAndASecuredClusterThroughFaults(t *testing.T) {
 
 	for _, region := range regions {
 		eventually(t, region+" has read the topic", func() error {
-			offsets, ends := k.committed("twinsurge-"+region, "rides")
+			offsets, ends := k.committed(p.group(region), "rides")
 			return unless(offsets == ends, "it is at %d of %d", offsets, ends)
 		})
 	}

@@ -31,7 +31,8 @@ type pipeline struct {
 	ledger   *ledger
 	bad      map[string]string // the reason, by partition/offset
 
-	connectors int // started so far
+	name       string // the cluster's
+	connectors int    // started so far
 }
 
 func TestKafka(t *testing.T) {
@@ -65,7 +66,7 @@ func TestKafkaSourceRate(t *testing.T) {
 	start, nodesBefore := time.Now(), p.nodeSeconds()
 	source := p.connector("source", "rides", "--region", east)
 	eventually(t, "the source has read the topic", func() error {
-		offsets, ends := p.broker.committed("twinsurge-east", "rides")
+		offsets, ends := p.broker.committed(p.group(east), "rides")
 		return unless(offsets == ends, "it is at %d of %d", offsets, ends)
 	})
 	took, nodes := time.Since(start), p.nodeSeconds()-nodesBefore
@@ -73,7 +74,7 @@ func TestKafkaSourceRate(t *testing.T) {
 	must(t, source.Wait())
 	cpu := source.ProcessState.UserTime() + source.ProcessState.SystemTime()
 	t.Logf("%.0f records a second; for each CPU-second, %.0f of the source and %.0f of the nodes", records/took.Seconds(), records/cpu.Seconds(), records/nodes)
-	p.settle("rides", 0, "twinsurge-east")
+	p.settle("rides", p.group(east))
 }
 
 // nodeSeconds returns the CPU time that the nodes have used so far.
@@ -141,22 +142,32 @@ func jsonRecord(value any) *kgo.Record {
 	return &kgo.Record{Topic: "rides", Value: encoded}
 }
 
+// group returns the default group of a region's sources.
+func (p *pipeline) group(region string) string {
+	if p.name == "" {
+		var routes struct{ Cluster string }
+		eventually(p.t, "the cluster gives its name", func() error { return get(p.any(west)+"/v1/routes", &routes) })
+		p.name = routes.Cluster
+	}
+	return "twinsurge-" + p.name + "-" + region
+}
+
 // flows produces until a region's connectors have committed some more.
 func (p *pipeline) flows(region string) {
-	before, _ := p.broker.committed("twinsurge-"+region, "rides")
+	before, _ := p.broker.committed(p.group(region), "rides")
 	eventually(p.t, region+" commits offsets", func() error {
 		p.produce(randomBatch(200, cells...))
-		now, _ := p.broker.committed("twinsurge-"+region, "rides")
+		now, _ := p.broker.committed(p.group(region), "rides")
 		return unless(now > before, "it stands at %d", now)
 	})
 }
 
-// settle waits for groups to reach a topic's end but for so many markers, and recounts.
-func (p *pipeline) settle(topic string, markers int64, groups ...string) {
+// settle waits for groups to reach a topic's end, and recounts.
+func (p *pipeline) settle(topic string, groups ...string) {
 	for _, group := range groups {
 		eventually(p.t, group+" has read "+topic, func() error {
 			offsets, ends := p.broker.committed(group, topic)
-			return unless(offsets >= ends-markers, "it is at %d of %d", offsets, ends)
+			return unless(offsets == ends, "it is at %d of %d", offsets, ends)
 		})
 	}
 	p.ledger.record(ack{CommitMs: time.Now().UnixMilli()})
@@ -174,11 +185,11 @@ func (p *pipeline) sourcesCountOnceThroughCrashes() {
 	p.produce(randomBatch(2000, cells...))
 	time.Sleep(3 * time.Second) // several of its commit intervals
 	must(p.t, first.Process.Kill())
-	offsets, ends := p.broker.committed("twinsurge-east", "rides")
+	offsets, ends := p.broker.committed(p.group(east), "rides")
 	must(p.t, unless(offsets <= ends-2000, "offsets were committed up to %d of %d with nothing acknowledged", offsets, ends))
 	p.each(p.Continue, p.names(east))
 	second := source(east)
-	p.settle("rides", 0, "twinsurge-east")
+	p.settle("rides", p.group(east))
 
 	// West reads it all again, in a cut, while east's group is rebalanced by a newcomer and a crash.
 	p.Cut()
@@ -190,7 +201,7 @@ func (p *pipeline) sourcesCountOnceThroughCrashes() {
 	must(p.t, second.Process.Kill())
 	p.flows(east)
 	p.Heal()
-	p.settle("rides", 0, "twinsurge-east", "twinsurge-west")
+	p.settle("rides", p.group(east), p.group(west))
 	if both := p.verify(p.ledger)[cells[0]].Both; both == (counts{}) {
 		p.t.Fatal("no record was taken in by both regions, so this proves less than it should")
 	}
@@ -225,7 +236,7 @@ func (p *pipeline) aProtobufSourceSkipsAbortedRecords() {
 		}
 	}
 	source := p.connector("source", "packed", "--format", "protobuf", "--group", "packed", "--dead-letters", "rides.dead")
-	p.settle("packed", 4, "packed")
+	p.settle("packed", "packed")
 	must(p.t, source.Process.Signal(syscall.SIGTERM))
 	must(p.t, source.Wait())
 }
@@ -251,7 +262,7 @@ func (p *pipeline) mappedSourcesReadOtherShapes() {
 		file := filepath.Join(p.t.TempDir(), "mapping.yaml")
 		must(p.t, os.WriteFile(file, []byte(shape.mapping), 0o600))
 		p.connector("source", topic, "--format", format, "--mapping", file, "--group", topic, "--metrics-listen", metrics)
-		p.settle(topic, 0, topic)
+		p.settle(topic, topic)
 		letters := p.broker.follow(topic + ".dead")
 		eventually(p.t, "the unknown kind is a dead letter", func() error {
 			got := letters()

@@ -90,7 +90,7 @@ func TestMistimedEventsCostOnlyThemselvesThroughKillsAndACut(t *testing.T) {
 	}
 	flows()
 	finish()
-	p.settle("rides", 0, "twinsurge-east")
+	p.settle("rides", p.group(east))
 	p.deadLettersAre(feeds["Kafka"].bad)
 }
 
@@ -212,6 +212,6 @@ func TestTheKafkaSourceKeepsUpWithMistimedRecordsAndShowsItsLag(t *testing.T) {
 	}
 	p.each(p.Continue, p.names(east))
 	lagIs(0)
-	p.settle("rides", 0, "twinsurge-east")
+	p.settle("rides", p.group(east))
 	p.deadLettersAre(f.bad)
 }

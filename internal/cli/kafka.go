@@ -33,8 +33,8 @@ func newKafkaSourceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "source TOPIC",
 		Short: "Send a topic's records as events",
-		Long: `Sends each record of TOPIC as one event, until Ctrl-C. Its topic, partition and
-offset are its identity, so a crash, a rebalance, or a connector in each region
+		Long: `Sends each record of TOPIC as one event, until Ctrl-C. Its place in Kafka
+is its identity, so a crash, a rebalance, or a connector in each region
 counts nothing twice. A bad record goes to the dead-letter topic with its reason.
 Both topics must exist. See docs/guides/kafka.md.`,
 		Example: `  twinsurge kafka source rides --brokers kafka-1:9092 --addr east-1.example.com:7600`,
@@ -43,13 +43,12 @@ Both topics must exist. See docs/guides/kafka.md.`,
 	var source kafka.Source
 	flags := cmd.Flags()
 	flags.StringVar(&source.DeadLetters, "dead-letters", "", "the `topic` for bad records (default: TOPIC.dead)")
-	flags.StringVar(&source.Group, "group", "", "the consumer group (default: twinsurge-REGION)")
-	flags.StringVar(&source.Prefix, "source-prefix", "kafka/", "goes before TOPIC/PARTITION in the events' source; the same wherever this topic is read")
+	flags.StringVar(&source.Group, "group", "", "the consumer group (default: twinsurge-CLUSTER-REGION)")
+	flags.StringVar(&source.Prefix, "source-prefix", "kafka/", "starts the events' sources; the same wherever this topic is read")
 	mappingFlag(cmd, &source.Mapping)
 	return runConnector(cmd, func(ctx context.Context, c connector) error {
 		source.Kafka, source.Cluster, source.Topic, source.Format, source.Logger, source.Metrics = c.kafka, c.cluster, c.topic, c.format, c.logger, c.metrics
 		source.DeadLetters = cmp.Or(source.DeadLetters, c.topic+".dead")
-		source.Group = cmp.Or(source.Group, "twinsurge-"+c.cluster.Region())
 		if source.DeadLetters == c.topic {
 			return errors.New("--dead-letters must be another topic")
 		}
@@ -151,8 +150,8 @@ type brokers struct {
 func brokerFlags(cmd *cobra.Command) *brokers {
 	b, flags := new(brokers), cmd.Flags()
 	flags.StringSliceVar(&b.seeds, "brokers", []string{"localhost:9092"}, "the `addresses` of a few Kafka brokers")
-	flags.BoolVar(&b.tls, "kafka-tls", false, "reach them over TLS")
-	flags.StringVar(&b.caFile, "kafka-ca", "", "the same, trusting the certificate in this `file`")
+	flags.BoolVar(&b.tls, "kafka-tls", false, "reach the brokers over TLS")
+	flags.StringVar(&b.caFile, "kafka-ca", "", "reach the brokers over TLS, trusting the certificate in this `file`")
 	flags.StringVar(&b.mechanism, "kafka-sasl", "", "log in by plain, scram-sha-256 or scram-sha-512, with $TWINSURGE_KAFKA_PASSWORD")
 	flags.StringVar(&b.user, "kafka-user", "", "the user for --kafka-sasl")
 	cmd.MarkFlagsRequiredTogether("kafka-sasl", "kafka-user")
@@ -160,7 +159,7 @@ func brokerFlags(cmd *cobra.Command) *brokers {
 }
 
 func (b *brokers) options() ([]kgo.Opt, error) {
-	options := []kgo.Opt{kgo.SeedBrokers(b.seeds...), kgo.ClientID("twinsurge")}
+	options := []kgo.Opt{kgo.SeedBrokers(b.seeds...)}
 	if b.caFile != "" {
 		config, err := trusting(b.caFile)
 		if err != nil {

@@ -6,8 +6,8 @@
 
 **Cause.** Every error of a fetch was only logged, and the library never takes up a new topic ID.
 
-**Fix.** After such an error the source asks for the topic's ID. If that is another than at its start, it exits, with the advice about `--source-prefix`. The error alone doesn't show it, since a broker that is behind gives the same.
+**Fix.** At first the source exited, and asked for a new `--source-prefix`. Now [identities name the topic's ID](../kafka-identity.md), so it reads the new topic from its start.
 
-**Cost.** A request for metadata after a failed fetch.
+**Cost.** A request for metadata every 5 s.
 
-**Shown by** `TestASourceWhoseTopicIsMadeAnewStops`.
+**Shown by** `TestAKafkaTopicThatIsMadeAnewCountsAnew`.

@@ -1,15 +1,11 @@
 package kafka
 
 import (
-	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/twmb/franz-go/pkg/kadm"
-	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/twinsurge/twinsurge/client"
 )
@@ -18,8 +14,9 @@ import (
 const accepted, duplicate, skipped = "accepted", "duplicate", "skipped"
 
 type sourceMeters struct {
-	records *prometheus.CounterVec
-	since   atomic.Pointer[time.Time] // when the records in hand were fetched
+	records              *prometheus.CounterVec
+	expired, truncations prometheus.Counter
+	since                atomic.Pointer[time.Time] // when the records in hand were fetched
 }
 
 func newSourceMeters(registry prometheus.Registerer, lag lagMeter) *sourceMeters {
@@ -27,11 +24,15 @@ func newSourceMeters(registry prometheus.Registerer, lag lagMeter) *sourceMeters
 	m := &sourceMeters{
 		records: with.NewCounterVec(prometheus.CounterOpts{Name: "twinsurge_kafka_source_records_total",
 			Help: "Records by what became of them: accepted, duplicate, skipped, or the reason of their dead letter."}, []string{"outcome"}),
+		expired: with.NewCounter(prometheus.CounterOpts{Name: "twinsurge_kafka_source_expired_offsets_total",
+			Help: "Offsets that retention or an operator removed from the topic before they were read."}),
+		truncations: with.NewCounter(prometheus.CounterOpts{Name: "twinsurge_kafka_source_truncations_total",
+			Help: "Times that Kafka lost the end of a partition, or the topic was made anew."}),
 	}
 	if registry != nil {
 		registry.MustRegister(lag)
 	}
-	for _, outcome := range []client.Reason{accepted, duplicate, skipped, client.Invalid, client.TooOld, client.TooNew} {
+	for _, outcome := range []client.Reason{accepted, duplicate, skipped, client.Invalid, client.TooOld, client.TooNew, client.IdentityReused} {
 		m.count(outcome, 0) // so that the first one shows as a rise
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_kafka_source_waiting_seconds",
@@ -46,30 +47,6 @@ func newSourceMeters(registry prometheus.Registerer, lag lagMeter) *sourceMeters
 
 func (m *sourceMeters) count(outcome client.Reason, records int) {
 	m.records.WithLabelValues(string(outcome)).Add(float64(records))
-}
-
-// lagMeter asks the brokers for the topic's ends at each scrape. What the last
-// fetch said of them would stand still just when the source does.
-type lagMeter struct {
-	kafka *kgo.Client
-	topic string
-}
-
-var lagMetric = prometheus.NewDesc("twinsurge_kafka_source_lag_records", "Offsets that lie beyond the last record stored.", []string{"partition"}, nil)
-
-func (lagMeter) Describe(out chan<- *prometheus.Desc) { out <- lagMetric }
-
-func (m lagMeter) Collect(out chan<- prometheus.Metric) {
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-	defer cancel()
-	ends, _ := kadm.NewClient(m.kafka).ListEndOffsets(ctx, m.topic) // a partition whose end isn't known has no value
-	marked := m.kafka.MarkedOffsets()[m.topic]
-	for partition, committed := range m.kafka.CommittedOffsets()[m.topic] {
-		if end, ok := ends.Lookup(m.topic, partition); ok && end.Err == nil {
-			lag := max(0, end.Offset-max(committed.Offset, marked[partition].Offset))
-			out <- prometheus.MustNewConstMetric(lagMetric, prometheus.GaugeValue, float64(lag), fmt.Sprint(partition))
-		}
-	}
 }
 
 type sinkMeters struct {

@@ -3,7 +3,6 @@ package kafka
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"strconv"
 	"time"
 
@@ -32,6 +31,8 @@ type Sink struct {
 	Metrics prometheus.Registerer
 
 	kafka  *kgo.Client
+	life   life
+	writer *writer
 	meters sinkMeters
 	ranges []position
 }
@@ -49,12 +50,21 @@ type stamp struct {
 }
 
 // Run returns when ctx ends, or on a failure that needs an operator.
-func (s *Sink) Run(ctx context.Context) (err error) {
+func (s *Sink) Run(ctx context.Context) error {
 	s.meters = newSinkMeters(s.Metrics)
-	if s.kafka, err = kgo.NewClient(append(slices.Clone(s.Kafka), kgo.DefaultProduceTopic(s.Topic))...); err != nil {
+	return startingOver(ctx, s.Logger, s.fill)
+}
+
+// fill writes to one life of the topic.
+func (s *Sink) fill(ctx context.Context) (err error) {
+	if s.kafka, err = newClient(s.Kafka); err != nil {
 		return err
 	}
 	defer s.kafka.Close()
+	s.writer = newWriter(s.Kafka, s.Topic, s.Logger)
+	defer s.writer.close()
+	s.ranges = nil
+	s.meters.cells.Set(0)
 	for range s.Cluster.Ranges() {
 		s.ranges = append(s.ranges, position{written: map[client.Cell]stamp{}})
 	}
@@ -66,14 +76,24 @@ func (s *Sink) Run(ctx context.Context) (err error) {
 	for r := range s.ranges {
 		followers.Go(func() error { return s.follow(ctx, r) })
 	}
+	followers.Go(func() error {
+		for pause(ctx, metadataMaxAge) == nil {
+			if madeAnew(ctx, s.kafka, s.Topic, s.life) {
+				return errMadeAnew
+			}
+		}
+		return ctx.Err()
+	})
 	return followers.Wait()
 }
 
 // recallAll reads what the topic has. It may be repeated, as a record that it has seen is no news.
 func (s *Sink) recallAll(ctx context.Context) error {
-	if err := checkTopics(ctx, s.kafka, s.Topic); err != nil {
+	metadata, err := checkTopics(ctx, s.kafka, s.Topic)
+	if err != nil {
 		return err
 	}
+	s.life = lifeOf(metadata, s.Topic)
 	return replay(ctx, s.kafka, s.Topic, s.recall)
 }
 
@@ -111,10 +131,8 @@ func (s *Sink) follow(ctx context.Context, r int) error {
 	}
 	p, skipping, review := &s.ranges[r], false, new(review)
 	for wait := s.Every * time.Duration(r) / time.Duration(len(s.ranges)); ; {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := pause(ctx, wait); err != nil {
+			return err
 		}
 		page, err := s.Cluster.ScanHistory(ctx, &apiv1.ScanHistoryRequest{Range: uint32(r), Cursor: p.cursor, Zone: zone})
 		if err == nil {
@@ -145,7 +163,7 @@ func keyOf(m *apiv1.Multiplier) []byte {
 }
 
 func (s *Sink) write(ctx context.Context, page []*apiv1.ScanHistoryResponse_Record, cursor string) error {
-	var records []*kgo.Record
+	var records []draft
 	var published []int64
 	for _, r := range page {
 		m := r.Multiplier
@@ -156,13 +174,15 @@ func (s *Sink) write(ctx context.Context, page []*apiv1.ScanHistoryResponse_Reco
 		if err != nil {
 			return err
 		}
-		records, published = append(records, &kgo.Record{Key: keyOf(m), Value: value, Headers: []kgo.RecordHeader{
+		headers := []kgo.RecordHeader{
 			{Key: "epoch", Value: strconv.AppendUint(nil, m.Epoch, 10)},
 			{Key: "version", Value: strconv.AppendUint(nil, m.Version, 10)},
 			{Key: "cursor", Value: []byte(cursor)},
-		}}), append(published, m.PublishedMs)
+		}
+		records = append(records, func(limits) *kgo.Record { return &kgo.Record{Key: keyOf(m), Value: value, Headers: headers} })
+		published = append(published, m.PublishedMs)
 	}
-	if err := s.kafka.ProduceSync(ctx, records...).FirstErr(); err != nil {
+	if err := s.writer.write(ctx, records); err != nil {
 		return err
 	}
 	s.meters.written.Add(float64(len(records)))

@@ -16,60 +16,116 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const startRetryEvery = time.Second
+const (
+	startRetryEvery = time.Second
+	looksForATopic  = 5
+	pollTimeout     = time.Second
+	askTimeout      = 5 * time.Second // for a question that will be asked again
+	metadataMaxAge  = 5 * time.Second // how long an added partition, or a topic made anew, can go unnoticed
+)
 
-var errNoTopic = errors.New("must exist and be open to this user")
+var (
+	errNoTopic = errors.New("must exist and be open to this user")
+	// errStartOver means that what a connector learned at its start no longer holds.
+	errStartOver = errors.New("starting over")
+	errMadeAnew  = fmt.Errorf("the topic has another ID: %w", errStartOver)
+)
+
+func newClient(connection []kgo.Opt, more ...kgo.Opt) (*kgo.Client, error) {
+	own := []kgo.Opt{kgo.ClientID("twinsurge.connector"), kgo.MetadataMaxAge(metadataMaxAge), kgo.MetadataMinAge(250 * time.Millisecond)}
+	return kgo.NewClient(slices.Concat(connection, own, more)...)
+}
+
+// startingOver runs a connector again whenever it ends in errStartOver.
+func startingOver(ctx context.Context, logger *slog.Logger, run func(context.Context) error) error {
+	for {
+		err := run(ctx)
+		if !errors.Is(err, errStartOver) {
+			return err
+		}
+		logger.Warn(err.Error())
+		if err := pause(ctx, startRetryEvery); err != nil {
+			return err
+		}
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func every(ctx context.Context, d time.Duration, do func()) {
+	for pause(ctx, d) == nil {
+		do()
+	}
+}
 
 // whenReady repeats a step of a connector's start while brokers are down or without a leader,
-// which a running connector waits out too.
+// which a running connector waits out too. A missing topic gets a few seconds, as a broker may hear late of a new one.
 func whenReady(ctx context.Context, logger *slog.Logger, step func() error) error {
-	for {
+	for missed := 0; ; {
 		err := step()
-		if err == nil || ctx.Err() != nil || needsOperator(err) {
+		if errors.Is(err, errNoTopic) {
+			missed++
+		}
+		if err == nil || ctx.Err() != nil || needsOperator(err) || missed == looksForATopic {
 			return err
 		}
 		logger.Warn("waiting for Kafka; if its brokers are up, check --brokers and the --kafka flags", "error", err)
-		select {
-		case <-time.After(startRetryEvery):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := pause(ctx, startRetryEvery); err != nil {
+			return err
 		}
 	}
 }
 
-// needsOperator tells a broker's verdict from its silence.
+// needsOperator tells a verdict, a broker's or the cluster's, from silence.
 func needsOperator(err error) bool {
 	verdict, answered := errors.AsType[*kerr.Error](err)
 	_, distrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return answered && !verdict.Retriable || distrusted || errors.Is(err, errNoTopic)
+	return answered && !verdict.Retriable || distrusted || errors.Is(err, errOthersGroup) || client.ReasonOf(err) != ""
 }
 
 // checkTopics fails at the start, rather than at the first record that needs a topic.
-func checkTopics(ctx context.Context, kafka *kgo.Client, topics ...string) error {
-	details, err := kadm.NewClient(kafka).ListTopics(ctx, topics...)
+func checkTopics(ctx context.Context, kafka *kgo.Client, topics ...string) (kadm.Metadata, error) {
+	metadata, err := kadm.NewClient(kafka).Metadata(ctx, topics...)
 	if err != nil {
-		return fmt.Errorf("asking Kafka for its topics: %w", err)
+		return metadata, fmt.Errorf("asking Kafka for its topics: %w", err)
 	}
-	for _, topic := range details.Sorted() {
+	for _, topic := range metadata.Topics.Sorted() {
 		if topic.Err != nil && !errors.Is(topic.Err, kerr.LeaderNotAvailable) {
-			return fmt.Errorf("the topic %s %w: %w", topic.Topic, errNoTopic, topic.Err)
+			return metadata, fmt.Errorf("the topic %s %w: %w", topic.Topic, errNoTopic, topic.Err)
 		}
 	}
-	return nil
+	return metadata, nil
 }
 
-func topicID(ctx context.Context, kafka *kgo.Client, topic string) (kadm.TopicID, error) {
-	details, err := kadm.NewClient(kafka).ListTopics(ctx, topic)
-	return details[topic].ID, cmp.Or(err, details[topic].Err)
+// madeAnew reports whether the brokers have the topic in another life.
+func madeAnew(ctx context.Context, kafka *kgo.Client, topic string, was life) bool {
+	metadata, err := checkTopics(ctx, kafka, topic)
+	return err == nil && lifeOf(metadata, topic) != was
 }
 
-// madeAnew tells a topic that will never be fetched from again from one whose broker is only behind the news.
-func madeAnew(ctx context.Context, kafka *kgo.Client, topic string, was kadm.TopicID) bool {
-	id, err := topicID(ctx, kafka, topic)
-	return err == nil && id != was && id != kadm.TopicID{} && was != kadm.TopicID{}
+// listOffsets leaves out the partitions whose leaders don't answer, so that they don't hold up the others.
+func listOffsets(ctx context.Context, list func(context.Context, ...string) (kadm.ListedOffsets, error), topic string) map[int32]int64 {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	listed, _ := list(ctx, topic)
+	offsets := map[int32]int64{}
+	for partition, answer := range listed[topic] {
+		if answer.Err == nil {
+			offsets[partition] = answer.Offset
+		}
+	}
+	return offsets
 }
 
 // replay visits the records that a topic holds now.
@@ -105,7 +161,9 @@ func replay(ctx context.Context, kafka *kgo.Client, topic string, visit func(*kg
 		}
 		if len(records) == 0 {
 			for partition, offset := range next {
-				advance(partition, pastEmpty(ctx, kafka, topic, partition, offset))
+				if records, next, err := fetchOnce(ctx, kafka, topic, partition, offset, readUncommitted); err == nil && len(records) == 0 {
+					advance(partition, next)
+				}
 			}
 		}
 	}
@@ -153,7 +211,7 @@ func shortOf(logs *kmsg.ListOffsetsResponse, ends kadm.ListedOffsets) error {
 }
 
 func pollBriefly(ctx context.Context, kafka *kgo.Client) ([]*kgo.Record, error) {
-	brief, cancel := context.WithTimeout(ctx, time.Second)
+	brief, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	fetches := kafka.PollFetches(brief)
 	if err := fetches.Err(); !errors.Is(err, context.DeadlineExceeded) {
@@ -162,27 +220,38 @@ func pollBriefly(ctx context.Context, kafka *kgo.Client) ([]*kgo.Record, error) 
 	return fetches.Records(), ctx.Err()
 }
 
-// pastEmpty moves an offset past transactions' markers and what compaction has removed, as far as one fetch shows
-// that there is no record. A poll passes over those without a word, and its silence may as well be a slow broker's.
-func pastEmpty(ctx context.Context, kafka *kgo.Client, topic string, partition int32, offset int64) int64 {
+// Kafka's isolation levels.
+const readUncommitted, readCommitted int8 = 0, 1
+
+// fetchOnce returns the records of one fetch, and the offset for the next. If it gives none, there are only transactions' markers
+// and what compaction has removed up to there. A poll passes over those without a word, and its silence may as well be a slow broker's.
+func fetchOnce(ctx context.Context, kafka *kgo.Client, topic string, partition int32, offset int64, isolation int8) (_ []*kgo.Record, next int64, _ error) {
 	details, err := kadm.NewClient(kafka).ListTopics(ctx, topic)
 	if err != nil {
-		return offset
+		return nil, offset, err
 	}
-	asked, req := kmsg.NewFetchRequestTopicPartition(), kmsg.NewPtrFetchRequest()
-	asked.Partition, asked.FetchOffset, asked.PartitionMaxBytes = partition, offset, 1<<20
+	asked := kmsg.NewFetchRequestTopicPartition()
+	asked.Partition = partition
+	asked.FetchOffset = offset
+	asked.PartitionMaxBytes = 1 << 20
+	req := kmsg.NewPtrFetchRequest()
+	req.IsolationLevel = isolation
 	req.Topics = []kmsg.FetchRequestTopic{{Topic: topic, TopicID: details[topic].ID, Partitions: []kmsg.FetchRequestTopicPartition{asked}}}
 	res, err := req.RequestWith(ctx, kafka.Broker(int(details[topic].Partitions[partition].Leader)))
-	if err != nil || len(res.Topics) != 1 || len(res.Topics[0].Partitions) != 1 {
-		return offset
+	if err != nil {
+		return nil, offset, err
+	}
+	if len(res.Topics) != 1 || len(res.Topics[0].Partitions) != 1 {
+		return nil, offset, fmt.Errorf("the broker said nothing of partition %d", partition)
 	}
 	answer := &res.Topics[0].Partitions[0]
-	fetched, next := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: offset}, answer, kgo.DefaultDecompressor(), nil)
-	switch {
-	case fetched.Err != nil || len(fetched.Records) > 0:
-		return offset
-	case len(answer.RecordBatches) == 0: // a broker gives at least one batch, if it has any from there on
-		return max(offset, answer.HighWatermark)
+	level, end := kgo.ReadUncommitted(), answer.HighWatermark
+	if isolation == readCommitted {
+		level, end = kgo.ReadCommitted(), answer.LastStableOffset
 	}
-	return next
+	fetched, next := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: offset, IsolationLevel: level}, answer, kgo.DefaultDecompressor(), nil)
+	if fetched.Err == nil && len(answer.RecordBatches) == 0 && res.ThrottleMillis == 0 { // but for a quota, a broker gives at least one batch if it has any
+		next = max(offset, end)
+	}
+	return fetched.Records, next, fetched.Err
 }

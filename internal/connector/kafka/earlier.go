@@ -1,0 +1,132 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/twinsurge/twinsurge/client"
+)
+
+// earlierClientID is how earlier releases, and no later one, named themselves to the brokers.
+// Their commits have their member ID as metadata, which starts with that name.
+const earlierClientID = "twinsurge"
+
+// earlier is what Kafka's groups show of connectors of earlier releases on one topic.
+type earlier struct {
+	began   bool            // one has read the topic, or may have
+	running bool            // one is in a group now
+	epochs  map[int32]int32 // by partition, the latest leader epoch that one has committed
+}
+
+// boundary returns a partition's boundary now that an epoch has begun which the last boundary, if known, left open.
+// A short name is always safe against counting twice, so it is kept in any doubt.
+func (e earlier) boundary(partition, epoch int32, was boundary, known bool) boundary {
+	read, committed := e.epochs[partition]
+	switch {
+	case e.running, !known && e.began, known && committed && read >= was.FullFrom:
+		return boundary{FullFrom: max(epoch, read) + 1, Open: true}
+	case known:
+		return boundary{FullFrom: was.FullFrom}
+	}
+	return boundary{FullFrom: noEpoch}
+}
+
+// findEarlier looks through every group that this user may see, since the other region's may have any name.
+// own is the group of this connector's predecessor, and store that of the boundaries.
+func findEarlier(ctx context.Context, admin *kadm.Client, topic, own, store string) (earlier, error) {
+	found := earlier{epochs: map[int32]int32{}}
+	listed, err := admin.ListGroups(ctx)
+	if err != nil || len(listed) == 0 {
+		return found, err
+	}
+	fetched := admin.FetchManyOffsets(ctx, listed.Groups()...)
+	maps.DeleteFunc(fetched, func(_ string, offsets kadm.FetchOffsetsResponse) bool {
+		return errors.Is(offsets.Err, kerr.GroupAuthorizationFailed)
+	})
+	if len(fetched) == 0 {
+		return found, nil
+	}
+	groups, err := admin.DescribeGroups(ctx, slices.Collect(maps.Keys(fetched))...)
+	if err != nil {
+		return found, err
+	}
+	_, upgraded := listed[store]
+	for name, offsets := range fetched {
+		group := groups[name]
+		if err := cmp.Or(group.Err, offsets.Err); errors.Is(err, kerr.GroupIDNotFound) { // gone, or of another type
+			continue
+		} else if err != nil {
+			return found, err
+		}
+		topics := group.JoinTopics() // none are shown during a rebalance
+		if slices.ContainsFunc(group.Members, isEarlier) && (len(topics) == 0 || slices.Contains(topics, topic)) {
+			found.running = true
+		}
+		ours := name == own || name == groupPrefix+"east" || name == groupPrefix+"west"
+		if ours && !upgraded && len(group.Members) == 0 && len(offsets.Fetched) == 0 { // it died before its first commit
+			found.began = true
+		}
+		for partition, offset := range offsets.Fetched[topic] {
+			if strings.HasPrefix(offset.Metadata, earlierClientID+"-") || ours && offset.Metadata == "" { // a rewind clears the metadata
+				found.began = true
+				found.epochs[partition] = max(found.epochs[partition], offset.LeaderEpoch)
+			}
+		}
+	}
+	return found, nil
+}
+
+func isEarlier(member kadm.DescribedGroupMember) bool { return member.ClientID == earlierClientID }
+
+// fedThisCluster reports whether the records before an offset of an earlier release's default group went to this cluster.
+// That group was named for no cluster, so only the cluster can tell: it is sent the last few again.
+func (s *session) fedThisCluster(ctx context.Context, partition int32, offset int64) (bool, error) {
+	const lookBack, enough = 1000, 8 // one new event might be a record that only this release can read
+	start := s.starts[partition]
+	var records []*kgo.Record
+	for next := max(start, offset-lookBack); next < offset; {
+		fetched, after, err := fetchOnce(ctx, s.kafka, s.Topic, partition, next, readCommitted)
+		if err != nil && !errors.Is(err, kerr.OffsetOutOfRange) {
+			return false, err
+		}
+		if after <= next {
+			break
+		}
+		records = append(records, fetched...)
+		next = after
+	}
+	var unknown, knownInARow int
+	for _, record := range slices.Backward(records) {
+		e, err := s.eventOf(record.Value)
+		if record.Offset >= offset || err != nil {
+			continue
+		}
+		source, err := s.names.of(ctx, partition, record.LeaderEpoch)
+		if err != nil {
+			return false, err
+		}
+		ack, err := s.Cluster.Send(ctx, client.Batch{Source: source, FirstSeq: uint64(record.Offset), Events: []client.Event{e}})
+		s.meters.count(accepted, ack.Accepted)
+		if reason := client.ReasonOf(err); err != nil && reason != client.TooOld && reason != client.TooNew && reason != client.IdentityReused {
+			return false, err
+		}
+		if ack.Accepted > 0 {
+			knownInARow = 0
+		}
+		if knownInARow += ack.Duplicates; knownInARow == 2 { // one might be this very send's, after a lost answer
+			return true, nil
+		}
+		if unknown += ack.Accepted; unknown == enough {
+			break
+		}
+	}
+	return unknown == 0, nil
+}

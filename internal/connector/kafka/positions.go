@@ -1,0 +1,69 @@
+package kafka
+
+import (
+	"maps"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// positions is how far a source has got in each partition that its group has given it.
+//
+// Every offset below a position is stored, as an event or a dead letter, or holds nothing to store,
+// or has been reported as expired. The epoch is that of the last record read, and shows a later truncation.
+type positions struct {
+	mu     sync.Mutex
+	next   map[int32]kgo.EpochOffset
+	stored map[int32]kgo.EpochOffset // what this connector has committed
+}
+
+func newPositions() *positions {
+	return &positions{next: map[int32]kgo.EpochOffset{}, stored: map[int32]kgo.EpochOffset{}}
+}
+
+func (p *positions) take(partition int32, at kgo.EpochOffset) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.next[partition] = at
+	delete(p.stored, partition)
+}
+
+func (p *positions) release(partitions []int32) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, partition := range partitions {
+		delete(p.next, partition)
+	}
+}
+
+// move ignores a partition that was released while its records were being stored.
+func (p *positions) move(partition int32, to kgo.EpochOffset) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, owned := p.next[partition]; owned {
+		p.next[partition] = to
+	}
+}
+
+func (p *positions) all() map[int32]kgo.EpochOffset {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return maps.Clone(p.next)
+}
+
+func (p *positions) uncommitted() map[int32]kgo.EpochOffset {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	moved := maps.Clone(p.next)
+	maps.DeleteFunc(moved, func(partition int32, at kgo.EpochOffset) bool {
+		stored, ok := p.stored[partition]
+		return ok && stored == at
+	})
+	return moved
+}
+
+func (p *positions) committed(partition int32, at kgo.EpochOffset) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stored[partition] = at
+}

@@ -1,0 +1,209 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/twinsurge/twinsurge/client"
+)
+
+const (
+	maxPollRecords = 50_000
+	sessionTimeout = 10 * time.Second // how long a dead connector's partitions wait for another
+	commitEvery    = time.Second
+	renewEvery     = time.Minute // Kafka keeps offsets for a week by default
+)
+
+// session is a Source's reading of one life of its topic, for one cluster. When either changes, another begins.
+type session struct {
+	*Source
+	cluster  string // its name
+	group    string
+	life     life
+	starts   map[int32]int64 // where the partitions began when the session did
+	newGroup bool            // it had read nothing of the topic, in this life or the last
+
+	kafka      *kgo.Client // for all but the group and its fetches
+	admin      *kadm.Client
+	consumer   atomic.Pointer[kgo.Client] // nil until the session joins its group
+	names      *names
+	letters    *writer
+	positions  *positions
+	committing sync.Mutex
+	surveyed   map[int32]kgo.EpochOffset // the positions at the last survey, whose goroutine owns this
+}
+
+func (source *Source) runSession(ctx context.Context) error {
+	kafka, err := newClient(source.Kafka)
+	if err != nil {
+		return err
+	}
+	defer kafka.Close()
+	s := &session{Source: source, cluster: source.Cluster.ClusterName(), kafka: kafka, admin: kadm.NewClient(kafka), positions: newPositions(),
+		letters: newWriter(source.Kafka, source.DeadLetters, source.Logger)}
+	defer s.letters.close()
+	if err := whenReady(ctx, s.Logger, func() error { return s.prepare(ctx) }); err != nil {
+		return err
+	}
+	if last := source.current.Swap(s); last != nil && last.life != s.life {
+		s.newGroup = false
+		s.meters.truncations.Inc()
+		s.Logger.Warn("the topic was deleted and made anew; any records of the old one that were unread are lost", "topic", s.Topic)
+	}
+	if err := whenReady(ctx, s.Logger, func() error { return s.checkMembers(ctx) }); err != nil {
+		return err
+	}
+	return s.consume(ctx)
+}
+
+func (s *session) prepare(ctx context.Context) error {
+	metadata, err := checkTopics(ctx, s.kafka, s.Topic, s.DeadLetters)
+	if err != nil {
+		return err
+	}
+	s.life = lifeOf(metadata, s.Topic)
+	s.names = &names{admin: s.admin, prefix: s.Prefix, topic: s.Topic, life: s.life, store: groupPrefix + s.cluster, boundaries: map[int32]boundary{}}
+	s.group, s.names.earlierGroup = s.groups(s.cluster)
+	offsets, err := s.checkOffsets(ctx)
+	if err != nil {
+		return err
+	}
+	s.newGroup = len(offsets) == 0
+	s.starts = listOffsets(ctx, s.admin.ListStartOffsets, s.Topic)
+	epochs := map[int32]int32{}
+	for partition, detail := range metadata.Topics[s.Topic].Partitions {
+		epochs[partition] = detail.LeaderEpoch
+	}
+	return s.names.settle(ctx, epochs)
+}
+
+func (s *session) consume(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	consumer, err := s.join(ctx)
+	if err != nil {
+		return err
+	}
+	s.consumer.Store(consumer)
+	var background sync.WaitGroup
+	defer func() {
+		cancel()
+		background.Wait()
+		consumer.Close() // which gives up the partitions, and so commits
+	}()
+	surveys := make(chan survey, 1)
+	background.Go(func() { every(ctx, commitEvery, func() { s.commit(ctx, consumer) }) })
+	background.Go(func() { every(ctx, metadataMaxAge, func() { s.offerSurvey(ctx, surveys) }) })
+	background.Go(func() { every(ctx, renewEvery, func() { s.renewNames(ctx) }) })
+	s.Logger.Info("reading", "topic", s.Topic, "group", s.group, "region", s.Cluster.Region())
+	for {
+		var surveyed survey
+		select {
+		case surveyed = <-surveys:
+		default:
+		}
+		if err := s.poll(ctx, consumer, surveyed); err != nil {
+			return err
+		}
+		if name := s.Cluster.ClusterName(); name != s.cluster {
+			return fmt.Errorf("the nodes are now those of the cluster %s: %w", name, errStartOver)
+		}
+	}
+}
+
+func (s *session) join(ctx context.Context) (*kgo.Client, error) {
+	return newClient(s.Kafka, kgo.ConsumeTopics(s.Topic), kgo.ConsumerGroup(s.group), kgo.SessionTimeout(sessionTimeout),
+		kgo.Balancers(clusterBalancer{kgo.CooperativeStickyBalancer(), s.cluster}), kgo.DisableAutoCommit(),
+		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
+		kgo.KeepControlRecords(),                          // a transaction's marker moves the position past what was aborted
+		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), // where no broker can say where a log was cut: reading again is safe
+		kgo.AdjustFetchOffsetsFn(func(_ context.Context, assigned map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+			return assigned, s.resume(ctx, assigned[s.Topic])
+		}),
+		kgo.OnPartitionsRevoked(func(ctx context.Context, consumer *kgo.Client, revoked map[string][]int32) {
+			s.commit(ctx, consumer)
+			s.positions.release(revoked[s.Topic])
+		}),
+		kgo.OnPartitionsLost(func(_ context.Context, _ *kgo.Client, lost map[string][]int32) { s.positions.release(lost[s.Topic]) }))
+}
+
+func (s *session) renewNames(ctx context.Context) {
+	brief, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	if err := s.names.renew(brief); err != nil && ctx.Err() == nil {
+		s.Logger.Warn("renewing the names of the sources", "error", err)
+	}
+}
+
+// poll stores one poll's records. The survey is from before the poll, and is heeded only after the
+// records that the client had fetched by then: those may have left the broker since, and are not lost.
+func (s *session) poll(ctx context.Context, consumer *kgo.Client, surveyed survey) error {
+	brief, cancel := context.WithTimeout(ctx, pollTimeout)
+	fetches := consumer.PollRecords(brief, maxPollRecords)
+	cancel()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	for _, fetch := range fetches {
+		for _, topic := range fetch.Topics {
+			if topic.TopicID != [16]byte{} && topic.TopicID != s.life.topic {
+				return errMadeAnew
+			}
+		}
+	}
+	if err := s.deliver(ctx, fetches.Records()); err != nil {
+		return err
+	}
+	at := s.positions.all()
+	fetches.EachPartition(func(p kgo.FetchTopicPartition) {
+		if from, owned := at[p.Partition]; owned && len(p.Records) > 0 {
+			s.reportExpired(p.Partition, from.Offset, min(p.LogStartOffset, p.Records[0].Offset))
+			last := p.Records[len(p.Records)-1]
+			at[p.Partition] = kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}
+			s.positions.move(p.Partition, at[p.Partition])
+		}
+	})
+	for _, failure := range fetches.Errors() {
+		if err := s.heedFailure(failure); err != nil {
+			return err
+		}
+	}
+	if fetches.NumRecords() == maxPollRecords {
+		return nil
+	}
+	return s.heedSurvey(surveyed)
+}
+
+func (s *session) heedFailure(failure kgo.FetchError) error {
+	loss, truncated := errors.AsType[*kgo.ErrDataLoss](failure.Err)
+	switch {
+	case truncated:
+		s.meters.truncations.Inc()
+		s.Logger.Warn("Kafka has lost the end of a partition; its records that were read stay counted, and those that take their offsets count too",
+			"partition", loss.Partition, "read_to", loss.ConsumedTo, "going_on_from", loss.ResetTo)
+		s.positions.move(loss.Partition, kgo.EpochOffset{Epoch: loss.ResetToEpoch, Offset: loss.ResetTo})
+	case errors.Is(failure.Err, kerr.InconsistentGroupProtocol):
+		return fmt.Errorf("the group %s has members that don't feed this cluster: %w", s.group, errStartOver)
+	case errors.Is(failure.Err, errOthersGroup), client.ReasonOf(failure.Err) != "": // from resume
+		return failure.Err
+	case !errors.Is(failure.Err, context.DeadlineExceeded):
+		s.Logger.Warn("fetching", "partition", failure.Partition, "error", failure.Err)
+	}
+	return nil
+}
+
+// reportExpired is for the offsets from next up to a partition's start, if there are any.
+func (s *session) reportExpired(partition int32, next, start int64) {
+	if start > next {
+		s.meters.expired.Add(float64(start - next))
+		s.Logger.Warn("records were deleted from the topic before they were read", "partition", partition, "from", next, "offsets", start-next)
+	}
+}
