@@ -590,6 +590,21 @@ paths:
                         application/json:
                             schema:
                                 $ref: '#/components/schemas/Status'
+    /v1/twin:
+        get:
+            tags:
+                - Admin
+            description: Looks for a running node of the other region. Routes can't name one while either region is on empty directories.
+            operationId: Admin_FindTwin
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/FindTwinResponse'
     /v1/zones:move:
         post:
             tags:
@@ -790,6 +805,14 @@ components:
                     type: string
                     description: 'One of the cluster''s --products. Left out, here and in a read or a watch: the default product.'
             description: time_ms, kind, actor and a place must be given.
+        FindTwinResponse:
+            type: object
+            properties:
+                region:
+                    type: string
+                url:
+                    type: string
+                    description: Where clients reach that node. Empty if none has answered.
         InitClusterRequest:
             type: object
             properties:

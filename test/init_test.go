@@ -119,3 +119,31 @@ func TestAClusterThatHasLostEveryCachedPlanNeedsNoInit(t *testing.T) {
 	c.launch()
 	c.verify(l)
 }
+
+// An empty region has no plan, so neither region's routes can lead a command to the other.
+func TestARegionOnNewMachinesIsRebuiltThroughEitherRegion(t *testing.T) {
+	for _, through := range regions {
+		t.Run(through, func(t *testing.T) {
+			c, l := newCluster(t), new(ledger)
+			c.send(l, east, randomBatch(2000, cells...))
+			name := c.name()
+			c.kill(c.names(west)...)
+			machines := &cluster{t: t, dir: clusterDir(t)}
+			var err error
+			machines.Cluster, err = local.Launch(local.Config{Dir: machines.dir, Binary: binary, NoInit: true})
+			must(t, err)
+			t.Cleanup(machines.Down)
+			machines.kill(slices.Concat(machines.names(east), machines.names(west))...)
+			for _, n := range machines.names(west) {
+				must(t, machines.StartWith(n, "--cluster", name, "--twin", c.Node("east-1").Peer))
+			}
+			addr := map[string]string{east: c.any(east), west: machines.any(west)}[through]
+			eventually(t, "status finds both regions", func() error {
+				o := execute("", "status", "--addr", addr)
+				return unless(strings.Contains(o.stdout, "region rebuild west") && strings.Contains(o.stdout, "EAST, as"), "%v", o)
+			})
+			run(t, "region", "rebuild", west, "--addr", addr, "--timeout", patience.String())
+			contains(t, run(t, "compare", "--addr", addr), "The regions agree")
+		})
+	}
+}

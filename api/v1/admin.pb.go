@@ -103,6 +103,95 @@ func (*InitClusterResponse) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
+type FindTwinRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindTwinRequest) Reset() {
+	*x = FindTwinRequest{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindTwinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindTwinRequest) ProtoMessage() {}
+
+func (x *FindTwinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindTwinRequest.ProtoReflect.Descriptor instead.
+func (*FindTwinRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+type FindTwinResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// Where clients reach that node. Empty if none has answered.
+	Url           string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindTwinResponse) Reset() {
+	*x = FindTwinResponse{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindTwinResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindTwinResponse) ProtoMessage() {}
+
+func (x *FindTwinResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindTwinResponse.ProtoReflect.Descriptor instead.
+func (*FindTwinResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FindTwinResponse) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *FindTwinResponse) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -111,7 +200,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[2]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -123,7 +212,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[2]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -136,7 +225,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 type Status struct {
@@ -190,7 +279,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[3]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +291,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[3]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +304,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Status) GetRegion() string {
@@ -417,7 +506,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[4]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +518,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[4]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +531,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Problem) GetWhat() string {
@@ -495,7 +584,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[5]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +596,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[5]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +609,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -671,7 +760,7 @@ type RefusedClient struct {
 
 func (x *RefusedClient) Reset() {
 	*x = RefusedClient{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +772,7 @@ func (x *RefusedClient) String() string {
 func (*RefusedClient) ProtoMessage() {}
 
 func (x *RefusedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +785,7 @@ func (x *RefusedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedClient.ProtoReflect.Descriptor instead.
 func (*RefusedClient) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RefusedClient) GetClient() string {
@@ -825,7 +914,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +926,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +939,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1235,7 +1324,7 @@ type BudgetStatus struct {
 
 func (x *BudgetStatus) Reset() {
 	*x = BudgetStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1336,7 @@ func (x *BudgetStatus) String() string {
 func (*BudgetStatus) ProtoMessage() {}
 
 func (x *BudgetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1349,7 @@ func (x *BudgetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetStatus.ProtoReflect.Descriptor instead.
 func (*BudgetStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BudgetStatus) GetStore() string {
@@ -1315,7 +1404,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1416,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1429,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RangeStatus) GetRange() uint32 {
@@ -1389,7 +1478,7 @@ type RangeCopy struct {
 
 func (x *RangeCopy) Reset() {
 	*x = RangeCopy{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1490,7 @@ func (x *RangeCopy) String() string {
 func (*RangeCopy) ProtoMessage() {}
 
 func (x *RangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1503,7 @@ func (x *RangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCopy.ProtoReflect.Descriptor instead.
 func (*RangeCopy) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RangeCopy) GetRange() uint32 {
@@ -1531,7 +1620,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1632,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1645,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1574,7 +1663,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1675,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1688,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type MoveZoneRequest struct {
@@ -1612,7 +1701,7 @@ type MoveZoneRequest struct {
 
 func (x *MoveZoneRequest) Reset() {
 	*x = MoveZoneRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1713,7 @@ func (x *MoveZoneRequest) String() string {
 func (*MoveZoneRequest) ProtoMessage() {}
 
 func (x *MoveZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1726,7 @@ func (x *MoveZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveZoneRequest.ProtoReflect.Descriptor instead.
 func (*MoveZoneRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveZoneRequest) GetZone() string {
@@ -1657,7 +1746,7 @@ type MoveZoneResponse struct {
 
 func (x *MoveZoneResponse) Reset() {
 	*x = MoveZoneResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1758,7 @@ func (x *MoveZoneResponse) String() string {
 func (*MoveZoneResponse) ProtoMessage() {}
 
 func (x *MoveZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1771,7 @@ func (x *MoveZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveZoneResponse.ProtoReflect.Descriptor instead.
 func (*MoveZoneResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveZoneResponse) GetDone() bool {
@@ -1702,7 +1791,7 @@ type TakeOverRequest struct {
 
 func (x *TakeOverRequest) Reset() {
 	*x = TakeOverRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1803,7 @@ func (x *TakeOverRequest) String() string {
 func (*TakeOverRequest) ProtoMessage() {}
 
 func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1816,7 @@ func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TakeOverRequest) GetAfterTerm() uint32 {
@@ -1747,7 +1836,7 @@ type TakeOverResponse struct {
 
 func (x *TakeOverResponse) Reset() {
 	*x = TakeOverResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1848,7 @@ func (x *TakeOverResponse) String() string {
 func (*TakeOverResponse) ProtoMessage() {}
 
 func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1861,7 @@ func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TakeOverResponse) GetTerm() uint32 {
@@ -1793,7 +1882,7 @@ type ResumePricingRequest struct {
 
 func (x *ResumePricingRequest) Reset() {
 	*x = ResumePricingRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1894,7 @@ func (x *ResumePricingRequest) String() string {
 func (*ResumePricingRequest) ProtoMessage() {}
 
 func (x *ResumePricingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1907,7 @@ func (x *ResumePricingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePricingRequest.ProtoReflect.Descriptor instead.
 func (*ResumePricingRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResumePricingRequest) GetLatestDisks() bool {
@@ -1836,7 +1925,7 @@ type ResumePricingResponse struct {
 
 func (x *ResumePricingResponse) Reset() {
 	*x = ResumePricingResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1937,7 @@ func (x *ResumePricingResponse) String() string {
 func (*ResumePricingResponse) ProtoMessage() {}
 
 func (x *ResumePricingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1950,7 @@ func (x *ResumePricingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePricingResponse.ProtoReflect.Descriptor instead.
 func (*ResumePricingResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type StartOverRequest struct {
@@ -1872,7 +1961,7 @@ type StartOverRequest struct {
 
 func (x *StartOverRequest) Reset() {
 	*x = StartOverRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1973,7 @@ func (x *StartOverRequest) String() string {
 func (*StartOverRequest) ProtoMessage() {}
 
 func (x *StartOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1986,7 @@ func (x *StartOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartOverRequest.ProtoReflect.Descriptor instead.
 func (*StartOverRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type StartOverResponse struct {
@@ -1908,7 +1997,7 @@ type StartOverResponse struct {
 
 func (x *StartOverResponse) Reset() {
 	*x = StartOverResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2009,7 @@ func (x *StartOverResponse) String() string {
 func (*StartOverResponse) ProtoMessage() {}
 
 func (x *StartOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2022,7 @@ func (x *StartOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartOverResponse.ProtoReflect.Descriptor instead.
 func (*StartOverResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type RebuildTwinRequest struct {
@@ -1944,7 +2033,7 @@ type RebuildTwinRequest struct {
 
 func (x *RebuildTwinRequest) Reset() {
 	*x = RebuildTwinRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2045,7 @@ func (x *RebuildTwinRequest) String() string {
 func (*RebuildTwinRequest) ProtoMessage() {}
 
 func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2058,7 @@ func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildTwinRequest.ProtoReflect.Descriptor instead.
 func (*RebuildTwinRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type RebuildTwinResponse struct {
@@ -1980,7 +2069,7 @@ type RebuildTwinResponse struct {
 
 func (x *RebuildTwinResponse) Reset() {
 	*x = RebuildTwinResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2081,7 @@ func (x *RebuildTwinResponse) String() string {
 func (*RebuildTwinResponse) ProtoMessage() {}
 
 func (x *RebuildTwinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2094,7 @@ func (x *RebuildTwinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildTwinResponse.ProtoReflect.Descriptor instead.
 func (*RebuildTwinResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type AbandonReplicasRequest struct {
@@ -2021,7 +2110,7 @@ type AbandonReplicasRequest struct {
 
 func (x *AbandonReplicasRequest) Reset() {
 	*x = AbandonReplicasRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2122,7 @@ func (x *AbandonReplicasRequest) String() string {
 func (*AbandonReplicasRequest) ProtoMessage() {}
 
 func (x *AbandonReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2135,7 @@ func (x *AbandonReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonReplicasRequest.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AbandonReplicasRequest) GetNodes() []string {
@@ -2080,7 +2169,7 @@ type AbandonReplicasResponse struct {
 
 func (x *AbandonReplicasResponse) Reset() {
 	*x = AbandonReplicasResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2181,7 @@ func (x *AbandonReplicasResponse) String() string {
 func (*AbandonReplicasResponse) ProtoMessage() {}
 
 func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2194,7 @@ func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonReplicasResponse.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AbandonReplicasResponse) GetTerm() uint32 {
@@ -2127,7 +2216,7 @@ type ScanRangeRequest struct {
 
 func (x *ScanRangeRequest) Reset() {
 	*x = ScanRangeRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2228,7 @@ func (x *ScanRangeRequest) String() string {
 func (*ScanRangeRequest) ProtoMessage() {}
 
 func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2241,7 @@ func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeRequest.ProtoReflect.Descriptor instead.
 func (*ScanRangeRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ScanRangeRequest) GetRange() uint32 {
@@ -2189,7 +2278,7 @@ type ScanRangeResponse struct {
 
 func (x *ScanRangeResponse) Reset() {
 	*x = ScanRangeResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2290,7 @@ func (x *ScanRangeResponse) String() string {
 func (*ScanRangeResponse) ProtoMessage() {}
 
 func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2303,7 @@ func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ScanRangeResponse) GetRows() []*ScanRangeResponse_Row {
@@ -2249,7 +2338,7 @@ type ScanRangeResponse_Row struct {
 
 func (x *ScanRangeResponse_Row) Reset() {
 	*x = ScanRangeResponse_Row{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2350,7 @@ func (x *ScanRangeResponse_Row) String() string {
 func (*ScanRangeResponse_Row) ProtoMessage() {}
 
 func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2363,7 @@ func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse_Row.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse_Row) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{26, 0}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *ScanRangeResponse_Row) GetCell() uint64 {
@@ -2298,7 +2387,11 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\".\n" +
 	"\x12InitClusterRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\"\x15\n" +
-	"\x13InitClusterResponse\"\x12\n" +
+	"\x13InitClusterResponse\"\x11\n" +
+	"\x0fFindTwinRequest\"<\n" +
+	"\x10FindTwinResponse\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\"\x12\n" +
 	"\x10GetStatusRequest\"\x9e\b\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
@@ -2500,11 +2593,13 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fread_through_ms\x18\x03 \x01(\x03R\rreadThroughMs\x1aG\n" +
 	"\x03Row\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12,\n" +
-	"\x06shards\x18\x02 \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards2\xe4\b\n" +
+	"\x06shards\x18\x02 \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards2\xc1\t\n" +
 	"\x05Admin\x12U\n" +
 	"\tGetStatus\x12\x1e.twinsurge.v1.GetStatusRequest\x1a\x14.twinsurge.v1.Status\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12o\n" +
-	"\vInitCluster\x12 .twinsurge.v1.InitClusterRequest\x1a!.twinsurge.v1.InitClusterResponse\"\x1b\x82\xd3\xe4\x93\x02\x15:\x01*\"\x10/v1/cluster:init\x12s\n" +
+	"\vInitCluster\x12 .twinsurge.v1.InitClusterRequest\x1a!.twinsurge.v1.InitClusterResponse\"\x1b\x82\xd3\xe4\x93\x02\x15:\x01*\"\x10/v1/cluster:init\x12[\n" +
+	"\bFindTwin\x12\x1d.twinsurge.v1.FindTwinRequest\x1a\x1e.twinsurge.v1.FindTwinResponse\"\x10\x82\xd3\xe4\x93\x02\n" +
+	"\x12\b/v1/twin\x12s\n" +
 	"\n" +
 	"RemoveNode\x12\x1f.twinsurge.v1.RemoveNodeRequest\x1a .twinsurge.v1.RemoveNodeResponse\"\"\x82\xd3\xe4\x93\x02\x1c:\x01*\"\x17/v1/nodes/{name}:remove\x12d\n" +
 	"\bMoveZone\x12\x1d.twinsurge.v1.MoveZoneRequest\x1a\x1e.twinsurge.v1.MoveZoneResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/zones:move\x12i\n" +
@@ -2527,76 +2622,80 @@ func file_twinsurge_v1_admin_proto_rawDescGZIP() []byte {
 	return file_twinsurge_v1_admin_proto_rawDescData
 }
 
-var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*InitClusterRequest)(nil),      // 0: twinsurge.v1.InitClusterRequest
 	(*InitClusterResponse)(nil),     // 1: twinsurge.v1.InitClusterResponse
-	(*GetStatusRequest)(nil),        // 2: twinsurge.v1.GetStatusRequest
-	(*Status)(nil),                  // 3: twinsurge.v1.Status
-	(*Problem)(nil),                 // 4: twinsurge.v1.Problem
-	(*NodeStatus)(nil),              // 5: twinsurge.v1.NodeStatus
-	(*RefusedClient)(nil),           // 6: twinsurge.v1.RefusedClient
-	(*ShardStatus)(nil),             // 7: twinsurge.v1.ShardStatus
-	(*BudgetStatus)(nil),            // 8: twinsurge.v1.BudgetStatus
-	(*RangeStatus)(nil),             // 9: twinsurge.v1.RangeStatus
-	(*RangeCopy)(nil),               // 10: twinsurge.v1.RangeCopy
-	(*RemoveNodeRequest)(nil),       // 11: twinsurge.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),      // 12: twinsurge.v1.RemoveNodeResponse
-	(*MoveZoneRequest)(nil),         // 13: twinsurge.v1.MoveZoneRequest
-	(*MoveZoneResponse)(nil),        // 14: twinsurge.v1.MoveZoneResponse
-	(*TakeOverRequest)(nil),         // 15: twinsurge.v1.TakeOverRequest
-	(*TakeOverResponse)(nil),        // 16: twinsurge.v1.TakeOverResponse
-	(*ResumePricingRequest)(nil),    // 17: twinsurge.v1.ResumePricingRequest
-	(*ResumePricingResponse)(nil),   // 18: twinsurge.v1.ResumePricingResponse
-	(*StartOverRequest)(nil),        // 19: twinsurge.v1.StartOverRequest
-	(*StartOverResponse)(nil),       // 20: twinsurge.v1.StartOverResponse
-	(*RebuildTwinRequest)(nil),      // 21: twinsurge.v1.RebuildTwinRequest
-	(*RebuildTwinResponse)(nil),     // 22: twinsurge.v1.RebuildTwinResponse
-	(*AbandonReplicasRequest)(nil),  // 23: twinsurge.v1.AbandonReplicasRequest
-	(*AbandonReplicasResponse)(nil), // 24: twinsurge.v1.AbandonReplicasResponse
-	(*ScanRangeRequest)(nil),        // 25: twinsurge.v1.ScanRangeRequest
-	(*ScanRangeResponse)(nil),       // 26: twinsurge.v1.ScanRangeResponse
-	nil,                             // 27: twinsurge.v1.Status.SettingsEntry
-	(*ScanRangeResponse_Row)(nil),   // 28: twinsurge.v1.ScanRangeResponse.Row
-	(*Watermarks)(nil),              // 29: twinsurge.v1.Watermarks
-	(*Shards)(nil),                  // 30: twinsurge.v1.Shards
+	(*FindTwinRequest)(nil),         // 2: twinsurge.v1.FindTwinRequest
+	(*FindTwinResponse)(nil),        // 3: twinsurge.v1.FindTwinResponse
+	(*GetStatusRequest)(nil),        // 4: twinsurge.v1.GetStatusRequest
+	(*Status)(nil),                  // 5: twinsurge.v1.Status
+	(*Problem)(nil),                 // 6: twinsurge.v1.Problem
+	(*NodeStatus)(nil),              // 7: twinsurge.v1.NodeStatus
+	(*RefusedClient)(nil),           // 8: twinsurge.v1.RefusedClient
+	(*ShardStatus)(nil),             // 9: twinsurge.v1.ShardStatus
+	(*BudgetStatus)(nil),            // 10: twinsurge.v1.BudgetStatus
+	(*RangeStatus)(nil),             // 11: twinsurge.v1.RangeStatus
+	(*RangeCopy)(nil),               // 12: twinsurge.v1.RangeCopy
+	(*RemoveNodeRequest)(nil),       // 13: twinsurge.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),      // 14: twinsurge.v1.RemoveNodeResponse
+	(*MoveZoneRequest)(nil),         // 15: twinsurge.v1.MoveZoneRequest
+	(*MoveZoneResponse)(nil),        // 16: twinsurge.v1.MoveZoneResponse
+	(*TakeOverRequest)(nil),         // 17: twinsurge.v1.TakeOverRequest
+	(*TakeOverResponse)(nil),        // 18: twinsurge.v1.TakeOverResponse
+	(*ResumePricingRequest)(nil),    // 19: twinsurge.v1.ResumePricingRequest
+	(*ResumePricingResponse)(nil),   // 20: twinsurge.v1.ResumePricingResponse
+	(*StartOverRequest)(nil),        // 21: twinsurge.v1.StartOverRequest
+	(*StartOverResponse)(nil),       // 22: twinsurge.v1.StartOverResponse
+	(*RebuildTwinRequest)(nil),      // 23: twinsurge.v1.RebuildTwinRequest
+	(*RebuildTwinResponse)(nil),     // 24: twinsurge.v1.RebuildTwinResponse
+	(*AbandonReplicasRequest)(nil),  // 25: twinsurge.v1.AbandonReplicasRequest
+	(*AbandonReplicasResponse)(nil), // 26: twinsurge.v1.AbandonReplicasResponse
+	(*ScanRangeRequest)(nil),        // 27: twinsurge.v1.ScanRangeRequest
+	(*ScanRangeResponse)(nil),       // 28: twinsurge.v1.ScanRangeResponse
+	nil,                             // 29: twinsurge.v1.Status.SettingsEntry
+	(*ScanRangeResponse_Row)(nil),   // 30: twinsurge.v1.ScanRangeResponse.Row
+	(*Watermarks)(nil),              // 31: twinsurge.v1.Watermarks
+	(*Shards)(nil),                  // 32: twinsurge.v1.Shards
 }
 var file_twinsurge_v1_admin_proto_depIdxs = []int32{
-	4,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
-	5,  // 1: twinsurge.v1.Status.nodes:type_name -> twinsurge.v1.NodeStatus
-	7,  // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
-	9,  // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
-	29, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
-	27, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
-	6,  // 6: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
-	8,  // 7: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
-	10, // 8: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
-	29, // 9: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
-	28, // 10: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
-	29, // 11: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	30, // 12: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
-	2,  // 13: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
+	6,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
+	7,  // 1: twinsurge.v1.Status.nodes:type_name -> twinsurge.v1.NodeStatus
+	9,  // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
+	11, // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
+	31, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
+	29, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
+	8,  // 6: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
+	10, // 7: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
+	12, // 8: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
+	31, // 9: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
+	30, // 10: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
+	31, // 11: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	32, // 12: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
+	4,  // 13: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
 	0,  // 14: twinsurge.v1.Admin.InitCluster:input_type -> twinsurge.v1.InitClusterRequest
-	11, // 15: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
-	13, // 16: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
-	15, // 17: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
-	17, // 18: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
-	19, // 19: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
-	21, // 20: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
-	23, // 21: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
-	25, // 22: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
-	3,  // 23: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
-	1,  // 24: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
-	12, // 25: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
-	14, // 26: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
-	16, // 27: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
-	18, // 28: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
-	20, // 29: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
-	22, // 30: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
-	24, // 31: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
-	26, // 32: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
-	23, // [23:33] is the sub-list for method output_type
-	13, // [13:23] is the sub-list for method input_type
+	2,  // 15: twinsurge.v1.Admin.FindTwin:input_type -> twinsurge.v1.FindTwinRequest
+	13, // 16: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
+	15, // 17: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
+	17, // 18: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
+	19, // 19: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
+	21, // 20: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
+	23, // 21: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
+	25, // 22: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
+	27, // 23: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
+	5,  // 24: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
+	1,  // 25: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
+	3,  // 26: twinsurge.v1.Admin.FindTwin:output_type -> twinsurge.v1.FindTwinResponse
+	14, // 27: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
+	16, // 28: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
+	18, // 29: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
+	20, // 30: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
+	22, // 31: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
+	24, // 32: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
+	26, // 33: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
+	28, // 34: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
+	24, // [24:35] is the sub-list for method output_type
+	13, // [13:24] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -2614,7 +2713,7 @@ func file_twinsurge_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_admin_proto_rawDesc), len(file_twinsurge_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -105,7 +105,11 @@ func printStatuses(out io.Writer, statuses []*apiv1.Status) {
 		}
 	}
 	for _, s := range statuses {
-		if s.Node != "" {
+		if s.Node != "" && len(s.Shards) == 0 {
+			fmt.Fprintf(out, "\n%s, as %s sees it, has no plan, in cluster %s\n", strings.ToUpper(s.Region), s.Node, s.Cluster)
+			printSettings(out, s.Settings)
+			printNodes(out, s)
+		} else if s.Node != "" {
 			printSummary(out, s)
 			printNodes(out, s)
 			printShards(out, s)

@@ -84,6 +84,7 @@ func (g *Gateway) newHandler() http.Handler {
 
 	serve(r, adminMethods.ByName("GetStatus"), security.Read, admission.Control, plain(g.Admin.GetStatus))
 	serve(r, adminMethods.ByName("InitCluster"), security.Admin, admission.Control, plain(g.Admin.InitCluster))
+	serve(r, adminMethods.ByName("FindTwin"), security.Read, admission.Control, plain(g.Admin.FindTwin))
 	serve(r, adminMethods.ByName("RemoveNode"), security.Admin, admission.Control, plain(g.Admin.RemoveNode))
 	serve(r, adminMethods.ByName("MoveZone"), security.Admin, admission.Control, plain(g.Admin.MoveZone))
 	serve(r, adminMethods.ByName("TakeOver"), security.Admin, admission.Control, plain(g.Admin.TakeOver))

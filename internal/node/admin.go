@@ -39,6 +39,10 @@ func (a admin) InitCluster(ctx context.Context, r *connect.Request[apiv1.InitClu
 	return respond(&apiv1.InitClusterResponse{}, a.node.coordinator.Init(ctx, r.Msg.Cluster))
 }
 
+func (a admin) FindTwin(ctx context.Context, _ *connect.Request[apiv1.FindTwinRequest]) (*connect.Response[apiv1.FindTwinResponse], error) {
+	return connect.NewResponse(&apiv1.FindTwinResponse{Region: a.node.Region.Twin().String(), Url: a.node.coordinator.TwinURL(ctx)}), nil
+}
+
 func (a admin) RemoveNode(ctx context.Context, r *connect.Request[apiv1.RemoveNodeRequest]) (*connect.Response[apiv1.RemoveNodeResponse], error) {
 	return respond(&apiv1.RemoveNodeResponse{}, a.node.coordinator.Remove(ctx, r.Msg.Name))
 }

@@ -18,6 +18,7 @@ type Cluster [2]Region
 // Discover finds the nodes of both regions, given some of either.
 func Discover(ctx context.Context, seeds []string, client *http.Client) (Cluster, error) {
 	c := Cluster{{HTTP: client}, {HTTP: client}}
+	given := Region{URLs: seeds, HTTP: client}
 	for len(seeds) > 0 {
 		routes, err := ask(ctx, Region{URLs: seeds, HTTP: client}, node.GetRoutes, &apiv1.GetRoutesRequest{})
 		if err != nil && !final(err) {
@@ -31,6 +32,9 @@ func Discover(ctx context.Context, seeds []string, client *http.Client) (Cluster
 		}
 		// In a cut a region may not know its twin's nodes, but another seed may be one.
 		seeds = slices.DeleteFunc(slices.Clone(seeds), func(url string) bool { return slices.Contains(c.URLs(), url) })
+	}
+	if twin, _ := ask(ctx, given, node.FindTwin, &apiv1.FindTwinRequest{}); twin.GetUrl() != "" {
+		c.learn(&apiv1.Routes{Regions: []*apiv1.Routes_Region{{Name: twin.Region, Nodes: []*apiv1.Routes_Node{{Url: twin.Url}}}}})
 	}
 	return c, nil
 }

@@ -37,6 +37,8 @@ const (
 	AdminGetStatusProcedure = "/twinsurge.v1.Admin/GetStatus"
 	// AdminInitClusterProcedure is the fully-qualified name of the Admin's InitCluster RPC.
 	AdminInitClusterProcedure = "/twinsurge.v1.Admin/InitCluster"
+	// AdminFindTwinProcedure is the fully-qualified name of the Admin's FindTwin RPC.
+	AdminFindTwinProcedure = "/twinsurge.v1.Admin/FindTwin"
 	// AdminRemoveNodeProcedure is the fully-qualified name of the Admin's RemoveNode RPC.
 	AdminRemoveNodeProcedure = "/twinsurge.v1.Admin/RemoveNode"
 	// AdminMoveZoneProcedure is the fully-qualified name of the Admin's MoveZone RPC.
@@ -61,6 +63,8 @@ type AdminClient interface {
 	// Founds a new cluster, in both regions. It is refused as unavailable until both
 	// answer, and as a conflict if any node has data.
 	InitCluster(context.Context, *connect.Request[v1.InitClusterRequest]) (*connect.Response[v1.InitClusterResponse], error)
+	// Looks for a running node of the other region. Routes can't name one while either region is on empty directories.
+	FindTwin(context.Context, *connect.Request[v1.FindTwinRequest]) (*connect.Response[v1.FindTwinResponse], error)
 	// Starts draining a node. It leaves Status.nodes once nothing depends on it.
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
 	// Hands a zone from this region to the other.
@@ -101,6 +105,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+AdminInitClusterProcedure,
 			connect.WithSchema(adminMethods.ByName("InitCluster")),
+			connect.WithClientOptions(opts...),
+		),
+		findTwin: connect.NewClient[v1.FindTwinRequest, v1.FindTwinResponse](
+			httpClient,
+			baseURL+AdminFindTwinProcedure,
+			connect.WithSchema(adminMethods.ByName("FindTwin")),
 			connect.WithClientOptions(opts...),
 		),
 		removeNode: connect.NewClient[v1.RemoveNodeRequest, v1.RemoveNodeResponse](
@@ -158,6 +168,7 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 type adminClient struct {
 	getStatus       *connect.Client[v1.GetStatusRequest, v1.Status]
 	initCluster     *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
+	findTwin        *connect.Client[v1.FindTwinRequest, v1.FindTwinResponse]
 	removeNode      *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	moveZone        *connect.Client[v1.MoveZoneRequest, v1.MoveZoneResponse]
 	takeOver        *connect.Client[v1.TakeOverRequest, v1.TakeOverResponse]
@@ -176,6 +187,11 @@ func (c *adminClient) GetStatus(ctx context.Context, req *connect.Request[v1.Get
 // InitCluster calls twinsurge.v1.Admin.InitCluster.
 func (c *adminClient) InitCluster(ctx context.Context, req *connect.Request[v1.InitClusterRequest]) (*connect.Response[v1.InitClusterResponse], error) {
 	return c.initCluster.CallUnary(ctx, req)
+}
+
+// FindTwin calls twinsurge.v1.Admin.FindTwin.
+func (c *adminClient) FindTwin(ctx context.Context, req *connect.Request[v1.FindTwinRequest]) (*connect.Response[v1.FindTwinResponse], error) {
+	return c.findTwin.CallUnary(ctx, req)
 }
 
 // RemoveNode calls twinsurge.v1.Admin.RemoveNode.
@@ -224,6 +240,8 @@ type AdminHandler interface {
 	// Founds a new cluster, in both regions. It is refused as unavailable until both
 	// answer, and as a conflict if any node has data.
 	InitCluster(context.Context, *connect.Request[v1.InitClusterRequest]) (*connect.Response[v1.InitClusterResponse], error)
+	// Looks for a running node of the other region. Routes can't name one while either region is on empty directories.
+	FindTwin(context.Context, *connect.Request[v1.FindTwinRequest]) (*connect.Response[v1.FindTwinResponse], error)
 	// Starts draining a node. It leaves Status.nodes once nothing depends on it.
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
 	// Hands a zone from this region to the other.
@@ -260,6 +278,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		AdminInitClusterProcedure,
 		svc.InitCluster,
 		connect.WithSchema(adminMethods.ByName("InitCluster")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminFindTwinHandler := connect.NewUnaryHandler(
+		AdminFindTwinProcedure,
+		svc.FindTwin,
+		connect.WithSchema(adminMethods.ByName("FindTwin")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminRemoveNodeHandler := connect.NewUnaryHandler(
@@ -316,6 +340,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminGetStatusHandler.ServeHTTP(w, r)
 		case AdminInitClusterProcedure:
 			adminInitClusterHandler.ServeHTTP(w, r)
+		case AdminFindTwinProcedure:
+			adminFindTwinHandler.ServeHTTP(w, r)
 		case AdminRemoveNodeProcedure:
 			adminRemoveNodeHandler.ServeHTTP(w, r)
 		case AdminMoveZoneProcedure:
@@ -347,6 +373,10 @@ func (UnimplementedAdminHandler) GetStatus(context.Context, *connect.Request[v1.
 
 func (UnimplementedAdminHandler) InitCluster(context.Context, *connect.Request[v1.InitClusterRequest]) (*connect.Response[v1.InitClusterResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Admin.InitCluster is not implemented"))
+}
+
+func (UnimplementedAdminHandler) FindTwin(context.Context, *connect.Request[v1.FindTwinRequest]) (*connect.Response[v1.FindTwinResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Admin.FindTwin is not implemented"))
 }
 
 func (UnimplementedAdminHandler) RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {

@@ -52,6 +52,17 @@ func (c *Coordinator) PrepareRefill(ctx context.Context) {
 	c.askRegion(ctx, c.cfg.Region.Twin(), c.twinLeads(ctx), pb.Order_ORDER_REFILL)
 }
 
+// TwinURL returns where clients reach a running node of the other region, or "". Neither region needs a plan.
+func (c *Coordinator) TwinURL(ctx context.Context) string {
+	return cmp.Or(gather(ctx, c.twinLeads(ctx), func(ctx context.Context, addr string) string {
+		reply, _ := call(ctx, timing.Silence, c.peer(addr).Inspect, &pb.InspectRequest{From: c.self})
+		if len(reply.GetReports()) == 0 {
+			return ""
+		}
+		return reply.Reports[0].GetMember().GetUrl()
+	}, func(url string) bool { return url != "" })...)
+}
+
 func checkReady(region event.Region, answer *pb.FoundResponse) error {
 	if answer.NotReady == "" {
 		return nil
