@@ -18,7 +18,7 @@ A whole region on one other cluster's directories would outvote its twin, and th
 One at a new address waits for all its seeds, for up to that second, and doesn't start while its twin is on the wrong disks.
 
 **What it leaves.** Without `--cluster`, a region that is wholly on one other cluster's directories still runs if its twin is silent as it starts, or if that cluster had the same addresses. So does one node, if no seed answers.
-The others refuse them, and status says so, but they give the other cluster's counts and take events into its logs. `TestARegionOnAnotherClustersDirectoriesStopsWhenItsTwinReturns` showed that.
+The others refuse them, and status says so, but they give the other cluster's counts and take events into its logs.
 
 With [the flag](STATE-1-boot-without-volumes.md) such a node follows no plan, whoever answers. `cluster up` passes it, unless no directory at all has the cluster's name and some have another: that is how a backup is restored.
 
