@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,26 +14,6 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 )
-
-// The last commits whose data directories have at most version 1, and 2.
-const versionOne, versionTwo = "c3c671e", "03d6772"
-
-// buildCommit builds twinsurge as it was at a commit of this repository.
-func buildCommit(t *testing.T, commit string) string {
-	dir := t.TempDir()
-	archive := filepath.Join(dir, "source.tar")
-	if exec.Command(tool(t, "git"), "-C", "..", "archive", "-o", archive, commit).Run() != nil {
-		lacking(t, "the repository's history")
-	}
-	for _, args := range [][]string{{"tar", "xf", archive}, {"go", "build", "-buildvcs=false", "./cmd/twinsurge"}} {
-		cmd := exec.Command(args[0], args[1:]...)
-		cmd.Dir = dir
-		if out, err := cmd.CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v\n%s", cmd, err, out)
-		}
-	}
-	return filepath.Join(dir, "twinsurge")
-}
 
 // crashAll kills every node at one instant, and takes the cluster down.
 func (c *cluster) crashAll() {
@@ -109,70 +88,6 @@ func (c *cluster) fillUntilTrimmed(l *ledger) {
 		snapshots, _ := filepath.Glob(filepath.Join(c.dir, "data", "*", "log", "*", "snapshot"))
 		return unless(len(snapshots) == 2*len(c.Nodes()), "there are %d snapshots", len(snapshots))
 	})
-}
-
-// This guards every change to a stored format. The old disks hold checkpoints, snapshots,
-// the log after them, a zone that has moved, and a backlog that never crossed the link.
-func TestDataOfVersionOneUpgradesAndCannotGoBack(t *testing.T) {
-	t.Parallel()
-	c, l := &cluster{t: t, dir: clusterDir(t), binary: buildCommit(t, versionOne)}, new(ledger)
-	old := c.binary
-	c.launch("--zone-home", zone+"=east", "--shards", "2", "--checkpoint-every", "1s")
-	fromEast, fromWest, fromBoth := randomBatch(2000, cells...), randomBatch(2000, cells...), randomBatch(2000, cells...)
-	c.send(l, east, fromEast)
-	c.send(l, west, fromWest)
-	c.race(l, fromBoth)
-	if out, err := exec.Command(old, "zone", "move", zone, "--to", west, "--dir", c.dir).CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	c.fillUntilTrimmed(l)
-	prices := c.startReaders()
-	prices.awaitOwner(west, regions...)
-	c.Cut()
-	stranded := randomBatch(2000, cells...)
-	c.send(l, east, stranded)
-	c.send(l, west, randomBatch(2000, cells...))
-	prices.stop()
-	c.crashAll()
-
-	c.binary = ""
-	c.launch()
-	c.verify(l)
-	for _, region := range regions {
-		for _, b := range []batch{fromEast, fromWest, fromBoth, stranded} {
-			c.resend(region, b)
-		}
-	}
-	prices.awaitOwner(west, regions...)
-	prices.check()
-	c.send(l, east, everyday())
-	c.waitUntilHealthy()
-	c.crashAll()
-
-	c.refusesToStart(old, "owner.version-")
-	c.launch()
-	c.verify(l)
-}
-
-// Version 1 stored no prices, so every one used to start again from 1.0.
-func TestASurgeOutlastsTheUpgradeFromVersionOne(t *testing.T) {
-	long(t)
-	t.Parallel()
-	c := &cluster{t: t, dir: clusterDir(t), binary: buildCommit(t, versionOne)}
-	c.launch("--zone-home", zone+"=east")
-	c.crowd(cells[0])
-	c.priceWhen(cells[0], "the price has risen", func(p steeredPrice) bool { return p.Multiplier >= 3 })
-	c.crashAll()
-	c.binary = ""
-	c.launch()
-	var h priceHistory
-	eventually(t, "the cell publishes", func() error {
-		h = c.priceHistory(east, cells[0], "")
-		return unless(len(h.Publications) > 0, "it hasn't")
-	})
-	if first := h.Publications[0].Multiplier; first < 3 {
-		t.Errorf("the price was 3.0 or more before the upgrade, and is %v after it", first)
-	}
 }
 
 func TestAnUnknownVersionIsRefusedAndNothingChanges(t *testing.T) {

@@ -83,26 +83,16 @@ func TestARegionOnAnotherClustersDirectoriesServesNothingThoughItsTwinIsSilent(t
 
 func TestDirectoriesFromBeforeClustersHadNamesAllImplyOne(t *testing.T) {
 	t.Parallel()
-	c, l := &cluster{t: t, dir: clusterDir(t), binary: buildCommit(t, versionTwo)}, new(ledger)
-	c.launch()
-	c.send(l, east, randomBatch(2000, cells...))
-	c.kill("west-3")
+	u := unpack(t, "2-cut")
+	c, l := u.cluster, &u.sent
 	older := filepath.Join(t.TempDir(), "west-3")
 	must(t, os.CopyFS(older, os.DirFS(c.Node("west-3").DataDir)))
-	c.start("west-3")
-	c.waitUntilHealthy()
-	c.Cut()
-	for _, region := range regions {
-		c.send(l, region, randomBatch(2000, cells...))
-	}
-	c.crashAll()
 
 	var errs []string
 	for _, n := range c.Nodes() {
 		errs = append(errs, execute("", "node", "--name", n.Name, "--region", n.Region, "--data-dir", n.DataDir, "--join", n.Peer).stderr)
 	}
-	c.binary = ""
-	c.launch()
+	u.startAll()
 	name := c.name()
 	for _, said := range errs {
 		contains(t, said, "add --cluster "+name)

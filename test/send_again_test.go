@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 // A file is sent with --dead-letters. The name that made the dead letters is then added to the mapping, and the file is sent again.
@@ -145,21 +143,5 @@ func TestAFileThatAddsNothingLeavesItsSourceToItsSender(t *testing.T) {
 		if _, err := c.deliver(east, live.slice(used, 20)); err != nil || again.err == nil {
 			t.Errorf("after %d events the sender gets %v; the file gave\n%s", used, err, again)
 		}
-	}
-}
-
-// It could be any file's first sending, for all that the program or the region can know.
-func TestAFileCountsOnceIfAnEarlierReleaseSentItBeyondACut(t *testing.T) {
-	bug := known.Bug(t, "EDGE-14")
-	long(t)
-	c := newCluster(t)
-	c.waitUntilHealthy()
-	s := newEarlierSending(cells[0])
-	c.Cut()
-	c.send(new(ledger), east, s.batch)
-	must(t, s.again(c, "--region="+west).err)
-	c.Heal()
-	if got := c.totalsSoFar(cells[0]).RideRequest; got != 10 {
-		bug.Errorf("the file has 10 ride requests, and the cluster counts %d", got)
 	}
 }

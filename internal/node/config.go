@@ -75,6 +75,9 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--peer-listen: %w", err)
 	case host == "" || net.ParseIP(host).IsUnspecified():
 		return errors.New("--advertise is needed when listening on every address: the host name under which other nodes reach this one")
+	case c.HoldVersion != 0 && format.Version(c.HoldVersion) < format.Base:
+		return fmt.Errorf("--hold-version %d: this release writes version %d from its start, and can't be rolled back or run beside an earlier one; "+
+			"nothing was changed; upgrade a region at a time, without the flag, as in docs/guides/upgrading.md", c.HoldVersion, format.Base)
 	case c.LogReplicas != 0 && c.LogReplicas != plan.Copies && c.LogReplicas != plan.MaxLogReplicas:
 		return errors.New("--log-replicas must be 3 or 5")
 	case !(c.HistoryShare > 0 && c.HistoryShare < 1):

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
-	"github.com/twinsurge/twinsurge/internal/platform/format"
+	"github.com/twinsurge/twinsurge/internal/migrate"
 )
 
 // The folders of a data directory.
@@ -24,7 +24,7 @@ const (
 const ownerPrefix = "owner."
 
 // claimDir locks the data directory, makes sure that it is this node's and that this
-// program can read it, and makes all of it durable.
+// program can read it, converts it if an earlier release wrote it, and makes all of it durable.
 func claimDir(disk vfs.FS, c *Core) (io.Closer, error) {
 	if err := checkVersions(disk, c.Dir); err != nil { // first, since even the lock is a write
 		return nil, err
@@ -37,7 +37,7 @@ func claimDir(disk vfs.FS, c *Core) (io.Closer, error) {
 		return nil, fmt.Errorf("%s is in use by another process: %w", c.Dir, err)
 	}
 	if err = markOwner(disk, c); err == nil {
-		err = raiseVersion(disk, c.Dir, format.Base)
+		err = migrate.Convert(disk, c.Dir)
 	}
 	if err == nil {
 		err = syncFound(disk, c.Dir)
@@ -53,14 +53,13 @@ func claimDir(disk vfs.FS, c *Core) (io.Closer, error) {
 // misread. The mark is a file's name, which a flipped bit or a torn write can't spoil.
 func markOwner(disk vfs.FS, c *Core) error {
 	want := fmt.Sprintf("%s%s.%s", ownerPrefix, c.Region, c.Name)
-	// Version 1 stored no settings but these two.
-	first := fmt.Sprintf("%s.%d-shards.%d-ranges", want, c.Cluster.Shards, c.Cluster.Ranges)
+	first := migrate.OwnerOfVersion1(want, c.Cluster)
 	names, err := disk.List(c.Dir)
 	if err != nil {
 		return err
 	}
 	another := func(name string) bool {
-		return strings.HasPrefix(name, ownerPrefix) && !strings.HasPrefix(name, versionPrefix) && name != want && name != first
+		return strings.HasPrefix(name, ownerPrefix) && !strings.HasPrefix(name, migrate.VersionPrefix) && name != want && name != first
 	}
 	if i := slices.IndexFunc(names, another); i >= 0 {
 		return fmt.Errorf("%s was made as %s, not %s; use the same flags as then, or an empty directory", c.Dir, names[i], first)
@@ -68,15 +67,7 @@ func markOwner(disk vfs.FS, c *Core) error {
 	if slices.Contains(names, want) || slices.Contains(names, first) {
 		return nil
 	}
-	return touch(disk, disk.PathJoin(c.Dir, want))
-}
-
-func touch(disk vfs.FS, path string) error {
-	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return file.Close()
+	return durable.Touch(disk, disk.PathJoin(c.Dir, want))
 }
 
 // syncFound comes before anything is read. The node will tell others that it holds these

@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/identity"
+	"github.com/twinsurge/twinsurge/internal/migrate"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/platform/mesh"
 )
@@ -29,7 +30,7 @@ func ClusterOf(dir string) (identity.Name, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
-	return cmp.Or(name, coordinator.ImpliedName(vfs.Default, filepath.Join(dir, coordinatorDir))), nil
+	return cmp.Or(name, migrate.ImpliedName(coordinator.EastLineage(vfs.Default, filepath.Join(dir, coordinatorDir)))), nil
 }
 
 // checkName refuses a node that lacks --cluster, or whose directory is another cluster's. It writes nothing.
@@ -78,7 +79,7 @@ func storeName(disk vfs.FS, dir string, name identity.Name) error {
 	if stored, err := storedName(disk, dir); err != nil || stored == name {
 		return err
 	}
-	if err := touch(disk, disk.PathJoin(dir, clusterPrefix+name.String())); err != nil {
+	if err := durable.Touch(disk, disk.PathJoin(dir, clusterPrefix+name.String())); err != nil {
 		return err
 	}
 	return durable.SyncDir(disk, dir)

@@ -20,6 +20,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/witness"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
+	"github.com/twinsurge/twinsurge/internal/platform/protocol"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -41,7 +43,7 @@ type witnessClient struct {
 
 func (n *node) newWitnessClient() *witnessClient {
 	transport := &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), MaxIdleConnsPerHost: asksAtOnce * n.Cluster.Shards, IdleConnTimeout: timing.Idle}
-	client := connect.NewClient[witnesspb.Ask, witnesspb.Answer](&http.Client{Transport: transport},
+	client := connect.NewClient[witnesspb.Ask, witnesspb.Answer](&http.Client{Transport: n.versions.Transport(transport)},
 		n.credentials.Scheme()+"://"+n.Witness+askPath, connect.WithReadMaxBytes(maxAskBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	return &witnessClient{client: client, timeout: witness.Period(n.Cluster.Lease), runtime: n.runtime, logger: n.logger}
 }
@@ -83,12 +85,13 @@ func RunWitness(ctx context.Context, cfg WitnessConfig, logger *slog.Logger) err
 		return err
 	}
 	w := &witnessServer{started: time.Now(), logger: logger, witness: witness.New(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))}
+	versions := protocol.NewGate("the witness", format.Base, logger)
 	peers := http.NewServeMux()
 	peers.Handle(askPath, connect.NewUnaryHandler(askPath, w.answer, connect.WithReadMaxBytes(maxAskBytes)))
 
 	tasks, running := errgroup.WithContext(ctx)
 	for _, server := range []*http.Server{
-		{Addr: cfg.PeerListen, Handler: security.NoBrowsers(peers), TLSConfig: credentials.ForPeers(), ConnState: admission.BoundHandshakes()},
+		{Addr: cfg.PeerListen, Handler: security.NoBrowsers(versions.Handler(peers)), TLSConfig: credentials.ForPeers(), ConnState: admission.BoundHandshakes()},
 		{Addr: cfg.Listen, Handler: w.clientHandler(credentials), TLSConfig: credentials.ForClients(), ConnState: admission.BoundConnections()},
 	} {
 		server.ReadTimeout, server.IdleTimeout = timing.SlowCall, 2*timing.Idle

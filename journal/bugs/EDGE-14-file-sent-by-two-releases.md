@@ -1,6 +1,6 @@
 # EDGE-14: A file that both 03d6772 and a later `twinsurge send` send counts some records twice
 
-**Open.** It came with the fix of [EDGE-4](EDGE-4-send-counts-twice.md). It is fixed in either order, and left only where the two programs send to regions that can't hear each other in time. That has no fix.
+**Closed**, in part by an assumption. It came with the fix of [EDGE-4](EDGE-4-send-counts-twice.md). It is fixed in either order, and ends in a refusal while a region is still of the old release. What is left has no fix, and takes a program that is no longer supported.
 
 **How it showed.** A file with dead letters or skipped records was sent by the old program and by the new one, in either order, within `--max-age`. As many of its last events as it had such records counted twice.
 
@@ -8,7 +8,7 @@
 
 **Fix, where the old program came first.** Before it stores anything, `send` asks which batches the region remembers of the source (`ListBatches`), once the region has merged what its twin had by then. It works out their digests from the file under each numbering, and keeps the one that gives them all.
 So it finishes the old program's file, also a growing one, in the old numbering. If neither gives them all, as when the old program had another mapping, it refuses, unless it has no event for a free seq.
-Below version 3 the cluster can't be asked, and a file whose two numberings differ is refused: [EDGE-17](EDGE-17-send-refuses-gaps-before-version-3.md).
+While the twin was last heard at version 1 or 2, a region lists nothing, and a file whose two numberings differ is refused. An upgrade is a cut, in which the old region may still get files from the old program.
 
 **Fix, where it comes second.** The old program asks nothing, so the cluster must refuse it. If a file has such records, and an event for a free seq, `send` reserves its every page and then asks once more. It reserves them again every 10 s.
 At first it reserved before it asked. So a file that was given a live sender's source by mistake was refused, and yet shut that sender out for `--max-age`: `TestAFileThatAddsNothingLeavesItsSourceToItsSender`.
@@ -20,7 +20,7 @@ A growing file is refused, until its stored events pass `--max-age`, under a map
 A field in a batch, and a kind of span from version 3. A leader hashes and looks up one more key for each span. A file with gaps that is not all stored takes one more commit, a little of its client's budget, and the asking twice.
 No other sender can add to the reserved pages of its `--source`.
 
-**What is left.** In a cut, or while a region is behind on its twin's log, one region gets such a file from the old program and the other from the new one, before either's events or reservation have crossed. Every event after the first such record can then count twice, and the regions report an identity clash, unless the events are alike.
+**What is left, and assumed not to happen.** Both regions are past version 2. In a cut, or while a region is behind on its twin's log, one region gets such a file from the old program and the other from the new one, before either's events or reservation have crossed. Every event after the first such record can then count twice, and the regions report an identity clash, unless the events are alike.
 
 **Why no numbering ends it.** Take a file whose mapping M is mended to N. `send` runs with N at west, which has heard nothing of the source. It can't tell these apart, and east can't hear what it does:
 
@@ -34,4 +34,4 @@ That run at east could not tell either whether the old program was sending the f
 - The merge can't mend it, as identities are kept. Both copies were acknowledged and counted. Even if a batch carried both its seqs, they may lie in different pages, and so in logs that have no order between them.
 
 **Shown by** `TestAFileThatAnEarlierReleaseSentCountsOnce`, `TestAFileCountsOnceIfAnEarlierReleaseSendsItLater`, `TestAGrowingFileCountsOnceWhoeverBeganItAndHoweverItsMappingIsMended` and `reserve_test.go` in internal/log/shard.
-`TestAFileCountsOnceIfAnEarlierReleaseSentItBeyondACut` shows what is left.
+`TestAnEarlierReleaseIsUpgradedARegionAtATime` shows the refusal. The test of what is left, which counted 11 rides of 10, went with the support for the old program.

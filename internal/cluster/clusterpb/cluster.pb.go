@@ -1146,6 +1146,8 @@ type InspectResponse struct {
 	Disputes map[string]string `protobuf:"bytes,5,rep,name=disputes,proto3" json:"disputes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// From any node: those of other clusters that it has lately refused, in words.
 	Strangers []string `protobuf:"bytes,6,rep,name=strangers,proto3" json:"strangers,omitempty"`
+	// And those of other versions.
+	OtherVersions []string `protobuf:"bytes,20,rep,name=other_versions,json=otherVersions,proto3" json:"other_versions,omitempty"`
 	// For a caller of the other region: where it can reach the logs' replicas of both, by this node's plans.
 	LogAddrs []string `protobuf:"bytes,7,rep,name=log_addrs,json=logAddrs,proto3" json:"log_addrs,omitempty"`
 	// From the planner: the region is on empty directories, and its twin has data.
@@ -1224,6 +1226,13 @@ func (x *InspectResponse) GetDisputes() map[string]string {
 func (x *InspectResponse) GetStrangers() []string {
 	if x != nil {
 		return x.Strangers
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetOtherVersions() []string {
+	if x != nil {
+		return x.OtherVersions
 	}
 	return nil
 }
@@ -1975,7 +1984,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\"Q\n" +
 	"\x0eInspectRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x10\n" +
-	"\x03all\x18\x02 \x01(\bR\x03all\"\xc0\x03\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"\xe7\x03\n" +
 	"\x0fInspectResponse\x123\n" +
 	"\areports\x18\x01 \x03(\v2\x19.twinsurge.cluster.ReportR\areports\x12\x18\n" +
 	"\aplanner\x18\x02 \x01(\tR\aplanner\x12\x1d\n" +
@@ -1983,7 +1992,8 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"settled_at\x18\x03 \x01(\x04R\tsettledAt\x121\n" +
 	"\bproblems\x18\x04 \x03(\v2\x15.twinsurge.v1.ProblemR\bproblems\x12L\n" +
 	"\bdisputes\x18\x05 \x03(\v20.twinsurge.cluster.InspectResponse.DisputesEntryR\bdisputes\x12\x1c\n" +
-	"\tstrangers\x18\x06 \x03(\tR\tstrangers\x12\x1b\n" +
+	"\tstrangers\x18\x06 \x03(\tR\tstrangers\x12%\n" +
+	"\x0eother_versions\x18\x14 \x03(\tR\rotherVersions\x12\x1b\n" +
 	"\tlog_addrs\x18\a \x03(\tR\blogAddrs\x12#\n" +
 	"\rawaits_refill\x18\t \x01(\bR\fawaitsRefill\x12\x1b\n" +
 	"\ttwin_addr\x18\n" +

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
-	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
@@ -61,19 +60,15 @@ func Labels(disk vfs.FS, dir string) []format.Label {
 	return []format.Label{{Path: path, Format: format.View, Version: format.Version(binary.BigEndian.Uint16(data[versionAt:])), Proven: sound(data)}}
 }
 
-// ImpliedName returns the cluster's name for a directory of format 1 or 2, which stores none, or zero if no view
-// is cached. Format 3 named a cluster by this hash of its east's lineage, so every directory of a cluster gives the same.
-func ImpliedName(disk vfs.FS, dir string) identity.Name {
+// EastLineage returns that of the east's plan in the view cached in dir, or zero.
+func EastLineage(disk vfs.FS, dir string) uint64 {
 	data, _ := readFile(disk, disk.PathJoin(dir, cacheFile))
 	view, _ := decodeView(data)
 	east := view.GetLocal()
 	if event.Region(view.GetOwner().GetRegion()) != event.East {
 		east = view.GetTwin()
 	}
-	if east == nil {
-		return 0
-	}
-	return identity.Name(xxhash.Sum64(fmt.Append(nil, east.GetResult().GetLineage())) | 1)
+	return east.GetResult().GetLineage()
 }
 
 // loadCache reads the cached plans. One that can't be read is as good as

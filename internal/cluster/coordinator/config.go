@@ -60,6 +60,9 @@ type Config struct {
 	PeerScheme string       // "http" if empty
 	Logger     *slog.Logger
 
+	// OtherVersions describes the peers that the node has lately refused for their version. It may be nil.
+	OtherVersions func() []string
+
 	// Report samples the node. It is called a few times a second at most, from
 	// any goroutine, also before the first view. The coordinator keeps what it
 	// returns, and fills in the names, addresses, roles, up and draining.
@@ -97,6 +100,9 @@ func (cfg *Config) fillDefaults() error {
 			addr.IP = net.IPv4zero
 		}
 		cfg.EtcdListen = addr.String()
+	}
+	if cfg.OtherVersions == nil {
+		cfg.OtherVersions = func() []string { return nil }
 	}
 	cfg.PeerClient = cmp.Or(cfg.PeerClient, http.DefaultClient)
 	cfg.PeerScheme = cmp.Or(cfg.PeerScheme, "http")

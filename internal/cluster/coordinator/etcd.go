@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/registry"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -41,7 +42,7 @@ func (c *Coordinator) etcdHost() registry.Host {
 func (c *Coordinator) foundEtcd(ctx context.Context) {
 	if len(c.cfg.EtcdEndpoints) > 0 {
 		c.occupy(ctx, nil, 0, func() (registry.Registry, error) {
-			return registry.Connect(c.cfg.EtcdEndpoints, c.cfg.EtcdTLS, fmt.Sprintf("/twinsurge/%s/%s/", c.guard.Badge().Cluster, c.cfg.Region))
+			return registry.Connect(c.cfg.EtcdEndpoints, c.cfg.EtcdTLS, fmt.Sprintf("/twinsurge/%s/%s/version-%d/", c.guard.Badge().Cluster, c.cfg.Region, format.Base))
 		})
 		return
 	}

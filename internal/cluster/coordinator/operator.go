@@ -43,6 +43,7 @@ func (c *Coordinator) assess(ctx context.Context) *apiv1.Status {
 		Settings: c.cfg.Cluster.Values(), Disputes: map[string]string{}}
 	for _, reply := range c.inspectRegion(ctx, local) {
 		facts.Strangers = append(facts.Strangers, reply.GetStrangers()...)
+		facts.OtherVersions = append(facts.OtherVersions, reply.GetOtherVersions()...)
 		facts.AwaitsRefill = facts.AwaitsRefill || reply.GetAwaitsRefill()
 		for _, r := range reply.GetReports() {
 			facts.Reports[r.GetMember().GetName()] = r

@@ -142,7 +142,7 @@ func (s service) Inspect(_ context.Context, r *connect.Request[pb.InspectRequest
 }
 
 func (c *Coordinator) inspect(all bool) *pb.InspectResponse {
-	reply, t := &pb.InspectResponse{Disputes: c.recentDisputes(), Strangers: c.guard.Strangers()}, c.term.Load()
+	reply, t := &pb.InspectResponse{Disputes: c.recentDisputes(), Strangers: c.guard.Strangers(), OtherVersions: c.cfg.OtherVersions()}, c.term.Load()
 	if t != nil && all {
 		for _, r := range t.census.fresh(len(c.local.latest().members())) {
 			reply.Reports = append(reply.Reports, r.Report)

@@ -33,9 +33,10 @@ type Facts struct {
 	Settings     map[string]string
 	Disputes     map[string]string // how the settings of nodes that were lately turned away differ, by their names
 
-	Cluster      string   // its name
-	Strangers    []string // the nodes of other clusters that were lately refused, in words
-	AwaitsRefill bool     // the region is on empty directories, and its twin has data
+	Cluster       string   // its name
+	Strangers     []string // the nodes of other clusters that were lately refused, in words
+	OtherVersions []string // and the nodes and witnesses of other versions
+	AwaitsRefill  bool     // the region is on empty directories, and its twin has data
 
 	Planner          string // empty if none answered
 	NoPlannerBecause string

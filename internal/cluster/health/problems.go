@@ -34,6 +34,7 @@ const (
 
 // findProblems puts first what most needs an operator.
 func (a *assessment) findProblems() {
+	a.checkOtherVersions()
 	a.checkStrangers()
 	a.checkDetours()
 	a.checkDisputes()
@@ -366,20 +367,6 @@ func (a *assessment) checkDomains() {
 		a.add(notice, "no failure domain is named for "+list(unnamed)+", so a log's replicas may share a rack", nextStep)
 	} else if len(domains) < plan.Copies {
 		a.add(notice, "there are fewer than three failure domains, so each log has a majority in one of them", nextStep)
-	}
-}
-
-// checkVersion names what holds an upgrade back. That is no fault, so it leaves the verdict alone.
-func (a *assessment) checkVersion() {
-	var behind []string
-	for _, n := range a.status.Nodes {
-		if n.MaxVersion <= a.status.ClusterVersion {
-			behind = append(behind, n.Name)
-		}
-	}
-	if len(behind) < len(a.status.Nodes) {
-		a.add(notice, fmt.Sprintf("an upgrade is under way: the cluster stays at version %d for %s", a.status.ClusterVersion, cmp.Or(list(behind), "a node that is down, or "+a.Region.Twin().String())),
-			"it rises once every node of both regions runs the new release without --hold-version")
 	}
 }
 

@@ -44,7 +44,7 @@ type Badge struct {
 }
 
 const (
-	header      = "Twinsurge-Cluster"
+	header      = "Twinsurge-Badge"
 	layout      = "%x %s"
 	maxNodeName = 128
 )

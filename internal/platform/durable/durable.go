@@ -58,3 +58,12 @@ func SyncTrees(fs vfs.FS, paths ...string) error {
 	}
 	return syncs.Wait()
 }
+
+// Touch makes an empty file, whose name is durable after the next SyncDir.
+func Touch(disk vfs.FS, path string) error {
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}

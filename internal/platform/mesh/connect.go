@@ -97,11 +97,14 @@ func (m *Mesh) upgrade(conn net.Conn, addr string, to route) error {
 	if err != nil {
 		return err
 	}
-	request.Header = socket.UpgradeHeader(protocol)
+	request.Header = socket.UpgradeHeader(upgradeTo)
 	maps.Copy(request.Header, http.Header{headerRegion: {m.Region.String()},
 		headerFrom: {m.Node}, headerReplyTo: {replyTo}, headerTo: {to.node}, headerSettings: {strconv.FormatUint(m.Settings, 16)}})
 	if view := m.view.Load(); view != nil {
 		request.Header.Set(headerVersion, fmt.Sprint((*view).Required()))
+	}
+	if m.Versions != nil {
+		m.Versions.Mark(request)
 	}
 	if m.Guard != nil {
 		m.Guard.Show(request.Header)
@@ -110,6 +113,9 @@ func (m *Mesh) upgrade(conn net.Conn, addr string, to route) error {
 		return err
 	}
 	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	if err == nil && m.Versions != nil {
+		err = m.Versions.Check(response)
+	}
 	if err == nil && m.Guard != nil {
 		err = m.Guard.Check(response.Header)
 	}
@@ -122,7 +128,7 @@ func (m *Mesh) upgrade(conn net.Conn, addr string, to route) error {
 // ServeHTTP takes one peer's connection, and delivers what comes over it.
 func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	region, err := event.ParseRegion(r.Header.Get(headerRegion))
-	if err != nil || r.Header.Get("Upgrade") != protocol || r.Header.Get(headerTo) != m.Node ||
+	if err != nil || r.Header.Get("Upgrade") != upgradeTo || r.Header.Get(headerTo) != m.Node ||
 		r.Header.Get(headerSettings) != strconv.FormatUint(m.Settings, 16) {
 		http.Error(w, "not this node, or not the same cluster settings", http.StatusConflict)
 		return
@@ -132,7 +138,7 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this node can't read the cluster's version", http.StatusConflict)
 		return
 	}
-	conn, err := socket.AcceptUpgrade(w, protocol, timing.Silence)
+	conn, err := socket.AcceptUpgrade(w, upgradeTo, timing.Silence)
 	if err != nil {
 		return
 	}

@@ -1,0 +1,77 @@
+// Package migrate brings the data directory of an earlier release to today's version, when a node starts on it.
+//
+// Every version so far has only added fields to the same layouts, so no file is rewritten. A conversion
+// decides whether the directory can go on under this release, and then raises its version, which is
+// one rename. A crash therefore leaves either the old directory or the new one.
+package migrate
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+// VersionPrefix starts the name of the empty file that gives a data directory's version.
+// Programs of version 1 look for no such file, but refuse what seems to be another owner's.
+const VersionPrefix = "owner.version-"
+
+// Convert brings dir to at least format.Base, after which earlier releases refuse it. The caller holds
+// the directory's lock. Convert changes nothing if it returns an *UnfinishedError.
+func Convert(disk vfs.FS, dir string) error {
+	if label, _ := Version(disk, dir); label.Version < format.Base {
+		if err := checkRepairs(disk, dir); err != nil {
+			return err
+		}
+	}
+	return Raise(disk, dir, format.Base)
+}
+
+// Version returns a data directory's version. An empty directory has none, and nor has one of version 1.
+func Version(disk vfs.FS, dir string) (label format.Label, found bool) {
+	names, _ := disk.List(dir)
+	for _, name := range names {
+		digits, ok := strings.CutPrefix(name, VersionPrefix)
+		if v, err := strconv.ParseUint(digits, 10, 32); ok && err == nil && format.Version(v) >= label.Version {
+			label = format.Label{Path: disk.PathJoin(dir, name), Format: format.Directory, Version: format.Version(v), Proven: true}
+			found = true
+		}
+	}
+	return label, found
+}
+
+// Raise durably gives a data directory at least version v.
+func Raise(disk vfs.FS, dir string, v format.Version) (err error) {
+	path := disk.PathJoin(dir, fmt.Sprint(VersionPrefix, v))
+	if label, found := Version(disk, dir); !found {
+		err = durable.Touch(disk, path)
+	} else if label.Version < v {
+		err = disk.Rename(label.Path, path)
+	}
+	if err != nil {
+		return err
+	}
+	return durable.SyncDir(disk, dir)
+}
+
+// OwnerOfVersion1 returns what version 1 called the file that is now called owner. The file keeps
+// that name, which is the only record of those two settings until the cluster has fixed them all.
+func OwnerOfVersion1(owner string, c *settings.Cluster) string {
+	return fmt.Sprintf("%s.%d-shards.%d-ranges", owner, c.Shards, c.Ranges)
+}
+
+// ImpliedName returns the cluster's name for a directory of version 1 or 2, which stores none, or zero without
+// a lineage. Version 3 named a cluster by this hash, so every directory of a cluster gives the same name.
+func ImpliedName(eastLineage uint64) identity.Name {
+	if eastLineage == 0 {
+		return 0
+	}
+	return identity.Name(xxhash.Sum64(fmt.Append(nil, eastLineage)) | 1)
+}
