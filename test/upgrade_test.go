@@ -2,7 +2,6 @@ package test
 
 import (
 	"bytes"
-	endian "encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,11 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 	"github.com/twinsurge/twinsurge/internal/migrate/releases"
 	"github.com/twinsurge/twinsurge/internal/platform/faults"
@@ -72,42 +70,19 @@ func unpack(t *testing.T, name string) *upgrade {
 	})
 	for _, n := range u.Nodes() {
 		must(t, os.CopyFS(n.DataDir, os.DirFS(filepath.Join(unpacked, "data", n.Name))))
-		u.readdress(filepath.Join(n.DataDir, "coordinator", "view"))
+		must(t, coordinator.RewriteCache(vfs.Default, filepath.Join(n.DataDir, "coordinator"), u.readdress))
 	}
 	must(t, os.Remove(u.binary))
 	must(t, os.Symlink(binary, u.binary))
 	return u
 }
 
-// readdress puts this run's ports in a cached plan, as another test may have those that it was written with. All have five digits.
-func (u *upgrade) readdress(path string) {
-	var changes []string
-	for _, n := range u.Nodes() {
-		var first int
-		_, err := fmt.Sscanf(n.WAN, "127.0.0.1:%d", &first)
-		must(u.t, err)
-		for i := range 4 {
-			changes = append(changes, fmt.Sprint("127.0.0.1:", u.Ports[n.Name]+i), fmt.Sprint("127.0.0.1:", first+i))
-		}
-	}
-	file, err := os.ReadFile(path)
-	must(u.t, err)
-	const magicBytes, sumBytes = 8, 8
-	var view clusterpb.CachedView
-	must(u.t, proto.Unmarshal([]byte(strings.NewReplacer(changes...).Replace(string(file[magicBytes:len(file)-sumBytes]))), &view))
-	encode := func(m proto.Message) []byte {
-		encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
-		must(u.t, err)
-		return encoded
-	}
-	for _, plan := range []*clusterpb.Delta{view.Local, view.Twin} {
-		stamp := plan.Result
-		plan.Result = nil
-		stamp.Sum = xxhash.Sum64(encode(plan))
-		plan.Result = stamp
-	}
-	file = append(file[:magicBytes], encode(&view)...)
-	must(u.t, os.WriteFile(path, endian.LittleEndian.AppendUint64(file, xxhash.Sum64(file)), 0o644))
+// readdress gives a member of a cached plan this run's ports, as another test may have those that it was written with.
+func (u *upgrade) readdress(m *clusterpb.Member) {
+	n := u.Node(m.Name)
+	m.Url = n.URL
+	m.PeerAddr = n.Peer
+	m.WanAddr = n.WAN
 }
 
 func (u *upgrade) oldBatches() (batches []batch) {
@@ -245,7 +220,9 @@ func TestAnEarlierReleaseIsUpgradedARegionAtATime(t *testing.T) {
 				o := execute("", "status", "--region", west, "--dir", u.dir)
 				return unless(strings.Contains(o.stdout, "old-node runs cluster version 3 or earlier"), "it says %s", o)
 			})
-			eventually(t, "the west resumes", func() error { return execute("", "region", "resume", west, "--latest-disks", "--yes", "--dir", u.dir).err })
+			eventually(t, "the west resumes", func() error {
+				return execute("", "region", "resume", west, "--latest-disks", "--yes", "--dir", u.dir).err
+			})
 			u.sendMore(west)
 			u.checkPrices(west)
 			if u.Version < 3 { // whose send may have given the file to the east, under other seqs

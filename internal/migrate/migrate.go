@@ -1,8 +1,8 @@
 // Package migrate brings the data directory of an earlier release to today's version, when a node starts on it.
 //
-// Every version so far has only added fields to the same layouts, so no file is rewritten. A conversion
-// decides whether the directory can go on under this release, and then raises its version, which is
-// one rename. A crash therefore leaves either the old directory or the new one.
+// Logs and checkpoints have only gained fields, so none is rewritten. A conversion is safe against a crash
+// because each step is atomic and can be repeated, and the earlier release can read the directory until
+// the last step, which raises its version.
 package migrate
 
 import (
@@ -13,6 +13,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
@@ -26,12 +28,23 @@ const VersionPrefix = "owner.version-"
 // Convert brings dir to at least format.Base, after which earlier releases refuse it. The caller holds
 // the directory's lock. Convert changes nothing if it returns an *UnfinishedError.
 func Convert(disk vfs.FS, dir string) error {
-	if label, _ := Version(disk, dir); label.Version < format.Base {
+	label, _ := Version(disk, dir)
+	if label.Version < 4 {
 		if err := checkRepairs(disk, dir); err != nil {
 			return err
 		}
 	}
+	if label.Version < 2 {
+		if err := dropGatherers(disk, dir); err != nil {
+			return fmt.Errorf("upgrading the cached plans in %s: %w", dir, err)
+		}
+	}
 	return Raise(disk, dir, format.Base)
+}
+
+// dropGatherers removes a role that only version 1 had. A plan's hash covers it, so the plan would seem damaged.
+func dropGatherers(disk vfs.FS, dir string) error {
+	return coordinator.RewriteCache(disk, disk.PathJoin(dir, "coordinator"), func(m *clusterpb.Member) { m.ProtoReflect().SetUnknown(nil) })
 }
 
 // Version returns a data directory's version. An empty directory has none, and nor has one of version 1.

@@ -56,7 +56,7 @@ func hashes(t *testing.T, disk vfs.FS, dir string) map[string]uint64 {
 	return files
 }
 
-func TestACrashAtAnyWriteLeavesTheOldDirectoryOrTheNew(t *testing.T) {
+func TestAConversionEndsTheSameAfterACrashAtAnyWrite(t *testing.T) {
 	for _, name := range []string{"1-cut", "2-cut", "3-cut"} {
 		t.Run(name, func(t *testing.T) {
 			disk := unpack(t, name)
@@ -76,6 +76,10 @@ func TestACrashAtAnyWriteLeavesTheOldDirectoryOrTheNew(t *testing.T) {
 				return nil
 			}))
 			must(t, Convert(watched, eastDir))
+			const view = eastDir + "/coordinator/view"
+			if converted[view] = hashes(t, disk, eastDir)[view]; (converted[view] != old[view]) != (name == "1-cut") {
+				t.Error("the cached plans of version 1, and only those, should be rewritten")
+			}
 			if len(crashes) == 0 || !maps.Equal(hashes(t, disk.CrashClone(vfs.CrashCloneCfg{}), eastDir), converted) {
 				t.Fatal("the conversion is not durable")
 			}

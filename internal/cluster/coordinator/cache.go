@@ -32,6 +32,10 @@ func encodeView(owner *pb.Sender, local, twin edition) ([]byte, error) {
 	if twin.plan != nil {
 		view.Twin = twin.since(edition{})
 	}
+	return sealView(view)
+}
+
+func sealView(view *pb.CachedView) ([]byte, error) {
 	data, err := proto.MarshalOptions{}.MarshalAppend([]byte(cacheMagic), view)
 	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)), err
 }
@@ -112,7 +116,36 @@ func (c *Coordinator) saveCache(local, twin edition) error {
 	if err != nil {
 		return err
 	}
-	disk, path := c.cfg.FS, c.cfg.FS.PathJoin(c.cfg.Dir, cacheFile)
+	return writeCache(c.cfg.FS, c.cfg.Dir, data)
+}
+
+// RewriteCache changes every member of the plans cached in dir, in one durable step. It leaves a missing or damaged cache alone.
+func RewriteCache(disk vfs.FS, dir string, change func(*pb.Member)) error {
+	data, _ := readFile(disk, disk.PathJoin(dir, cacheFile))
+	view, err := decodeView(data)
+	if err != nil {
+		return nil
+	}
+	for _, whole := range []*pb.Delta{view.Local, view.Twin} {
+		stamp := whole.GetResult()
+		if stamp == nil {
+			continue
+		}
+		for _, m := range whole.Members {
+			change(m)
+		}
+		whole.Result = nil
+		stamp.Sum = sumOf(whole)
+		whole.Result = stamp
+	}
+	if data, err = sealView(view); err != nil {
+		return err
+	}
+	return writeCache(disk, dir, data)
+}
+
+func writeCache(disk vfs.FS, dir string, data []byte) error {
+	path := disk.PathJoin(dir, cacheFile)
 	f, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -124,5 +157,5 @@ func (c *Coordinator) saveCache(local, twin edition) error {
 	if err := disk.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return durable.SyncDir(disk, c.cfg.Dir)
+	return durable.SyncDir(disk, dir)
 }

@@ -20,9 +20,13 @@ var errBadDelta = errors.New("a change to the plan does not give the plan that i
 // stampOf hashes a plan's whole encoding, so a node that applies deltas for
 // months still has exactly what the planner has, or finds out.
 func stampOf(p *plan.Plan) *pb.Stamp {
+	return &pb.Stamp{Lineage: p.Lineage, Version: p.Version, Sum: sumOf(diff(&plan.Plan{}, p))}
+}
+
+func sumOf(unstamped *pb.Delta) uint64 {
 	// The only error is a string that is not UTF-8, and all have come through protobuf.
-	whole, _ := proto.MarshalOptions{Deterministic: true}.Marshal(diff(&plan.Plan{}, p))
-	return &pb.Stamp{Lineage: p.Lineage, Version: p.Version, Sum: xxhash.Sum64(whole)}
+	whole, _ := proto.MarshalOptions{Deterministic: true}.Marshal(unstamped)
+	return xxhash.Sum64(whole)
 }
 
 func sameStamp(a, b *pb.Stamp) bool {
