@@ -210,9 +210,5 @@ func (a *assessment) lacksPrices(r event.Region) bool {
 }
 
 func (a *assessment) adviseRebuild(r event.Region) string {
-	advice := fmt.Sprintf("`twinsurge region rebuild %s` gives %s what only %[1]s's logs hold, then refills %[1]s from it; %[1]s serves nothing meanwhile", r, r.Twin())
-	if a.lacksPrices(r.Twin()) && a.status.ClusterVersion < 3 { // from then on they are handed back
-		advice += fmt.Sprintf(". THAT DROPS the prices which %s has lost and only %s holds, so first save any that you need with `twinsurge history` at a node of %[2]s", r.Twin(), r)
-	}
-	return advice
+	return fmt.Sprintf("`twinsurge region rebuild %s` gives %s what only %[1]s's logs hold, then refills %[1]s from it; %[1]s serves nothing meanwhile", r, r.Twin())
 }

@@ -189,8 +189,7 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 		{differs: true, needsRebuild: true, says: "nothing shows which"},
 		{ours: 5, compared: 6, lackingPrices: east, needsRebuild: true, says: "region rebuild east"},
 		{theirs: 5, compared: 6, lackingPrices: west, says: "region rebuild west"},
-		{ours: 5, theirs: 4, compared: 6, lackingPrices: both, needsRebuild: true, says: "DROPS the prices which west has lost and only east holds"},
-		{ours: 5, theirs: 4, compared: 6, lackingPrices: east, forgetful: west, says: "DROPS the prices which east has lost and only west holds"},
+		{ours: 5, theirs: 4, compared: 6, lackingPrices: both, needsRebuild: true, says: "region rebuild east"},
 		{ours: 4, theirs: 6, compared: 5, lackingPrices: east, says: "not been compared"},
 		{ours: 5, theirs: 4, compared: 6, lackingPrices: east, forgetful: west, says: "region rebuild west"},
 		{ours: 5, theirs: 4, differs: true, lackingPrices: east, origins: west, says: "region rebuild west"},
@@ -208,15 +207,6 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 		if s.NeedsRebuild != c.needsRebuild || (s.Verdict == "healthy") != (c.says == "") || !strings.Contains(said, c.says) {
 			t.Errorf("%+v: %s, needs_rebuild=%t, %q", c, s.Verdict, s.NeedsRebuild, said)
 		}
-	}
-}
-
-func TestStatusWarnsOfNoDropOncePricesAreHandedBack(t *testing.T) {
-	f := healthy()
-	shard := f.Reports["a"].Shards[0]
-	f.Plan.Raised, shard.OverriddenMs, shard.TwinOverriddenMs, shard.ComparedMs, shard.LackingPrices = 3, 5, 4, 6, []string{"east", "west"}
-	if s := Assess(f); !s.NeedsRebuild || slices.ContainsFunc(s.Problems, func(p *apiv1.Problem) bool { return strings.Contains(p.NextStep, "DROPS") }) {
-		t.Errorf("needs_rebuild=%t, %v", s.NeedsRebuild, s.Problems)
 	}
 }
 
