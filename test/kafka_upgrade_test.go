@@ -1,6 +1,8 @@
 package test
 
 import (
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -181,4 +183,21 @@ func TestAnUpgradedKafkaSourceCountsEachRecordOnce(t *testing.T) {
 		r.readBy(250, r.source("--region", west))
 	}
 	together(t, scenarios)
+}
+
+// buildCommit builds twinsurge as it was at a commit of this repository.
+func buildCommit(t *testing.T, commit string) string {
+	dir := t.TempDir()
+	archive := filepath.Join(dir, "source.tar")
+	if exec.Command(tool(t, "git"), "-C", "..", "archive", "-o", archive, commit).Run() != nil {
+		lacking(t, "the repository's history")
+	}
+	for _, args := range [][]string{{"tar", "xf", archive}, {"go", "build", "-buildvcs=false", "./cmd/twinsurge"}} {
+		cmd := exec.Command(args[0], args[1:]...)
+		cmd.Dir = dir
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", cmd, err, out)
+		}
+	}
+	return filepath.Join(dir, "twinsurge")
 }

@@ -23,8 +23,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/faults"
 )
 
-// upgrade is a cluster on directories that an earlier release wrote, with what that release was sent and answered last.
-type upgrade struct {
+// oldCluster is a cluster on directories that an earlier release wrote, with what that release was sent and answered last.
+type oldCluster struct {
 	*cluster
 	sent   ledger
 	offset time.Duration // of the nodes' clocks
@@ -49,8 +49,8 @@ type upgrade struct {
 }
 
 // unpack leaves every node stopped.
-func unpack(t *testing.T, name string) *upgrade {
-	u := &upgrade{cluster: &cluster{t: t, dir: clusterDir(t), binary: filepath.Join(t.TempDir(), "twinsurge"), faults: true}}
+func unpack(t *testing.T, name string) *oldCluster {
+	u := &oldCluster{cluster: &cluster{t: t, dir: clusterDir(t), binary: filepath.Join(t.TempDir(), "twinsurge"), faults: true}}
 	unpacked := t.TempDir()
 	must(t, releases.Unpack(name, vfs.Default, unpacked))
 	record, err := os.ReadFile(filepath.Join(unpacked, "record.json"))
@@ -78,14 +78,14 @@ func unpack(t *testing.T, name string) *upgrade {
 }
 
 // readdress gives a member of a cached plan this run's ports, as another test may have those that it was written with.
-func (u *upgrade) readdress(m *clusterpb.Member) {
+func (u *oldCluster) readdress(m *clusterpb.Member) {
 	n := u.Node(m.Name)
 	m.Url = n.URL
 	m.PeerAddr = n.Peer
 	m.WanAddr = n.WAN
 }
 
-func (u *upgrade) oldBatches() (batches []batch) {
+func (u *oldCluster) oldBatches() (batches []batch) {
 	for _, b := range u.Batches {
 		batches = append(batches, batch{b.Source, b.FirstSeq, b.Events})
 	}
@@ -96,19 +96,19 @@ func (u *upgrade) oldBatches() (batches []batch) {
 }
 
 // setClocksBack has the nodes start just after the earlier release stopped, when its windows, prices and history still count.
-func (u *upgrade) setClocksBack() {
+func (u *oldCluster) setClocksBack() {
 	u.offset = time.Until(time.UnixMilli(u.StoppedMs + 1000))
 	for _, n := range u.Nodes() {
 		must(u.t, faults.Control(n.FaultsFile).Update(func(f *faults.Faults) { f.ClockOffset, f.ClockVouched = u.offset, true }))
 	}
 }
 
-func (u *upgrade) startAll() {
+func (u *oldCluster) startAll() {
 	u.start(slices.Concat(u.names(east), u.names(west))...)
 	must(u.t, u.WaitReady(u.patiently()))
 }
 
-func (u *upgrade) sendMore(region string) {
+func (u *oldCluster) sendMore(region string) {
 	b := randomBatch(300, cells[2:]...)
 	for i := range b.Events {
 		b.Events[i].TimeMs += u.offset.Milliseconds()
@@ -117,7 +117,7 @@ func (u *upgrade) sendMore(region string) {
 }
 
 // checkCounts compares every node's totals and windows with a recount. An end of zero means now.
-func (u *upgrade) checkCounts(endsMs ...int64) {
+func (u *oldCluster) checkCounts(endsMs ...int64) {
 	events, commit := u.sent.byCell()
 	for _, n := range u.Nodes() {
 		for _, end := range endsMs {
@@ -131,7 +131,7 @@ func (u *upgrade) checkCounts(endsMs ...int64) {
 }
 
 // checkEpochs returns the first price that a region gives for each cell of Prices. The zone had been moved to the west.
-func (u *upgrade) checkEpochs(region string) (prices []multiplier) {
+func (u *oldCluster) checkEpochs(region string) (prices []multiplier) {
 	for _, was := range u.Prices {
 		var is multiplier
 		eventually(u.t, "the cell has a price", func() error { return get(u.any(region)+"/v1/cells/"+was.Cell+"/multiplier", &is) })
@@ -143,7 +143,7 @@ func (u *upgrade) checkEpochs(region string) (prices []multiplier) {
 	return prices
 }
 
-func (u *upgrade) checkPrices(region string) {
+func (u *oldCluster) checkPrices(region string) {
 	for i, is := range u.checkEpochs(region) {
 		was := u.Prices[i]
 		must(u.t, unless(is.Multiplier == was.Multiplier, "%s gives %+v, after %+v", region, is, was))
@@ -158,7 +158,7 @@ func (u *upgrade) checkPrices(region string) {
 }
 
 // checkSteering compares the caps and the policy in every field that the earlier release gave.
-func (u *upgrade) checkSteering(region string) {
+func (u *oldCluster) checkSteering(region string) {
 	var listed struct{ Caps []map[string]any }
 	var policy map[string]any
 	must(u.t, u.steer(region, http.MethodGet, "/v1/caps", "", &listed))
@@ -175,7 +175,7 @@ func (u *upgrade) checkSteering(region string) {
 	}
 }
 
-func (u *upgrade) checkFinished() {
+func (u *oldCluster) checkFinished() {
 	u.waitUntilHealthy()
 	for _, n := range u.Nodes() {
 		log, err := os.ReadFile(n.Log)
@@ -188,7 +188,7 @@ func (u *upgrade) checkFinished() {
 }
 
 // answerAsVersion3 stands in for a region's nodes, as they answer a node of this release.
-func (u *upgrade) answerAsVersion3(region string) (stop func()) {
+func (u *oldCluster) answerAsVersion3(region string) (stop func()) {
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Twinsurge-Cluster", "1 0 1 1 old-node")
 		w.WriteHeader(http.StatusConflict)
