@@ -638,17 +638,9 @@ components:
                 lost_entries:
                     type: boolean
                     description: Also go on without entries that no replica holds any more; see ShardStatus.lost_entries and ahead_alone.
-                after_term:
-                    type: integer
-                    description: The term of this region's last abandonment, if the nodes that go on may not have heard of that. Otherwise only the twin puts the two in order.
-                    format: uint32
         AbandonReplicasResponse:
             type: object
-            properties:
-                term:
-                    type: integer
-                    description: 'The highest term that a range now has: the lower 32 bits of an epoch.'
-                    format: uint32
+            properties: {}
         Batch:
             type: object
             properties:
@@ -758,6 +750,15 @@ components:
                 product:
                     type: string
                     description: Empty for the default product.
+                lives:
+                    allOf:
+                        - $ref: '#/components/schemas/Lives'
+                    description: The lives that the watermarks are of.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: The gaps that may bear on a window that can be read, or whose events can still be sent again. Status lists older ones too.
         Counts:
             type: object
             properties:
@@ -813,6 +814,18 @@ components:
                 url:
                     type: string
                     description: Where clients reach that node. Empty if none has answered.
+        Gap:
+            type: object
+            properties:
+                region:
+                    type: string
+                after_ms:
+                    type: string
+                through_ms:
+                    type: string
+            description: |-
+                Commit times that a region has given up, in "region abandon", a rebuild or a restore. What it acknowledged
+                 with a commit_ms in (after_ms, through_ms] may be missing, whatever the watermarks say. Send that again.
         InitClusterRequest:
             type: object
             properties:
@@ -878,6 +891,16 @@ components:
                     type: array
                     items:
                         $ref: '#/components/schemas/Policy'
+        Lives:
+            type: object
+            properties:
+                east:
+                    type: integer
+                    format: uint32
+                west:
+                    type: integer
+                    format: uint32
+            description: Names the present life of each region's logs. When a region's number changes, discard the watermarks that you have kept for it.
         MoveZoneRequest:
             type: object
             properties:
@@ -1341,6 +1364,15 @@ components:
                 final_ms:
                     type: string
                     description: And so is all that came into force up to this time, since a publication is dated before its commit.
+                lives:
+                    allOf:
+                        - $ref: '#/components/schemas/Lives'
+                    description: The lives that watermark_ms is of.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: Publications that were committed in these may be missing.
         ScanHistoryResponse_Record:
             type: object
             properties:
@@ -1480,7 +1512,7 @@ components:
                     description: The region was wholly down, and has not heard from its twin since.
                 went_back:
                     type: boolean
-                    description: 'With pricing_muted: the other region or the witness knows of entries that the log lacks, as on an old copy of the disks. From the leader only.'
+                    description: The log is refused though it was never overridden, as on an old copy of the disks. From the leader only.
                 refusing:
                     type: string
                     description: Why events are being refused, if they are.
@@ -1588,6 +1620,31 @@ components:
                 events_left_out:
                     type: string
                     description: At most so many acknowledged events are in this log alone, and too old for the other region to take. The log's files are set aside.
+                life:
+                    type: string
+                    description: The log's present life, in hex. A new life begins whenever the replicas can't prove that they continue the last.
+                dormant:
+                    type: string
+                    description: |-
+                        Unless empty, the log acknowledges nothing and gives no prices, and this is what it waits for. From the leader only, as are the next two.
+                         "refused": a rebuild, or its latest disks. "settling": dormant_left_ms. "voters": a second voter. "twin": word from the other region.
+                         "twin_refused": a rebuild of the other region. "admission": the other region's answer. "clock": its clocks to pass the other region's time.
+                dormant_left_ms:
+                    type: string
+                resumable:
+                    type: boolean
+                    description: The log is dormant, and "twinsurge region resume" would open it.
+                resumed:
+                    type: boolean
+                    description: The log serves on an operator's word, and the other region has yet to admit it.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: As in Status, for this log and its twin.
+                twin_refused:
+                    type: boolean
+                    description: The other region's log is refused, so neither ships to the other. From the leader only.
             description: One replica's view of a log shard.
         Shards:
             type: object
@@ -1684,6 +1741,9 @@ components:
                 needs_rebuild:
                     type: boolean
                     description: '"twinsurge region rebuild" would refill this region from the other.'
+                dormant:
+                    type: boolean
+                    description: Some log acknowledges nothing, as it can't prove that it continues its own history. ShardStatus.dormant says what each waits for.
                 policy_version:
                     type: string
                 caps_in_force:
@@ -1695,12 +1755,19 @@ components:
                 history_from_ms:
                     type: string
                     description: Every cell's publications can be read from this time on.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: All the commit times that either region has given up.
         TakeOverRequest:
             type: object
             properties:
                 after_term:
                     type: integer
-                    description: The term of the other region's last takeover, if this one may not have heard of that. Otherwise only the clocks put the two in order.
+                    description: |-
+                        The term that the last takeover returned, or zero if there has been none.
+                         A region that has been down since it last heard the other refuses a takeover without it.
                     format: uint32
         TakeOverResponse:
             type: object

@@ -197,6 +197,7 @@ type status struct {
 	NeedsRebuild bool `json:"needs_rebuild"`
 
 	Verdict         string
+	Dormant         bool
 	IdentityClashes uint64 `json:"identity_clashes,string"`
 	Nodes           []nodeStatus
 	PlanVersion     uint64 `json:"plan_version,string"`
@@ -214,6 +215,7 @@ type nodeStatus struct {
 type shardStatus struct {
 	WaitingFor  []string `json:"waiting_for"`
 	Pairing     string
+	Dormant     string
 	Leader      string
 	LostEntries bool `json:"lost_entries"`
 }

@@ -266,13 +266,17 @@ type Status struct {
 	// The ranges in which they were not equal.
 	DifferingRanges []uint32 `protobuf:"varint,19,rep,packed,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
 	// "twinsurge region rebuild" would refill this region from the other.
-	NeedsRebuild  bool   `protobuf:"varint,20,opt,name=needs_rebuild,json=needsRebuild,proto3" json:"needs_rebuild,omitempty"`
+	NeedsRebuild bool `protobuf:"varint,20,opt,name=needs_rebuild,json=needsRebuild,proto3" json:"needs_rebuild,omitempty"`
+	// Some log acknowledges nothing, as it can't prove that it continues its own history. ShardStatus.dormant says what each waits for.
+	Dormant       bool   `protobuf:"varint,240,opt,name=dormant,proto3" json:"dormant,omitempty"`
 	PolicyVersion uint64 `protobuf:"varint,50,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	CapsInForce   uint32 `protobuf:"varint,51,opt,name=caps_in_force,json=capsInForce,proto3" json:"caps_in_force,omitempty"`
 	// As in ShardStatus, for the shard that fares worst.
 	Witness string `protobuf:"bytes,70,opt,name=witness,proto3" json:"witness,omitempty"`
 	// Every cell's publications can be read from this time on.
 	HistoryFromMs int64 `protobuf:"varint,52,opt,name=history_from_ms,json=historyFromMs,proto3" json:"history_from_ms,omitempty"`
+	// All the commit times that either region has given up.
+	Gaps          []*Gap `protobuf:"bytes,230,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +472,13 @@ func (x *Status) GetNeedsRebuild() bool {
 	return false
 }
 
+func (x *Status) GetDormant() bool {
+	if x != nil {
+		return x.Dormant
+	}
+	return false
+}
+
 func (x *Status) GetPolicyVersion() uint64 {
 	if x != nil {
 		return x.PolicyVersion
@@ -494,6 +505,13 @@ func (x *Status) GetHistoryFromMs() int64 {
 		return x.HistoryFromMs
 	}
 	return 0
+}
+
+func (x *Status) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
 }
 
 type Problem struct {
@@ -849,7 +867,7 @@ type ShardStatus struct {
 	Unconfirmed bool `protobuf:"varint,172,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The region was wholly down, and has not heard from its twin since.
 	PricingMuted bool `protobuf:"varint,17,opt,name=pricing_muted,json=pricingMuted,proto3" json:"pricing_muted,omitempty"`
-	// With pricing_muted: the other region or the witness knows of entries that the log lacks, as on an old copy of the disks. From the leader only.
+	// The log is refused though it was never overridden, as on an old copy of the disks. From the leader only.
 	WentBack bool `protobuf:"varint,151,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	// Why events are being refused, if they are.
 	Refusing string `protobuf:"bytes,18,opt,name=refusing,proto3" json:"refusing,omitempty"`
@@ -908,6 +926,21 @@ type ShardStatus struct {
 	DetourTo string `protobuf:"bytes,130,opt,name=detour_to,json=detourTo,proto3" json:"detour_to,omitempty"`
 	// At most so many acknowledged events are in this log alone, and too old for the other region to take. The log's files are set aside.
 	EventsLeftOut uint64 `protobuf:"varint,180,opt,name=events_left_out,json=eventsLeftOut,proto3" json:"events_left_out,omitempty"`
+	// The log's present life, in hex. A new life begins whenever the replicas can't prove that they continue the last.
+	Life string `protobuf:"bytes,230,opt,name=life,proto3" json:"life,omitempty"`
+	// Unless empty, the log acknowledges nothing and gives no prices, and this is what it waits for. From the leader only, as are the next two.
+	// "refused": a rebuild, or its latest disks. "settling": dormant_left_ms. "voters": a second voter. "twin": word from the other region.
+	// "twin_refused": a rebuild of the other region. "admission": the other region's answer. "clock": its clocks to pass the other region's time.
+	Dormant       string `protobuf:"bytes,231,opt,name=dormant,proto3" json:"dormant,omitempty"`
+	DormantLeftMs int64  `protobuf:"varint,232,opt,name=dormant_left_ms,json=dormantLeftMs,proto3" json:"dormant_left_ms,omitempty"`
+	// The log is dormant, and "twinsurge region resume" would open it.
+	Resumable bool `protobuf:"varint,233,opt,name=resumable,proto3" json:"resumable,omitempty"`
+	// The log serves on an operator's word, and the other region has yet to admit it.
+	Resumed bool `protobuf:"varint,234,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// As in Status, for this log and its twin.
+	Gaps []*Gap `protobuf:"bytes,235,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The other region's log is refused, so neither ships to the other. From the leader only.
+	TwinRefused   bool `protobuf:"varint,240,opt,name=twin_refused,json=twinRefused,proto3" json:"twin_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1304,6 +1337,55 @@ func (x *ShardStatus) GetEventsLeftOut() uint64 {
 		return x.EventsLeftOut
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetLife() string {
+	if x != nil {
+		return x.Life
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetDormant() string {
+	if x != nil {
+		return x.Dormant
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetDormantLeftMs() int64 {
+	if x != nil {
+		return x.DormantLeftMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetResumable() bool {
+	if x != nil {
+		return x.Resumable
+	}
+	return false
+}
+
+func (x *ShardStatus) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
+	}
+	return false
+}
+
+func (x *ShardStatus) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetTwinRefused() bool {
+	if x != nil {
+		return x.TwinRefused
+	}
+	return false
 }
 
 // A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
@@ -1783,8 +1865,9 @@ func (x *MoveZoneResponse) GetDone() bool {
 
 type TakeOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The term of the other region's last takeover, if this one may not have heard of that. Otherwise only the clocks put the two in order.
-	AfterTerm     uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	// The term that the last takeover returned, or zero if there has been none.
+	// A region that has been down since it last heard the other refuses a takeover without it.
+	AfterTerm     *uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3,oneof" json:"after_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1820,8 +1903,8 @@ func (*TakeOverRequest) Descriptor() ([]byte, []int) {
 }
 
 func (x *TakeOverRequest) GetAfterTerm() uint32 {
-	if x != nil {
-		return x.AfterTerm
+	if x != nil && x.AfterTerm != nil {
+		return *x.AfterTerm
 	}
 	return 0
 }
@@ -2101,9 +2184,7 @@ type AbandonReplicasRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Also go on without entries that no replica holds any more; see ShardStatus.lost_entries and ahead_alone.
-	LostEntries bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
-	// The term of this region's last abandonment, if the nodes that go on may not have heard of that. Otherwise only the twin puts the two in order.
-	AfterTerm     uint32 `protobuf:"varint,3,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	LostEntries   bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2152,17 +2233,8 @@ func (x *AbandonReplicasRequest) GetLostEntries() bool {
 	return false
 }
 
-func (x *AbandonReplicasRequest) GetAfterTerm() uint32 {
-	if x != nil {
-		return x.AfterTerm
-	}
-	return 0
-}
-
 type AbandonReplicasResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The highest term that a range now has: the lower 32 bits of an epoch.
-	Term          uint32 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2195,13 +2267,6 @@ func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AbandonReplicasResponse.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasResponse) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *AbandonReplicasResponse) GetTerm() uint32 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
 }
 
 type ScanRangeRequest struct {
@@ -2392,7 +2457,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10FindTwinResponse\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\"\x12\n" +
-	"\x10GetStatusRequest\"\x9e\b\n" +
+	"\x10GetStatusRequest\"\xe1\b\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -2420,11 +2485,13 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\vcompared_ms\x18\x12 \x01(\x03R\n" +
 	"comparedMs\x12)\n" +
 	"\x10differing_ranges\x18\x13 \x03(\rR\x0fdifferingRanges\x12#\n" +
-	"\rneeds_rebuild\x18\x14 \x01(\bR\fneedsRebuild\x12%\n" +
+	"\rneeds_rebuild\x18\x14 \x01(\bR\fneedsRebuild\x12\x19\n" +
+	"\adormant\x18\xf0\x01 \x01(\bR\adormant\x12%\n" +
 	"\x0epolicy_version\x182 \x01(\x04R\rpolicyVersion\x12\"\n" +
 	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x12\x18\n" +
 	"\awitness\x18F \x01(\tR\awitness\x12&\n" +
-	"\x0fhistory_from_ms\x184 \x01(\x03R\rhistoryFromMs\x1a;\n" +
+	"\x0fhistory_from_ms\x184 \x01(\x03R\rhistoryFromMs\x12&\n" +
+	"\x04gaps\x18\xe6\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
@@ -2460,7 +2527,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xa8\x0e\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x87\x10\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2522,7 +2589,14 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\fevents_ahead\x18] \x01(\bR\veventsAhead\x12*\n" +
 	"\x10leap_unconfirmed\x18\xbe\x01 \x01(\bR\x0fleapUnconfirmed\x12\x1c\n" +
 	"\tdetour_to\x18\x82\x01 \x01(\tR\bdetourTo\x12'\n" +
-	"\x0fevents_left_out\x18\xb4\x01 \x01(\x04R\reventsLeftOut\"\xa1\x01\n" +
+	"\x0fevents_left_out\x18\xb4\x01 \x01(\x04R\reventsLeftOut\x12\x13\n" +
+	"\x04life\x18\xe6\x01 \x01(\tR\x04life\x12\x19\n" +
+	"\adormant\x18\xe7\x01 \x01(\tR\adormant\x12'\n" +
+	"\x0fdormant_left_ms\x18\xe8\x01 \x01(\x03R\rdormantLeftMs\x12\x1d\n" +
+	"\tresumable\x18\xe9\x01 \x01(\bR\tresumable\x12\x19\n" +
+	"\aresumed\x18\xea\x01 \x01(\bR\aresumed\x12&\n" +
+	"\x04gaps\x18\xeb\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12\"\n" +
+	"\ftwin_refused\x18\xf0\x01 \x01(\bR\vtwinRefused\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +
@@ -2561,10 +2635,11 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fMoveZoneRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\"&\n" +
 	"\x10MoveZoneResponse\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done\"0\n" +
-	"\x0fTakeOverRequest\x12\x1d\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\"D\n" +
+	"\x0fTakeOverRequest\x12\"\n" +
 	"\n" +
-	"after_term\x18\x01 \x01(\rR\tafterTerm\"&\n" +
+	"after_term\x18\x01 \x01(\rH\x00R\tafterTerm\x88\x01\x01B\r\n" +
+	"\v_after_term\"&\n" +
 	"\x10TakeOverResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\rR\x04term\"9\n" +
 	"\x14ResumePricingRequest\x12!\n" +
@@ -2573,14 +2648,12 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10StartOverRequest\"\x13\n" +
 	"\x11StartOverResponse\"\x14\n" +
 	"\x12RebuildTwinRequest\"\x15\n" +
-	"\x13RebuildTwinResponse\"p\n" +
+	"\x13RebuildTwinResponse\"c\n" +
 	"\x16AbandonReplicasRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12!\n" +
-	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\x12\x1d\n" +
-	"\n" +
-	"after_term\x18\x03 \x01(\rR\tafterTerm\"-\n" +
-	"\x17AbandonReplicasResponse\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\rR\x04term\"T\n" +
+	"\flost_entries\x18\x02 \x01(\bR\vlostEntriesJ\x04\b\x03\x10\x04R\n" +
+	"after_term\"%\n" +
+	"\x17AbandonReplicasResponseJ\x04\b\x01\x10\x02R\x04term\"T\n" +
 	"\x10ScanRangeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -2656,7 +2729,8 @@ var file_twinsurge_v1_admin_proto_goTypes = []any{
 	nil,                             // 29: twinsurge.v1.Status.SettingsEntry
 	(*ScanRangeResponse_Row)(nil),   // 30: twinsurge.v1.ScanRangeResponse.Row
 	(*Watermarks)(nil),              // 31: twinsurge.v1.Watermarks
-	(*Shards)(nil),                  // 32: twinsurge.v1.Shards
+	(*Gap)(nil),                     // 32: twinsurge.v1.Gap
+	(*Shards)(nil),                  // 33: twinsurge.v1.Shards
 }
 var file_twinsurge_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
@@ -2665,40 +2739,42 @@ var file_twinsurge_v1_admin_proto_depIdxs = []int32{
 	11, // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
 	31, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
 	29, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
-	8,  // 6: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
-	10, // 7: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
-	12, // 8: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
-	31, // 9: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
-	30, // 10: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
-	31, // 11: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	32, // 12: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
-	4,  // 13: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
-	0,  // 14: twinsurge.v1.Admin.InitCluster:input_type -> twinsurge.v1.InitClusterRequest
-	2,  // 15: twinsurge.v1.Admin.FindTwin:input_type -> twinsurge.v1.FindTwinRequest
-	13, // 16: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
-	15, // 17: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
-	17, // 18: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
-	19, // 19: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
-	21, // 20: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
-	23, // 21: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
-	25, // 22: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
-	27, // 23: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
-	5,  // 24: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
-	1,  // 25: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
-	3,  // 26: twinsurge.v1.Admin.FindTwin:output_type -> twinsurge.v1.FindTwinResponse
-	14, // 27: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
-	16, // 28: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
-	18, // 29: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
-	20, // 30: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
-	22, // 31: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
-	24, // 32: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
-	26, // 33: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
-	28, // 34: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
-	24, // [24:35] is the sub-list for method output_type
-	13, // [13:24] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	32, // 6: twinsurge.v1.Status.gaps:type_name -> twinsurge.v1.Gap
+	8,  // 7: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
+	10, // 8: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
+	32, // 9: twinsurge.v1.ShardStatus.gaps:type_name -> twinsurge.v1.Gap
+	12, // 10: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
+	31, // 11: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
+	30, // 12: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
+	31, // 13: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	33, // 14: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
+	4,  // 15: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
+	0,  // 16: twinsurge.v1.Admin.InitCluster:input_type -> twinsurge.v1.InitClusterRequest
+	2,  // 17: twinsurge.v1.Admin.FindTwin:input_type -> twinsurge.v1.FindTwinRequest
+	13, // 18: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
+	15, // 19: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
+	17, // 20: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
+	19, // 21: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
+	21, // 22: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
+	23, // 23: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
+	25, // 24: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
+	27, // 25: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
+	5,  // 26: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
+	1,  // 27: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
+	3,  // 28: twinsurge.v1.Admin.FindTwin:output_type -> twinsurge.v1.FindTwinResponse
+	14, // 29: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
+	16, // 30: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
+	18, // 31: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
+	20, // 32: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
+	22, // 33: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
+	24, // 34: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
+	26, // 35: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
+	28, // 36: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
+	26, // [26:37] is the sub-list for method output_type
+	15, // [15:26] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_admin_proto_init() }
@@ -2707,6 +2783,7 @@ func file_twinsurge_v1_admin_proto_init() {
 		return
 	}
 	file_twinsurge_v1_surge_proto_init()
+	file_twinsurge_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -22,13 +22,13 @@ func (c Cluster) MoveZone(ctx context.Context, zone string, to event.Region, pro
 }
 
 // TakeOver has the region price its twin's zones, on the word that the twin is dead.
-// The term that it returns is beyond after, whatever the clocks read.
-func (r Region) TakeOver(ctx context.Context, after uint32, progress Progress) (term uint32, err error) {
+// The term that it returns is beyond after, which a region that has been down must be given.
+func (r Region) TakeOver(ctx context.Context, after *uint32, progress Progress) (term uint32, err error) {
 	response, err := insist(ctx, r, progress, node.TakeOver, &apiv1.TakeOverRequest{AfterTerm: after})
 	return response.GetTerm(), err
 }
 
-// ResumePricing has a region that was wholly down price its zones again, on
+// ResumePricing opens a region that was wholly down, on
 // the word that its twin took nothing over meanwhile, and perhaps that its disks are the latest.
 func (r Region) ResumePricing(ctx context.Context, latestDisks bool, progress Progress) error {
 	_, err := insist(ctx, r, progress, node.ResumePricing, &apiv1.ResumePricingRequest{LatestDisks: latestDisks})
@@ -36,14 +36,12 @@ func (r Region) ResumePricing(ctx context.Context, latestDisks bool, progress Pr
 }
 
 // Abandon lets the logs that wait for these nodes or entries go on without them,
-// and once none is waiting returns the term that they go on from.
-func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest, progress Progress) (term uint32, err error) {
-	err = Poll(ctx, progress, func() (string, error) {
-		outcome, err := ask(ctx, r, node.AbandonReplicas, what)
-		if err != nil {
+// and returns once the abandoned nodes can no longer go on by themselves.
+func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest, progress Progress) error {
+	return Poll(ctx, progress, func() (string, error) {
+		if _, err := ask(ctx, r, node.AbandonReplicas, what); err != nil {
 			return r.unfinishedAbandon(ctx, err)
 		}
-		term = max(term, outcome.Term)
 		status, err := r.Status(ctx)
 		if err != nil {
 			return setback(err)
@@ -51,9 +49,11 @@ func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest,
 		if shards := WaitingFor(status, what.Nodes, what.LostEntries); len(shards) > 0 {
 			return fmt.Sprintf("log shards %v are still waiting", shards), nil
 		}
+		if slices.ContainsFunc(status.Shards, func(s *apiv1.ShardStatus) bool { return s.Role != "leader" || s.Dormant == apiv1.DormantSettling }) {
+			return "keep the abandoned nodes down for 30 s, after which they can no longer go on by themselves", nil
+		}
 		return "", nil
 	})
-	return term, err
 }
 
 // unfinishedAbandon is setback, and names the logs that hold the order up. One that was wholly on the abandoned nodes does so for good.

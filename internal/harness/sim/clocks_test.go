@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -227,9 +228,8 @@ func TestAWatermarkOfARegionThatRanAheadCoversWhatItTakesAfterARebuild(t *testin
 	}
 }
 
-// To the region this is a plain cut, and its twin has restarted since.
-func TestAWatermarkCoversWhatIsTakenAfterARebuildThoughBothRegionsRanAhead(t *testing.T) {
-	bug := known.Bug(t, "ROW-5")
+// ROW-5. To the region this is a plain cut, and its twin has restarted since. So no disk remembers the watermark.
+func TestAWatermarkThatARebuildGoesBehindIsOfAnotherLife(t *testing.T) {
 	scenario(t, 1, withWildClocks, func(r *run, g, twin *region) {
 		g.restartWithClocksMoved(time.Minute)
 		twin.restartWithClocksMoved(time.Minute)
@@ -237,10 +237,25 @@ func TestAWatermarkCoversWhatIsTakenAfterARebuildThoughBothRegionsRanAhead(t *te
 		heal := cutRegions(g, 0)
 		twin.restartWithClocksMoved(-time.Minute)
 		r.pass(40 * time.Second)
-		if ahead := g.loseWithClocksMoved(-time.Minute, heal); ahead > 0 {
-			bug.Errorf("the region takes events %d ms before a watermark that it has given", ahead)
+		before := g.livesIn(g)
+		if g.loseWithClocksMoved(-time.Minute, heal) <= 0 {
+			r.fail(errors.New("the old watermark is no longer ahead"))
+		}
+		after := slices.Concat(g.livesIn(g), g.livesIn(twin))
+		if len(before) == 0 || len(after) == 0 || slices.Contains(after, before[0]) {
+			r.fail(fmt.Errorf("same life: reads named %v, and now name %v", before, after))
 		}
 	})
+}
+
+// livesIn returns the life that each replica in a region names beside g's watermark.
+func (g *region) livesIn(asked *region) (lives []uint32) {
+	for _, n := range asked.nodes {
+		if read, ok := g.run.readCell(n, crowded, n.Now().Second()); ok {
+			lives = append(lives, read.Lives[g.id])
+		}
+	}
+	return lives
 }
 
 func TestARegionsOwnWatermarkKeepsUpInACutWhoeverLeads(t *testing.T) {
@@ -390,9 +405,9 @@ func TestALongOutageEndsThoughNothingConfirmsIt(t *testing.T) {
 // The west may have taken over meanwhile, unheard, under a term of that time.
 func TestATakeoverAfterALongOutageGoesByThePresentTime(t *testing.T) {
 	afterALongOutage(t, func(r *run, east *region, restoreWest func()) {
-		least := zone.Table{}.Seize(east.id, r.Now()).Top()
-		command, n, done := &shard.Command{Order: &shardpb.Order{What: takeOverOrder.What}, Timeout: timing.Lately}, east.anyNode(), false
-		command.Done = func(error) { done = true }
+		least := zone.TermAt(r.Now())
+		command, n, done := &shard.Command{Order: &shardpb.Order{What: takeOverOrder.What, AfterTerm: new(uint32)}, Timeout: timing.Lately}, east.anyNode(), false
+		command.Done = func(err error) { done = true; r.fail(err) }
 		r.prices.Override(r.Elapsed(), r.Elapsed()+timing.Lately)
 		n.Post(n.addr(actor.Orders, 0), command)
 		r.pass(timing.Stuck)
@@ -409,7 +424,7 @@ func (g *region) takeOverAfter(after zone.Term) zone.Term {
 	r := g.run
 	r.await(g.leaderless)
 	for {
-		order, done := &shardpb.Order{What: takeOverOrder.What, AfterTerm: uint32(after)}, false
+		order, done := &shardpb.Order{What: takeOverOrder.What, AfterTerm: new(uint32(after))}, false
 		command, n := &shard.Command{Order: order, Timeout: 2 * orderTimeout, Done: func(err error) { done = err == nil }}, g.anyNode()
 		r.prices.Override(r.Elapsed(), r.Elapsed()+time.Minute)
 		n.Post(n.addr(actor.Orders, 0), command)
@@ -427,13 +442,14 @@ func TestTakeoversAreInOrderOnceTheClocksAreRightAgain(t *testing.T) {
 			const year = 365 * 24 * 3600 * 1000
 			first, second := r.regions[id], r.regions[id.Twin()]
 			r.prices.Unordered = true // the east takes over from a living twin, so that both know of it
-			east.takeOverAfter(zone.Table{}.Seize(east.id, r.Now()+year).Top())
+			east.takeOverAfter(zone.TermAt(r.Now() + year))
 			heal, restoreSecond := cutRegions(first, 0), losePowerEverywhere(second, 0)
 			term := first.takeOverAfter(0)
 			restoreFirst := losePowerEverywhere(first, 0)
 			r.pass(time.Second)
 			restoreSecond()
-			if next := second.takeOverAfter(0); next <= term {
+			second.expectTermDemanded()
+			if next := second.takeOverAfter(term); next <= term {
 				r.fail(fmt.Errorf("the %v took over under term %d, and then the %v under %d", first.id, term, second.id, next))
 			}
 			restoreFirst()
@@ -448,7 +464,7 @@ func TestATermThatTheOperatorCarriesOrdersTwoTakeovers(t *testing.T) {
 		const ahead = 24 * 3600
 		second := first.twin()
 		heal, restoreSecond := cutRegions(first, 0), losePowerEverywhere(second, 0)
-		term := first.takeOverAfter(zone.Table{}.Seize(first.id, r.Now()+ahead*1000).Top())
+		term := first.takeOverAfter(zone.TermAt(r.Now() + ahead*1000))
 		restoreFirst := losePowerEverywhere(first, 0)
 		r.pass(time.Second)
 		restoreSecond()

@@ -94,7 +94,7 @@ func (g *region) expectNothingBefore(last board.Publication) (priced bool) {
 	return priced
 }
 
-// As TestARegionOnAnOldSnapshotGivesNoOldEpoch, but in a cut. A witness that is new has the twin's word for how far the region had come.
+// As TestARegionOnAnOldSnapshotGivesNoOldEpoch, but in a cut. The region is dormant, and is refused at the heal.
 func TestTheWitnessLetsNoRegionOnAnOldSnapshotGiveAnOldEpoch(t *testing.T) {
 	for _, isNew := range []bool{false, true} {
 		scenario(t, 2, calmWithWitness, func(r *run, east, _ *region) {
@@ -104,14 +104,18 @@ func TestTheWitnessLetsNoRegionOnAnOldSnapshotGiveAnOldEpoch(t *testing.T) {
 			putBack := east.snapshotInASurge(cells[0])
 			r.pass(15 * time.Second)
 			last := east.awaitPrice(cells[0])
-			defer cutRegions(east, 0)()
+			heal := cutRegions(east, 0)
 			if putBack(); isNew {
 				r.thirdSite.restart()
 			}
 			if east.expectNothingBefore(last) {
 				r.fail(errors.New("the east goes on from an old price"))
 			}
+			east.spared = true
+			heal()
+			r.pass(5 * time.Second)
 			east.expectNoAdviceToResume()
+			east.spared = false
 		})
 	}
 }
@@ -131,9 +135,8 @@ func TestARegionOnASnapshotThatNobodyKnowsToBeOldGivesNoOldEpoch(t *testing.T) {
 			last := east.awaitPrice(cells[0])
 			putBack()
 			r.pass(100 * ms) // for the last asks to reach the old witness
-			if r.thirdSite.restart(); !east.expectNothingBefore(last) {
-				r.fail(errors.New("the east doesn't resume"))
-			}
+			r.thirdSite.restart()
+			east.resumeBeyond(last)
 		}
 	})
 }
@@ -164,7 +167,7 @@ func TestARegionThatItsTwinRefusesAcknowledgesNoCap(t *testing.T) {
 	})
 }
 
-// In a cut they can't know that they are refused.
+// In a cut they can't know that they are refused, and an operator resumes them.
 func TestWhatDisksFromBeforeARebuildAcknowledgedIsKept(t *testing.T) {
 	scenario(t, 3, calmRegions(3, 1), func(r *run, east, west *region) {
 		putBack := west.copyDisks()
@@ -180,6 +183,8 @@ func TestWhatDisksFromBeforeARebuildAcknowledgedIsKept(t *testing.T) {
 		heal := cutRegions(east, 0)
 		putBack()
 		r.pass(15 * time.Second)
+		west.expectDormant(apiv1.DormantTwin)
+		west.resume(resumeOrder)
 		set := &registerpb.Request_SetCap{SetCap: &apiv1.SetCapRequest{Id: "00000000000000ff", Max: 1}}
 		acknowledged := false
 		west.order(&shardpb.Order{What: &shardpb.Order_Register{Register: &registerpb.Request{Call: set}}}, func(err error) { acknowledged = err == nil })
@@ -292,7 +297,7 @@ func TestALaterDiskSpoilsNoCheckpointWhileTheLogWaits(t *testing.T) {
 		r.await(east.leaderless)
 		r.pass(500 * ms)
 		for _, n := range east.nodes {
-			n.Kill()
+			n.Reboot()
 		}
 		sound := stray.copyDisk()
 		east.bad = stray
@@ -318,7 +323,7 @@ func TestTwoNodesThatReturnFromAPowerCutServeReads(t *testing.T) {
 	scenario(t, 6, calmRegions(3, 1), func(r *run, east, _ *region) {
 		r.pass(15 * time.Second)
 		for _, n := range east.nodes {
-			n.Kill()
+			n.Reboot()
 		}
 		late := world.Pick(r.World, east.nodes...)
 		defer late.start()
@@ -349,7 +354,7 @@ func powerCutAfterACheckpoint(after time.Duration) func(r *run, east, _ *region)
 		}
 		r.pass(after)
 		for _, n := range east.nodes {
-			if n.Kill(); n != late {
+			if n.Reboot(); n != late {
 				n.start()
 			}
 		}
@@ -391,7 +396,7 @@ func (g *region) restoreAllButOne(backupAge time.Duration) {
 	later := g.restoreAfter(backupAge)
 	r.pass(time.Second + r.shape.weather.StraggleFor + 10*ms)
 	for _, n := range g.nodes {
-		n.Kill()
+		n.Reboot()
 	}
 	sound := stray.copyDisk()
 	g.bad = stray
@@ -458,7 +463,7 @@ func TestALogThatIsAheadAloneGoesOnIfItsRangesCan(t *testing.T) {
 		east.bad = old
 		old.restore(before)
 		for _, n := range east.nodes {
-			n.Kill()
+			n.Reboot()
 			n.start()
 		}
 		if r.pass(10 * time.Second); !east.led() {

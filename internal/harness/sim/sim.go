@@ -51,8 +51,9 @@ type run struct {
 	prices         *audit.Prices
 	clients        clients
 	storm          storm
-	outOfTime      bool // see attendClocks
-	paused         bool // some machine has been, with its clocks
+	lastTakeover   uint32 // the term that it printed
+	outOfTime      bool   // see attendClocks
+	paused         bool   // some machine has been, with its clocks
 	err            error
 }
 
@@ -75,6 +76,9 @@ func Run(seed uint64, transcript io.Writer) Result {
 		}
 		if seed%5 == 4 {
 			s.addPauses()
+		}
+		if seed%5 < 2 {
+			s.addLives()
 		}
 		s.adrift = seed%2 == 1
 	}, (*run).rage)

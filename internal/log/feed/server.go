@@ -56,8 +56,6 @@ type Extent struct {
 	// Whole says that the log is not known to have lost entries. A position that is none of its own is then of another
 	// history, such as a restore has given up. Otherwise every copy of a range may be at one, and a rebuild is the cure.
 	Whole bool
-	// Another history was being read between these commit times, both included, and may have had the same ones.
-	ContestedFrom, ContestedThrough event.Millis
 
 	Leader    string             // if known
 	Register  *register.Register // as of Head

@@ -36,8 +36,6 @@ type pendingAck struct {
 	Ack
 	err  error
 	done func(Ack, error)
-
-	inherited bool // see Append
 }
 
 // progress is how far a request has come.
@@ -57,10 +55,14 @@ func (a *Append) size() (bytes int) {
 // refusing says why events can't be taken now, or returns nil.
 func (l *leader) refusing() error {
 	switch {
-	case l.discord == disowned:
+	case l.discord == disowned && !l.superseded:
 		return refusal.New(refusal.Unavailable, "the other region knows an earlier life of this one; send there, and see 'twinsurge status'")
 	case !l.open():
 		return refusal.New(refusal.Unavailable, "this region is still %s with the other; resend, or send there", l.opening())
+	case l.dormant():
+		err := refusal.New(refusal.Unavailable, "%s; send to the other region, and see 'twinsurge status'", l.whyDormant())
+		err.Dormant = true
+		return err
 	case l.draining():
 		return refusal.New(refusal.Unavailable, "this region is about to be rebuilt; send to the other")
 	case l.aheadBy() > 0:
@@ -85,11 +87,11 @@ func (l *leader) swamped() error {
 }
 
 func (l *leader) admit(request *Append) {
+	l.showEvents(request.Spans) // also to a dormant log, which may not open until its time is confirmed
 	if err := l.refusing(); err != nil {
 		request.Done(Ack{}, err)
 		return
 	}
-	l.showEvents(request.Spans)
 	now := l.env.Uptime()
 	if !l.allows(request.Client, request.size()) {
 		if err := l.swamped(); err != nil {
@@ -129,6 +131,9 @@ func (l *leader) regulate() {
 
 // accept moves waiting requests into an entry, less the events already stored.
 func (l *leader) accept(p *proposal) {
+	for l.dormant() && !l.waiting.empty() { // the log was refused while they waited
+		l.waiting.pop(l.next()).Done(Ack{}, l.refusing())
+	}
 	if l.mayAccept() {
 		p.Accepted = make([]byte, 0, min(l.waiting.bytes, maxAcceptedPerEntry))
 	}
@@ -140,9 +145,9 @@ func (l *leader) accept(p *proposal) {
 			request.Done(Ack{}, refusal.New(refusal.Unavailable, "the log's time is far from the events' times, so a clock is wrong; resend later"))
 			continue
 		}
-		accepted, reshipped, work := len(p.Accepted), len(p.Reshipped), l.workDone()
+		accepted, work := len(p.Accepted), l.workDone()
 		judged := l.acceptSpans(p, request, until)
-		stored := weighAll(p.Accepted[accepted:]) + weighAll(p.Reshipped[reshipped:])
+		stored := weighAll(p.Accepted[accepted:])
 		cost := stored + max(judged-stored, 0)/duplicateDiscount
 		l.charge(request.Client, cost, max(cost, (l.workDone()-work)/workPerByte))
 	}
@@ -168,7 +173,7 @@ func (l *leader) timely(spans []event.Span, commit event.Millis) bool {
 func (l *leader) acceptSpans(p *proposal, request *Append, until int) (judged int) {
 	at, tab := request.begun, l.budgets.openTab(request.Client)
 	if at == nil {
-		at = &progress{pendingAck: pendingAck{done: request.Done, inherited: request.inherited}, left: make([]int, len(request.Spans))}
+		at = &progress{pendingAck: pendingAck{done: request.Done}, left: make([]int, len(request.Spans))}
 		for i := range at.left {
 			at.left[i] = i
 		}
@@ -226,9 +231,6 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 		sift = dedupe.SiftAfterClash
 	}
 	verdicts := sift(s.FirstSeq, events, overlaps)
-	if ack.inherited { // no sender hears of a refusal
-		p.noteClashes(s, verdicts)
-	}
 	for from, to := range dedupe.Runs(verdicts) {
 		switch first := s.FirstSeq + uint64(from); verdicts[from] {
 		case dedupe.New:
@@ -246,9 +248,6 @@ func (l *leader) acceptSpan(p *proposal, s *event.Span, tab *tab, ack *pendingAc
 			ack.err = refusal.New(refusal.IdentityReused, "source %q already sent other events as seq %d to %d; "+
 				"use new seqs, or a new source", s.Source, first, first+uint64(to-from-1))
 		}
-	}
-	if slices.ContainsFunc(overlaps, l.twinMayLack) {
-		l.shipAgain(p, tab, s, events, overlaps)
 	}
 }
 

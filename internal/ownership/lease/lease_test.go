@@ -146,7 +146,7 @@ func TestALaterRenewalDefeatsAnExpiry(t *testing.T) {
 func TestARebuildKeepsOwnersAndRaisesTerms(t *testing.T) {
 	home := func(z event.Cell) event.Region { return event.Region(z & 1) }
 	before := zone.Table{10: 2, 11: 7, 12: 3, zone.AllOf(event.West): 4}
-	after := before.Renew(home, 0)
+	after := before.Renew(home, before.Top()+1)
 	for z := event.Cell(10); z < 16; z++ {
 		if was, is := before.Term(z, home(z)), after.Term(z, home(z)); is.Owner() != was.Owner() || is <= 7 {
 			t.Errorf("zone %d went from term %d to %d", z, was, is)
@@ -245,8 +245,8 @@ func TestTheRangeTermStaysOutOfTheZoneTerm(t *testing.T) {
 		if granted := len(grant.Holdings) > 0; granted != (overrides < 256) || granted && EpochOf(2, grant.Holdings[0].Term).ZoneTerm() != 2 {
 			t.Errorf("override %d is followed by the grant of %v", overrides, grant.Holdings)
 		}
-		if table.OutOfOverrides(0) != (overrides >= 255) {
-			t.Errorf("out of overrides after %d: %t", overrides, table.OutOfOverrides(0))
+		if table.OutOfOverrides() != (overrides >= 255) {
+			t.Errorf("out of overrides after %d: %t", overrides, table.OutOfOverrides())
 		}
 	}
 }

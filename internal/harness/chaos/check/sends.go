@@ -16,6 +16,8 @@ func (c *Checker) checkSend(call *record.Call) {
 	switch send := call.Send; {
 	case call.OK() && send.Invalid:
 		c.blame(call, Admission, "an ill-formed event was acknowledged")
+	case call.OK() && c.timeline.throughout(call.Start, call.End, func(c record.Conditions) bool { return c.Dormant == record.Regions[call.Region] }):
+		c.blame(call, AcrossCut, "events were acknowledged by a region that can't have proved its history")
 	case call.OK():
 		c.checkAck(call)
 	case call.Status == 409 && send.Reuse:
@@ -50,7 +52,7 @@ func (c *Checker) checkAck(call *record.Call) {
 			fresh = e
 			c.checkAge(call, e)
 		}
-		if e.ackedAt[r] < call.Start && !c.timeline.overridden(call) {
+		if e.ackedAt[r] < call.Start {
 			known++
 		}
 		c.checkReuse(call, id, e)
@@ -89,6 +91,6 @@ func (c *Checker) knownTo(call *record.Call, by record.Time) func(*event) bool {
 	r := call.Region
 	return func(e *event) bool {
 		young := call.End.Sub(record.FromMS(e.timeMS)) <= c.setup.MaxAge-ageSlack
-		return young && !c.timeline.overridden(call) && (e.ackedAt[r] < by || e.ackMS[1-r] <= c.shown[r][1-r].before(by).value)
+		return young && (e.ackedAt[r] < by || e.ackMS[1-r] <= c.shown[r][1-r].before(by).value)
 	}
 }
