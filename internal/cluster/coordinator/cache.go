@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
-	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
@@ -33,6 +32,10 @@ func encodeView(owner *pb.Sender, local, twin edition) ([]byte, error) {
 	if twin.plan != nil {
 		view.Twin = twin.since(edition{})
 	}
+	return sealView(view)
+}
+
+func sealView(view *pb.CachedView) ([]byte, error) {
 	data, err := proto.MarshalOptions{}.MarshalAppend([]byte(cacheMagic), view)
 	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)), err
 }
@@ -61,19 +64,15 @@ func Labels(disk vfs.FS, dir string) []format.Label {
 	return []format.Label{{Path: path, Format: format.View, Version: format.Version(binary.BigEndian.Uint16(data[versionAt:])), Proven: sound(data)}}
 }
 
-// ImpliedName returns the cluster's name for a directory of format 1 or 2, which stores none, or zero if no view
-// is cached. Format 3 named a cluster by this hash of its east's lineage, so every directory of a cluster gives the same.
-func ImpliedName(disk vfs.FS, dir string) identity.Name {
+// EastLineage returns that of the east's plan in the view cached in dir, or zero.
+func EastLineage(disk vfs.FS, dir string) uint64 {
 	data, _ := readFile(disk, disk.PathJoin(dir, cacheFile))
 	view, _ := decodeView(data)
 	east := view.GetLocal()
 	if event.Region(view.GetOwner().GetRegion()) != event.East {
 		east = view.GetTwin()
 	}
-	if east == nil {
-		return 0
-	}
-	return identity.Name(xxhash.Sum64(fmt.Append(nil, east.GetResult().GetLineage())) | 1)
+	return east.GetResult().GetLineage()
 }
 
 // loadCache reads the cached plans. One that can't be read is as good as
@@ -117,7 +116,36 @@ func (c *Coordinator) saveCache(local, twin edition) error {
 	if err != nil {
 		return err
 	}
-	disk, path := c.cfg.FS, c.cfg.FS.PathJoin(c.cfg.Dir, cacheFile)
+	return writeCache(c.cfg.FS, c.cfg.Dir, data)
+}
+
+// RewriteCache changes every member of the plans cached in dir, in one durable step. It leaves a missing or damaged cache alone.
+func RewriteCache(disk vfs.FS, dir string, change func(*pb.Member)) error {
+	data, _ := readFile(disk, disk.PathJoin(dir, cacheFile))
+	view, err := decodeView(data)
+	if err != nil {
+		return nil
+	}
+	for _, whole := range []*pb.Delta{view.Local, view.Twin} {
+		stamp := whole.GetResult()
+		if stamp == nil {
+			continue
+		}
+		for _, m := range whole.Members {
+			change(m)
+		}
+		whole.Result = nil
+		stamp.Sum = sumOf(whole)
+		whole.Result = stamp
+	}
+	if data, err = sealView(view); err != nil {
+		return err
+	}
+	return writeCache(disk, dir, data)
+}
+
+func writeCache(disk vfs.FS, dir string, data []byte) error {
+	path := disk.PathJoin(dir, cacheFile)
 	f, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -129,5 +157,5 @@ func (c *Coordinator) saveCache(local, twin edition) error {
 	if err := disk.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return durable.SyncDir(disk, c.cfg.Dir)
+	return durable.SyncDir(disk, dir)
 }
