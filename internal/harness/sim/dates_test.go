@@ -9,17 +9,35 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/history"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 func TestThePastPriceIsWhatClientsHadThoughTheHoldersClockWasAhead(t *testing.T) {
 	for _, by := range []time.Duration{1500 * ms, 3 * time.Second} {
 		scenario(t, 3, calmRegions(3, 1), func(r *run, _, _ *region) {
-			r.priceByWrongClocks(by, func(g *region) []*server { return []*server{g.find(g.holders(0)[0])} })
+			given, at, inForce := r.priceByWrongClocks(by, func(g *region) []*server { return []*server{g.find(g.holders(0)[0])} })
+			if past := inForce(at + skew); past == nil || past.Version < given.Version {
+				r.fail(fmt.Errorf("clients had %+v at %d, and the history has %+v", given.Quote, at, past))
+			}
+		})
+	}
+}
+
+// No node can tell this from a run in which the twin's clocks are behind, so the true time of the read proves nothing.
+func TestAsOfGivesThePriceThatClientsHadThoughARegionsClocksWereWrong(t *testing.T) {
+	for _, by := range []time.Duration{1500 * ms, -1500 * ms} {
+		scenario(t, 3, calmRegions(3, 1), func(r *run, _, _ *region) {
+			given, _, inForce := r.priceByWrongClocks(by, func(g *region) []*server { return g.nodes })
+			if past := inForce(given.AsOf); past == nil || !sameQuote(&past.Quote, &given.Quote) {
+				r.fail(fmt.Errorf("clients had %+v, and the history has %+v", given, past))
+			}
 		})
 	}
 }
@@ -141,8 +159,9 @@ func TestNoTakeoverGoesByALogThatItsTwinHoldsBack(t *testing.T) {
 }
 
 // The pause puts the time that the twin last agreed with into the past, and of the twin's two clocks the slower counts.
-func TestPricesGoOnAfterAPauseThoughOneOfTheTwinsTwoClocksIsSlow(t *testing.T) {
-	showBug(t, "JUDGE-1", "no price", func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east, west *region) {
+// So the log is held back, as it must be if the twin's slower clock is the right one.
+func TestPricesArePartialWhileOneOfTheTwinsTwoClocksHoldsAPausedLogBack(t *testing.T) {
+	scenario(t, 3, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east, west *region) {
 		cells, release := east.holdStill()
 		defer release()
 		slow, dead := west.nodes[0], west.nodes[1]
@@ -156,11 +175,13 @@ func TestPricesGoOnAfterAPauseThoughOneOfTheTwinsTwoClocksIsSlow(t *testing.T) {
 		r.pass(25 * time.Second)
 		r.crowd(east, cells[0], event.RideRequest)
 		r.pass(10 * time.Second)
-		if got, _ := east.priceNow(cells[0]); got.Published == 0 {
-			r.fail(fmt.Errorf("no price of %v has moved", cells[0]))
+		if got, given := east.priceNow(cells[0]); given && got.Published == 0 && r.Now()-got.Watermark < timing.Partial {
+			r.fail(fmt.Errorf("%+v has not moved, and is not partial", got))
 		}
 		slow.ClockError = 0
 		dead.start()
+		r.pass(15 * time.Second)
+		east.expectPrice(cells[0], 50)
 	})
 }
 
@@ -223,8 +244,8 @@ func (r *run) expectNoEarlyDate(g *region, cell event.Cell, mend func()) {
 	}
 }
 
-// priceByWrongClocks has a price move while some of its region's clocks are ahead, and asks the history for that moment.
-func (r *run) priceByWrongClocks(by time.Duration, pick func(*region) []*server) {
+// priceByWrongClocks has a price move while some of its region's clocks are off. It returns a read, its true time, and the history.
+func (r *run) priceByWrongClocks(by time.Duration, pick func(*region) []*server) (board.Publication, event.Millis, func(event.Millis) *history.Record) {
 	const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
 	home := r.regions[r.shape.cluster.Home(quiet.Zone())]
 	_, release := home.holdStill()
@@ -243,8 +264,11 @@ func (r *run) priceByWrongClocks(by time.Duration, pick func(*region) []*server)
 	view, _, _ := holder.Prices.PriceHistory(0)
 	if given.Published == 0 {
 		r.fail(fmt.Errorf("the price has not moved by %d", at))
-	} else if past, _ := view.At(quiet, home.id, at+skew); past == nil || past.Version < given.Version {
-		r.fail(fmt.Errorf("clients had %+v at %d, and the history has %+v", given.Quote, at, past))
+	}
+	return given, at, func(t event.Millis) *history.Record {
+		past, err := view.At(quiet, home.id, t)
+		r.fail(err)
+		return past
 	}
 }
 
@@ -307,7 +331,7 @@ func TestAHolderGoesOnGivingPricesThoughItsProposalsOrTheirAnswersAreLost(t *tes
 
 // As TestNoPriceIsDatedByTheSlowerOfTwoVotersIfTheTwinSidesWithTheOther, but nobody says which of the two is right.
 func TestNoPriceIsDatedByTheSlowerOfTwoVotersInACut(t *testing.T) {
-	showBug(t, "JUDGE-1", "clients had 1.0", calmRegions(3, 1), func(r *run, east, _ *region) {
+	scenario(t, 3, calmRegions(3, 1), func(r *run, east, _ *region) {
 		cells, release := east.holdStill()
 		defer release()
 		defer cutRegions(east, 0)()
@@ -320,9 +344,8 @@ func TestNoPriceIsDatedByTheSlowerOfTwoVotersInACut(t *testing.T) {
 	})
 }
 
-// The twin sides with the right clock, but a log doubts its time only if it is over 2 s behind.
 func TestNoPriceIsDatedByTheSlowerOfTwoVotersThatIsUnderTwoSecondsBehind(t *testing.T) {
-	showBug(t, "JUDGE-1", "clients had 1.0", calmRegions(3, 1), func(r *run, east, _ *region) {
+	scenario(t, 3, calmRegions(3, 1), func(r *run, east, _ *region) {
 		cells, release := east.holdStill()
 		defer release()
 		slow, dead := east.holderOf(cells[0]), east.find(east.replicasOf(cells[0])[1])
@@ -332,4 +355,48 @@ func TestNoPriceIsDatedByTheSlowerOfTwoVotersThatIsUnderTwoSecondsBehind(t *test
 		r.pass(10 * time.Second)
 		r.expectNoEarlyDate(east, cells[0], func() { slow.ClockError = 0 })
 	})
+}
+
+// Seeds 309499 and 323989 in short. The leader wakes with its clocks behind, and the twin's last answers seem to agree with them.
+func TestNoPriceIsDatedByAPausedLeaderThatHasOneOtherVoter(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
+			leader := east.leaderOf(0)
+			cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return east.holderOf(c) == leader })]
+			dead := east.find(east.replicasOf(cell)[1])
+			defer dead.hold()()
+			dead.Kill()
+			r.pass(5 * time.Second)
+			if cut {
+				defer cutRegions(east, 0)()
+			}
+			leader.pauseWithClocks(1900 * ms)
+			r.pass(2 * time.Second)
+			r.expectNoEarlyDate(east, cell, done)
+		})
+	}
+}
+
+// The judge holds each read to the history: at its as_of_ms, and at its true time.
+func TestEveryReadOfAClimbingPriceWasInForceAcrossOwners(t *testing.T) {
+	for _, twinBehind := range []time.Duration{0, 1500 * ms} {
+		scenario(t, 2, func(s *shape) { calmRegions(3, 1)(s); s.disk = 60 * ms }, func(r *run, east, west *region) {
+			cells, release := east.holdStill()
+			defer release()
+			cell := cells[0]
+			r.clients.cells = append(r.clients.cells, cell)
+			west.moveClocks(-twinBehind)
+			defer west.moveClocks(twinBehind)
+			r.pass(5 * time.Second)
+			r.crowd(east, cell, event.RideRequest)
+			r.askEveryNode(cell, time.Second)
+			east.swapReplicas(0)
+			r.askEveryNode(cell, 1500*ms)
+			east.holderOf(cell).Freeze(3 * time.Second)
+			r.askEveryNode(cell, 4*time.Second)
+			east.order(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(cell.Zone())}}, r.fail)
+			r.askEveryNode(cell, 6*time.Second)
+			west.awaitPrice(cell)
+		})
+	}
 }

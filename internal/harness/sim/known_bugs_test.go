@@ -120,10 +120,3 @@ func TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves(t *testing.T) {
 		}
 	})
 }
-
-// No node can tell this from a run in which the twin's clocks are behind.
-func TestThePastPriceIsWhatClientsHadThoughARegionsClocksWereAhead(t *testing.T) {
-	showBug(t, "JUDGE-1", "the history has", calmRegions(3, 1), func(r *run, _, _ *region) {
-		r.priceByWrongClocks(1500*ms, func(g *region) []*server { return g.nodes })
-	})
-}

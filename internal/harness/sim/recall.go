@@ -72,7 +72,7 @@ func (s *showing) crossed() bool {
 }
 
 // A spell is a span of true time in which half of a log's voters may have had wrong clocks. No node can know
-// the time then, so only there is a wrong date excused: see journal/bugs/JUDGE-1-dated-ahead-by-a-wrong-clock.md.
+// the time then, so the reads of a spell are held only to their as_of_ms: see journal/bugs/JUDGE-1-dated-ahead-by-a-wrong-clock.md.
 type spell struct{ from, to event.Millis }
 
 func (g *region) noteClocks() {
@@ -92,10 +92,9 @@ func (g *region) noteClocks() {
 	}
 }
 
-// mayDateEarly reports whether the region's logs may have stood at a time, or before it, when that was long past.
-func (g *region) mayDateEarly(at event.Millis) bool {
-	within := lease.CommitWithin(g.run.shape.cluster.Lease) + skew
-	return slices.ContainsFunc(g.spells, func(s spell) bool { return s.from-within <= at && at <= s.to })
+// inSpell reports whether a true time lies in one.
+func (g *region) inSpell(at event.Millis) bool {
+	return slices.ContainsFunc(g.spells, func(s spell) bool { return s.from <= at && at <= s.to })
 }
 
 func (r *run) noteShown(read *priceRead) {
@@ -244,7 +243,7 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 		} else if got.Epoch > s.Epoch || got.Epoch == s.Epoch && got.Version > s.Version {
 			order = later
 		}
-		misdated := c.allowed == earlier && r.regions[got.Region].mayDateEarly(c.at) || c.allowed == later && s.latestDate > s.first+lead
+		misdated := c.allowed == earlier && (s.by.inSpell(s.last) || r.regions[got.Region].inSpell(r.madeAt(&got.Quote))) || c.allowed == later && s.latestDate > s.first+lead
 		if order != same && order != c.allowed && !misdated {
 			return fmt.Errorf("not in force at %s: %s has %+v at %d, and clients were given %+v from %d to %d", c.what, h.node, *got, c.at, s.Publication, s.first, s.last)
 		}

@@ -64,12 +64,12 @@ func (g *Group) TimeHeldBack() bool {
 
 // TimeOfHalf returns a time of day that half of the voters' clocks have reached, as one of two is.
 func (g *Group) TimeOfHalf() event.Millis {
-	clocks := g.voterClocks()
+	clocks := g.VoterClocks()
 	return clocks[len(clocks)/2]
 }
 
-// voterClocks returns this node's time and that of the voters that it hears, in order.
-func (g *Group) voterClocks() []event.Millis {
+// VoterClocks returns this node's time and that of the voters that it hears, in order.
+func (g *Group) VoterClocks() []event.Millis {
 	clocks := append(make([]event.Millis, 0, 4), g.env.Now())
 	for _, p := range g.voterPeers() {
 		clocks = append(clocks, p.clock+g.uptimeMs())
@@ -79,7 +79,7 @@ func (g *Group) voterClocks() []event.Millis {
 }
 
 func (g *Group) votedTime() event.Millis {
-	own, clocks := g.env.Now(), g.voterClocks()
+	own, clocks := g.env.Now(), g.VoterClocks()
 	if median := clocks[(len(clocks)-1)/2]; max(median-own, own-median) > clockTolerance {
 		return median
 	}

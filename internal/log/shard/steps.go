@@ -22,8 +22,9 @@ const maxStepBytesPerEntry = 4 << 20
 // back: under overload prices matter most, and a range has only one step in flight.
 type fence struct {
 	*Shard
-	leases *lease.Table // as of the last entry proposed
-	offers []offer      // each node's latest, in the order of their coming
+	leases  *lease.Table // as of the last entry proposed
+	offers  []offer      // each node's latest, in the order of their coming
+	dissent dissent
 	// zonesAt is a commit time by which the zone table was as it is now. See leader.greeted.
 	zonesAt event.Millis
 	stepped map[uint32]event.Millis // by range: the commit time of the last step that this leader saw committed
@@ -60,7 +61,8 @@ func (f *fence) overdue(quiet time.Duration) bool {
 // acceptSteps moves the waiting steps that pass the fence into an entry. Nobody is told of one that doesn't.
 // None does while the log's time is in doubt, since prices are dated by it.
 func (f *fence) acceptSteps(p *proposal, paused bool) {
-	if !p.Pricing || paused || len(f.offers) > 0 && f.timeInDoubt(event.Millis(p.Closed)) {
+	trusted := f.dissent.trusts(event.Millis(p.Closed), f.group.VoterClocks(), &f.twinClock, f.env.Uptime())
+	if !p.Pricing || paused || !trusted {
 		f.offers = nil
 	}
 	for len(f.offers) > 0 && weighSteps(p.Steps) < maxStepBytesPerEntry {
@@ -84,13 +86,6 @@ func (f *fence) dated(body []byte, commit event.Millis) []byte {
 		return body
 	}
 	return f.DateAfter(body, commit)
-}
-
-// timeInDoubt reports whether a commit time may be seconds behind: the log has yet to believe a leap, or the twin holds
-// it far behind its own clocks, or it goes by the slower of two voters, and the twin sides with the other.
-func (f *fence) timeInDoubt(commit event.Millis) bool {
-	twin, known := f.twinTime()
-	return f.timeHeldBack() || f.heldFarBack() || known && min(twin, f.group.TimeOfHalf())-commit > timing.Partial
 }
 
 // apply moves the fence by an entry's change of ownership.

@@ -38,6 +38,7 @@ type twinClock struct {
 
 type clockReading struct {
 	offset  event.Millis
+	askedAt time.Duration
 	at      time.Duration
 	objects bool // it was far behind what our clocks had said before it was read
 }
@@ -77,15 +78,22 @@ func (c *twinClock) silent(now time.Duration) bool {
 
 // twinTime returns a time that most of the twin's clocks have reached.
 func (s *Shard) twinTime() (_ event.Millis, known bool) {
+	return s.twinClock.timeAskedAfter(0, s.env.Uptime())
+}
+
+// timeAskedAfter is twinTime by the answers to the questions that left after an Uptime.
+func (c *twinClock) timeAskedAfter(since, now time.Duration) (_ event.Millis, known bool) {
 	offsets := make([]event.Millis, 0, 8)
-	for _, r := range s.twinClock.readings {
-		offsets = append(offsets, r.offset)
+	for _, r := range c.readings {
+		if r.askedAt > since {
+			offsets = append(offsets, r.offset)
+		}
 	}
 	if len(offsets) == 0 {
 		return 0, false
 	}
 	slices.Sort(offsets)
-	return offsets[(len(offsets)-1)/2] + millis(s.env.Uptime()), true
+	return offsets[(len(offsets)-1)/2] + millis(now), true
 }
 
 // ownTime returns the time by this region's clocks. If two are left and one is far behind the log,
@@ -152,7 +160,7 @@ func beyondDoubt(lead event.Millis) event.Millis {
 	return lead
 }
 
-// watchTwinTime asks the twin's replicas for the time: often while it is unknown or differs from ours.
+// watchTwinTime asks the twin's replicas for the time: often while it is unknown or differs from ours, or our voters' clocks differ.
 func (s *Shard) watchTwinTime() {
 	c, now, own := &s.twinClock, s.env.Uptime(), s.ownTime()
 	if now-c.heardAt > c.lasts() {
@@ -163,7 +171,8 @@ func (s *Shard) watchTwinTime() {
 		c.agreed = own - millis(now)
 	}
 	every := timing.Heartbeat
-	if known && max(own-twin, twin-own) <= clockSlack && !s.leapUnconfirmed() {
+	dissent := s.leader != nil && s.leader.fence.dissent.since != 0
+	if known && max(own-twin, twin-own) <= clockSlack && !s.leapUnconfirmed() && !dissent {
 		every = timing.Housekeeping
 	} else if now < c.congestedUntil {
 		every = timing.Report // more questions would only make the answers slower
@@ -202,7 +211,7 @@ func (s *Shard) hearTime(from actor.Addr, answer *shardpb.Knock) {
 	}
 	readings := s.twinClock.readings
 	s.twinClock.heardAt, s.twinClock.congestedUntil = now, 0
-	readings[from.Node] = clockReading{event.Millis(answer.ClockMs) - millis(now), now, event.Millis(answer.AskedMs-answer.ClockMs) > clockSlack}
+	readings[from.Node] = clockReading{event.Millis(answer.ClockMs) - millis(now), time.Duration(answer.AskedAt), now, event.Millis(answer.AskedMs-answer.ClockMs) > clockSlack}
 	maps.DeleteFunc(readings, func(_ string, r clockReading) bool {
 		return now-r.at > timing.Gone || !r.objects && now-r.at > agreementLasts
 	})
