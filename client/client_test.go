@@ -245,6 +245,26 @@ func TestMultipliersNeverGoBack(t *testing.T) {
 	}
 }
 
+// The surge lay in a socket while a cap was set, and at first no owner answers.
+func TestAWatchReplacesAnOldSurgeWithARead(t *testing.T) {
+	ctx, f, c := dial(t, patient)
+	next, stop := iter.Pull2(c.Watch(ctx, 0))
+	defer stop()
+	old, other := time.Now().Add(-1100*time.Millisecond).UnixMilli(), someCells(2)[1].String()
+	f.stream <- &apiv1.Multiplier{Cell: someCell.String(), Multiplier: 3.4, Epoch: 5, Version: 7, PublishedMs: old}
+	f.stream <- &apiv1.Multiplier{Cell: other, Multiplier: 1, Epoch: 5, Version: 1, PublishedMs: old}
+	f.stream <- &apiv1.Multiplier{Cell: other, Multiplier: 1.2, Epoch: 5, Version: 2, PublishedMs: time.Now().Add(time.Hour).UnixMilli()}
+	for _, version := range []uint64{1, 2} {
+		if m, err, _ := next(); m.GetCell() != other || m.Version != version {
+			t.Fatalf("the watch gave %v, %v", m, err)
+		}
+	}
+	defer time.AfterFunc(200*time.Millisecond, func() { f.publish(0, 6, 8) }).Stop()
+	if m, err, _ := next(); m.GetCell() != someCell.String() || m.Version != 8 {
+		t.Errorf("the watch gave %v, %v", m, err)
+	}
+}
+
 func TestWritesComeHomeWhenTheirRegionRecovers(t *testing.T) {
 	ctx, f, c := dial(t, patient)
 	batch := client.Batch{Source: "s", Events: someEvents(1)}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -12,11 +14,17 @@ import (
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 )
 
+// surgeLasts is how long after its date a streamed surge is sure to obey every cap that is due.
+const surgeLasts = time.Second
+
 // Watch yields the default product's publications in a zone (an H3 cell of resolution 3), or of
 // every zone if it is 0, never with a lower (epoch, version) than this Client
 // has returned before. It reconnects by itself, and may then repeat a
 // publication or skip some. It ends by yielding an error, when ctx ends or the
 // request is refused for good.
+//
+// A surge that is over a second old when its turn comes is replaced by a read of its cell, since a cap may bind by then.
+// That too may repeat a publication or skip some.
 func (c *Client) Watch(ctx context.Context, zone Cell) iter.Seq2[*apiv1.Multiplier, error] {
 	return c.WatchProduct(ctx, zone, 0)
 }
@@ -41,33 +49,69 @@ func (c *Client) WatchProduct(ctx context.Context, zone Cell, product Product) i
 // relay yields what is in order, until received closes or, if it returns
 // false, the caller has had enough.
 func (c *Client) relay(ctx context.Context, received <-chan *apiv1.Multiplier, yield func(*apiv1.Multiplier, error) bool) bool {
-	var doubted []Cell
-	for m := range received {
-		if cell, err := c.CellOf(m); err == nil {
-			switch c.admitStreamed(cell, m) {
-			case admitted:
-				if !yield(m, nil) {
-					return false
-				}
-			case unsure:
-				doubted = append(doubted, cell)
+	var doubted, unread []Cell
+	retry := time.NewTimer(surgeLasts)
+	defer retry.Stop()
+	for {
+		select {
+		case m, open := <-received:
+			if !open {
+				return true
 			}
+			if cell, err := c.CellOf(m); err == nil {
+				switch c.admitStreamed(cell, m) {
+				case admitted:
+					if !yield(m, nil) {
+						return false
+					}
+				case unsure:
+					doubted = append(doubted, cell)
+				}
+			}
+		case <-retry.C:
+			doubted = append(doubted, unread...)
+			unread = nil
 		}
 		if len(doubted) == 0 || len(received) > 0 && len(doubted) < maxRequestCells {
 			continue
 		}
-		prices, _ := c.Multipliers(ctx, doubted) // a failure skips these publications, as a reconnect would
-		for i, p := range prices {
-			if p.Err == nil && c.admit(doubted[i], p.Multiplier) && !yield(p.Multiplier, nil) {
-				return false
-			}
+		failed, more := c.relayReads(ctx, distinct(doubted), yield)
+		if !more {
+			return false
 		}
-		doubted = doubted[:0]
+		if len(unread) == 0 {
+			retry.Reset(surgeLasts)
+		}
+		unread = distinct(append(unread, failed...))
+		doubted = nil
 	}
-	return true
+}
+
+// relayReads yields a read of each cell, and returns the cells that can't be read now. Those may never publish again, so they can't be skipped.
+func (c *Client) relayReads(ctx context.Context, cells []Cell, yield func(*apiv1.Multiplier, error) bool) (failed []Cell, more bool) {
+	prices, err := c.Multipliers(ctx, cells)
+	if err != nil {
+		return cells, true
+	}
+	for i, p := range prices {
+		if p.Err != nil {
+			failed = append(failed, cells[i])
+		} else if c.admit(cells[i], p.Multiplier) && !yield(p.Multiplier, nil) {
+			return nil, false
+		}
+	}
+	return failed, true
+}
+
+func distinct(cells []Cell) []Cell {
+	slices.Sort(cells)
+	return slices.Compact(cells)
 }
 
 func (c *Client) admitStreamed(cell Cell, m *apiv1.Multiplier) verdict {
+	if m.Multiplier > 1 && time.Since(time.UnixMilli(m.PublishedMs)) > surgeLasts {
+		return unsure
+	}
 	return c.seen.admit(cell, len(c.table.Load().own.ranges), stamp{m.Epoch, m.Version}, fromStream)
 }
 

@@ -5,6 +5,7 @@ With TWINSURGE_STREAMS=true the clients use streams.
 """
 
 import contextlib
+import itertools
 import json
 import multiprocessing
 import os
@@ -85,6 +86,14 @@ class ClusterTest(unittest.TestCase):
         for read in (lambda: west.multiplier(cell, product="lux"), lambda: next(west.watch(product="lux"))):
             with self.assertRaisesRegex(Error, "not declared"):
                 read()
+
+    def test_a_watch_replaces_an_old_surge_with_a_read(self) -> None:
+        cell, east = "892a100d213ffff", self.connect("east")
+        read = east.multiplier(cell)
+        self.assertEqual(east.multiplier_at(cell, read["as_of_ms"])["multiplier"], read["multiplier"])
+        held_up = {**read, "multiplier": 9.9, "published_ms": int(time.time() * 1000) - 1100}
+        with mock.patch("twinsurge._nodes.Node.stream", return_value=itertools.chain([held_up], itertools.repeat(None))):
+            self.assertEqual(next(east.watch())["multiplier"], read["multiplier"])
 
     def test_the_history_has_what_the_other_region_published(self):
         cell, east, west = "892a100d217ffff", self.connect("east"), self.connect("west")

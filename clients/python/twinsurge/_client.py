@@ -5,6 +5,8 @@ import re
 import secrets
 import threading
 import time
+from collections.abc import Iterable, Iterator
+from typing import Optional
 from urllib.parse import quote, urlencode
 
 from ._nodes import Call, Error, Node, by_standing
@@ -14,6 +16,8 @@ _MAX_CELLS, _MAX_EVENTS = 1000, 20_000  # of one request
 _ROUTES_LAST = 10  # seconds
 _TWIN_AFTER = 2  # seconds of "unavailable" before the other region is asked first; elections are over by then
 _QUIET_STREAM = 10  # seconds without a sign of life after which a stream is opened anew
+_SURGE_LASTS = 1.0  # seconds after its date for which a streamed surge is sure to obey every cap that is due
+_GATHER = 0.05  # seconds for which the cells of older ones are gathered into one read
 _RECOUNT_WAIT = 15.0  # for a past window of a huge crowd
 _FINAL_WAIT = 5.0  # for the history of the last few seconds, which a node gives once it is final
 _TWINS = {"east": "west", "west": "east"}
@@ -138,7 +142,9 @@ class Client:
         """Yields the publications of a zone, or of all, in the order that multiplier promises.
 
         If its node stops or falls silent it turns to another, and may then repeat a publication or skip some.
+        A surge that is over a second old when its turn comes is replaced by a read of its cell, since a cap may bind by then.
         """
+        unread = {}
         path = "/v1/multipliers:watch" + _query(zone=zone, product=product)
         served = time.monotonic()
         while True:
@@ -146,13 +152,41 @@ class Client:
             nodes = [node for region in self._regions(time.monotonic() - served) for node in by_standing(self._nodes[region])]
             try:
                 if nodes:
-                    yield from filter(self._admit, min(nodes, key=Node.suspect).stream(path, _QUIET_STREAM))
+                    yield from self._relay(min(nodes, key=Node.suspect).stream(path, _QUIET_STREAM), product, unread)
                 served = time.monotonic()
             except Error as error:
                 if not _worth_retrying(error):
                     raise
                 time.sleep(error.retry_after)
             time.sleep(random.uniform(0.05, 0.25))
+
+    def _relay(self, stream: Iterable[Optional[dict]], product: str, unread: dict[str, float]) -> Iterator[dict]:
+        """Yields what is in order. unread has the cells that are owed a read, each with the time to try it, the earliest first."""
+        for line in stream:
+            if line and line["multiplier"] > 1 and time.time() - line["published_ms"] / 1000 > _SURGE_LASTS:
+                unread.setdefault(line["cell"], time.monotonic() + _GATHER)
+            elif line and self._admit(line):
+                unread.pop(line["cell"], None)
+                yield line
+            yield from self._relay_reads(product, unread)
+
+    def _relay_reads(self, product: str, unread: dict[str, float]) -> Iterator[dict]:
+        """A cell that can't be read now stays in unread, as it may never publish again."""
+        if not unread or next(iter(unread.values())) > time.monotonic():
+            return
+        cells = list(unread)[:_MAX_CELLS]
+        try:
+            answers = self._ask("/v1/multipliers:read", {"cells": cells, "product": product})["multipliers"]
+        except Error as error:
+            if not _worth_retrying(error):
+                raise
+            answers = []
+        for cell in cells:
+            del unread[cell]
+            unread[cell] = time.monotonic() + _SURGE_LASTS
+        for answer in filter(self._admit, answers):
+            del unread[answer["cell"]]
+            yield answer
 
     def history(self, cell, from_ms=0, to_ms=0, *, product=""):
         """Reads a cell's "publications" from one time to another, the oldest first, and whether that is "partial".

@@ -117,14 +117,13 @@ class Node:
             raise self._silence(cause) from cause
 
     def stream(self, path, timeout):
-        """Yields objects until the stream ends, or has given no sign of life for timeout."""
+        """Yields objects, and None for a mere sign of life, until the stream ends or has given none for timeout."""
         connection, process = self._connect(timeout), this_process()
         try:
             response = self._request(connection, Call(path), {"Twinsurge-Keep-Alive": "true"})
             try:
                 for line in response:
-                    if line.strip():
-                        yield _decode(line)
+                    yield _decode(line) if line.strip() else None
                     if this_process() != process:
                         return  # the connection is the parent's
             except (OSError, ValueError, http.client.HTTPException):

@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -241,22 +243,55 @@ func TestAHolderThatWasPausedWithItsLogPublishesNothingAboveACap(t *testing.T) {
 }
 
 // The pause comes just after log shard 0 has let a step pass. No read gives that step, but streams are sent all that is committed.
-func TestAStepThatAPauseOvertookIsNotPublishedAboveACap(t *testing.T) {
-	showBug(t, "PROM-12", "after the cap was due", twoLogsThatPause, crowdedBesideTheCaps(func(r *run, east *region, cell event.Cell) {
+// The client libraries know the step by its date.
+func TestAStepThatAPauseOvertookIsOverASecondOldOnceTheCapIsDue(t *testing.T) {
+	scenario(t, 3, twoLogsThatPause, crowdedBesideTheCaps(func(r *run, east *region, cell event.Cell) {
 		r.pass(2 * time.Second)
 		for r.Now()%board.Tick != 130 { // just before the holder's tick
 			r.pass(ms)
 		}
 		east.leaderOf(1).Stall(actor.Log, 50*ms) // so that the step is waiting there
 		r.pass(40 * ms)
-		made := east.published(cell, 0)
 		east.pauseLog(1)
 		east.acknowledge(capOrder(1))
-		r.pass(12 * time.Second)
-		if p := east.publications(cell, 0)[len(made)]; p.Value > rule.Par {
-			r.fail(fmt.Errorf("%v was committed after the cap was due", p.Value))
-		}
+		east.expectNoFreshSurge(cell)
 	}))
+}
+
+// The log would postpone the step's date to its arrival.
+func TestAStepThatACapOvertookOnTheNetworkIsOverASecondOldOnceTheCapIsDue(t *testing.T) {
+	steered(t, calmRegions(3, 1), func(r *run, east *region, cells []event.Cell) {
+		if east.holderOf(cells[0]) == east.leader() { // its steps would not cross the network
+			east.swapReplicas(0)
+		}
+		r.crowd(east, cells[0], event.RideRequest)
+		r.pass(3 * time.Second)
+		var held *leasepb.Proposal
+		r.Network.Lose = func(msg any) bool {
+			proposal, _ := msg.(*leasepb.Proposal)
+			held = cmp.Or(held, proposal)
+			return proposal != nil
+		}
+		for held == nil {
+			r.pass(ms)
+		}
+		r.After(1300*ms, func() { east.leader().Post(east.leader().addr(actor.Log, 0), held) })
+		r.After(1600*ms, func() { r.Network.Lose = nil })
+		east.acknowledge(capOrder(1))
+		east.expectNoFreshSurge(cells[0])
+	})
+}
+
+// expectNoFreshSurge follows the ack of a cap of 1.0.
+func (g *region) expectNoFreshSurge(cell event.Cell) {
+	due := g.run.Now() + timing.Partial
+	g.run.pass(12 * time.Second)
+	for _, p := range g.publications(cell, 0) {
+		if p.Value > rule.Par && due-p.Published <= 1000 {
+			g.run.fail(fmt.Errorf("%+v is dated %d ms before the cap was due", p, due-p.Published))
+		}
+	}
+	g.expectPrice(cell, rule.Par)
 }
 
 // The price has to climb meanwhile, and every read is confirmed as a gateway would have it.
