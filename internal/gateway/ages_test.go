@@ -81,3 +81,11 @@ func TestANodeThatDoubtsItsClockCallsEveryKindOfAnswerPartialByTheLaterTime(t *t
 		}
 	})
 }
+
+func TestAMultiplierIsPartialWhileEveryMachineTellsAnEarlierTime(t *testing.T) {
+	w := newWorld(t, func(c *Config) { c.SteppedBack = func() event.Millis { return 20_000 } })
+	want := fmt.Sprintf(`"watermark_ms":"%d","partial":true`, testNow-20_000)
+	if _, answer := w.nodes[0][1].curl(t, "/v1/cells/"+testCell.String()+"/multiplier", ""); !strings.Contains(answer, want) {
+		t.Errorf("it gives %s", answer)
+	}
+}

@@ -73,7 +73,7 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 func (g *Gateway) messages(published []watch.Publication) iter.Seq[*apiv1.Multiplier] {
 	return func(yield func(*apiv1.Multiplier) bool) {
 		for _, p := range published {
-			if !yield(g.message(&quote{Publication: p.Publication, region: p.Region, node: p.Node}, g.Latest())) {
+			if !yield(g.present(&quote{Publication: p.Publication, region: p.Region, node: p.Node}, g.Latest())) {
 				return
 			}
 		}

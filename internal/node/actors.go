@@ -42,6 +42,8 @@ type Core struct {
 	Memory          func() budget.Memory // nil sets no limits
 	// Wall reads the machine's own time of day, with the jumps that the actors' clock may hide.
 	Wall func() event.Millis
+	// OneClock reports whether the cluster and its senders share Wall. It may be nil.
+	OneClock func() bool
 	// Synchronised reports whether Wall is known to be right. It may be nil.
 	Synchronised func() bool
 	Timekeeper   shard.Timekeeper // may be nil
@@ -81,7 +83,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 			dir := c.FS.PathJoin(c.Dir, logDir, fmt.Sprint(s))
 			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Busy: c.Busy, Tuning: c.Log,
 				HasWitness: c.Witness != "", Wall: c.Wall, Synchronised: c.Synchronised, Timekeeper: c.Timekeeper, ThirdCopyLag: c.thirdCopyLag(),
-				CheckpointEvery: c.CheckpointEvery, Awaited: func() int64 { return a.Checkpoints.Awaited() }, Quoteless: board.Quoteless, DateAfter: board.DateAfter,
+				CheckpointEvery: c.CheckpointEvery, Awaited: func() int64 { return a.Checkpoints.Awaited() }, Quoteless: board.Quoteless, DateAfter: board.DateAfter, OneClock: c.OneClock,
 				Mark: c.Marks.of(s), BootedFor: c.Marks.BootedFor})
 			return a.Shards[s]
 		})

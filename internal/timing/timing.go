@@ -89,4 +89,7 @@ const (
 	Idle = time.Minute
 	// Lately is how long a past trouble still counts, and is shown to an operator.
 	Lately = 5 * time.Minute
+	// LeapHold ends the wait for a leap of the clocks to be confirmed where nothing can do so: in an idle cluster, behind a load balancer
+	// that heeds /readyz, or if senders are stuck on events from before an outage. It is half of what an operator's commands wait for.
+	LeapHold = Lately / 2
 )

@@ -17,7 +17,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -281,8 +280,7 @@ func TestARegionThatRanALittleAheadLosesNothingByWaiting(t *testing.T) {
 }
 
 // A time service that is as wrong confirms the leap. Once the clocks are right nothing is wrong in silence, but neither region can be rebuilt from the other.
-func TestBothRegionsThatRanAheadServeAgain(t *testing.T) {
-	bug := known.Bug(t, "LOG-5")
+func TestBothRegionsThatRanAheadRefuseAndSayWhy(t *testing.T) {
 	withASurge(t, 1, func(r *run, _ *region) {
 		for _, g := range r.regions {
 			g.restartWithClocksMoved(time.Hour)
@@ -294,36 +292,69 @@ func TestBothRegionsThatRanAheadServeAgain(t *testing.T) {
 		r.watchSurge(20 * time.Second)
 		for _, g := range r.regions {
 			g.expectProblem("ahead of the clocks")
-		}
-		if r.outOfTime {
-			bug.Errorf("neither region serves until the hour has passed")
-		}
-	})
-}
-
-// runAhead starts both regions an hour ahead, by when the surge's riders have left every window.
-func runAhead(t *testing.T, adrift bool, wrong func(format string, args ...any)) {
-	withASurge(t, 1, func(r *run, home *region) {
-		r.shape.adrift = adrift
-		for _, g := range r.regions {
-			g.restartWithClocksMoved(time.Hour)
-		}
-		r.pass(30 * time.Second)
-		for _, n := range home.nodes {
-			if got, err := n.Prices.Multiplier(crowded); err == nil && got.Value == rule.Par {
-				wrong("%s prices a crowded cell at %v", n.Name, got.Value)
+			g.expectNoReads()
+			if got, given := g.priceNow(crowded); given || g.leader().shards()[0].Refusing == "" {
+				r.fail(fmt.Errorf("the %v takes events, or gives %+v", g.id, got))
 			}
 		}
-		for _, g := range r.regions {
-			g.moveClocks(-time.Hour)
-		}
 	})
 }
 
-func TestBothRegionsThatRunAheadGiveNoWrongPrice(t *testing.T) { runAhead(t, true, t.Errorf) }
+// In an hour the surge's riders have left every window, and in a minute and a half the first. The senders keep the right time.
+func TestBothRegionsThatRunAheadGiveNoWrongPrice(t *testing.T) {
+	for _, c := range []struct {
+		by     time.Duration
+		adrift bool // or else a time service that is as wrong confirms the leap
+	}{{time.Hour, true}, {time.Hour, false}, {90 * time.Second, true}} {
+		withASurge(t, 1, func(r *run, home *region) {
+			r.shape.adrift = c.adrift
+			for _, g := range r.regions {
+				g.restartWithClocksMoved(c.by)
+			}
+			for range 2 {
+				r.watchSurge(15 * time.Second)
+				if got, given := home.priceNow(crowded); given && got.Watermark > r.Now() {
+					r.fail(fmt.Errorf("%+v is not partial", got))
+				}
+				leader := home.leader()
+				leader.Kill()
+				leader.start()
+			}
+			for _, g := range r.regions {
+				g.moveClocks(-c.by)
+			}
+		})
+	}
+}
 
-func TestBothRegionsUnderAWrongTimeServiceGiveNoWrongPrice(t *testing.T) {
-	runAhead(t, false, known.Bug(t, "LOG-5").Errorf)
+// Every clock is right. One request is enough for every log of both regions.
+func TestAfterAnOutageOfBothRegionsPricesArePartialUntilEventsCome(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(3, 2)(s); s.sendEvery, s.cluster.Shards = 24*time.Hour, 2 }, func(r *run, east, west *region) {
+		restoreEast, restoreWest := losePowerEverywhere(east, 0), losePowerEverywhere(west, 0)
+		r.pass(3 * time.Minute)
+		restoreEast()
+		restoreWest()
+		r.await(r.unhealthy)
+		r.expectPartialPrices(true)
+		r.crowd(east, crowded, event.RideRequest)
+		r.pass(3 * time.Second)
+		r.expectPartialPrices(false)
+
+		restoreEast = losePowerEverywhere(east, 0) // the twin sees this outage pass
+		r.pass(time.Minute)
+		restoreEast()
+		r.await(r.unhealthy)
+		r.pass(time.Second)
+		r.expectPartialPrices(false)
+	})
+}
+
+func (r *run) expectPartialPrices(want bool) {
+	for _, cell := range r.clients.cells {
+		if got := r.regions[r.shape.cluster.Home(cell.Zone())].awaitPrice(cell); (r.Now()-got.Watermark >= timing.Partial) != want {
+			r.fail(fmt.Errorf("at %d, partial is not %v for %+v", r.Now(), want, got))
+		}
+	}
 }
 
 // Nothing has to be undone, since the logs have not followed. The simulator's judges see that no event is lost.

@@ -91,6 +91,7 @@ func (l *leader) admit(request *Append) {
 	}
 	l.showEvents(request.Spans)
 	now := l.env.Uptime()
+	l.unseen.hearEvents(request.Spans, now)
 	if !l.allows(request.Client, request.size()) {
 		if err := l.swamped(); err != nil {
 			l.turnAway(request, err, now)

@@ -12,14 +12,12 @@ import (
 // To the clocks of both regions, a start with the wrong time looks just like the end of a long outage. So a log takes a long
 // leap only once something else shows that the time has come: an event, another log, or a machine that knows its clock is right.
 // Until then it goes on from the last time that was shown, which is in the past whoever is right, so nothing has to be undone.
-
-// longestHold ends the wait where nothing can confirm the time: in an idle cluster, behind a load balancer that heeds /readyz,
-// or if senders are stuck on events from before an outage. It is half of what an operator's commands wait for.
-const longestHold = timing.Lately / 2
+// A leap that the log has followed may still be wrong: see unseen.go.
 
 // shownTime is a time that has surely come.
 type shownTime struct {
 	offset  event.Millis // less Uptime
+	seen    event.Millis // likewise, by the stricter rule of unseen.go
 	askedAt time.Duration
 	heldFor time.Duration // counted by ticks, so that a freeze doesn't use it up
 }
@@ -80,28 +78,35 @@ func (s *Shard) leapUnconfirmed() bool {
 	return s.heldUntilShown(t) < t
 }
 
-// watchLeap asks the region's other logs how far they are, since senders may use only some. The twin's are asked anyway.
+// watchLeap looks for what would confirm a leap: one that is held, or one that the log has followed.
 func (s *Shard) watchLeap() {
+	s.keepSeenTime()
+	if s.leapInDoubt() {
+		s.askSiblings()
+	}
 	if s.show(s.ledger.closed); !s.leapUnconfirmed() {
 		s.shown.heldFor = 0
 		return
 	}
-	if s.shown.heldFor += timing.Beat; s.shown.heldFor > longestHold {
+	if s.shown.heldFor += timing.Beat; s.shown.heldFor > timing.LeapHold {
 		s.show(s.clocksTime())
 	} else if s.Synchronised != nil && s.Synchronised() {
 		s.show(s.Wall())
 	}
-	if s.leader == nil {
-		return
+	if s.leader != nil {
+		s.askSiblings()
 	}
-	s.show(s.leader.received) // a twin of an earlier release says no more
+}
+
+// askSiblings asks the region's other replicas how far they are, since senders may use only some logs. The twin's are asked anyway.
+func (s *Shard) askSiblings() {
 	if s.env.Uptime()-s.shown.askedAt < timing.Heartbeat {
 		return
 	}
 	s.shown.askedAt = s.env.Uptime()
 	for other := range event.Shard(s.Cluster.Shards) {
 		for _, node := range s.view.Local.LogNodes(other) {
-			if other != s.env.Self().Shard {
+			if other != s.env.Self().Shard || node != s.env.Self().Node {
 				s.env.Send(s.env.Self().Sibling(actor.Log, other).At(node), &shardpb.Knock{})
 			}
 		}
@@ -112,6 +117,9 @@ func (s *Shard) watchLeap() {
 func (s *Shard) hearKnock(from actor.Addr, answer *shardpb.Knock) {
 	if s.replica == nil {
 		return
+	}
+	if s.leapInDoubt() {
+		s.leader.unseen.hearReplica(event.Millis(answer.SeenMs), s.env.Uptime())
 	}
 	if s.show(event.Millis(answer.ClosedMs)); from.Region == s.env.Self().Region {
 		return

@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/wire"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -102,6 +103,8 @@ type ledger struct {
 
 	takeover zone.Term // of the last one by an operator that this process has applied
 
+	leap *leasepb.Leap // as the last entry says: see unseen.go
+
 	dedupeBlock int // see Tuning
 }
 
@@ -185,6 +188,7 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 		}
 	}
 	if e.Closed != 0 {
+		l.leap = e.Leap
 		l.history.add(c.Index, &l.frontier, e)
 	}
 	if !l.awaitsRepeats() {
@@ -204,7 +208,8 @@ func (l *ledger) snapshot() *shardpb.Ledger {
 		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Verdict: l.verdict,
 		TwinLastEvents: int64(l.twinLast.events), TwinLastSteps: int64(l.twinLast.steps), Unvouched: int64(l.unvouched),
 		CellsSeen: l.cellsSeen(), TwinIdentityBytes: l.twinIdentityBytes,
-		Ownership: l.ownership.Snapshot(), Holdings: l.holdings.snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records()}
+		Ownership: l.ownership.Snapshot(), Holdings: l.holdings.snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records(),
+		Leap: l.leap}
 }
 
 // writeSnapshot writes a ledger, and the identities that had been stored by then.
@@ -249,6 +254,7 @@ func (l *ledger) restoreHead(snapshot []byte) ([]byte, error) {
 	l.clashes, l.lastClash, l.released, l.lastAmended = at.Clashes, at.LastClash, 0, 0
 	l.forgetEvents()
 	l.recall(at.CellsSeen)
+	l.leap = at.Leap
 	l.holdings, l.twinIdentityBytes = restoreHoldings(at.Holdings), at.TwinIdentityBytes
 	return snapshot, nil
 }

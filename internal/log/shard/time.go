@@ -172,7 +172,7 @@ func (s *Shard) watchTwinTime() {
 	}
 	every := timing.Heartbeat
 	dissent := s.leader != nil && s.leader.fence.dissent.since != 0
-	if known && max(own-twin, twin-own) <= clockSlack && !s.leapUnconfirmed() && !dissent {
+	if known && max(own-twin, twin-own) <= clockSlack && !s.leapUnconfirmed() && !s.leapInDoubt() && !dissent {
 		every = timing.Housekeeping
 	} else if now < c.congestedUntil {
 		every = timing.Report // more questions would only make the answers slower

@@ -67,6 +67,7 @@ func (s *Shard) knockBack(to actor.Addr, knock *shardpb.Knock) {
 	s.tellTime(knock, answer)
 	if s.replica != nil {
 		answer.ClosedMs = int64(s.ledger.closed)
+		answer.SeenMs = int64(s.seenTime())
 	}
 	if len(knock.Warmup) > 0 && s.replica != nil {
 		answer.Warmup = s.warmupFor(to.Node, 0)

@@ -251,6 +251,7 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 		next.leads[0] = stamp - event.Millis(next.askedAt.Milliseconds())
 	}
 	next.FromVersionOne = g.FromVersionOne
+	next.leap = g.Leap
 	next.holdings = make(map[event.Range]holding, len(g.Holdings))
 	next.steps = make(map[event.Range]uint64, len(g.Holdings))
 	news := next.Digest != last.Digest

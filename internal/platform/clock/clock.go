@@ -35,6 +35,7 @@ type Steady struct {
 	uptime  func() time.Duration
 	offset  atomic.Int64
 	latest  atomic.Int64 // the latest time that this region's or the other's clocks tell
+	back    atomic.Int64 // see SteppedBack
 	vouches atomic.Bool
 
 	mu         sync.Mutex
@@ -73,6 +74,9 @@ func (c *Steady) Latest() event.Millis {
 	offset := time.Duration(max(c.offset.Load(), c.latest.Load()))
 	return event.Millis(max((offset + c.uptime()).Milliseconds(), c.wall().UnixMilli()))
 }
+
+// SteppedBack returns how far the machines' clocks are behind Now, if both regions' have stepped back and Now has yet to follow.
+func (c *Steady) SteppedBack() event.Millis { return event.Millis(c.back.Load()) }
 
 // noteLatest spares Latest the lock.
 func (c *Steady) noteLatest() {
@@ -139,6 +143,11 @@ func (c *Steady) Adjust() {
 	}
 	c.offset.Store(int64(steady))
 	c.noteLatest()
+	var back time.Duration
+	if wall < steady && c.unopposed(wall, wall) {
+		back = steady - wall
+	}
+	c.back.Store(back.Milliseconds())
 	c.vouches.Store(now < c.vouchUntil && steady == wall)
 }
 

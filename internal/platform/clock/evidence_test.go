@@ -75,13 +75,15 @@ func TestAWrongStepBackIsNotFollowedThoughTheClusterOnceWasDown(t *testing.T) {
 	}
 }
 
-// The machines were an hour ahead and are put right, but for that of one sender in seven. Prices go by the nodes' time.
-func TestACorrectionIsFollowedThoughOneSenderKeepsTheWrongTime(t *testing.T) {
+// The machines were an hour ahead and are put right, but for that of one sender in seven. The nodes keep their time, and prices are partial.
+func TestACorrectionIsDeclaredWhileOneSenderKeepsTheWrongTime(t *testing.T) {
 	const step = time.Hour
-	bug, b := known.Bug(t, "LOG-5"), newBench([6]time.Duration{step, step, step, step, step, step})
+	b := newBench([6]time.Duration{step, step, step, step, step, step})
 	b.remotes = 2
 	b.Leapt(event.Millis(step.Milliseconds()))
-	b.expect(t, time.Minute, step)
+	if b.expect(t, time.Minute, step); b.SteppedBack() != 0 {
+		t.Errorf("before any step it tells of one of %d ms", b.SteppedBack())
+	}
 	b.wrong = [6]time.Duration{}
 	for i := range int(time.Minute / timing.Heartbeat) {
 		stamp := b.machine(0)
@@ -91,8 +93,8 @@ func TestACorrectionIsFollowedThoughOneSenderKeepsTheWrongTime(t *testing.T) {
 		b.Stamped(event.Millis(stamp.UnixMilli()))
 		b.run(timing.Heartbeat)
 	}
-	if off := b.offBy(); off != 0 {
-		bug.Errorf("a minute later the clock is off by %v", off)
+	if off := b.offBy(); off.Milliseconds() != int64(b.SteppedBack()) {
+		t.Errorf("a minute later the clock is off by %v, and tells of %d ms", off, b.SteppedBack())
 	}
 }
 

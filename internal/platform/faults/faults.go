@@ -110,6 +110,9 @@ func (in *Injector) Wall() time.Time {
 	return now.Add(offset)
 }
 
+// ClockShifted reports whether Wall is off.
+func (in *Injector) ClockShifted() bool { return in != nil && in.current.Load().ClockOffset != 0 }
+
 // ClockAdrift reports whether Wall is off, and the machine doesn't vouch for it.
 func (in *Injector) ClockAdrift() bool {
 	if in == nil {

@@ -60,7 +60,8 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	if !known {
 		return board.Publication{}, errNotInForce
 	}
-	out := board.Publication{Quote: q.Quote, Receipt: q.Receipt, Epoch: lease.EpochOf(zoneTerm, tenure.Term), Watermark: min(locked.Watermark(), edition.through)}
+	out := board.Publication{Quote: q.Quote, Receipt: q.Receipt, Epoch: lease.EpochOf(zoneTerm, tenure.Term),
+		Watermark: min(locked.Watermark(), edition.through, tenure.Sure(p.env.Uptime()))}
 	// A step that the range has yet to read is dated after its commit, and an upcoming one after the present.
 	out.AsOf = max(out.Published, p.read(id, locked), r.foreseen)
 	if r.inFlight() && r.schedule.mayHaveMoved(cell) {
@@ -90,7 +91,7 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	case out.Value == target && out.Published == 0:
 		out.Cap = heldBy
 	case out.Value == min(terms.Goal(out.Value, target), ceiling):
-	case out.Value <= ceiling && !p.worthAWait(r, checkedAt, out.Watermark, inTerm) && !p.worthItsDate(r, cell, checkedAt, next):
+	case out.Value <= ceiling && (p.standsStill(r, tenure) || !p.worthAWait(r, checkedAt, out.Watermark, inTerm) && !p.worthItsDate(r, cell, checkedAt, next)):
 		out.Watermark = min(out.Watermark, checkedAt)
 	default: // the holder's next step is a moment away, and spares the reader a partial answer, or one above a cap
 		return board.Publication{}, errNoLease

@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // draft adds a range's next step to a proposal, if it has one.
@@ -34,7 +35,10 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	}
 	s := &p.step
 	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.oldest().through), Published: s.Published[:0]}
-	if books.unready { // whether or not it knows of a cell that waits: a silent one has no ring yet
+	sure := tenure.Sure(p.env.Uptime())
+	s.Watermark = min(s.Watermark, sure)
+	still := p.standsStill(r, tenure)
+	if books.unready || still { // whether or not it knows of a cell that waits: a silent one has no ring yet
 		s.Watermark = min(s.Watermark, r.checkedAt)
 	}
 	// An override may have left the range's four replicas with different prices.
@@ -51,12 +55,10 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if p.notices = p.notices[:0]; s.Afresh {
 		p.announceAfresh(id, r)
 	}
-	policy, declaring := r.mustDeclare(id)
-	if declaring {
-		r.stirred = slices.AppendSeq(r.stirred, r.Rings.Announced)
-	}
-	if p.move(s, r, locked.Windows(), tenure, books, declaring); declaring {
-		p.notices, r.declared = feed.Complete(id, policy).Append(p.notices), true
+	looked := r.checked
+	if !still {
+		looked = lookAt(books, min(locked.Watermark(), sure))
+		p.moveAndDeclare(id, r, locked.Windows(), tenure, books)
 	}
 	if s.Claims() {
 		owned := func(z event.Cell) bool { _, ok := p.owns(z, tenure); return ok }
@@ -66,10 +68,10 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	}
 	forgotten := r.Zones().Above(tenure.Zones)
 	if len(s.Published)+len(s.Reaffirmed)+len(p.notices) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil && !r.resuming {
-		r.checked, r.checkedAt = lookAt(books, locked.Watermark()), s.Watermark
+		r.checked, r.checkedAt = looked, s.Watermark
 		return
 	}
-	if latest := min(locked.Watermark(), books.through); latest > s.Watermark && !s.Claims() {
+	if latest := min(locked.Watermark(), books.through, sure); latest > s.Watermark && !s.Claims() {
 		s.Policy, s.PolicyWatermark = books.Version, latest
 	}
 	if d.Proposal == nil {
@@ -82,13 +84,34 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if r.inFlight() {
 		d.leader = ""
 	} else {
-		r.drafted, r.draftedAt = lookAt(books, locked.Watermark()), p.env.Uptime()
+		r.drafted, r.draftedAt = looked, p.env.Uptime()
 	}
 	if forgotten != nil {
 		d.Claimed = lease.MergeZones(d.Claimed, lease.EncodeZones(forgotten))
 	}
 	if r.proposed = r.applied + 1; d.ZonesSeen == tenure.Digest { // else a grant came in mid-tick, and the next tick tries again
 		d.Steps = append(d.Steps, &leasepb.Step{Range: uint32(id), Term: tenure.Term, Seq: r.proposed, Body: s.Body(), Notices: bytes.Clone(p.notices)})
+	}
+}
+
+// standsStill reports whether the log has lately leapt to a time that is in doubt. A cell's dates can't come back from a wrong one,
+// so no price moves until the senders have had time to confirm it. After that, prices move and are only partial.
+func (p *Publisher) standsStill(r *priced, tenure lease.Tenure) bool {
+	if since, inDoubt := tenure.SinceLeap(); inDoubt {
+		return span(since) < timing.LeapHold
+	}
+	return r.schedule.present > tenure.LogTime(p.env.Uptime())+timing.Partial // the feed has brought a leap before a grant has
+}
+
+// moveAndDeclare ends the notices of a move by saying that they are complete, if that is due.
+func (p *Publisher) moveAndDeclare(id event.Range, r *priced, windows *window.Range, tenure lease.Tenure, books *books) {
+	policy, declaring := r.mustDeclare(id)
+	if declaring {
+		r.stirred = slices.AppendSeq(r.stirred, r.Rings.Announced)
+	}
+	if p.move(&p.step, r, windows, tenure, books, declaring); declaring {
+		p.notices = feed.Complete(id, policy).Append(p.notices)
+		r.declared = true
 	}
 }
 

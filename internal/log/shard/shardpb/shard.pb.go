@@ -171,6 +171,8 @@ type Entry struct {
 	Unvouched int64 `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	// What has joined that sample since the last entry that said.
 	CellsSeen *CellsSeen `protobuf:"bytes,60,opt,name=cells_seen,json=cellsSeen,proto3" json:"cells_seen,omitempty"`
+	// Set for as long as it is in doubt.
+	Leap *leasepb.Leap `protobuf:"bytes,250,opt,name=leap,proto3" json:"leap,omitempty"`
 	// Limits.identity_bytes of the twin. Set when it changes.
 	TwinIdentityBytes int64 `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
 	// In a drain: the twin's latest Receipt.released. From cluster version 3.
@@ -345,6 +347,13 @@ func (x *Entry) GetUnvouched() int64 {
 func (x *Entry) GetCellsSeen() *CellsSeen {
 	if x != nil {
 		return x.CellsSeen
+	}
+	return nil
+}
+
+func (x *Entry) GetLeap() *leasepb.Leap {
+	if x != nil {
+		return x.Leap
 	}
 	return nil
 }
@@ -2457,7 +2466,9 @@ type Knock struct {
 	// The asker's time of day, which the answer repeats too. However late that comes, its clock was read after this one.
 	AskedMs int64 `protobuf:"varint,5,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
 	// In an answer: the log's commit time, which shows that this time has come.
-	ClosedMs      int64 `protobuf:"varint,6,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
+	ClosedMs int64 `protobuf:"varint,6,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
+	// In an answer: a time that the replica has seen come by its uptime, or seen confirmed.
+	SeenMs        int64 `protobuf:"varint,7,opt,name=seen_ms,json=seenMs,proto3" json:"seen_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2534,26 +2545,35 @@ func (x *Knock) GetClosedMs() int64 {
 	return 0
 }
 
+func (x *Knock) GetSeenMs() int64 {
+	if x != nil {
+		return x.SeenMs
+	}
+	return 0
+}
+
 // Ledger is a shard's replicated state, less the dedupe table.
 type Ledger struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Closed            int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
-	TwinClosed        int64                  `protobuf:"varint,2,opt,name=twin_closed,json=twinClosed,proto3" json:"twin_closed,omitempty"`
-	TwinSaw           int64                  `protobuf:"varint,3,opt,name=twin_saw,json=twinSaw,proto3" json:"twin_saw,omitempty"`
-	Checkpointed      int64                  `protobuf:"varint,4,opt,name=checkpointed,proto3" json:"checkpointed,omitempty"`
-	Pairing           *Pairing               `protobuf:"bytes,5,opt,name=pairing,proto3" json:"pairing,omitempty"`
-	Ownership         *leasepb.Table         `protobuf:"bytes,6,opt,name=ownership,proto3" json:"ownership,omitempty"`
-	Clashes           uint64                 `protobuf:"varint,7,opt,name=clashes,proto3" json:"clashes,omitempty"`
-	LastClash         string                 `protobuf:"bytes,8,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
-	Seeded            int64                  `protobuf:"varint,9,opt,name=seeded,proto3" json:"seeded,omitempty"`
-	Verdict           *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Register          *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
-	TwinLastEvents    int64                  `protobuf:"varint,11,opt,name=twin_last_events,json=twinLastEvents,proto3" json:"twin_last_events,omitempty"`
-	TwinLastSteps     int64                  `protobuf:"varint,12,opt,name=twin_last_steps,json=twinLastSteps,proto3" json:"twin_last_steps,omitempty"`
-	Unvouched         int64                  `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
-	Holdings          []*Holdings            `protobuf:"bytes,25,rep,name=holdings,proto3" json:"holdings,omitempty"`
-	CellsSeen         *CellsSeen             `protobuf:"bytes,60,opt,name=cells_seen,json=cellsSeen,proto3" json:"cells_seen,omitempty"`
-	TwinIdentityBytes int64                  `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Closed         int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
+	TwinClosed     int64                  `protobuf:"varint,2,opt,name=twin_closed,json=twinClosed,proto3" json:"twin_closed,omitempty"`
+	TwinSaw        int64                  `protobuf:"varint,3,opt,name=twin_saw,json=twinSaw,proto3" json:"twin_saw,omitempty"`
+	Checkpointed   int64                  `protobuf:"varint,4,opt,name=checkpointed,proto3" json:"checkpointed,omitempty"`
+	Pairing        *Pairing               `protobuf:"bytes,5,opt,name=pairing,proto3" json:"pairing,omitempty"`
+	Ownership      *leasepb.Table         `protobuf:"bytes,6,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	Clashes        uint64                 `protobuf:"varint,7,opt,name=clashes,proto3" json:"clashes,omitempty"`
+	LastClash      string                 `protobuf:"bytes,8,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
+	Seeded         int64                  `protobuf:"varint,9,opt,name=seeded,proto3" json:"seeded,omitempty"`
+	Verdict        *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Register       *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	TwinLastEvents int64                  `protobuf:"varint,11,opt,name=twin_last_events,json=twinLastEvents,proto3" json:"twin_last_events,omitempty"`
+	TwinLastSteps  int64                  `protobuf:"varint,12,opt,name=twin_last_steps,json=twinLastSteps,proto3" json:"twin_last_steps,omitempty"`
+	Unvouched      int64                  `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	Holdings       []*Holdings            `protobuf:"bytes,25,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	CellsSeen      *CellsSeen             `protobuf:"bytes,60,opt,name=cells_seen,json=cellsSeen,proto3" json:"cells_seen,omitempty"`
+	// Set for as long as it is in doubt.
+	Leap              *leasepb.Leap `protobuf:"bytes,250,opt,name=leap,proto3" json:"leap,omitempty"`
+	TwinIdentityBytes int64         `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2696,6 +2716,13 @@ func (x *Ledger) GetHoldings() []*Holdings {
 func (x *Ledger) GetCellsSeen() *CellsSeen {
 	if x != nil {
 		return x.CellsSeen
+	}
+	return nil
+}
+
+func (x *Ledger) GetLeap() *leasepb.Leap {
+	if x != nil {
+		return x.Leap
 	}
 	return nil
 }
@@ -3056,7 +3083,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xf6\x06\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xa2\a\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -3081,7 +3108,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06copies\x18P \x03(\v2\x15.twinsurge.lease.StepR\x06copies\x12\x1c\n" +
 	"\tunvouched\x18( \x01(\x03R\tunvouched\x129\n" +
 	"\n" +
-	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12.\n" +
+	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12*\n" +
+	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12\x1b\n" +
 	"\breleased\x18\x82\x01 \x01(\x03R\breleased\":\n" +
 	"\x06Charge\x12\x16\n" +
@@ -3279,14 +3307,15 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vpatience_ms\x18\v \x01(\x03R\n" +
 	"patienceMs\x12\x14\n" +
 	"\x05found\x18\f \x01(\bR\x05found\x12\x0e\n" +
-	"\x02to\x18\r \x01(\tR\x02to\"\xa1\x01\n" +
+	"\x02to\x18\r \x01(\tR\x02to\"\xba\x01\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x16\n" +
 	"\x06warmup\x18\x02 \x01(\fR\x06warmup\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x19\n" +
 	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12\x19\n" +
 	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\x12\x1b\n" +
-	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs\"\xbb\x05\n" +
+	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs\x12\x17\n" +
+	"\aseen_ms\x18\a \x01(\x03R\x06seenMs\"\xe7\x05\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -3307,7 +3336,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\tunvouched\x18( \x01(\x03R\tunvouched\x125\n" +
 	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\x129\n" +
 	"\n" +
-	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12.\n" +
+	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12*\n" +
+	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\"\xb5\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -3394,13 +3424,14 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*digestpb.Verdict)(nil),   // 30: twinsurge.digest.Verdict
 	(*leasepb.Step)(nil),       // 31: twinsurge.lease.Step
 	(*registerpb.Records)(nil), // 32: twinsurge.register.Records
-	(*leasepb.Zones)(nil),      // 33: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),      // 34: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),   // 35: twinsurge.witness.Answer
-	(*digestpb.Samples)(nil),   // 36: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),      // 37: twinsurge.lease.Table
-	(*registerpb.Request)(nil), // 38: twinsurge.register.Request
-	(*registerpb.Reply)(nil),   // 39: twinsurge.register.Reply
+	(*leasepb.Leap)(nil),       // 33: twinsurge.lease.Leap
+	(*leasepb.Zones)(nil),      // 34: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),      // 35: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),   // 36: twinsurge.witness.Answer
+	(*digestpb.Samples)(nil),   // 37: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),      // 38: twinsurge.lease.Table
+	(*registerpb.Request)(nil), // 39: twinsurge.register.Request
+	(*registerpb.Reply)(nil),   // 40: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	9,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
@@ -3413,53 +3444,55 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	3,  // 7: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
 	31, // 8: twinsurge.shard.Entry.copies:type_name -> twinsurge.lease.Step
 	4,  // 9: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	6,  // 10: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
-	31, // 11: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
-	0,  // 12: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
-	1,  // 13: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
-	1,  // 14: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
-	13, // 15: twinsurge.shard.Pairing.twin_owes:type_name -> twinsurge.shard.Stretch
-	13, // 16: twinsurge.shard.Pairing.contested:type_name -> twinsurge.shard.Stretch
-	15, // 17: twinsurge.shard.Pairing.twin_side:type_name -> twinsurge.shard.Along
-	12, // 18: twinsurge.shard.Pairing.copied:type_name -> twinsurge.shard.Copied
-	11, // 19: twinsurge.shard.Pairing.doubt_eras:type_name -> twinsurge.shard.Era
-	11, // 20: twinsurge.shard.Pairing.twin_settled:type_name -> twinsurge.shard.Era
-	13, // 21: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
-	13, // 22: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
-	10, // 23: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	33, // 24: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	34, // 25: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	35, // 26: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	7,  // 27: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	15, // 28: twinsurge.shard.Greeting.along:type_name -> twinsurge.shard.Along
-	14, // 29: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	17, // 30: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	18, // 31: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	32, // 32: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	31, // 33: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	14, // 34: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	14, // 35: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	36, // 36: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	32, // 37: twinsurge.shard.Bequest.register:type_name -> twinsurge.register.Records
-	16, // 38: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	19, // 39: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	20, // 40: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	34, // 41: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	35, // 42: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	10, // 43: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	37, // 44: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	30, // 45: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	32, // 46: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	8,  // 47: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 48: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	27, // 49: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	38, // 50: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	39, // 51: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	33, // 10: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
+	6,  // 11: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
+	31, // 12: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	0,  // 13: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
+	1,  // 14: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
+	1,  // 15: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
+	13, // 16: twinsurge.shard.Pairing.twin_owes:type_name -> twinsurge.shard.Stretch
+	13, // 17: twinsurge.shard.Pairing.contested:type_name -> twinsurge.shard.Stretch
+	15, // 18: twinsurge.shard.Pairing.twin_side:type_name -> twinsurge.shard.Along
+	12, // 19: twinsurge.shard.Pairing.copied:type_name -> twinsurge.shard.Copied
+	11, // 20: twinsurge.shard.Pairing.doubt_eras:type_name -> twinsurge.shard.Era
+	11, // 21: twinsurge.shard.Pairing.twin_settled:type_name -> twinsurge.shard.Era
+	13, // 22: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
+	13, // 23: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
+	10, // 24: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	34, // 25: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	35, // 26: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	36, // 27: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	7,  // 28: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	15, // 29: twinsurge.shard.Greeting.along:type_name -> twinsurge.shard.Along
+	14, // 30: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	17, // 31: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	18, // 32: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	32, // 33: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	31, // 34: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	14, // 35: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	14, // 36: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	37, // 37: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	32, // 38: twinsurge.shard.Bequest.register:type_name -> twinsurge.register.Records
+	16, // 39: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	19, // 40: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	20, // 41: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	35, // 42: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	36, // 43: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	10, // 44: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	38, // 45: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	30, // 46: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	32, // 47: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	8,  // 48: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 49: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	33, // 50: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	27, // 51: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	39, // 52: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	40, // 53: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }

@@ -268,8 +268,10 @@ type Grant struct {
 	ShortMs uint32 `protobuf:"varint,10,opt,name=short_ms,json=shortMs,proto3" json:"short_ms,omitempty"`
 	// As in the Table.
 	FromVersionOne bool `protobuf:"varint,11,opt,name=from_version_one,json=fromVersionOne,proto3" json:"from_version_one,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while the log's time is in doubt.
+	Leap          *Leap `protobuf:"bytes,20,opt,name=leap,proto3" json:"leap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -379,6 +381,76 @@ func (x *Grant) GetFromVersionOne() bool {
 	return false
 }
 
+func (x *Grant) GetLeap() *Leap {
+	if x != nil {
+		return x.Leap
+	}
+	return nil
+}
+
+// Leap is commit time that no running clock saw pass, and that neither the senders nor another log has confirmed.
+type Leap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last commit time before it, and the first after it. Of several leaps, those of the first and the last.
+	FromMs int64 `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	ToMs   int64 `protobuf:"varint,2,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	// How much of the time between was not seen.
+	ByMs          int64 `protobuf:"varint,3,opt,name=by_ms,json=byMs,proto3" json:"by_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leap) Reset() {
+	*x = Leap{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leap) ProtoMessage() {}
+
+func (x *Leap) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leap.ProtoReflect.Descriptor instead.
+func (*Leap) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Leap) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Leap) GetToMs() int64 {
+	if x != nil {
+		return x.ToMs
+	}
+	return 0
+}
+
+func (x *Leap) GetByMs() int64 {
+	if x != nil {
+		return x.ByMs
+	}
+	return 0
+}
+
 type Holding struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Range   uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -393,7 +465,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[3]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +477,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[3]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +490,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Holding) GetRange() uint32 {
@@ -466,7 +538,7 @@ type Zones struct {
 
 func (x *Zones) Reset() {
 	*x = Zones{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[4]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +550,7 @@ func (x *Zones) String() string {
 func (*Zones) ProtoMessage() {}
 
 func (x *Zones) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[4]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +563,7 @@ func (x *Zones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Zones.ProtoReflect.Descriptor instead.
 func (*Zones) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Zones) GetZones() []uint64 {
@@ -537,7 +609,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[5]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +621,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[5]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +634,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Change) GetExpiries() []*Expiry {
@@ -668,7 +740,7 @@ type Stance struct {
 
 func (x *Stance) Reset() {
 	*x = Stance{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +752,7 @@ func (x *Stance) String() string {
 func (*Stance) ProtoMessage() {}
 
 func (x *Stance) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +765,7 @@ func (x *Stance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stance.ProtoReflect.Descriptor instead.
 func (*Stance) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Stance) GetMode() Mode {
@@ -720,7 +792,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +804,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +817,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Expiry) GetSession() uint64 {
@@ -782,7 +854,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +866,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +879,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Table) GetSessions() []*Renewal {
@@ -905,7 +977,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +989,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1002,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Step) GetRange() uint32 {
@@ -1012,7 +1084,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1096,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1109,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Recall) GetRange() uint32 {
@@ -1090,7 +1162,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1174,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1187,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recalled) GetRecall() *Recall {
@@ -1164,7 +1236,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1248,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1261,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Proposal) GetZonesSeen() uint64 {
@@ -1237,7 +1309,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1321,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1334,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Committed) GetSteps() []*Step {
@@ -1286,7 +1358,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1370,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1383,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Kept) GetCommitMs() int64 {
@@ -1350,7 +1422,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1434,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1447,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Question) GetSession() uint64 {
@@ -1423,7 +1495,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1507,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1520,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Confirmation) GetQuestion() *Question {
@@ -1507,7 +1579,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x06priced\x18\x04 \x01(\x03R\x06priced\x12\x1f\n" +
 	"\vown_through\x18\a \x01(\x03R\n" +
 	"ownThrough\x12!\n" +
-	"\ftwin_through\x18\b \x01(\x03R\vtwinThroughJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xf3\x02\n" +
+	"\ftwin_through\x18\b \x01(\x03R\vtwinThroughJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x9e\x03\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -1520,7 +1592,12 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05muted\x18\t \x01(\bR\x05muted\x12\x19\n" +
 	"\bshort_ms\x18\n" +
 	" \x01(\rR\ashortMs\x12(\n" +
-	"\x10from_version_one\x18\v \x01(\bR\x0efromVersionOne\"}\n" +
+	"\x10from_version_one\x18\v \x01(\bR\x0efromVersionOne\x12)\n" +
+	"\x04leap\x18\x14 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\"I\n" +
+	"\x04Leap\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
+	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\x12\x13\n" +
+	"\x05by_ms\x18\x03 \x01(\x03R\x04byMs\"}\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x12\n" +
@@ -1630,57 +1707,59 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_lease_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(Mode)(0),            // 0: twinsurge.lease.Mode
 	(*Renewal)(nil),      // 1: twinsurge.lease.Renewal
 	(*Bid)(nil),          // 2: twinsurge.lease.Bid
 	(*Grant)(nil),        // 3: twinsurge.lease.Grant
-	(*Holding)(nil),      // 4: twinsurge.lease.Holding
-	(*Zones)(nil),        // 5: twinsurge.lease.Zones
-	(*Change)(nil),       // 6: twinsurge.lease.Change
-	(*Stance)(nil),       // 7: twinsurge.lease.Stance
-	(*Expiry)(nil),       // 8: twinsurge.lease.Expiry
-	(*Table)(nil),        // 9: twinsurge.lease.Table
-	(*Step)(nil),         // 10: twinsurge.lease.Step
-	(*Recall)(nil),       // 11: twinsurge.lease.Recall
-	(*Recalled)(nil),     // 12: twinsurge.lease.Recalled
-	(*Proposal)(nil),     // 13: twinsurge.lease.Proposal
-	(*Committed)(nil),    // 14: twinsurge.lease.Committed
-	(*Kept)(nil),         // 15: twinsurge.lease.Kept
-	(*Question)(nil),     // 16: twinsurge.lease.Question
-	(*Confirmation)(nil), // 17: twinsurge.lease.Confirmation
+	(*Leap)(nil),         // 4: twinsurge.lease.Leap
+	(*Holding)(nil),      // 5: twinsurge.lease.Holding
+	(*Zones)(nil),        // 6: twinsurge.lease.Zones
+	(*Change)(nil),       // 7: twinsurge.lease.Change
+	(*Stance)(nil),       // 8: twinsurge.lease.Stance
+	(*Expiry)(nil),       // 9: twinsurge.lease.Expiry
+	(*Table)(nil),        // 10: twinsurge.lease.Table
+	(*Step)(nil),         // 11: twinsurge.lease.Step
+	(*Recall)(nil),       // 12: twinsurge.lease.Recall
+	(*Recalled)(nil),     // 13: twinsurge.lease.Recalled
+	(*Proposal)(nil),     // 14: twinsurge.lease.Proposal
+	(*Committed)(nil),    // 15: twinsurge.lease.Committed
+	(*Kept)(nil),         // 16: twinsurge.lease.Kept
+	(*Question)(nil),     // 17: twinsurge.lease.Question
+	(*Confirmation)(nil), // 18: twinsurge.lease.Confirmation
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
-	4,  // 1: twinsurge.lease.Grant.holdings:type_name -> twinsurge.lease.Holding
-	5,  // 2: twinsurge.lease.Grant.zones:type_name -> twinsurge.lease.Zones
-	5,  // 3: twinsurge.lease.Grant.leaving:type_name -> twinsurge.lease.Zones
-	8,  // 4: twinsurge.lease.Change.expiries:type_name -> twinsurge.lease.Expiry
-	1,  // 5: twinsurge.lease.Change.renewals:type_name -> twinsurge.lease.Renewal
-	5,  // 6: twinsurge.lease.Change.learned:type_name -> twinsurge.lease.Zones
-	7,  // 7: twinsurge.lease.Change.stance:type_name -> twinsurge.lease.Stance
-	7,  // 8: twinsurge.lease.Change.twin_stance:type_name -> twinsurge.lease.Stance
-	0,  // 9: twinsurge.lease.Stance.mode:type_name -> twinsurge.lease.Mode
-	1,  // 10: twinsurge.lease.Table.sessions:type_name -> twinsurge.lease.Renewal
-	4,  // 11: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
-	5,  // 12: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
-	5,  // 13: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
-	7,  // 14: twinsurge.lease.Table.stance:type_name -> twinsurge.lease.Stance
-	7,  // 15: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
-	5,  // 16: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
-	11, // 17: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
-	10, // 18: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
-	5,  // 19: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
-	10, // 20: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
-	16, // 21: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
-	4,  // 22: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
-	5,  // 23: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 1: twinsurge.lease.Grant.holdings:type_name -> twinsurge.lease.Holding
+	6,  // 2: twinsurge.lease.Grant.zones:type_name -> twinsurge.lease.Zones
+	6,  // 3: twinsurge.lease.Grant.leaving:type_name -> twinsurge.lease.Zones
+	4,  // 4: twinsurge.lease.Grant.leap:type_name -> twinsurge.lease.Leap
+	9,  // 5: twinsurge.lease.Change.expiries:type_name -> twinsurge.lease.Expiry
+	1,  // 6: twinsurge.lease.Change.renewals:type_name -> twinsurge.lease.Renewal
+	6,  // 7: twinsurge.lease.Change.learned:type_name -> twinsurge.lease.Zones
+	8,  // 8: twinsurge.lease.Change.stance:type_name -> twinsurge.lease.Stance
+	8,  // 9: twinsurge.lease.Change.twin_stance:type_name -> twinsurge.lease.Stance
+	0,  // 10: twinsurge.lease.Stance.mode:type_name -> twinsurge.lease.Mode
+	1,  // 11: twinsurge.lease.Table.sessions:type_name -> twinsurge.lease.Renewal
+	5,  // 12: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
+	6,  // 13: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
+	6,  // 14: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
+	8,  // 15: twinsurge.lease.Table.stance:type_name -> twinsurge.lease.Stance
+	8,  // 16: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
+	6,  // 17: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
+	12, // 18: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
+	11, // 19: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
+	6,  // 20: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
+	11, // 21: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
+	17, // 22: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
+	5,  // 23: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
+	6,  // 24: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_lease_lease_proto_init() }
@@ -1695,7 +1774,7 @@ func file_twinsurge_lease_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// doubtedFor is for how many times its own length a leap stays in doubt at most. Senders that are
+// always later than half of the leap would never confirm it, and look just like senders that contradict it.
+const doubtedFor = 60
+
+// unseenTime tracks commit time that no running clock has seen pass. A log that follows such a leap has either been
+// down, or has clocks that are ahead and so windows that lack the latest events. Until the senders have said which,
+// holders keep their multipliers' watermarks before the leap. Every entry and grant carries the leap meanwhile.
+type unseenTime struct {
+	leap   *leasepb.Leap // nil if there is none; replaced, never changed
+	offset event.Millis  // the latest commit time, less Uptime
+
+	// The events that have come since countedFrom, by the time that they bear.
+	newer, older int
+	countedFrom  time.Duration
+}
+
+// advance takes the commit time of the next entry.
+func (u *unseenTime) advance(last, commit event.Millis, now time.Duration) {
+	if by := commit - (u.offset + millis(now)); by > timing.Partial && last != 0 {
+		leap := &leasepb.Leap{FromMs: int64(last), ToMs: int64(commit), ByMs: int64(by)}
+		if u.leap != nil {
+			leap.FromMs = u.leap.FromMs
+			leap.ByMs += u.leap.ByMs
+		}
+		*u = unseenTime{leap: leap, countedFrom: now}
+	}
+	u.offset = commit - millis(now)
+	if u.leap == nil || now-u.countedFrom < timing.Report {
+		return
+	}
+	if u.newer > u.older || int64(commit)-u.leap.ToMs > doubtedFor*u.leap.ByMs {
+		u.leap = nil
+	}
+	*u = unseenTime{leap: u.leap, offset: u.offset, countedFrom: now}
+}
+
+// hearEvents counts each event for whichever time is nearer to its own: the log's, or what that would be without the leap.
+func (u *unseenTime) hearEvents(spans []event.Span, now time.Duration) {
+	if u.leap == nil {
+		return
+	}
+	halfway := u.offset + millis(now) - event.Millis(u.leap.ByMs/2)
+	for i := range spans {
+		switch s := &spans[i]; {
+		case isReservation(s):
+		case s.Latest > halfway:
+			u.newer += int(s.Count)
+		default:
+			u.older += int(s.Count)
+		}
+	}
+}
+
+// hearReplica takes the seenTime of any replica, of any log of either region.
+func (u *unseenTime) hearReplica(seen event.Millis, now time.Duration) {
+	if u.offset+millis(now)-seen <= timing.Partial {
+		u.leap = nil
+	}
+}
+
+// noteLeap puts the leap that is in doubt, if any, in an entry.
+func (l *leader) noteLeap(p *proposal, now time.Duration) {
+	before := l.unseen.leap
+	l.unseen.advance(l.tip.closed, event.Millis(p.Closed), now)
+	l.unseen.hearReplica(l.seenTime(), now)
+	if l.unseen.leap != nil && l.OneClock != nil && l.OneClock() {
+		l.unseen.leap = nil
+	}
+	if p.Leap = l.unseen.leap; p.Leap != nil && p.Leap != before {
+		l.env.Logger().Info("the log's time has leapt; multipliers are partial until the other region or most events bear the new time", "by_ms", p.Leap.ByMs)
+	}
+}
+
+// seenTime returns the last commit time that was not in doubt, carried on by Uptime.
+func (s *Shard) seenTime() event.Millis { return s.shown.seen + millis(s.env.Uptime()) }
+
+// keepSeenTime doesn't follow a log that falls behind, so that its catching up is no leap. The clock keeps a fast Uptime from adding up.
+func (s *Shard) keepSeenTime() {
+	seen := min(s.seenTime(), s.env.Now())
+	if s.ledger.leap == nil {
+		seen = max(seen, s.ledger.closed)
+	}
+	s.shown.seen = seen - millis(s.env.Uptime())
+}
+
+// leapInDoubt reports whether this replica leads a log that has followed a leap which nothing has confirmed.
+func (s *Shard) leapInDoubt() bool { return s.leader != nil && s.leader.unseen.leap != nil }
