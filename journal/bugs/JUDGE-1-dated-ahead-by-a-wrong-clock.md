@@ -1,6 +1,6 @@
 # JUDGE-1: `at_ms` gives another price than clients had, if clocks were wrong
 
-**Open.** One wrong clock among three voters no longer does it. What is left, wrong clocks on half of them, has no fix unless the twin can say which are right.
+**Fixed** for `as_of_ms`, which gives the price that a client had under any clocks: see [dates after commits](../dates-after-commits.md). That the true time of a read does so too is an assumption about clocks, proved below.
 
 **How it showed.** A holder's clock is 1.5 s ahead. Clients are given 1.4, and the history later says that 1.0 was in force then, in an answer that isn't partial (P34). The live prices and their order are right.
 It was found when the simulator's seeds began to judge `at_ms`, and has been seen only there.
@@ -18,29 +18,25 @@ A first patch put the time of half of the voters in each grant. The log's own ti
 **Cost.** Prices stand still for 2 s when most of a log's clocks step forward by over a second, and one above a new cap is refused meanwhile. They also do while a log follows the slower of two voters by over 2 s, as they already did at holders with right clocks. And a leader whose clock is seconds behind leaves its successor to wait those 2 s. A handover may cost a tick more.
 While a log's time trails right clocks, by under 2 s, dates trail with it. They are then those of the windows that the prices were made from.
 
-**Why the rest has no fix.** A node sees only how clocks differ. Take a run in which two of a log's three voters are 1.5 s ahead, and another in which the true time is 1.5 s later: those two are right, and every other clock is behind.
+**Why true time can't be promised.** A node sees only how clocks differ. Take a run in which two of a log's three voters are 1.5 s ahead, and another in which the true time is 1.5 s later: those two are right, and every other clock is behind.
 Every reading and message is the same in both, so the dates are, and P34 wants them 1.5 s apart. To let the twin's clocks outvote most of the voters would only change which of such a pair is served wrongly, and a cut takes them away while P10 wants prices.
 To stop pricing whenever any clocks differ would let one clock stop a region, against P23, and would not help where all are wrong alike.
 
-Two running voters and a silent twin are such a pair. One voter may be 3 s slow or the other 3 s fast, and to stop pricing would let one clock stop a region in a cut.
-Seed 309499 came to that: the twin was dead, one voter was paused, and the leader woke from a pause with its clocks 3 s behind, where the twin's last answers seemed to agree with it.
-That seed fails, as the simulator counts one wrong clock there and excuses nothing. `TestNoPriceIsDatedByTheSlowerOfTwoVotersInACut` shows the case.
+**Two voters.** One may be 3 s slow or the other 3 s fast, and the log goes by the slower.
+In seed 309499 the twin was dead, one voter was paused, and the leader woke from a pause with its clocks 3 s behind. In seed 323989 it woke 1.98 s behind, and a price made at 27.04 was dated 25.00. In both, the twin's last answers seemed to agree with the leader, being as old as its clock.
+To doubt the log from half a second behind did not mend the second seed, for that reason.
 
-**The slower of two voters dates prices even if the twin sides with the other**, while it is under 2 s behind.
-In seed 323989 at ffab2fa4, one voter was down, and the leader woke from a pause of 1.98 s with its clocks that far behind. The log went by it, and the holder, whose clock was right, by the log.
-A price made at 27.04 was dated 25.00, so `at_ms` gave it for 2 s in which clients had the one before. The holder had missed no step, so this is not [JUDGE-5](JUDGE-5-a-holder-misses-its-own-step.md).
-That seed fails too, as the simulator counts one wrong clock. `TestNoPriceIsDatedByTheSlowerOfTwoVotersThatIsUnderTwoSecondsBehind` shows the case.
+One test has now replaced the three conditions above: see `log/shard/dissent.go`. While any voter's clock is over 250 ms ahead of the log, a step is accepted only if two clocks are within 500 ms of the log: two voters', or one and the twin's.
+Only readings from after the dissent began count. That also covers a leader with right clocks that has stalled, and finds all its readings old.
+It costs a second of still prices whenever a voter's clock jumps ahead. With two voters that differ, prices stand still for as long as the twin is silent or sides with the faster, and those that should move turn partial.
 
-[A patch](JUDGE-1-doubt-at-half-a-second.patch) has `timeInDoubt` refuse steps from half a second behind. With it that test no longer shows the bug, and 33 other scripted tests of dates and clocks pass.
-The seed still fails with it. The leader had the other voter 1,975 ms ahead, but the twin within 46 ms of its own time, as answers from before a pause would put it. A fix must also wait for a fresh answer while two voters differ, which has not been tried.
-It is not applied: it lets a smaller error of one clock hold prices still, and no other seeds or real processes were run with it.
-
-A holder that is paused with its clocks, and wakes before its next grant, is one whose step is slow to arrive. The log takes that step only within `lease.CommitWithin` of its date, as it does any.
+A holder that is paused with its clocks is one whose step is slow to arrive. The log postpones that step's date, or refuses it.
 
 **One slow clock can also stop the other region's prices**, if only two of the twin's voters run. The slower of those is the twin's time. A leader bears that while it keeps the time that the twin last agreed with, which a pause with its clocks puts into the past.
 Its log then trails right clocks, and no price moves until the slow one is put right or the third node is back. It is a cost of [LOG-5](LOG-5-clocks-ahead-at-start.md)'s fix.
-To take the agreement of one of two would mend this case, and let one fast clock in the twin lead a log into the future, which doesn't heal. That has not been tried. `TestPricesGoOnAfterAPauseThoughOneOfTheTwinsTwoClocksIsSlow` shows it.
+To take the agreement of one of two would mend this case, and let one fast clock in the twin lead a log into the future, which doesn't heal. That has not been tried. The prices are partial meanwhile: `TestPricesArePartialWhileOneOfTheTwinsTwoClocksHoldsAPausedLogBack`.
 
-**The simulator** excuses an early date only while two or more of that region's clocks are wrong, and for 3 s after. It excuses a late one only once a log has been seen to run ahead after that, and only by as far as the log came and the cell's later publications add.
+**The simulator** holds every read to its `as_of_ms`, whatever the clocks read. It holds a read to its true time within the seed's skew, or within 750 ms once any clock has been wrong; that was 3.5 s.
+It leaves out the true time only while two or more of that region's clocks are wrong, and for 3 s after, and for dates that a log which then ran ahead has left in the future.
 
-**Shown by** `TestThePastPriceIsWhatClientsHadThoughARegionsClocksWereAhead` in internal/harness/sim. The fixes have dates_test.go there, and `TestAMovingPriceWaitsForItsDateButADropDoesNot` in internal/pricing/board.
+**Tests.** dates_test.go in internal/harness/sim, where `TestNoPriceIsDatedByAPausedLeaderThatHasOneOtherVoter` is the two seeds in short, and `TestAMovingPriceWaitsForItsDateButADropDoesNot` in internal/pricing/board.

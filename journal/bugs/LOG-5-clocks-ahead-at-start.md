@@ -1,6 +1,6 @@
 # LOG-5. Seconds of wrong clocks at a start gave wrong prices for hours
 
-**Open.** Fixed unless the logs of both regions follow clocks that are ahead. They then price by that time while the clocks are wrong, and refuse once they are right.
+**Declared.** Logs that follow clocks which are ahead give partial multipliers while the clocks are wrong, and refuse once they are right. If the senders share the error, only dates are wrong.
 
 **How it showed.** A region started with its clocks eight hours ahead, for ten seconds. With every clock right again it priced 300 riders at 1.0, not partial, refused every event and read, and was called healthy.
 Emptying its disks and rebuilding it didn't help. Simulator seed 47822 was a form of it.
@@ -47,12 +47,21 @@ It adds up to 17 numbers to a cursor, which an earlier release passes over, and 
 At first this refused two kinds of sound cursor. One was an earlier release's, once it had been to a replica that was behind it by a term, as across a cut with a takeover. The other was eight terms ahead of a replica that had kept less.
 `TestAnOlderProgramsCursorGoesOnThroughAReplicaThatIsBehind` and the test after it show both.
 
-**Still open.**
+**A leap that has been followed stays in doubt** (`log/shard/unseen.go`), if it is of over 2 s and no replica of either region saw that time pass by its uptime. Entries and grants carry it, so it outlasts leaders and restarts.
+Holders keep their multipliers' watermarks before it. It ends once most of a second's events at any one log are nearer to the new time than to the old. A cluster on loopback is exempt. A time service's word is not enough, as it may be what is wrong.
 
-- A leap is followed if it is of up to 6 minutes, stands for 2.5, or is confirmed by a sender or a time service with the same error, and no twin objects. A twin doesn't if it is cut off, is as wrong, or has clocks that are behind its own log. Prices then go by the wrong time until the clocks are right. No node can tell that from an outage.
+- For the first 2.5 minutes no price moves. `partial` alone would not do: `chaos` with seed 1879515878 had prices dated 20 s ahead, and a cell's dates never go back.
+- The holders stand still, and the log refuses nothing. Reads need a claim after a rise of the zones' terms, so an idle cluster would otherwise give no price at all.
+- The doubt also ends after 60 times the leap. Senders that are always 3 s late would otherwise leave prices partial for good after a restart of 5 s.
+- At first only the leader's own uptime counted. A log that caught up after trailing one slow clock then stood still in a cut, though its other voter had kept the time all along.
+- While every machine has stepped back and the nodes have yet to follow, the gateway holds multipliers' watermarks at the machines' time (`clock.Steady.SteppedBack`).
+
+**What is left.**
+
+- A leap is followed if it is of up to 6 minutes, stands for 2.5, or is confirmed by a sender or a time service with the same error, and no twin objects. A twin doesn't if it is cut off, is as wrong, or has clocks that are behind its own log. Windows then end at the wrong time until the clocks are right, as their `window_end_ms` says. No node can tell that from an outage.
 - If both regions have followed, neither can be rebuilt from the other. That needs a commit time that can go back, in the logs, the checkpoints, the windows' floors and the history.
 - The evidence of a leap is not stored. A node that was restarted after its logs had leapt, or holds no log, has only the senders' word. If it hears none, it still takes 10 minutes to follow a correction.
-- One sender that keeps the wrong time holds a correction up for 10 minutes, in which prices go by that time. `TestACorrectionIsFollowedThoughOneSenderKeepsTheWrongTime` shows it.
+- One sender that keeps the wrong time holds a correction up for 10 minutes, in which multipliers are partial. `TestACorrectionIsDeclaredWhileOneSenderKeepsTheWrongTime` shows it.
   The nodes see the same when every machine has wrongly stepped back and one live sender is right, among others that stepped too or are late. There they must keep the old time (P23). To follow one event of the new time was the first rule, and failed in just that way: see above.
 - A cursor of an earlier release is only two commit times, and the rebuilt region gives the same two to a reader that has had everything before them. So nothing can tell it from a sound one once its time has come. That goes too for one whose last page came from a node of that release.
 - A restored region that is resumed before its twin's rebuild publishes under its old terms. If the wrong time comes before that rebuild, a cursor of that time that is first used afterwards skips those publications.
@@ -77,7 +86,7 @@ After an outage of both regions of over 6 minutes, or a restore, machines that d
 A wrong step back of all clocks, or in a cut of one region's, is followed if the senders make it too or are all that late, or if none is sending live and it is shorter than an outage that the nodes came back from. Those runs look just like a correction.
 It stops service until it is undone, and at most for its length. One that stood for 10 minutes always did. A node without a log notes only the events that it can't take, so there a single old one is enough.
 
-**Tests.** In the simulator, `TestALogDoesNotFollowClocksThatItsTwinContradicts`, `TestARegionThatRanAheadRefusesAndIsCuredByARebuild` and their neighbours; `TestBothRegionsThatRunAheadGiveNoWrongPrice`, `TestBothRegionsThatStartedAheadServeAgain` and three of a long outage. `TestBothRegionsThatRanAheadServeAgain` and `TestBothRegionsUnderAWrongTimeServiceGiveNoWrongPrice` show what is open.
+**Tests.** In the simulator, `TestALogDoesNotFollowClocksThatItsTwinContradicts`, `TestARegionThatRanAheadRefusesAndIsCuredByARebuild` and their neighbours; `TestBothRegionsThatRunAheadGiveNoWrongPrice`, `TestBothRegionsThatStartedAheadServeAgain` and three of a long outage. `TestBothRegionsThatRanAheadRefuseAndSayWhy` shows the refusal, and `TestAfterAnOutageOfBothRegionsPricesArePartialUntilEventsCome` the cost with right clocks.
 `TestAStepBackIsFollowedAtOnceIfItLooksLikeACorrection` and its neighbours in platform/clock, which the simulator doesn't run; `TestACursorFromTheFutureIsRefused` and `TestARegionWhoseClocksAreBehindRefusesNoCursorForGood` in the gateway.
 For cursors whose time has come, `TestACursorFromAWrongTimePassesOverNothing` and `TestACursorOfTheRightTimeOutlastsARebuild` in the simulator, and `TestACursorIsRefusedOnlyIfItIsPastATermThatItsReaderNeverHad` and its neighbours in pricing/history.
 On real processes, `both_are_held`, `both_restart_ahead`, `TestBothRegionsThatRanAheadRefuseOnceTheClocksAreRight`, `TestARegionThatStartsWithItsClocksAheadIsHeldByItsTwin` and `TestARegionThatRanAheadInACutIsRebuilt`.

@@ -38,7 +38,7 @@ func (u *unseenTime) advance(last, commit event.Millis, now time.Duration) {
 	if u.leap == nil || now-u.countedFrom < timing.Report {
 		return
 	}
-	if u.newer > u.older || int64(commit)-u.leap.ToMs > doubtedFor*u.leap.ByMs {
+	if u.newer > u.older || int64(commit)-u.leap.ToMs >= doubtedFor*u.leap.ByMs {
 		u.leap = nil
 	}
 	*u = unseenTime{leap: u.leap, offset: u.offset, countedFrom: now}
