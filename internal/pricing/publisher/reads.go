@@ -55,8 +55,9 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	if edition.Book == nil {
 		return board.Publication{}, errNoLease
 	}
+	now := p.env.Now()
 	p.enter(id, r, locked, tenure)
-	q, next, known := r.inForce(cell)
+	q, next, known := r.inForce(cell, now)
 	if !known {
 		return board.Publication{}, errNotInForce
 	}
@@ -64,7 +65,7 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 		Watermark: min(locked.Watermark(), edition.through, tenure.Sure(p.env.Uptime()))}
 	// A step that the range has yet to read is dated after its commit, and an upcoming one after the present.
 	out.AsOf = max(out.Published, p.read(id, locked), r.foreseen)
-	if r.inFlight() && r.schedule.mayHaveMoved(cell) {
+	if r.inFlight() && r.schedule.mayHaveMoved(cell, now) {
 		out.UnlessStep = r.proposed
 	}
 	c, ring := &window.Change{Cell: cell}, r.Rings.Of(cell)

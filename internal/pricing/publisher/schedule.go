@@ -56,9 +56,9 @@ func (s *schedule) noteDraft(published []board.Dated, first bool) {
 }
 
 // mayHaveMoved reports whether the step in flight would be in force for a cell by now, if the log has accepted it.
-func (s *schedule) mayHaveMoved(cell event.Cell) bool {
+func (s *schedule) mayHaveMoved(cell event.Cell, now event.Millis) bool {
 	_, moving := slices.BinarySearch(s.moving, cell)
-	return moving && s.movingFrom <= s.present
+	return moving && s.movingFrom <= max(s.present, now)
 }
 
 // awaits reports whether a publication has yet to come into force. One that a wrong clock has dated far ahead is not waited for.
@@ -98,12 +98,13 @@ func (r *priced) keepOutgoing(s *board.Step) {
 }
 
 // inForce returns a cell's publication at the present, and the committed step that will replace it, if any.
-// known is false while only a publication that has yet to come into force is at hand.
-func (r *priced) inForce(cell event.Cell) (q board.Dated, next *upcoming, known bool) {
+// known is false while only a publication that has yet to come into force is at hand. So it is if the node's own time, now,
+// has reached that date and the present has not: the present may rest on a grant from before a suspension.
+func (r *priced) inForce(cell event.Cell, now event.Millis) (q board.Dated, next *upcoming, known bool) {
 	q = board.Dated{Quote: r.Quote(cell), Receipt: r.Receipt(cell)}
 	for r.schedule.awaits(&q.Quote) {
 		var earlier *board.Dated
-		if earlier, next = r.schedule.before(&q.Quote); earlier == nil {
+		if earlier, next = r.schedule.before(&q.Quote); earlier == nil || q.Published <= now {
 			return q, nil, false
 		}
 		q = *earlier
