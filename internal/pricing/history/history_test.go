@@ -353,3 +353,18 @@ func BenchmarkReadACell(b *testing.B) {
 	g.checkpoint(true, func() {})
 	b.Run("rewritten", read)
 }
+
+func TestAnOverruledSurgeStaysEndedWhileTheNextPublicationAwaitsItsDate(t *testing.T) {
+	g, cell := newRig(t, 1, 3_600_000, 0), cellNumbered(0)
+	surge := func(term zone.Term, date event.Millis) []board.Dated {
+		q := board.Dated{ZoneTerm: term}
+		q.Cell, q.Version, q.Value, q.Published = cell, 1, 12, date
+		return []board.Dated{q}
+	}
+	for i, step := range []board.Step{{Published: surge(1, epoch+250)}, {Claim: zone.Table{cell.Zone(): 2}}, {Published: surge(2, epoch+2250)}} {
+		g.add(&leasepb.Step{Term: 1, Region: uint32(min(i, 1)), CommitMs: int64(epoch) + 1000*int64(i), Body: step.Body()})
+	}
+	if got, err := g.View().At(cell, event.East, epoch+2100); got != nil || err != nil {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

@@ -123,6 +123,7 @@ func withoutNeedless(sorted []Record) []Record {
 func (v View) At(cell event.Cell, home event.Region, t event.Millis) (*Record, error) {
 	var made, restated Record    // the highest of each kind, since the regions add them in different orders
 	var known, claimed zone.Term // the highest under which the cell has a record, and its zone a claim
+	var upcoming []event.Millis  // the commit times of publications still to come: a claim that has one goes on from the price before
 	err := v.eachUpTo(t, cell, func(r *Record) {
 		if r.Reaffirmed { // the claim before it has said as much
 			return
@@ -134,8 +135,10 @@ func (v View) At(cell event.Cell, home event.Region, t event.Millis) (*Record, e
 		if max(r.Since(), r.Published) <= t && r.outranks(highest) { // a log whose time lags may restate one before its date
 			*highest = *r
 		}
-		if min(r.Since(), r.Commit) <= t {
+		if r.Since() <= t {
 			known = max(known, r.Epoch.ZoneTerm())
+		} else if r.Commit <= t {
+			upcoming = append(upcoming, r.Commit)
 		}
 	})
 	inForce := &made
@@ -145,7 +148,7 @@ func (v View) At(cell event.Cell, home event.Region, t event.Millis) (*Record, e
 	for _, z := range [...]event.Cell{cell.Zone(), zone.AllOf(home)} {
 		if err == nil && inForce.Value > rule.Par {
 			err = v.eachUpTo(t, claimOn(z), func(r *Record) {
-				if r.Commit <= t {
+				if r.Commit <= t && !slices.Contains(upcoming, r.Commit) {
 					claimed = max(claimed, r.Epoch.ZoneTerm())
 				}
 			})
