@@ -170,6 +170,8 @@ type Entry struct {
 	Unvouched int64 `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	// What has joined that sample since the last entry that said.
 	CellsSeen *CellsSeen `protobuf:"bytes,60,opt,name=cells_seen,json=cellsSeen,proto3" json:"cells_seen,omitempty"`
+	// Set for as long as it is in doubt.
+	Leap *leasepb.Leap `protobuf:"bytes,250,opt,name=leap,proto3" json:"leap,omitempty"`
 	// Limits.identity_bytes of the twin. Set when it changes.
 	TwinIdentityBytes int64 `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
 	// In a drain: the twin's latest Receipt.released. From cluster version 3.
@@ -337,6 +339,13 @@ func (x *Entry) GetUnvouched() int64 {
 func (x *Entry) GetCellsSeen() *CellsSeen {
 	if x != nil {
 		return x.CellsSeen
+	}
+	return nil
+}
+
+func (x *Entry) GetLeap() *leasepb.Leap {
+	if x != nil {
+		return x.Leap
 	}
 	return nil
 }
@@ -1900,7 +1909,9 @@ type Knock struct {
 	// The asker's time of day, which the answer repeats too. However late that comes, its clock was read after this one.
 	AskedMs int64 `protobuf:"varint,5,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
 	// In an answer: the log's commit time, which shows that this time has come.
-	ClosedMs      int64 `protobuf:"varint,6,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
+	ClosedMs int64 `protobuf:"varint,6,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
+	// In an answer: a time that the replica has seen come by its uptime, or seen confirmed.
+	SeenMs        int64 `protobuf:"varint,7,opt,name=seen_ms,json=seenMs,proto3" json:"seen_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1977,27 +1988,36 @@ func (x *Knock) GetClosedMs() int64 {
 	return 0
 }
 
+func (x *Knock) GetSeenMs() int64 {
+	if x != nil {
+		return x.SeenMs
+	}
+	return 0
+}
+
 // Ledger is a shard's replicated state, less the dedupe table.
 type Ledger struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Closed            int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
-	TwinClosed        int64                  `protobuf:"varint,2,opt,name=twin_closed,json=twinClosed,proto3" json:"twin_closed,omitempty"`
-	TwinSaw           int64                  `protobuf:"varint,3,opt,name=twin_saw,json=twinSaw,proto3" json:"twin_saw,omitempty"`
-	Checkpointed      int64                  `protobuf:"varint,4,opt,name=checkpointed,proto3" json:"checkpointed,omitempty"`
-	Pairing           *Pairing               `protobuf:"bytes,5,opt,name=pairing,proto3" json:"pairing,omitempty"`
-	Recovery          *recoverypb.State      `protobuf:"bytes,14,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	Ownership         *leasepb.Table         `protobuf:"bytes,6,opt,name=ownership,proto3" json:"ownership,omitempty"`
-	Clashes           uint64                 `protobuf:"varint,7,opt,name=clashes,proto3" json:"clashes,omitempty"`
-	LastClash         string                 `protobuf:"bytes,8,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
-	Seeded            int64                  `protobuf:"varint,9,opt,name=seeded,proto3" json:"seeded,omitempty"`
-	Verdict           *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Register          *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
-	TwinLastEvents    int64                  `protobuf:"varint,11,opt,name=twin_last_events,json=twinLastEvents,proto3" json:"twin_last_events,omitempty"`
-	TwinLastSteps     int64                  `protobuf:"varint,12,opt,name=twin_last_steps,json=twinLastSteps,proto3" json:"twin_last_steps,omitempty"`
-	Unvouched         int64                  `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
-	Holdings          []*Holdings            `protobuf:"bytes,25,rep,name=holdings,proto3" json:"holdings,omitempty"`
-	CellsSeen         *CellsSeen             `protobuf:"bytes,60,opt,name=cells_seen,json=cellsSeen,proto3" json:"cells_seen,omitempty"`
-	TwinIdentityBytes int64                  `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Closed         int64                  `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
+	TwinClosed     int64                  `protobuf:"varint,2,opt,name=twin_closed,json=twinClosed,proto3" json:"twin_closed,omitempty"`
+	TwinSaw        int64                  `protobuf:"varint,3,opt,name=twin_saw,json=twinSaw,proto3" json:"twin_saw,omitempty"`
+	Checkpointed   int64                  `protobuf:"varint,4,opt,name=checkpointed,proto3" json:"checkpointed,omitempty"`
+	Pairing        *Pairing               `protobuf:"bytes,5,opt,name=pairing,proto3" json:"pairing,omitempty"`
+	Recovery       *recoverypb.State      `protobuf:"bytes,14,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Ownership      *leasepb.Table         `protobuf:"bytes,6,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	Clashes        uint64                 `protobuf:"varint,7,opt,name=clashes,proto3" json:"clashes,omitempty"`
+	LastClash      string                 `protobuf:"bytes,8,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
+	Seeded         int64                  `protobuf:"varint,9,opt,name=seeded,proto3" json:"seeded,omitempty"`
+	Verdict        *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Register       *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	TwinLastEvents int64                  `protobuf:"varint,11,opt,name=twin_last_events,json=twinLastEvents,proto3" json:"twin_last_events,omitempty"`
+	TwinLastSteps  int64                  `protobuf:"varint,12,opt,name=twin_last_steps,json=twinLastSteps,proto3" json:"twin_last_steps,omitempty"`
+	Unvouched      int64                  `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	Holdings       []*Holdings            `protobuf:"bytes,25,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	CellsSeen      *CellsSeen             `protobuf:"bytes,60,opt,name=cells_seen,json=cellsSeen,proto3" json:"cells_seen,omitempty"`
+	// Set for as long as it is in doubt.
+	Leap              *leasepb.Leap `protobuf:"bytes,250,opt,name=leap,proto3" json:"leap,omitempty"`
+	TwinIdentityBytes int64         `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2147,6 +2167,13 @@ func (x *Ledger) GetHoldings() []*Holdings {
 func (x *Ledger) GetCellsSeen() *CellsSeen {
 	if x != nil {
 		return x.CellsSeen
+	}
+	return nil
+}
+
+func (x *Ledger) GetLeap() *leasepb.Leap {
+	if x != nil {
+		return x.Leap
 	}
 	return nil
 }
@@ -2516,7 +2543,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xec\x06\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\x98\a\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -2540,7 +2567,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\acharges\x18\x19 \x03(\v2\x17.twinsurge.shard.ChargeR\acharges\x12\x1c\n" +
 	"\tunvouched\x18( \x01(\x03R\tunvouched\x129\n" +
 	"\n" +
-	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12.\n" +
+	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12*\n" +
+	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12\x1b\n" +
 	"\breleased\x18\x82\x01 \x01(\x03R\breleasedJ\x04\b\x1a\x10\x1bJ\x04\bP\x10Q\":\n" +
 	"\x06Charge\x12\x16\n" +
@@ -2683,14 +2711,15 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vpatience_ms\x18\v \x01(\x03R\n" +
 	"patienceMs\x12\x14\n" +
 	"\x05found\x18\f \x01(\bR\x05found\x12\x0e\n" +
-	"\x02to\x18\r \x01(\tR\x02to\"\xa1\x01\n" +
+	"\x02to\x18\r \x01(\tR\x02to\"\xba\x01\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x16\n" +
 	"\x06warmup\x18\x02 \x01(\fR\x06warmup\x12\x19\n" +
 	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\x12\x19\n" +
 	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12\x19\n" +
 	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\x12\x1b\n" +
-	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs\"\xf2\x05\n" +
+	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs\x12\x17\n" +
+	"\aseen_ms\x18\a \x01(\x03R\x06seenMs\"\x9e\x06\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -2712,7 +2741,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\tunvouched\x18( \x01(\x03R\tunvouched\x125\n" +
 	"\bholdings\x18\x19 \x03(\v2\x19.twinsurge.shard.HoldingsR\bholdings\x129\n" +
 	"\n" +
-	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12.\n" +
+	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12*\n" +
+	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\"\xe7\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -2797,15 +2827,16 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*digestpb.Verdict)(nil),    // 26: twinsurge.digest.Verdict
 	(*leasepb.Step)(nil),        // 27: twinsurge.lease.Step
 	(*registerpb.Records)(nil),  // 28: twinsurge.register.Records
-	(*recoverypb.Greeting)(nil), // 29: twinsurge.recovery.Greeting
-	(*leasepb.Zones)(nil),       // 30: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),       // 31: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),    // 32: twinsurge.witness.Answer
-	(*leasepb.Terms)(nil),       // 33: twinsurge.lease.Terms
-	(*digestpb.Samples)(nil),    // 34: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),       // 35: twinsurge.lease.Table
-	(*registerpb.Request)(nil),  // 36: twinsurge.register.Request
-	(*registerpb.Reply)(nil),    // 37: twinsurge.register.Reply
+	(*leasepb.Leap)(nil),        // 29: twinsurge.lease.Leap
+	(*recoverypb.Greeting)(nil), // 30: twinsurge.recovery.Greeting
+	(*leasepb.Zones)(nil),       // 31: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),       // 32: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),    // 33: twinsurge.witness.Answer
+	(*leasepb.Terms)(nil),       // 34: twinsurge.lease.Terms
+	(*digestpb.Samples)(nil),    // 35: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),       // 36: twinsurge.lease.Table
+	(*registerpb.Request)(nil),  // 37: twinsurge.register.Request
+	(*registerpb.Reply)(nil),    // 38: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	9,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
@@ -2818,48 +2849,50 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	28, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
 	3,  // 8: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
 	4,  // 9: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	6,  // 10: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
-	27, // 11: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
-	0,  // 12: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
-	1,  // 13: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
-	1,  // 14: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
-	11, // 15: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
-	11, // 16: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
-	10, // 17: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	29, // 18: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
-	30, // 19: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	31, // 20: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	32, // 21: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	7,  // 22: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	33, // 23: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
-	12, // 24: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	14, // 25: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	15, // 26: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	28, // 27: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	27, // 28: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	12, // 29: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	12, // 30: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	34, // 31: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	13, // 32: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	16, // 33: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	17, // 34: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	31, // 35: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	32, // 36: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	10, // 37: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	24, // 38: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
-	35, // 39: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	26, // 40: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	28, // 41: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	8,  // 42: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 43: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	22, // 44: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	36, // 45: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	37, // 46: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	29, // 10: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
+	6,  // 11: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
+	27, // 12: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	0,  // 13: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
+	1,  // 14: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
+	1,  // 15: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
+	11, // 16: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
+	11, // 17: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
+	10, // 18: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	30, // 19: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
+	31, // 20: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	32, // 21: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	33, // 22: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	7,  // 23: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	34, // 24: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
+	12, // 25: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	14, // 26: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	15, // 27: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	28, // 28: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	27, // 29: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	12, // 30: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	12, // 31: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	35, // 32: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	13, // 33: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	16, // 34: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	17, // 35: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	32, // 36: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	33, // 37: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	10, // 38: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	24, // 39: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	36, // 40: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	26, // 41: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	28, // 42: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	8,  // 43: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 44: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	29, // 45: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	22, // 46: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	37, // 47: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	38, // 48: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }

@@ -268,8 +268,10 @@ type Grant struct {
 	ShortMs uint32 `protobuf:"varint,10,opt,name=short_ms,json=shortMs,proto3" json:"short_ms,omitempty"`
 	// As in the Table.
 	FromVersionOne bool `protobuf:"varint,11,opt,name=from_version_one,json=fromVersionOne,proto3" json:"from_version_one,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while the log's time is in doubt.
+	Leap          *Leap `protobuf:"bytes,20,opt,name=leap,proto3" json:"leap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -379,6 +381,76 @@ func (x *Grant) GetFromVersionOne() bool {
 	return false
 }
 
+func (x *Grant) GetLeap() *Leap {
+	if x != nil {
+		return x.Leap
+	}
+	return nil
+}
+
+// Leap is commit time that no running clock saw pass, and that neither the senders nor another log has confirmed.
+type Leap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last commit time before it, and the first after it. Of several leaps, those of the first and the last.
+	FromMs int64 `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	ToMs   int64 `protobuf:"varint,2,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	// How much of the time between was not seen.
+	ByMs          int64 `protobuf:"varint,3,opt,name=by_ms,json=byMs,proto3" json:"by_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leap) Reset() {
+	*x = Leap{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leap) ProtoMessage() {}
+
+func (x *Leap) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leap.ProtoReflect.Descriptor instead.
+func (*Leap) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Leap) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Leap) GetToMs() int64 {
+	if x != nil {
+		return x.ToMs
+	}
+	return 0
+}
+
+func (x *Leap) GetByMs() int64 {
+	if x != nil {
+		return x.ByMs
+	}
+	return 0
+}
+
 type Holding struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Range   uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -393,7 +465,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[3]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +477,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[3]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +490,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Holding) GetRange() uint32 {
@@ -466,7 +538,7 @@ type Zones struct {
 
 func (x *Zones) Reset() {
 	*x = Zones{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[4]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +550,7 @@ func (x *Zones) String() string {
 func (*Zones) ProtoMessage() {}
 
 func (x *Zones) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[4]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +563,7 @@ func (x *Zones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Zones.ProtoReflect.Descriptor instead.
 func (*Zones) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Zones) GetZones() []uint64 {
@@ -556,7 +628,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[5]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +640,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[5]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +653,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Change) GetExpiries() []*Expiry {
@@ -778,7 +850,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +862,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[6]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +875,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Counters) GetProposed() uint32 {
@@ -887,7 +959,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +971,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +984,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Terms) GetCeiling() uint32 {
@@ -969,7 +1041,7 @@ type Stance struct {
 
 func (x *Stance) Reset() {
 	*x = Stance{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1053,7 @@ func (x *Stance) String() string {
 func (*Stance) ProtoMessage() {}
 
 func (x *Stance) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1066,7 @@ func (x *Stance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stance.ProtoReflect.Descriptor instead.
 func (*Stance) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Stance) GetMode() Mode {
@@ -1021,7 +1093,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1105,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1118,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Expiry) GetSession() uint64 {
@@ -1084,7 +1156,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1168,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1181,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Table) GetSessions() []*Renewal {
@@ -1214,7 +1286,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1298,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1311,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Step) GetRange() uint32 {
@@ -1321,7 +1393,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1405,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1418,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Recall) GetRange() uint32 {
@@ -1399,7 +1471,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1483,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1496,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Recalled) GetRecall() *Recall {
@@ -1473,7 +1545,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1557,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1570,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Proposal) GetZonesSeen() uint64 {
@@ -1546,7 +1618,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1630,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1643,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Committed) GetSteps() []*Step {
@@ -1595,7 +1667,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1679,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1692,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Kept) GetCommitMs() int64 {
@@ -1659,7 +1731,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1743,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1756,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Question) GetSession() uint64 {
@@ -1732,7 +1804,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1816,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1829,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Confirmation) GetQuestion() *Question {
@@ -1816,7 +1888,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x06priced\x18\x04 \x01(\x03R\x06priced\x12\x1f\n" +
 	"\vown_through\x18\a \x01(\x03R\n" +
 	"ownThrough\x12!\n" +
-	"\ftwin_through\x18\b \x01(\x03R\vtwinThroughJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xf3\x02\n" +
+	"\ftwin_through\x18\b \x01(\x03R\vtwinThroughJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x9e\x03\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -1829,7 +1901,12 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05muted\x18\t \x01(\bR\x05muted\x12\x19\n" +
 	"\bshort_ms\x18\n" +
 	" \x01(\rR\ashortMs\x12(\n" +
-	"\x10from_version_one\x18\v \x01(\bR\x0efromVersionOne\"}\n" +
+	"\x10from_version_one\x18\v \x01(\bR\x0efromVersionOne\x12)\n" +
+	"\x04leap\x18\x14 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\"I\n" +
+	"\x04Leap\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
+	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\x12\x13\n" +
+	"\x05by_ms\x18\x03 \x01(\x03R\x04byMs\"}\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x12\n" +
@@ -1972,60 +2049,62 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_lease_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(Mode)(0),            // 0: twinsurge.lease.Mode
 	(*Renewal)(nil),      // 1: twinsurge.lease.Renewal
 	(*Bid)(nil),          // 2: twinsurge.lease.Bid
 	(*Grant)(nil),        // 3: twinsurge.lease.Grant
-	(*Holding)(nil),      // 4: twinsurge.lease.Holding
-	(*Zones)(nil),        // 5: twinsurge.lease.Zones
-	(*Change)(nil),       // 6: twinsurge.lease.Change
-	(*Counters)(nil),     // 7: twinsurge.lease.Counters
-	(*Terms)(nil),        // 8: twinsurge.lease.Terms
-	(*Stance)(nil),       // 9: twinsurge.lease.Stance
-	(*Expiry)(nil),       // 10: twinsurge.lease.Expiry
-	(*Table)(nil),        // 11: twinsurge.lease.Table
-	(*Step)(nil),         // 12: twinsurge.lease.Step
-	(*Recall)(nil),       // 13: twinsurge.lease.Recall
-	(*Recalled)(nil),     // 14: twinsurge.lease.Recalled
-	(*Proposal)(nil),     // 15: twinsurge.lease.Proposal
-	(*Committed)(nil),    // 16: twinsurge.lease.Committed
-	(*Kept)(nil),         // 17: twinsurge.lease.Kept
-	(*Question)(nil),     // 18: twinsurge.lease.Question
-	(*Confirmation)(nil), // 19: twinsurge.lease.Confirmation
+	(*Leap)(nil),         // 4: twinsurge.lease.Leap
+	(*Holding)(nil),      // 5: twinsurge.lease.Holding
+	(*Zones)(nil),        // 6: twinsurge.lease.Zones
+	(*Change)(nil),       // 7: twinsurge.lease.Change
+	(*Counters)(nil),     // 8: twinsurge.lease.Counters
+	(*Terms)(nil),        // 9: twinsurge.lease.Terms
+	(*Stance)(nil),       // 10: twinsurge.lease.Stance
+	(*Expiry)(nil),       // 11: twinsurge.lease.Expiry
+	(*Table)(nil),        // 12: twinsurge.lease.Table
+	(*Step)(nil),         // 13: twinsurge.lease.Step
+	(*Recall)(nil),       // 14: twinsurge.lease.Recall
+	(*Recalled)(nil),     // 15: twinsurge.lease.Recalled
+	(*Proposal)(nil),     // 16: twinsurge.lease.Proposal
+	(*Committed)(nil),    // 17: twinsurge.lease.Committed
+	(*Kept)(nil),         // 18: twinsurge.lease.Kept
+	(*Question)(nil),     // 19: twinsurge.lease.Question
+	(*Confirmation)(nil), // 20: twinsurge.lease.Confirmation
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
-	4,  // 1: twinsurge.lease.Grant.holdings:type_name -> twinsurge.lease.Holding
-	5,  // 2: twinsurge.lease.Grant.zones:type_name -> twinsurge.lease.Zones
-	5,  // 3: twinsurge.lease.Grant.leaving:type_name -> twinsurge.lease.Zones
-	10, // 4: twinsurge.lease.Change.expiries:type_name -> twinsurge.lease.Expiry
-	1,  // 5: twinsurge.lease.Change.renewals:type_name -> twinsurge.lease.Renewal
-	5,  // 6: twinsurge.lease.Change.learned:type_name -> twinsurge.lease.Zones
-	9,  // 7: twinsurge.lease.Change.stance:type_name -> twinsurge.lease.Stance
-	9,  // 8: twinsurge.lease.Change.twin_stance:type_name -> twinsurge.lease.Stance
-	0,  // 9: twinsurge.lease.Stance.mode:type_name -> twinsurge.lease.Mode
-	1,  // 10: twinsurge.lease.Table.sessions:type_name -> twinsurge.lease.Renewal
-	4,  // 11: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
-	5,  // 12: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
-	5,  // 13: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
-	9,  // 14: twinsurge.lease.Table.stance:type_name -> twinsurge.lease.Stance
-	9,  // 15: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
-	7,  // 16: twinsurge.lease.Table.counters:type_name -> twinsurge.lease.Counters
-	5,  // 17: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
-	13, // 18: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
-	12, // 19: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
-	5,  // 20: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
-	12, // 21: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
-	18, // 22: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
-	4,  // 23: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
-	5,  // 24: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	5,  // 1: twinsurge.lease.Grant.holdings:type_name -> twinsurge.lease.Holding
+	6,  // 2: twinsurge.lease.Grant.zones:type_name -> twinsurge.lease.Zones
+	6,  // 3: twinsurge.lease.Grant.leaving:type_name -> twinsurge.lease.Zones
+	4,  // 4: twinsurge.lease.Grant.leap:type_name -> twinsurge.lease.Leap
+	11, // 5: twinsurge.lease.Change.expiries:type_name -> twinsurge.lease.Expiry
+	1,  // 6: twinsurge.lease.Change.renewals:type_name -> twinsurge.lease.Renewal
+	6,  // 7: twinsurge.lease.Change.learned:type_name -> twinsurge.lease.Zones
+	10, // 8: twinsurge.lease.Change.stance:type_name -> twinsurge.lease.Stance
+	10, // 9: twinsurge.lease.Change.twin_stance:type_name -> twinsurge.lease.Stance
+	0,  // 10: twinsurge.lease.Stance.mode:type_name -> twinsurge.lease.Mode
+	1,  // 11: twinsurge.lease.Table.sessions:type_name -> twinsurge.lease.Renewal
+	5,  // 12: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
+	6,  // 13: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
+	6,  // 14: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
+	10, // 15: twinsurge.lease.Table.stance:type_name -> twinsurge.lease.Stance
+	10, // 16: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
+	8,  // 17: twinsurge.lease.Table.counters:type_name -> twinsurge.lease.Counters
+	6,  // 18: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
+	14, // 19: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
+	13, // 20: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
+	6,  // 21: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
+	13, // 22: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
+	19, // 23: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
+	5,  // 24: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
+	6,  // 25: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_lease_lease_proto_init() }
@@ -2040,7 +2119,7 @@ func file_twinsurge_lease_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
