@@ -93,6 +93,7 @@ func (l *leader) admit(request *Append) {
 		return
 	}
 	now := l.env.Uptime()
+	l.unseen.hearEvents(request.Spans, now)
 	if !l.allows(request.Client, request.size()) {
 		if err := l.swamped(); err != nil {
 			l.turnAway(request, err, now)

@@ -17,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/wire"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -105,6 +106,8 @@ type ledger struct {
 
 	takeover zone.Term // of the last one by an operator that this process has applied
 
+	leap *leasepb.Leap // as the last entry says: see unseen.go
+
 	dedupeBlock int // see Tuning
 }
 
@@ -188,6 +191,7 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 		}
 	}
 	if e.Closed != 0 {
+		l.leap = e.Leap
 		l.history.add(c, &l.frontier, e)
 	}
 	l.dedupe.Forget(l.horizon(l.cluster), spared(l.pairing)...)
@@ -205,7 +209,8 @@ func (l *ledger) snapshot() *shardpb.Ledger {
 		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Recovery: l.recovery, Verdict: l.verdict,
 		TwinLastEvents: int64(l.twinLast.events), TwinLastSteps: int64(l.twinLast.steps), Unvouched: int64(l.unvouched),
 		CellsSeen: l.cellsSeen(), TwinIdentityBytes: l.twinIdentityBytes,
-		Ownership: l.ownership.Snapshot(), Holdings: l.holdings.snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records()}
+		Ownership: l.ownership.Snapshot(), Holdings: l.holdings.snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records(),
+		Leap: l.leap}
 }
 
 // writeSnapshot writes a ledger, and the identities that had been stored by then.
@@ -250,6 +255,7 @@ func (l *ledger) restoreHead(snapshot []byte) ([]byte, error) {
 	l.clashes, l.lastClash, l.released, l.lastAmended = at.Clashes, at.LastClash, 0, 0
 	l.forgetEvents()
 	l.recall(at.CellsSeen)
+	l.leap = at.Leap
 	l.holdings, l.twinIdentityBytes = restoreHoldings(at.Holdings), at.TwinIdentityBytes
 	return snapshot, nil
 }
