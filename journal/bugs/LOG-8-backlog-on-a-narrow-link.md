@@ -16,4 +16,4 @@ Now only a shipment that starts before the last change carries them, and otherwi
 **Test.** `TestABacklogDrainsOverALinkWithRoomToSpare` in `internal/log/shard`, at 30% and 80%.
 On real processes, `twinsurge chaos --faults narrow_cut`.
 
-With hundreds of caps that both regions keep changing, it still does not drain: see [LOG-39](LOG-39-many-caps-fill-a-narrow-link.md).
+With hundreds of caps that both regions keep changing, it still did not drain: see [LOG-39](LOG-39-many-caps-fill-a-narrow-link.md).

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
@@ -14,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/wire"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
 )
 
 // History finds a replica's committed entries by commit time. It implements
@@ -36,8 +39,10 @@ type History struct {
 const recentEntries = 8 // two pulls' worth, under a heavy load
 
 // volume is a size in the log, what the events in it weigh with the throttle, which prices always pass,
-// the size of what was merged from the twin in the same entries, and the number of this region's steps.
-type volume struct{ bytes, weight, merged, steps int64 }
+// the size of what was merged from the twin in the same entries, the number of this region's steps, and the size of the caps and policies for the twin.
+type volume struct{ bytes, weight, merged, steps, records int64 }
+
+func (v volume) shipped() int64 { return v.bytes + v.records }
 
 // line locates one entry.
 type line struct {
@@ -69,12 +74,13 @@ func (h *History) add(c quorum.Committed, at *frontier, e *shardpb.Entry) {
 	defer h.mu.Unlock()
 	spans, steps := e.Accepted, stepsOf(e)
 	h.lines = append(h.lines, line{at.closed, at.twinClosed, at.overridden(), c.Index, h.accepted,
-		len(spans)+len(e.Merged)+len(steps) == 0, len(steps) > 0, steps})
+		len(spans)+len(e.Merged)+len(steps) == 0 && e.Register == nil, len(steps) > 0, steps})
 	if old := len(h.lines) - 1 - recentStepEntries; old >= 0 {
 		h.lines[old].steps = nil
 	}
 	h.accepted.bytes += int64(len(spans) + weighSteps(e.Steps))
 	h.accepted.steps += int64(len(e.Steps))
+	h.accepted.records += int64(proto.Size(register.ForTwinOf(h.region, e.Register)))
 	h.accepted.weight += int64(weighAll(spans))
 	for _, m := range e.Merged {
 		h.accepted.merged += int64(len(m.Fresh) + len(m.Echoes) + weighSteps(m.Steps))
@@ -157,7 +163,8 @@ func (h *History) volumeAfter(t event.Millis) volume {
 	defer h.mu.Unlock()
 	if i := h.after(t); i < len(h.lines) {
 		before := h.lines[i].acceptedBefore
-		return volume{h.accepted.bytes - before.bytes, h.accepted.weight - before.weight, h.accepted.merged - before.merged, h.accepted.steps - before.steps}
+		return volume{h.accepted.bytes - before.bytes, h.accepted.weight - before.weight, h.accepted.merged - before.merged,
+			h.accepted.steps - before.steps, h.accepted.records - before.records}
 	}
 	return volume{}
 }
@@ -189,7 +196,7 @@ func (h *History) Next(after event.Millis) (feed.Position, bool) {
 	return feed.Position{Incarnation: h.extent.Head.Incarnation, Closed: l.closed, TwinClosed: l.twinClosed, Overridden: l.overridden}, true
 }
 
-// entry returns at least the events and steps of the entry at a commit time.
+// entry returns at least the events, steps, caps and policies of the entry at a commit time.
 func (h *History) entry(closed event.Millis) (*shardpb.Entry, error) {
 	h.mu.Lock()
 	log, i := h.log, h.after(closed-1)

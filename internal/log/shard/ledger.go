@@ -22,6 +22,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/wire"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // ageSlack is how much more lenient a shard is about an event's age than the
@@ -197,6 +198,9 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	l.dedupe.Forget(l.horizon(l.cluster), spared(l.pairing)...)
 	return notify, l.dedupe.Load(e.Seed.GetRecords())
 }
+
+// levelWithTwin reports whether the twin's log is merged but for its live traffic.
+func (f *frontier) levelWithTwin() bool { return f.closed-f.twinClosed < timing.Backlog }
 
 // horizon is the event time before which identities are not needed: neither region
 // can accept an equal event any more, and all that the twin did accept is merged.

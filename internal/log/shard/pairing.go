@@ -194,7 +194,7 @@ func (l *leader) sendSeed(node string, after event.Millis) {
 	var records bytes.Buffer
 	through, _ = l.ledger.dedupe.View().Encode(&records, after, through, maxSeedBytes)
 	l.seedSent, l.seededAt = after, l.env.Uptime()
-	l.sendToTwin(l.twinAt(node), &shardpb.Shipment{Greeting: l.greeting(), Register: l.lacking(l.twinRegister, l.ledger.register),
+	l.sendToTwin(l.twinAt(node), &shardpb.Shipment{Greeting: l.greeting(), Register: l.ledger.register.LackedBy(l.twinRegister),
 		Seed: &shardpb.Seed{After: int64(after), Through: int64(through), Records: records.Bytes(),
 			Clashes: l.ledger.clashes, LastClash: l.ledger.lastClash}})
 }

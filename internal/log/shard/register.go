@@ -15,15 +15,9 @@ import (
 )
 
 // registrar is a leader's part in keeping the caps and the policy.
-//
-// Every shipment that starts before a change carries what the twin's register lacks, and the next entry takes
-// that in. So no entry merges the twin's log up to a time without its changes up to then. Later shipments
-// repeat it only now and then: on a narrow link the twin's answer is seconds away, and copies would fill it.
 type registrar struct {
 	draft        *register.Register // the tip's, and what the next entry adds
-	twinRegister uint64             // its digest, as last heard
-	amendedAt    event.Millis       // the register has not changed since this commit time
-	registerDue  time.Duration
+	twinRegister uint64             // the digest of the twin's, as last heard
 	petitions    []*petition
 }
 
@@ -105,12 +99,4 @@ func (l *leader) amend(p *proposal) {
 		})
 		return true
 	})
-}
-
-// lacking returns what a register with that digest lacks of one that the draft has come by way of.
-func (l *leader) lacking(digest uint64, of *register.Register) *registerpb.Records {
-	if records, known := l.draft.Between(digest, of.Digest()); known {
-		return records
-	}
-	return of.Records()
 }

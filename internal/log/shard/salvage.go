@@ -142,6 +142,9 @@ func (l *leader) takeSalvage(from actor.Addr, s *shardpb.Shipment) {
 		return
 	}
 	l.draft = l.draft.Merge(s.Register)
+	if s.Register != nil { // the twin's present life may lack the policies of the life that sent them
+		l.bulletin = bulletin{}
+	}
 	// Whatever it acknowledged since the recorded life was last heard is younger than this.
 	ours := &memory{oldest: l.received - millis(l.Cluster.MaxAge) - 2*ageSlack, spared: spared(l.tip.pairing)}
 	l.salvaging = &salvaging{from: from, id: s.Salvage}

@@ -65,7 +65,7 @@ func (r *Register) Records() *pb.Records {
 	if r == nil {
 		return nil
 	}
-	return &pb.Records{Caps: r.caps, Policies: r.policies, Horizon: r.horizon}
+	return &pb.Records{Caps: slices.Clip(r.caps), Policies: slices.Clip(r.policies), Horizon: r.horizon}
 }
 
 // Merge takes in the twin's records. It returns r itself if they add nothing.
@@ -89,7 +89,7 @@ func (r *Register) Apply(in *pb.Records) *Register {
 	if next.digest = next.sum(); next.digest == old.digest {
 		return r
 	}
-	added := next.less(old)
+	added := next.Since(old)
 	next.steps = append(slices.Clone(latest(old.steps)), step{old.digest, added, proto.Size(added), countRules(added.Policies)})
 	return next
 }
@@ -185,8 +185,12 @@ func (r *Register) sum() (digest uint64) {
 	return digest
 }
 
-// less returns the records of r that old lacks.
-func (r *Register) less(old *Register) *pb.Records {
+// Since returns the records of r that an earlier Register lacks, or nil if the two are equal.
+func (r *Register) Since(old *Register) *pb.Records {
+	if r.Digest() == old.Digest() {
+		return nil
+	}
+	r, old = r.orEmpty(), old.orEmpty()
 	added := &pb.Records{}
 	for _, c := range r.caps {
 		if was := old.capByID(c.Id); was == nil || was != c && !proto.Equal(was, c) {
@@ -199,7 +203,7 @@ func (r *Register) less(old *Register) *pb.Records {
 			added.Policies = append(added.Policies, p)
 		}
 	}
-	if r.horizon != old.horizon {
+	if r.horizon != old.horizon && !proto.Equal(r.horizon, old.horizon) {
 		added.Horizon = r.horizon
 	}
 	return added
@@ -220,12 +224,18 @@ func (r *Register) Between(from, to uint64) (lacking *pb.Records, ok bool) {
 	if i < 0 || j < 0 || i >= j {
 		return nil, i >= 0 && j >= 0
 	}
-	lacking = new(pb.Records)
 	for _, s := range r.steps[i:j] {
-		lacking.Caps, lacking.Policies = append(lacking.Caps, s.added.Caps...), append(lacking.Policies, s.added.Policies...)
-		lacking.Horizon = cmp.Or(s.added.Horizon, lacking.Horizon)
+		lacking = Append(lacking, s.added)
 	}
 	return lacking, true
+}
+
+// LackedBy returns what a Register with that digest may lack of r. That is everything, unless r has lately had the digest.
+func (r *Register) LackedBy(digest uint64) *pb.Records {
+	if lacking, known := r.Between(digest, r.Digest()); known {
+		return lacking
+	}
+	return r.Records()
 }
 
 // place returns how many of its steps r had taken when it had a digest, or -1.

@@ -1306,7 +1306,7 @@ type Shipment struct {
 	Seed  *Seed `protobuf:"bytes,7,opt,name=seed,proto3" json:"seed,omitempty"`
 	// How often the sender has gone back. A gap makes the twin refuse all that is on its way, and by this the sender heeds only the first refusal.
 	Rewinds uint32 `protobuf:"varint,9,opt,name=rewinds,proto3" json:"rewinds,omitempty"`
-	// What the twin's register lacks of ours, unless this is a probe, or earlier shipments have carried it.
+	// The changes to the register in those entries, and any later ones that go ahead of a backlog: see shard/bulletin.go.
 	Register *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	// Unless zero, one of the two logs is refused, and the number is for its receipt: see shard/salvage.go.
 	Salvage       uint64 `protobuf:"varint,21,opt,name=salvage,proto3" json:"salvage,omitempty"`
