@@ -287,3 +287,18 @@ func TestAHoldAtAnEarlierVersionLeavesTheDirectoryAsItWas(t *testing.T) {
 	contains(t, string(log), "--hold-version 3", "docs/guides/upgrading.md")
 	must(t, unless(fmt.Sprint(u.disks()) == before, "the node changed its disk"))
 }
+
+// A backup is the east's directories alone.
+func TestAnEarlierReleasesBackupIsRestored(t *testing.T) {
+	long(t)
+	t.Parallel()
+	u := unpack(t, "3-calm")
+	u.wipe(u.names(west)...)
+	u.start(slices.Concat(u.names(east), u.names(west))...)
+	u.run("region", "rebuild", west, "--timeout", patience.String())
+	for _, region := range regions {
+		u.sendMore(region)
+	}
+	u.checkCounts(0)
+	u.checkFinished()
+}
