@@ -45,4 +45,5 @@ The `upgrade` scenarios of test/promises, with the real old programs. Each judge
 | 49e901c7, the old region restarted half way | 7, 8 | held |
 | 49e901c7, with a witness | 9, 7 | held |
 | 03d6772, all in a cut | 8, 3 | held, but for a wrong demand of the scenario: that status name a version which it can't hear |
+| 49e901c7, all in a cut, with that demand mended | | held |
 | c3c671e | 8, 8 | held, with that release's excuses for prices that it never stored |

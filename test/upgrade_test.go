@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -157,6 +159,29 @@ func (u *oldCluster) checkPrices(region string) {
 	}
 }
 
+// watchPrices requires every answer from now on, the very first included, to have the price that the earlier release gave.
+func (u *oldCluster) watchPrices(region string) (stop func()) {
+	ctx, cancel := context.WithCancel(u.t.Context())
+	var readers sync.WaitGroup
+	for _, was := range u.Prices {
+		readers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				var is multiplier
+				if get(u.any(region)+"/v1/cells/"+was.Cell+"/multiplier", &is) == nil && is.Multiplier != was.Multiplier {
+					u.t.Errorf("%s gives %+v, after %+v", region, is, was)
+					return
+				}
+			}
+		})
+	}
+	stop = func() {
+		cancel()
+		readers.Wait()
+	}
+	u.t.Cleanup(stop)
+	return stop
+}
+
 // checkSteering compares the caps and the policy in every field that the earlier release gave.
 func (u *oldCluster) checkSteering(region string) {
 	var listed struct{ Caps []map[string]any }
@@ -220,11 +245,13 @@ func TestAnEarlierReleaseIsUpgradedARegionAtATime(t *testing.T) {
 				o := execute("", "status", "--region", west, "--dir", u.dir)
 				return unless(strings.Contains(o.stdout, "old-node runs cluster version 3 or earlier"), "it says %s", o)
 			})
+			stopReading := u.watchPrices(west)
 			eventually(t, "the west resumes", func() error {
 				return execute("", "region", "resume", west, "--latest-disks", "--yes", "--dir", u.dir).err
 			})
 			u.sendMore(west)
 			u.checkPrices(west)
+			stopReading()
 			if u.Version < 3 { // whose send may have given the file to the east, under other seqs
 				contains(t, newEarlierSending(cells[9]).again(u.cluster, "--region="+west).stderr, "send it once both regions are upgraded")
 			}
