@@ -52,7 +52,7 @@ One of those resumes old disks, and only its epochs may go back.
 | `TestAWatermarkCoversWhatIsTakenAfterARebuildThoughBothRegionsRanAhead`, marked open | ROW-5 | `TestAWatermarkThatARebuildGoesBehindIsOfAnotherLife` |
 | none | LOG-35 | `TestAbandonedNodesThatReturnApartAcknowledgeNothing` |
 | none | PRICE-12 | `TestOverridesInOneCutKeepEpochsInOrder` |
-| `TestWhatDisksFromBeforeARebuildAcknowledgedIsKept` | | wants the refusal, resumes, and then checks as before |
+| `TestWhatDisksFromBeforeARebuildAcknowledgedIsKept`, `TestARegionThatRanALittleAheadLosesNothingByWaiting` | | wants the refusal, resumes, and then checks as before |
 | `TestAWithdrawalThatAnOverrideLostIsMadeAgain` | | wants the refusal, waits for the admission, and then checks as before |
 | PricesMadeAfterAnOverrideWithASlowClockChangeNoWholeHistory | JUDGE-2 | ASurvivorWithASlowClockChangesNoWholeHistory: no price, resume refused, with and without a witness (3 seeds each; was 10) |
 | PricesResumedAfterAnOverrideWithASlowClockStayInTheHistory, PricesThatAnotherHistoryHasNotShippedOutlastARestart | JUDGE-2 | the refusal above; WhatOldDisksPublishedOnAnOperatorsWordStaysInTheHistory |

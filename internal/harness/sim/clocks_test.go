@@ -284,7 +284,15 @@ func withWildClocks(s *shape) {
 // Events that are stamped in the future reach the twin when that time comes.
 func TestARegionThatRanALittleAheadLosesNothingByWaiting(t *testing.T) {
 	withASurge(t, 2, func(r *run, g *region) {
-		g.runAhead(time.Minute)
+		heal := cutRegions(g, 0)
+		g.restartWithClocksMoved(time.Minute) // so long a step ends the log's life
+		r.watchSurge(8 * time.Second)
+		g.expectDormant(apiv1.DormantTwin)
+		g.resume(resumeOrder)
+		r.watchSurge(3 * time.Second)
+		heal()
+		r.watchSurge(5 * time.Second)
+		g.twin().expectTimely()
 		g.moveClocks(-time.Minute)
 		r.watchSurge(5 * time.Second)
 		g.expectNoReads()

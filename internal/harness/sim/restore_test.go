@@ -130,7 +130,9 @@ func TestARegionOnASnapshotThatNobodyKnowsToBeOldGivesNoOldEpoch(t *testing.T) {
 		r.pass(5 * time.Second)
 		putBack := east.snapshotInASurge(cells[0])
 		r.prices.Abandon(r.Elapsed(), r.Elapsed()+time.Minute) // the price can't but jump
-		r.pass(15 * time.Second)
+		r.pass(5 * time.Second)
+		east.resume(resumeOrder) // the copy was made at a clean stop
+		r.pass(10 * time.Second)
 		for range 2 {
 			last := east.awaitPrice(cells[0])
 			putBack()

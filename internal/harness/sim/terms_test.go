@@ -94,7 +94,9 @@ func TestARegionOnAnOldSnapshotGivesNoOldEpochThoughItsClocksAreBehind(t *testin
 		r.pass(5 * time.Second)
 		putBack := east.snapshotInASurge(cells[0])
 		r.prices.Abandon(r.Elapsed(), r.Elapsed()+3*time.Minute) // the price can't but jump
-		r.pass(15 * time.Second)
+		r.pass(5 * time.Second)
+		east.resume(resumeOrder) // the copy was made at a clean stop
+		r.pass(10 * time.Second)
 		last := east.awaitPrice(cells[0])
 		putBack()
 		east.resumeBeyond(last)
