@@ -37,6 +37,7 @@ Steps are now drafted 115 ms before their date, which leaves two beats for the c
 - That a flag in the body would do, with the time taken from the step's head. A step that a recovery logs again gets a new commit time there, and its publications changed their dates.
 - That `as_of_ms` could be how far the feed has come. A holder gets its own steps from the leader sooner, so after a takeover that time was before the claim which the read rested on.
 - That the holder's present is enough. After a suspension of 456 ms in seed 168, its last grant overruled a right clock, and it gave a price past its successor's date. Where the two times fall on either side of a date, the read now waits.
+- That a date is sure to come. The slower of two voters stops a log's time, and the outgoing price was given for a second too long. It now also ends by Uptime, and by the commit time in the leader's confirmation.
 - That the history needed no change. It took any committed publication under a claim's term to mean that the claim had gone on from the cell's price. In seed 82 an overruled surge so came back between the next publication's commit and its date.
 - That right clocks make a right commit time. A leader that has stalled finds old readings of its voters' clocks, and in seed 57 committed a step 490 ms in the past. See [JUDGE-1](bugs/JUDGE-1-dated-ahead-by-a-wrong-clock.md).
 

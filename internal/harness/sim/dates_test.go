@@ -400,3 +400,32 @@ func TestEveryReadOfAClimbingPriceWasInForceAcrossOwners(t *testing.T) {
 		})
 	}
 }
+
+// Each fault comes between a step's commit and its date.
+func TestNoOutgoingPriceOutlastsItsDateThoughTimeSeemsToStandStill(t *testing.T) {
+	for name, befall := range map[string]func(holder, other *server){
+		"a suspension":               func(holder, other *server) { holder.Suspend(time.Second); other.Suspend(time.Second) },
+		"a clock that stops the log": func(holder, _ *server) { holder.ClockError -= 2500 * ms },
+	} {
+		steered(t, calmRegions(3, 1), func(r *run, east *region, cells []event.Cell) {
+			holder, dead := east.holderOf(cells[0]), east.find(east.replicasOf(cells[0])[1])
+			defer dead.hold()()
+			dead.Kill()
+			r.pass(5 * time.Second)
+			r.crowd(east, cells[0], event.RideRequest)
+			var outgoing board.Publication
+			for end := r.Elapsed() + time.Minute; outgoing.Until == 0 && r.Elapsed() < end; r.pass(ms) {
+				outgoing, _ = east.priceNow(cells[0])
+			}
+			befall(holder, east.nodes[slices.IndexFunc(east.nodes, func(n *server) bool { return n != holder && n != dead })])
+			r.pass(time.Second)
+			for range 100 {
+				if got, given := east.priceNow(cells[0]); outgoing.Until == 0 || given && got.Version == outgoing.Version {
+					r.fail(fmt.Errorf("after %s, %+v is still given at %d", name, got, r.Now()))
+				}
+				r.pass(5 * ms)
+			}
+			holder.ClockError = 0
+		})
+	}
+}

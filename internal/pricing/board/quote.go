@@ -53,6 +53,8 @@ type Publication struct {
 	AsOf event.Millis
 	// UnlessStep is the seq of the owner's step in flight, if that has replaced the publication provided that the log has accepted it.
 	UnlessStep uint64
+	// Until is set if a committed step is about to replace the publication: a log that has passed this time shows that the owner's clocks have stood still.
+	Until event.Millis
 	// CapsUntil is the commit time, in the lease's log, by which a cap may bind that the owner has not heard of.
 	// It is set only in the owner's answer to a read, and only above par.
 	CapsUntil event.Millis
@@ -71,7 +73,7 @@ func (p *Publication) Obeys(caps *lease.Confirmed) bool {
 
 // ConfirmedBy reports whether an answer may be given out, on the word of a question that left after it was asked for.
 func (p *Publication) ConfirmedBy(c *lease.Confirmed) bool {
-	return c.Covers(p.Cell, p.Epoch) && c.Within(p.CapsUntil) && (p.UnlessStep == 0 || c.Steps(p.Cell) < p.UnlessStep)
+	return c.Covers(p.Cell, p.Epoch) && c.Within(p.CapsUntil) && c.Within(p.Until) && (p.UnlessStep == 0 || c.Steps(p.Cell) < p.UnlessStep)
 }
 
 // Toward returns the publication that follows q at the tick after now, on the way to

@@ -65,6 +65,9 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 		Watermark: min(locked.Watermark(), edition.through, tenure.Sure(p.env.Uptime()))}
 	// A step that the range has yet to read is dated after its commit, and an upcoming one after the present.
 	out.AsOf = max(out.Published, p.read(id, locked), r.foreseen)
+	if next != nil {
+		out.Until = next.date + timing.Lagging
+	}
 	if r.inFlight() && r.schedule.mayHaveMoved(cell, now) {
 		out.UnlessStep = r.proposed
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // schedule tells a range's holder which publication of a cell is in force. A step is committed before its date,
@@ -38,6 +39,14 @@ type upcoming struct {
 func (s *schedule) advance(to event.Millis) {
 	s.present = max(s.present, to)
 	s.upcoming = slices.DeleteFunc(s.upcoming, func(u upcoming) bool { return u.date <= s.present })
+}
+
+// expire brings the committed steps into force once Uptime shows that their dates have come, though a slow clock may have stopped the log's time.
+func (s *schedule) expire(sinceDraft event.Millis) {
+	drafted := s.movingFrom - board.Tick // at the earliest
+	if n := len(s.upcoming); n > 0 && drafted+sinceDraft-timing.Lagging >= s.upcoming[n-1].date {
+		s.advance(s.upcoming[n-1].date)
+	}
 }
 
 // noteDraft records a draft's cells. The log may accept any draft of a step, so a later one adds to the first.
