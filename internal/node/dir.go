@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/migrate"
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
 // The folders of a data directory.

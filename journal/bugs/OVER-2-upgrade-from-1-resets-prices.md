@@ -11,4 +11,4 @@ Nothing can tell where a price was that was still on its way. It starts at its t
 
 **Cost.** One field in a lease table and in a grant, which earlier programs pass over.
 
-**Tests.** `TestASurgeOutlastsTheUpgradeFromVersionOne` in test, and `TestATableRemembersThatVersionOnePriced` in internal/ownership/lease.
+**Tests.** `TestAnEarlierReleaseIsUpgradedARegionAtATime` in test, and `TestATableRemembersThatVersionOnePriced` in internal/ownership/lease.
