@@ -69,3 +69,10 @@ One of those resumes old disks, and only its epochs may go back.
 
 Ten new bugs are planted, and all are caught. Dormancy hides two planted bugs of elections from random seeds: the twin refuses the log before a read can show the loss.
 Neither was caught in 100 s of seeds. `TestTheTwinIsNoSubstituteForTheOnlyDiskThatHasEverything` catches both.
+
+## What the seeds found
+
+| seed | at | cause | outcome |
+|---|---|---|---|
+| 2226 | c6bc3c9d | While a rebuild's entry was being committed, the survivor told the witness the old twin's life under the new pair. The witness then refused the new twin for good, and supported neither region. | It asks nothing until that entry is committed: `TestTheWitnessSupportsARegionThatWasRebuiltAfterARestart` |
+| 2286 | c6bc3c9d | An abandoned replica returned with a damaged log, so it could not show that it held nothing of its own. Status named two histories, and the operator followed that only after a restore or a lone override. | The operator follows it there too |

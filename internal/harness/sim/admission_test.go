@@ -400,3 +400,20 @@ func TestTheTwinIsNoSubstituteForTheOnlyDiskThatHasEverything(t *testing.T) {
 		a.start()
 	})
 }
+
+// The survivor used to name the old twin's life under the new pair while the rebuild's entry was
+// being committed. The witness then refused the new twin, as a life that had been replaced, for good.
+func TestTheWitnessSupportsARegionThatWasRebuiltAfterARestart(t *testing.T) {
+	scenario(t, 1, calmWithWitness, func(r *run, east, west *region) {
+		east.reboot()
+		r.await(east.refusesEvents)
+		for _, n := range west.nodes {
+			n.Disk.Latency = 200 * ms
+		}
+		loseRegion(east, 0)()
+		r.pass(15 * time.Second)
+		for _, n := range west.nodes {
+			n.Disk.Latency = r.shape.disk
+		}
+	})
+}

@@ -31,7 +31,8 @@ func (l *leader) renewSupport() {
 }
 
 func (l *leader) askWitness() {
-	if !l.open() || l.dormant() {
+	// An ask names the pair of the newest entry, and the twin's life as committed. Those must be of one twin.
+	if !l.open() || l.dormant() || l.tip.pairing.GetTwinIncarnation() != l.ledger.pairing.GetTwinIncarnation() {
 		return
 	}
 	if ask := l.support.AskWitness(l.ledger.ownership, l.env.Uptime()); ask != nil {
