@@ -48,12 +48,13 @@ At first this refused two kinds of sound cursor. One was an earlier release's, o
 `TestAnOlderProgramsCursorGoesOnThroughAReplicaThatIsBehind` and the test after it show both.
 
 **A leap that has been followed stays in doubt** (`log/shard/unseen.go`), if it is of over 2 s and no replica of either region saw that time pass by its uptime. Entries and grants carry it, so it outlasts leaders and restarts.
-Holders keep their multipliers' watermarks before it. It ends once most of a second's events at any one log are nearer to the new time than to the old. A cluster on loopback is exempt. A time service's word is not enough, as it may be what is wrong.
+Holders keep their multipliers' watermarks before it. It ends once most of the last second or two's events at any one log are nearer to the new time than to the old. A cluster on loopback is exempt. A time service's word is not enough, as it may be what is wrong.
 
 - For the first 2.5 minutes no price moves. `partial` alone would not do: `chaos` with seed 1879515878 had prices dated 20 s ahead, and a cell's dates never go back.
 - The holders stand still, and the log refuses nothing. Reads need a claim after a rise of the zones' terms, so an idle cluster would otherwise give no price at all.
 - The doubt also ends after 60 times the leap. Senders that are always 3 s late would otherwise leave prices partial for good after a restart of 5 s.
 - At first only the leader's own uptime counted. A log that caught up after trailing one slow clock then stood still in a cut, though its other voter had kept the time all along.
+- At first the events were judged only at the end of each second. A change of leader within it lost the one request of a quiet cluster. They are now judged at every entry.
 - While every machine has stepped back and the nodes have yet to follow, the gateway holds multipliers' watermarks at the machines' time (`clock.Steady.SteppedBack`).
 
 **What is left.**

@@ -19,9 +19,10 @@ type unseenTime struct {
 	leap   *leasepb.Leap // nil if there is none; replaced, never changed
 	offset event.Millis  // the latest commit time, less Uptime
 
-	// The events that have come since countedFrom, by the time that they bear.
-	newer, older int
-	countedFrom  time.Duration
+	// lead is how many more events bear the new time than the old: in the period since countedFrom, and in the one before.
+	lead        [2]int
+	countedFrom time.Duration
+	full        bool // a whole period has been counted, so no one sender is ahead just for being first
 }
 
 // advance takes the commit time of the next entry.
@@ -35,13 +36,14 @@ func (u *unseenTime) advance(last, commit event.Millis, now time.Duration) {
 		*u = unseenTime{leap: leap, countedFrom: now}
 	}
 	u.offset = commit - millis(now)
-	if u.leap == nil || now-u.countedFrom < timing.Report {
-		return
+	if now-u.countedFrom >= timing.Report {
+		u.lead = [2]int{0, u.lead[0]}
+		u.countedFrom = now
+		u.full = true
 	}
-	if u.newer > u.older || int64(commit)-u.leap.ToMs >= doubtedFor*u.leap.ByMs {
+	if u.full && u.lead[0]+u.lead[1] > 0 || int64(commit)-u.leap.GetToMs() >= doubtedFor*u.leap.GetByMs() {
 		u.leap = nil
 	}
-	*u = unseenTime{leap: u.leap, offset: u.offset, countedFrom: now}
 }
 
 // hearEvents counts each event for whichever time is nearer to its own: the log's, or what that would be without the leap.
@@ -54,9 +56,9 @@ func (u *unseenTime) hearEvents(spans []event.Span, now time.Duration) {
 		switch s := &spans[i]; {
 		case isReservation(s):
 		case s.Latest > halfway:
-			u.newer += int(s.Count)
+			u.lead[0] += int(s.Count)
 		default:
-			u.older += int(s.Count)
+			u.lead[0] -= int(s.Count)
 		}
 	}
 }
