@@ -236,8 +236,10 @@ func (g *region) insist(order *shardpb.Order, then func()) {
 }
 
 // needsTwin reports whether the region has begun to be rebuilt, or status says of a log that no order can open it.
+// A region that has kept its latest disks has no such excuse.
 func (g *region) needsTwin() bool {
-	return g.startedOver && !g.established || slices.ContainsFunc(g.status().GetShards(), func(s *apiv1.ShardStatus) bool {
+	mayHaveLost := g.forfeited || g.overridden || g.restored
+	return g.startedOver && !g.established || mayHaveLost && slices.ContainsFunc(g.status().GetShards(), func(s *apiv1.ShardStatus) bool {
 		return s.Dormant == apiv1.DormantRefused || s.Dormant == apiv1.DormantTwin && !s.Resumable
 	})
 }

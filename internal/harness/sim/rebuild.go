@@ -113,7 +113,7 @@ func (g *region) attendRebuild() {
 }
 
 // attendClocks follows the runbook for a region whose time ran too far ahead to wait for, once the clocks are right.
-// That takes a sound twin. Without one there is no way out, and only right answers are owed: see TestBothRegionsThatRanAheadServeAgain.
+// That takes a sound twin. Without one there is no way out, and only right answers are owed: see TestBothRegionsThatRanAheadRefuseAndSayWhy.
 func (g *region) attendClocks() {
 	r, twin := g.run, g.twin()
 	g.ranAhead = g.ranAhead || r.shape.wildClocks && time.Duration(g.closed()-r.Now())*ms > timing.Silence

@@ -33,7 +33,7 @@ func (g *region) abandonBehind(while time.Duration) {
 	}
 	log[0].start()
 	r.await(g.leaderless)
-	r.pass(3 * time.Second) // it takes events that its twin lacks, too
+	r.pass(3 * time.Second)
 	for _, n := range log[1:] {
 		n.givenUp = false
 		n.start()

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -244,7 +243,7 @@ func (w *historyWatch) surge(seconds uint64) {
 			kind = event.DriverAvailable
 		}
 		for try := range event.Millis(3) { // only some reach the survivor
-			w.crowdOf(people, w.home, w.cell, kind, w.Now()-16_000-try)
+			w.crowdOf(people, w.home, w.cell, kind, min(w.Now()-16_000, w.survivor.Now()-1000)-try)
 		}
 		w.pass(time.Second)
 		for _, n := range w.home.nodes {
@@ -262,9 +261,7 @@ func (w *historyWatch) surge(seconds uint64) {
 func (w *historyWatch) wantEachOnce() history.View {
 	w.pass(20 * time.Second)
 	w.settle()
-	if !slices.IsSortedFunc(w.scanned, func(a, b history.Record) int {
-		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Version, b.Version))
-	}) {
+	if !slices.IsSortedFunc(w.scanned, byEpochAndVersion) {
 		w.fail(fmt.Errorf("the scan went back: %+v", w.scanned))
 	}
 	all, _, err := w.recall(w.cell)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -45,6 +46,15 @@ func (l *Life) Hear(g *recoverypb.Greeting, log Log, now time.Duration) {
 	credible := g.Life == recorded || g.Request != nil && g.Request.Succeeds == recorded
 	if refusal := l.test(g, log); refusal != nil && (credible || l.state.Stage != Admitted) {
 		l.Refuse(refusal)
+		l.declarePassedOver(event.Millis(g.Position), log)
+	}
+}
+
+// declarePassedOver is for a log that was resumed on old disks under slow clocks, and so committed behind the twin's position.
+// The twin's watermarks and its readers' cursors are past those events and prices, and only a gap tells them to look again.
+func (l *Life) declarePassedOver(position event.Millis, log Log) {
+	if resumed := event.Millis(l.state.ResumedMs); resumed != 0 && resumed < position && log.Owes(resumed, position) {
+		l.Declare(gaps.Of(l.region, resumed, position))
 	}
 }
 

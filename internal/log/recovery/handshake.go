@@ -95,6 +95,7 @@ func (l *Life) open(f Facts, terms Terms) {
 		s.Request = nil
 		s.Overridden = false
 		s.Minority = false
+		s.ResumedMs = 0
 		s.LatestDisks = false
 		s.Outlived = false
 	})

@@ -85,6 +85,7 @@ func successor(last *recoverypb.State, e Election) *recoverypb.State {
 		Overridden: last.GetOverridden() || e.Overridden,
 		Minority:   last.GetMinority() || e.Minorities != last.GetMinorities(),
 		Minorities: e.Minorities,
+		ResumedMs:  last.GetResumedMs(),
 		Refusal:    last.GetRefusal(),
 		Record:     last.GetRecord(),
 		Gaps:       last.GetGaps(),
@@ -141,8 +142,8 @@ func (l *Life) change(edit func(*recoverypb.State)) {
 		panic("recovery: a life went back a stage")
 	case (next.Stage == Refused) != (next.Refusal != nil):
 		panic("recovery: a refusal and its stage disagree")
-	case next.Stage == Admitted && (next.Overridden || next.Minority):
-		panic("recovery: an admitted life still counts as overridden")
+	case next.Stage == Admitted && (next.Overridden || next.Minority || next.ResumedMs != 0):
+		panic("recovery: an admitted life still counts as overridden or resumed")
 	case next.Stage != Resumed && (next.LatestDisks || next.Outlived):
 		panic("recovery: an operator's word has outlasted the resumed stage")
 	}

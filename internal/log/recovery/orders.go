@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -54,6 +55,7 @@ func (l *Life) Resume(f Facts, latestDisks bool) {
 	}
 	l.change(func(s *recoverypb.State) {
 		s.Stage = Resumed
+		s.ResumedMs = cmp.Or(s.ResumedMs, int64(f.Closed))
 		s.LatestDisks = s.LatestDisks || latestDisks
 	})
 }

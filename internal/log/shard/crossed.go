@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -19,15 +20,24 @@ func (s *Shard) mustCross(e *shardpb.Entry) bool {
 	return len(e.Accepted) > 0 || e.Register != nil || slices.ContainsFunc(e.Steps, prices)
 }
 
-// MustCross implements quorum.Machine.
+// givenUpThrough returns how much of this log was given up by a rival that replaced it at that time. The rival's gap begins at
+// the twin's position, which may be past what a resumed log has acknowledged. So none of a resumed log counts as given up.
+func (s *Shard) givenUpThrough(replacedMs int64) int64 {
+	if s.ledger.recovery.GetResumedMs() != 0 {
+		return 0
+	}
+	return replacedMs
+}
+
+// MustCross implements quorum.Machine. A resume that is not applied yet counts too, since givenUpThrough can't see it.
 func (s *Shard) MustCross(data []byte, afterMs int64) bool {
 	e := new(shardpb.Entry)
-	return wire.Unmarshal(data, e) != nil || e.Closed > afterMs && s.mustCross(e)
+	return wire.Unmarshal(data, e) != nil || e.Recovery.GetStage() == recovery.Resumed || e.Closed > s.givenUpThrough(afterMs) && s.mustCross(e)
 }
 
 // Crossed implements quorum.Machine. The twin has merged whatever is trimmed.
 func (s *Shard) Crossed(afterIndex uint64, afterMs int64) bool {
-	at := max(s.ledger.twinSaw, event.Millis(max(afterMs, s.ledger.pairing.GetSalvagedThrough())), s.history.Extent().Trimmed, s.history.closedAt(afterIndex))
+	at := max(s.ledger.twinSaw, event.Millis(max(s.givenUpThrough(afterMs), s.ledger.pairing.GetSalvagedThrough())), s.history.Extent().Trimmed, s.history.closedAt(afterIndex))
 	if s.ledger.lastAmended > at {
 		return false
 	}

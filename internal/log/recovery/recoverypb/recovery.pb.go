@@ -89,6 +89,8 @@ type State struct {
 	Minority   bool `protobuf:"varint,5,opt,name=minority,proto3" json:"minority,omitempty"`
 	// How many overrides of the second kind the log had had when this life began.
 	Minorities uint64 `protobuf:"varint,11,opt,name=minorities,proto3" json:"minorities,omitempty"`
+	// The commit time after which an operator first opened the log, since the last admitted life; or zero.
+	ResumedMs int64 `protobuf:"varint,40,opt,name=resumed_ms,json=resumedMs,proto3" json:"resumed_ms,omitempty"`
 	// In STAGE_RESUMED: the operator has said that the disks are the latest.
 	LatestDisks bool `protobuf:"varint,6,opt,name=latest_disks,json=latestDisks,proto3" json:"latest_disks,omitempty"`
 	// In STAGE_RESUMED: the life has lasted as long as prices are kept, so any prices that the log had lost have expired.
@@ -175,6 +177,13 @@ func (x *State) GetMinority() bool {
 func (x *State) GetMinorities() uint64 {
 	if x != nil {
 		return x.Minorities
+	}
+	return 0
+}
+
+func (x *State) GetResumedMs() int64 {
+	if x != nil {
+		return x.ResumedMs
 	}
 	return 0
 }
@@ -605,7 +614,7 @@ var File_twinsurge_recovery_recovery_proto protoreflect.FileDescriptor
 
 const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\n" +
-	"!twinsurge/recovery/recovery.proto\x12\x12twinsurge.recovery\x1a\x18twinsurge/v1/surge.proto\"\x86\x04\n" +
+	"!twinsurge/recovery/recovery.proto\x12\x12twinsurge.recovery\x1a\x18twinsurge/v1/surge.proto\"\xa5\x04\n" +
 	"\x05State\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12/\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x19.twinsurge.recovery.StageR\x05stage\x12:\n" +
@@ -616,7 +625,9 @@ const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\bminority\x18\x05 \x01(\bR\bminority\x12\x1e\n" +
 	"\n" +
 	"minorities\x18\v \x01(\x04R\n" +
-	"minorities\x12!\n" +
+	"minorities\x12\x1d\n" +
+	"\n" +
+	"resumed_ms\x18( \x01(\x03R\tresumedMs\x12!\n" +
 	"\flatest_disks\x18\x06 \x01(\bR\vlatestDisks\x12\x1a\n" +
 	"\boutlived\x18\a \x01(\bR\boutlived\x125\n" +
 	"\arefusal\x18\b \x01(\v2\x1b.twinsurge.recovery.RefusalR\arefusal\x125\n" +
