@@ -131,7 +131,7 @@ func TestAColdCopyThatIsResumedGivesNoOldEpoch(t *testing.T) {
 	})
 }
 
-// The west's price climbs while the east is down. The east then claims all zones of its home, before it has merged that.
+// The price climbs while the zone's home is down. The home then claims all its zones, before it has merged that.
 func TestAnAdmissionKeepsThePriceOfAZoneThatWasMoved(t *testing.T) {
 	scenario(t, 3, calmRegions(3, 1), func(r *run, _, _ *region) {
 		home := r.regions[r.shape.cluster.Home(crowded.Zone())]
@@ -141,7 +141,7 @@ func TestAnAdmissionKeepsThePriceOfAZoneThatWasMoved(t *testing.T) {
 		restoreHome := losePowerEverywhere(home, 0)
 		r.crowd(owner, crowded, event.RideRequest)
 		r.pass(15 * time.Second)
-		r.strike(fault{"power loss", losePowerEverywhere}, owner, 2*time.Second)
+		r.strike(fault{"power loss", losePowerEverywhere}, owner, 8*time.Second) // so that the home is admitted first
 		r.pass(2 * time.Second)
 		restoreHome()
 		r.askEveryNode(crowded, 15*time.Second)
