@@ -20,10 +20,15 @@ type Log interface {
 }
 
 // Heeds reports whether a greeting, which may be nil, is to be heard at all. Two lives of the
-// twin may run at once, on different disks. The recorded one counts for as long as it is heard.
+// twin may run at once, on different disks. The recorded one counts for as long as it is heard,
+// and after it one that asks to be recorded, whose request a lone replica's greetings would otherwise keep replacing.
 func (l *Life) Heeds(g *recoverypb.Greeting, now time.Duration) bool {
 	recorded := l.state.Record.GetLife()
-	return recorded == 0 || g.GetLife() == recorded || now-l.recordedHeardAt >= timing.Silence
+	if recorded == 0 || g.GetLife() == recorded {
+		return true
+	}
+	displacesRequest := l.twin.GetRequest() != nil && g.GetRequest() == nil && g.GetLife() != l.twin.Life && now-l.twinHeardAt < timing.Silence
+	return now-l.recordedHeardAt >= timing.Silence && !displacesRequest
 }
 
 // Hear takes a greeting of the log that this one is paired with, and refuses this life if it fails the test.

@@ -354,3 +354,13 @@ func TestAnOperatorsWordLastsForOneLife(t *testing.T) {
 	w.run(admittedWithin)
 	w.want(w.east, Admitted)
 }
+
+// The lone replica's greeting is always the last to come before the twin's next entry.
+func TestALoneReplicaKeepsNoOtherLifeFromBeingAdmitted(t *testing.T) {
+	w := newWorld(t)
+	whole := w.start(w.east.disks)
+	w.east = w.elect(w.east.disks, true)
+	w.east.voters = 1
+	w.run(admittedWithin, whole)
+	w.want(whole, Admitted)
+}
