@@ -16,7 +16,7 @@ import (
 )
 
 // resumeSlowly is overrideSlowly with a second survivor on an old disk, so that an operator can resume the log.
-// It returns the twin's position, which is over 10 s ahead of that log.
+// It returns the twin's position, which is some seconds ahead of that log.
 func (w *historyWatch) resumeSlowly() (position event.Millis, end func()) {
 	const slowBy = timing.Lapse + 18*time.Second
 	g := w.home
@@ -33,7 +33,13 @@ func (w *historyWatch) resumeSlowly() (position event.Millis, end func()) {
 	g.moveClocks(-slowBy)
 	g.goOnFrom(g.nodes, w.survivor, others[0])
 	startEmpty(others[1:])
-	w.pass(timing.Lapse + 2*time.Second)
+	g.expectDormant(apiv1.DormantSettling)
+	w.await(func() error {
+		if s := g.status().Shards[0]; s.Dormant != apiv1.DormantTwin {
+			return fmt.Errorf("the log says %v", s)
+		}
+		return nil
+	})
 	g.expectDormant(apiv1.DormantTwin)
 	w.prices.Abandon(w.Elapsed(), w.Elapsed()+2*time.Minute) // the price can't but jump
 	g.insist(resumeOrder, func() {})
