@@ -6,7 +6,7 @@ A fixed bug's file adds the fix and what it cost. An open one's begins with **Op
 
 ## The marks
 
-An open bug has a test that is expected to fail, and a line under [Known issues](../../README.md#known-issues). The test asks for the right behaviour, and reports the symptom to its mark:
+An open bug has a test that is expected to fail, and a line among [the known issues](../../docs/known-issues.md). The test asks for the right behaviour, and reports the symptom to its mark:
 
 ```go
 bug := known.Bug(t, "ID")
@@ -22,7 +22,7 @@ In the simulator, `showBug` takes the place of `scenario`, and is given the word
 When you fix a bug:
 
 1. Take out its marks, so that its tests report to `t`, and move them from `known_*_test.go` to their neighbours.
-2. Take out its line in the README.
+2. Take out its line in the known issues.
 3. Rewrite its file here, and note the fix in the changelog.
 
-`TestOpenBugsAreListed` in internal/harness/known checks that the marks, the README and these files agree.
+`TestOpenBugsAreListed` in internal/harness/known checks that the marks, that page and these files agree.

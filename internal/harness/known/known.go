@@ -23,7 +23,7 @@ func Bug(t testing.TB, id string) *Mark {
 	m := ByChance(t, id)
 	t.Cleanup(func() {
 		if !m.shown.Load() && !t.Failed() && !t.Skipped() {
-			t.Errorf("%s did not show. If it is fixed, take out this test's mark and its line in the README", id)
+			t.Errorf("%s did not show. If it is fixed, take out this test's mark and its line in docs/known-issues.md", id)
 		}
 	})
 	return m

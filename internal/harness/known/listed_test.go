@@ -19,17 +19,16 @@ var (
 
 func TestOpenBugsAreListed(t *testing.T) {
 	tests := readTests(t)
-	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+	issues := read(t, "docs/known-issues.md")
 	marked, listed := idsIn(tests, markOfBug), idsIn(issues, fileOfBug)
 	for id := range marked {
 		if !listed[id] {
-			t.Errorf("%s has a marked test, but the README's known issues have no link to its file in journal/bugs", id)
+			t.Errorf("%s has a marked test, but docs/known-issues.md has no link to its file in journal/bugs", id)
 		}
 	}
 	for id := range listed {
 		if !marked[id] {
-			t.Errorf("%s is among the README's known issues, but no test is marked with it", id)
+			t.Errorf("%s is in docs/known-issues.md, but no test is marked with it", id)
 		}
 	}
 	files, _ := fs.Glob(repository, "journal/bugs/*.md")
