@@ -69,6 +69,7 @@ One of those resumes old disks, and only its epochs may go back.
 
 Ten new bugs are planted, and all are caught. Dormancy hides two planted bugs of elections from random seeds: the twin refuses the log before a read can show the loss.
 Neither was caught in 100 s of seeds. `TestTheTwinIsNoSubstituteForTheOnlyDiskThatHasEverything` catches both.
+An ack before its fsync took 316 s of seeds for the same reason, and `TestAPowerCutInACutLosesNothing` catches that.
 
 ## What the seeds found
 

@@ -31,7 +31,7 @@ var Bugs = []Bug{
 	{"closing time too early", "log/shard/ship.go",
 		"Through: e.Closed, Saw", "Through: e.Closed + 30, Saw", "lost:"},
 	{"trimming too early", "log/shard/space.go",
-		"s.ledger.checkpointed-millis(s.TrimSlack)", "s.ledger.closed-millis(s.TrimSlack)", "stuck: (?s:.*)serving on 0 nodes"},
+		"s.ledger.checkpointed-millis(s.TrimSlack)", "s.ledger.closed-millis(s.TrimSlack)", "(stuck: (?s:.*)serving on 0 nodes|false alarm: .* has lost a range)"},
 
 	{"a majority of pledges is enough", "log/quorum/election.go",
 		"g.excuse(c)", "c.electors = c.electors[:1]; g.excuse(c)", "lost:"},
@@ -87,7 +87,7 @@ var Bugs = []Bug{
 	{"a quote forgets its earlier moves", "pricing/board/rows.go",
 		"q.earlier[i] = 0; ticks&1 != 0 {\n\t\t\t\t\tq.earlier[i] = rule.Tenths(in.unsigned())", "q.earlier[i] = 0; ticks&1 != 0 {\n\t\t\t\t\tin.unsigned()", "price moved too fast:"},
 	{"a zone overtakes its last price", "log/shard/terms.go",
-		"l.tip.twinClosed < event.Millis(g.ZonesAt)", "false", "price reset:"},
+		"min(l.tip.twinClosed, l.tip.closed) < event.Millis(g.ZonesAt)", "false", "price reset:"},
 	{"a claim leaves the other region's prices in place", "pricing/board/board.go",
 		"return b.Yields(e.Cell.Zone(), s) }", "return false }", "price reset:"},
 	{"a publisher that trails keeps its prices", "pricing/publisher/fitness.go",

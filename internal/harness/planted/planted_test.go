@@ -39,6 +39,7 @@ var scenarios = map[string]string{
 	"a bound region confirms its own reads":      "APausedRegionGivesNoOldEpoch",
 	"a confirmation leaves out the twin's zones": "ARegionThatWakesToAConfirmationAloneGivesNoOldEpoch",
 
+	"ack before fsync":                        "APowerCutInACutLosesNothing",
 	"a new life opens at once":                "AnOverrideInACutCommitsPastEveryWatermark",
 	"every election continues the life":       "AbandonedNodesThatReturnApartAcknowledgeNothing",
 	"a life never lapses":                     "ARegionThatCannotProveItsHistoryInACutWaitsToBeResumed",

@@ -417,3 +417,14 @@ func TestTheWitnessSupportsARegionThatWasRebuiltAfterARestart(t *testing.T) {
 		}
 	})
 }
+
+// The twin has heard of none of the last events, so only the disks can keep them.
+func TestAPowerCutInACutLosesNothing(t *testing.T) {
+	scenario(t, 3, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery = 40 * ms }, func(r *run, east, _ *region) {
+		heal := cutRegions(east, 0)
+		r.pass(10 * time.Second)
+		losePowerEverywhere(east, 0)()
+		r.pass(time.Second)
+		heal()
+	})
+}

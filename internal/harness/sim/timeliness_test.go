@@ -76,7 +76,7 @@ func TestAStarvedClusterServesAgainAsSoonAsItHasCPU(t *testing.T) {
 	})
 }
 
-// The holder keeps its lease, as no other node bids for it, and only its steps are held up. See readSteps for the check.
+// The holder keeps its lease, as no other node bids for it, and only its steps are held up.
 func TestAStepThatWasLongOnItsWayIsNotCommitted(t *testing.T) {
 	steered(t, calmRegions(3, 1), func(r *run, east *region, cells []event.Cell) {
 		east.climbSlowly(cells[0])
@@ -103,8 +103,12 @@ func TestAStepThatWasLongOnItsWayIsNotCommitted(t *testing.T) {
 			r.fail(errors.New("no step was held up"))
 			return
 		}
+		before := east.closed()
 		leader.Post(leader.addr(actor.Log, 0), late)
 		r.pass(time.Second)
+		if steps, _ := leader.Shards[0].History().Steps(before, 1<<20); slices.ContainsFunc(steps, func(s *leasepb.Step) bool { return s.Region == uint32(east.id) }) {
+			r.fail(errors.New("late price: the log took the step"))
+		}
 		r.Network.Lose = nil
 	})
 }
