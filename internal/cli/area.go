@@ -25,7 +25,7 @@ func areaFlag(cmd *cobra.Command) *[]string {
 func parseAreas(given []string, resolution int) (areas []string, _ error) {
 	for _, text := range given {
 		if !strings.Contains(text, ",") {
-			areas = append(areas, text) // the cluster checks it
+			areas = append(areas, strings.TrimSpace(text)) // the cluster checks it
 			continue
 		}
 		centre, km, err := parseCircle(text)
@@ -40,7 +40,7 @@ func parseAreas(given []string, resolution int) (areas []string, _ error) {
 }
 
 func parseCircle(text string) (centre h3.LatLng, km float64, err error) {
-	parts := strings.Split(text, ",")
+	parts := splitList(text)
 	if len(parts) != 3 {
 		return centre, 0, errors.New("a circle is LAT,LNG,RADIUS, such as 40.75,-73.99,5km")
 	}
@@ -48,9 +48,9 @@ func parseCircle(text string) (centre h3.LatLng, km float64, err error) {
 	if err != nil {
 		return centre, 0, err
 	}
-	number, hasUnit := strings.CutSuffix(parts[2], "m")
+	number, hasUnit := strings.CutSuffix(strings.ToLower(parts[2]), "m")
 	number, kilo := strings.CutSuffix(number, "k")
-	if km, err = strconv.ParseFloat(number, 64); !kilo {
+	if km, err = strconv.ParseFloat(strings.TrimSpace(number), 64); !kilo {
 		km /= 1000
 	}
 	if err != nil || !hasUnit || !(km >= 0 && km <= maxRadiusKm) {

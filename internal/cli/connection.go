@@ -44,7 +44,7 @@ func connectionFlags(cmd *cobra.Command) *connection {
 // config fills in from the environment what the flags left out.
 func (c *connection) config() (config client.Config, err error) {
 	if len(c.addresses) == 0 && c.dir == "" {
-		c.addresses = strings.FieldsFunc(os.Getenv("TWINSURGE_ADDR"), func(r rune) bool { return r == ',' })
+		c.addresses = strings.FieldsFunc(os.Getenv("TWINSURGE_ADDR"), func(r rune) bool { return r == ',' || r == ' ' })
 		if len(c.addresses) == 0 {
 			c.dir = os.Getenv("TWINSURGE_DIR")
 		}

@@ -60,7 +60,7 @@ func parsePlace(s string, resolution int) (client.Cell, error) {
 	if lat, lng, ok := strings.Cut(s, ","); ok {
 		return mapping.CellAt(lat, lng, resolution)
 	}
-	return client.ParseCell(s)
+	return client.ParseCell(strings.TrimSpace(s))
 }
 
 func productFlag(cmd *cobra.Command) *string {

@@ -7,12 +7,10 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"go.yaml.in/yaml/v3"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/node"
@@ -144,42 +142,4 @@ func (o *nodeOptions) logger() (*slog.Logger, error) {
 		return slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})), nil
 	}
 	return nil, fmt.Errorf("--log-format must be text or json, not %q", o.logFormat)
-}
-
-// readFlagFile sets, from a YAML file, the flags that the command line left alone.
-func readFlagFile(flags *pflag.FlagSet, path string) error {
-	if path == "" {
-		return nil
-	}
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	var values map[string]yaml.Node
-	if err := yaml.Unmarshal(data, &values); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	for name, value := range values {
-		if flags.Changed(name) {
-			continue
-		}
-		if err := flags.Set(name, flagText(&value)); err != nil {
-			return fmt.Errorf("%s, line %d: %w", path, value.Line, err)
-		}
-	}
-	return nil
-}
-
-// flagText writes a list as a,b and a mapping as k=v,k=v.
-func flagText(n *yaml.Node) string {
-	var text strings.Builder
-	for i, item := range n.Content {
-		if n.Kind == yaml.MappingNode && i%2 == 1 {
-			text.WriteByte('=')
-		} else if i > 0 {
-			text.WriteByte(',')
-		}
-		text.WriteString(item.Value)
-	}
-	return n.Value + text.String()
 }

@@ -1,12 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +16,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/platform/textfile"
 )
 
 func newPolicyCommand() *cobra.Command {
@@ -155,17 +156,20 @@ If the file has a version, it is refused unless that is still the one in force.`
 func readPolicy(cmd *cobra.Command, name string) (policy *apiv1.Policy, versioned bool, err error) {
 	var data []byte
 	if name == "-" {
-		data, err = io.ReadAll(cmd.InOrStdin())
+		data, err = textfile.ReadAll(cmd.InOrStdin())
 	} else {
-		data, err = os.ReadFile(name)
+		data, err = textfile.ReadFile(name)
 	}
 	if err != nil {
 		return nil, false, err
 	}
+	if len(bytes.TrimSpace(data)) == 0 {
+		return nil, false, fmt.Errorf(`%s: the file is empty; a policy with no rules is {"rules": []}`, name)
+	}
 	policy = new(apiv1.Policy)
 	var has struct{ Version any }
 	if err := cmp.Or(protojson.Unmarshal(data, policy), json.Unmarshal(data, &has)); err != nil {
-		return nil, false, fmt.Errorf("%s: %w", name, err)
+		return nil, false, fmt.Errorf("%s: %w%s", name, err, either(json.Valid(data), "", "; a policy is strict JSON, with no comments or trailing commas"))
 	}
 	return policy, has.Version != nil, nil
 }

@@ -54,6 +54,7 @@ func Root() *cobra.Command {
 	addGroup(root, "Operate:", newStatusCommand(), newCompareCommand(), newZoneCommand(), newRegionCommand())
 	addGroup(root, "Measure and break:", newBenchCommand(), newChaosCommand())
 	root.AddCommand(newVersionCommand())
+	allowSpacesInLists(root)
 	return root
 }
 

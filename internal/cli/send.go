@@ -14,7 +14,8 @@ import (
 )
 
 const sendHelp = `Sends the events in FILE, or on standard input if FILE is -. The file has one JSON
-object a line, or is CSV with headings. The fields are time_ms (or time, in RFC 3339),
+object a line, or is CSV with headings, separated by commas, tabs, semicolons or |. It is
+UTF-8 or UTF-16, and may be compressed with gzip. The fields are time_ms (or time, in RFC 3339),
 cell (or lat and lng), kind, actor, fare_cents and product. Any other is an error. For records
 of your own shape, give a --mapping: see docs/guides/mapping.md.
 
@@ -28,6 +29,7 @@ A last row with no newline is then left for the next run, and records that are t
 too new make it fail only once the others are stored.
 
 --replay plays an old trace as if it began now, at its own pace or --speed times that.
+Its records may be in any order: sorting a large file takes 54 bytes an event in $TMPDIR.
 Each replay is new events. To finish an interrupted one, repeat it with the --start
 that it printed.`
 
@@ -46,17 +48,17 @@ func newSendCommand() *cobra.Command {
 	flags.StringVar(&load.Source, "source", "", "the events' source (default: from the file's content)")
 	flags.Float64Var(&load.Speed, "speed", 1, "with --replay: how many times faster than it happened")
 	flags.TimeVar(&load.Start, "start", time.Time{}, []string{time.RFC3339}, "with --replay: when the trace begins, in RFC 3339 (default: now)")
-	replay := flags.Bool("replay", false, "shift the events' times so that the trace begins now, and send each when it is due")
+	flags.BoolVar(&load.Replay, "replay", false, "shift the events' times so that the trace begins now, and send each when it is due")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if !*replay && (flags.Changed("speed") || flags.Changed("start")) || !(load.Speed > 0) {
+		if !load.Replay && (flags.Changed("speed") || flags.Changed("start")) || !(load.Speed > 0) {
 			return errors.New("--speed and --start go with --replay, and the speed must be above 0")
 		}
-		file, err := openSeekable(args[0], cmd.InOrStdin())
+		file, closer, err := openSeekable(args[0], cmd.InOrStdin())
 		if err != nil {
 			return err
 		}
-		defer file.Close()
+		defer closer.Close()
 		c, err := connection.dial(cmd.Context(), *region)
 		if err != nil {
 			return err
@@ -71,20 +73,26 @@ func newSendCommand() *cobra.Command {
 			defer letters.Close()
 			load.DeadLetters = letters
 		}
-		survey, err := load.Check(file)
-		if err != nil {
+		survey, err := load.Check(cmd.Context(), file)
+		if _, misfit := errors.AsType[*trace.Misfit](err); misfit {
+			return fmt.Errorf("%s: %w; nothing was sent, but with --dead-letters FILE the records that fit would be", args[0], err)
+		} else if err != nil {
 			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
 		}
+		defer survey.Close()
 		if survey.Unfinished > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The last line is not sent, as it has no newline and may be unfinished. If it is whole, end it and run this again.\n")
 		}
-		if *replay && load.Start.IsZero() {
+		if load.Replay && load.Start.IsZero() {
 			load.Start = time.Now().UTC().Truncate(time.Second)
 			fmt.Fprintf(cmd.ErrOrStderr(), "Replaying with --start %s\n", load.Start.Format(time.RFC3339))
 		}
+		if load.Replay && survey.Events > 0 {
+			fmt.Fprintln(cmd.ErrOrStderr(), describeSpan(survey, load.Speed))
+		}
 		progress := progressTo(cmd)
 		load.Progress = func(acked int) { progress(fmt.Sprintf("%d of %d events stored", acked, survey.Events)) }
-		result, err := load.Send(cmd.Context(), c, file, survey)
+		result, err := load.Send(cmd.Context(), c, survey)
 		if err != nil {
 			return fmt.Errorf("%s: %w; %d of %d events are known to be stored", args[0], err, result.Events, survey.Events)
 		}
@@ -99,6 +107,18 @@ func newSendCommand() *cobra.Command {
 	return cmd
 }
 
+// describeSpan shows up a stray date, after which a replay would wait for years.
+func describeSpan(s trace.Survey, speed float64) string {
+	first := time.UnixMilli(int64(s.Earliest.Time)).UTC()
+	last := time.UnixMilli(int64(s.Latest.Time)).UTC()
+	takes := time.Duration(min(float64(last.Sub(first))/speed, 1<<62))
+	text := fmt.Sprintf("The trace runs from %s to %s, which takes %v at this speed.", first.Format(time.RFC3339), last.Format(time.RFC3339), takes.Round(time.Second))
+	if takes > time.Hour {
+		text += fmt.Sprintf(" Those times are on lines %d and %d.", s.Earliest.Line, s.Latest.Line)
+	}
+	return text
+}
+
 // mappingFlag replaces *m if it is given.
 func mappingFlag(cmd *cobra.Command, m **mapping.Mapping) {
 	cmd.Flags().Func("mapping", "a YAML `file` that says where an event's fields are in your own JSON or CSV", func(path string) (err error) {
@@ -107,31 +127,25 @@ func mappingFlag(cmd *cobra.Command, m **mapping.Mapping) {
 	})
 }
 
-// openSeekable opens a file to be read twice, copying it aside if it is a pipe.
-func openSeekable(path string, stdin io.Reader) (*os.File, error) {
+// openSeekable opens a file, as long as it is now, to be read several times. It copies a pipe aside.
+func openSeekable(path string, stdin io.Reader) (*io.SectionReader, io.Closer, error) {
 	pipe := stdin
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			return file, nil
+			return io.NewSectionReader(file, 0, info.Size()), file, nil
 		}
 		defer file.Close()
 		pipe = file
 	}
-	aside, err := os.CreateTemp("", "twinsurge-send-")
-	if err != nil {
-		return nil, err
-	}
-	os.Remove(aside.Name()) // it lasts while it is open
-	if _, err = io.Copy(aside, pipe); err == nil {
-		_, err = aside.Seek(0, io.SeekStart)
-	}
+	aside := new(trace.Spool)
+	size, err := io.Copy(aside, pipe)
 	if err != nil {
 		aside.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	return aside, nil
+	return io.NewSectionReader(aside, 0, size), aside, nil
 }

@@ -177,11 +177,11 @@ func (h *homes) Set(text string) error {
 	}
 	for pair := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
 		name, region, _ := strings.Cut(pair, "=")
-		zone, err := event.ParseCell(name)
+		zone, err := event.ParseCell(strings.TrimSpace(name))
 		if err != nil || zone.Zone() != zone {
 			return fmt.Errorf("%q is not an H3 cell of resolution 3", name)
 		}
-		if (*h)[zone], err = event.ParseRegion(region); err != nil {
+		if (*h)[zone], err = event.ParseRegion(strings.TrimSpace(region)); err != nil {
 			return err
 		}
 	}

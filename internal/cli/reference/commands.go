@@ -16,7 +16,6 @@ var connectionFlags = []string{"addr", "dir", "token", "ca"}
 
 func commandsPage(root *cobra.Command) string {
 	var index, sections strings.Builder
-	cobra.EnableCommandSorting = false
 	fmt.Fprint(&index, "# Commands and flags\n\n`twinsurge COMMAND --help` says the same.\n\n| command | |\n|---|---|\n")
 	var connected *cobra.Command
 	var visit func(parent *cobra.Command)

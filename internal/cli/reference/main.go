@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/spf13/cobra"
+
 	"github.com/twinsurge/twinsurge/internal/cli"
 )
 
@@ -16,6 +18,7 @@ func main() {
 	if len(os.Args) != 2 {
 		log.Fatal("usage: reference DIRECTORY")
 	}
+	cobra.EnableCommandSorting = false // before Root, which walks the commands
 	families, err := gatherMetrics()
 	if err != nil {
 		log.Fatal(err)

@@ -57,6 +57,7 @@ func (f Format) decoder(m *mapping.Mapping, grid event.Grid) (func([]byte) (even
 	if err := m.CheckProducts(grid.Products); err != nil {
 		return nil, err
 	}
+	m = m.Live()
 	split := m.JSON
 	if f == CSV {
 		table, err := m.Table(m.Columns)

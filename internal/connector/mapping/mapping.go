@@ -2,26 +2,41 @@
 // source and for files. docs/guides/mapping.md is the guide.
 //
 // The event depends on nothing but the record and the mapping, so every reader
-// of a record gives its identity the same content.
+// of a record gives its identity the same content. That holds across releases too:
+// one may read more records than the last, or fewer (see Doubt), but never makes
+// another event of a record.
 package mapping
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
-	"go.yaml.in/yaml/v3"
+	"github.com/uber/h3-go/v4"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/platform/textfile"
 )
 
 // ErrSkipped is returned for a record of a kind or product that the mapping says to pass over.
 var ErrSkipped = errors.New("the mapping skips this record")
+
+// Doubt is the error for a record that spells an event which is probably not what happened. Such a record doesn't fit.
+// The event is returned all the same, because an earlier release may have stored it, and a sender has to recognise that batch.
+type Doubt struct{ error }
+
+func (d Doubt) Unwrap() error { return d.error }
+
+// IsDoubt reports whether err is a Doubt, or wraps one.
+func IsDoubt(err error) bool {
+	_, ok := errors.AsType[Doubt](err)
+	return ok
+}
 
 // Mapping says where in a record each field of an event is, and how it is written.
 // A place is a path in JSON, or the heading of a column in CSV.
@@ -53,7 +68,9 @@ type Mapping struct {
 	readTime  func(string) (event.Millis, error)
 	readActor func(string) (uint64, error)
 	readFare  func(string) (uint32, error)
+	keys      keys
 	native    bool
+	checking  bool
 }
 
 const skip = "skip"
@@ -72,12 +89,13 @@ func Native() *Mapping {
 	m := &Mapping{Cell: "cell", Lat: "lat", Lng: "lng", native: true,
 		readTime: timeFormats["unix_ms"], readActor: actorFormats["number"], readFare: fareUnits["cents"]}
 	m.Time.From, m.Kind.From, m.Actor.From, m.Fare.From, m.Product.From = "time_ms", "kind", "actor", "fare_cents", "product"
+	m.keys = keysOf(m.places())
 	return m
 }
 
 // Load reads a mapping from a YAML file.
 func Load(path string) (*Mapping, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -91,9 +109,7 @@ func Load(path string) (*Mapping, error) {
 // Parse reads a mapping in YAML, and refuses one that leaves anything to be guessed.
 func Parse(text []byte) (m *Mapping, err error) {
 	m = new(Mapping)
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(m); err != nil {
+	if err := textfile.DecodeYAML(text, m); err != nil {
 		return nil, fmt.Errorf("not a mapping: %w", err)
 	}
 	switch {
@@ -105,6 +121,10 @@ func Parse(text []byte) (m *Mapping, err error) {
 		return nil, errors.New("give either kind.from, with its values, or kind.always")
 	case m.Product.From != "" && m.Product.Always != "" || m.Product.From == "" && m.Product.Values != nil:
 		return nil, errors.New("give either product.from, with its values, or product.always")
+	case slices.Contains(slices.Collect(maps.Values(m.Product.Values)), ""):
+		return nil, errors.New("a name under product.values is empty or null: give it a product, default or skip")
+	case m.Fare.From == "" && m.Fare.Unit != "":
+		return nil, errors.New("fare.from is missing")
 	}
 	if m.readTime, err = timeReader(m.Time.Format, m.Time.Zone); err != nil {
 		return nil, err
@@ -120,6 +140,7 @@ func Parse(text []byte) (m *Mapping, err error) {
 	if err := m.checkKinds(); err != nil {
 		return nil, err
 	}
+	m.keys = keysOf(m.places())
 	return m, nil
 }
 
@@ -153,7 +174,7 @@ func choose[T any](setting, name string, choices map[string]T) (choice T, _ erro
 	return choice, nil
 }
 
-// Event returns a record's event. An error starts with the place to blame.
+// Event returns a record's event, also with a Doubt. An error starts with the place to blame.
 func (m *Mapping) Event(record Record, grid event.Grid) (e event.Event, err error) {
 	if e.Kind, err = m.kind(record); err != nil { // first, since a record to be skipped may lack the rest
 		return e, err
@@ -162,26 +183,25 @@ func (m *Mapping) Event(record Record, grid event.Grid) (e event.Event, err erro
 	if err != nil {
 		return e, err
 	}
-	if m.native && record(m.Time.From) == "" && record("time") != "" {
-		e.Time, err = read(record, "time", timeFormats["rfc3339"])
-	} else {
-		e.Time, err = read(record, m.Time.From, m.readTime)
-	}
-	if err != nil {
-		return e, err
-	}
-	if e.Cell, err = m.place(record, grid.Resolution); err != nil {
-		return e, err
-	}
+	var errs [4]error
+	e.Time, errs[0] = m.time(record)
+	e.Cell, errs[1] = m.place(record, grid.Resolution)
 	e.Cell = e.Cell.For(product)
-	if e.Actor, err = read(record, m.actorOf(kindNames[e.Kind]), m.readActor); err != nil || m.Fare.From == "" {
-		return e, err
+	e.Actor, errs[2] = read(record, m.actorOf(kindNames[e.Kind]), m.readActor)
+	e.FareCents, errs[3] = m.fare(record, e.Kind)
+	return e, Gravest(errs[:]...)
+}
+
+// Gravest returns the first error that is no Doubt, or else the first Doubt.
+func Gravest(errs ...error) (doubt error) {
+	for _, err := range errs {
+		if err != nil && !IsDoubt(err) {
+			return err
+		} else if doubt == nil {
+			doubt = err
+		}
 	}
-	// If no record had to have a fare, a misspelt place would make them all zero.
-	if record(m.Fare.From) != "" || e.Kind == event.TripCompleted && !m.native {
-		e.FareCents, err = read(record, m.Fare.From, m.readFare)
-	}
-	return e, err
+	return doubt
 }
 
 func read[T any](record Record, place string, parse func(string) (T, error)) (value T, err error) {
@@ -190,9 +210,52 @@ func read[T any](record Record, place string, parse func(string) (T, error)) (va
 		return value, fmt.Errorf("%s: it is missing", place)
 	}
 	if value, err = parse(text); err != nil && err != ErrSkipped {
-		err = fmt.Errorf("%s: %.64q %w", place, text, err)
+		err = blame(place, text, err)
 	}
 	return value, err
+}
+
+func blame(place, text string, err error) error {
+	if !IsDoubt(err) && !utf8.ValidString(text) {
+		err = textfile.ErrEncoding
+	}
+	return fmt.Errorf("%s: %.64q %w", place, text, err)
+}
+
+// Live returns the mapping for records that arrive as they happen. It takes a local time in the hour that repeats
+// for one of its two moments: to refuse both would leave every cell unpriced for two hours, in place of one.
+func (m *Mapping) Live() *Mapping {
+	live := *m
+	live.readTime = func(text string) (event.Millis, error) {
+		t, err := m.readTime(text)
+		if errors.Is(err, errRepeatedHour) {
+			return t, nil
+		}
+		return t, err
+	}
+	return &live
+}
+
+// Checking returns a mapping that refuses the same records, but leaves out the cell of a point. Finding that is most of an event's cost.
+func (m *Mapping) Checking() *Mapping {
+	checking := *m
+	checking.checking = true
+	return &checking
+}
+
+func (m *Mapping) time(record Record) (event.Millis, error) {
+	if m.native && record(m.Time.From) == "" && record("time") != "" {
+		return read(record, "time", rfc3339)
+	}
+	return read(record, m.Time.From, m.readTime)
+}
+
+func (m *Mapping) fare(record Record, kind event.Kind) (uint32, error) {
+	// If no record had to have a fare, a misspelt place would make them all zero.
+	if needed := kind == event.TripCompleted && !m.native; m.Fare.From == "" || !needed && record(m.Fare.From) == "" {
+		return 0, nil
+	}
+	return read(record, m.Fare.From, m.readFare)
 }
 
 func (m *Mapping) kind(record Record) (event.Kind, error) {
@@ -200,7 +263,7 @@ func (m *Mapping) kind(record Record) (event.Kind, error) {
 		return event.Kind(slices.Index(kindNames, m.Kind.Always)), nil
 	}
 	return read(record, m.Kind.From, func(text string) (event.Kind, error) {
-		name, known := m.Kind.Values[text]
+		name, known := lookUp(m.Kind.Values, text)
 		switch {
 		case m.Kind.Values == nil:
 			name = strings.ToUpper(text)
@@ -232,14 +295,14 @@ func (m *Mapping) product(record Record, products event.Products) (event.Product
 		return products.Find(m.Product.Always)
 	}
 	text := record(m.Product.From)
-	name, known := m.Product.Values[text]
+	name, known := lookUp(m.Product.Values, text)
 	switch {
 	case name == skip:
 		return 0, ErrSkipped
 	case !known && text == "":
 		return 0, fmt.Errorf("%s: it is missing", m.Product.From)
 	case !known && m.Product.Values != nil:
-		return 0, fmt.Errorf("%s: %.64q is not among the mapping's product.values", m.Product.From, text)
+		return 0, blame(m.Product.From, text, errors.New("is not among the mapping's product.values"))
 	case !known:
 		name = text
 	}
@@ -251,13 +314,23 @@ func (m *Mapping) product(record Record, products event.Products) (event.Product
 }
 
 func (m *Mapping) place(record Record, resolution int) (event.Cell, error) {
-	if m.Lat == "" || m.Cell != "" && (record(m.Cell) != "" || record(m.Lat)+record(m.Lng) == "") {
-		return cellIn(record, m.Cell, resolution)
+	if m.Cell != "" {
+		if hex := record(m.Cell); hex != "" {
+			cell, refused := schema.Cell(m.Cell, hex, resolution)
+			if refused != nil {
+				return 0, refused
+			}
+			return cell, nil
+		} else if m.Lat == "" || record(m.Lat) == "" && record(m.Lng) == "" {
+			return 0, fmt.Errorf("%s: it is missing", m.Cell)
+		}
 	}
-	lat, err := read(record, m.Lat, degrees(90))
-	if err != nil {
+	point, err := pointIn(record, m.Lat, m.Lng)
+	if err == nil && point == (h3.LatLng{}) {
+		err = Doubt{fmt.Errorf("%s, %s: 0,0 stands for no position, as from a device without a GPS fix", m.Lat, m.Lng)}
+	}
+	if m.checking {
 		return 0, err
 	}
-	lng, err := read(record, m.Lng, degrees(180))
-	return cellAt(lat, lng, resolution), err
+	return event.Cell(h3.LatLngToCell(point, resolution)), err
 }

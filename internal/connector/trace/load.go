@@ -15,55 +15,103 @@ import (
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/textfile"
 )
 
 const (
 	batchEvents = 4096
+	// The client bounds the events that await an answer, but a trace that is out of order has a batch for nearly each.
+	maxPendingBatches = 1 << 15
 	// A replay sends what falls due within this time together.
 	replayStep = 50 * time.Millisecond
 )
 
-// Survey describes a file that has been checked.
+// Survey describes a file that has been checked. It must be closed.
 type Survey struct {
-	Events   int
-	Misfits  int
-	Bytes    int64
-	Digest   []byte
-	Earliest event.Millis
-	Places   uint64 // up to that of the last event
-	// Unfinished is the length of a last line that is left out of Bytes, for a later run.
+	Events  int
+	Misfits int
+	Digest  []byte
+	Places  uint64 // up to that of the last event
+	// Unfinished is the length of a last line that is left for a later run.
 	Unfinished int
+	// The trace begins and ends with these, whose Cell may be unset.
+	// A record with no position counts, so that a replay's times don't depend on whether it is sent.
+	Earliest, Latest Record
+
+	file     *io.SectionReader
+	origin   event.Millis // the time that a replay moves to its Start
+	unsorted bool
+	schedule *schedule // for the replay of a file that is unsorted
+}
+
+func (s *Survey) add(record Record) {
+	if !record.Doubted {
+		s.Events++
+		s.Places = record.Place + 1
+	}
+	if s.Earliest.Line == 0 || record.Time < s.Earliest.Time {
+		s.Earliest = record
+		s.origin = record.Time
+	}
+	if record.Time >= s.Latest.Time {
+		s.Latest = record
+	} else {
+		s.unsorted = true
+	}
+}
+
+// Close frees the space that sorting took.
+func (s Survey) Close() {
+	if s.schedule != nil {
+		s.schedule.spool.Close()
+	}
 }
 
 // Check reads a whole file. It stops at the first misfit, unless there is a place for DeadLetters.
-func (l Load) Check(file io.ReadSeeker) (s Survey, err error) {
+// For a replay it also sorts the events, so that the time which that takes makes none late.
+func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err error) {
 	if err := l.Mapping.CheckProducts(l.Grid.Products); err != nil {
 		return s, err
 	}
-	var whole io.Reader = file
-	if l.Source != "" { // the file may be growing, and what is stored can't be corrected
-		if s.Bytes, s.Unfinished, err = finished(file); err != nil {
-			return s, err
-		}
-		whole = io.LimitReader(file, s.Bytes)
-	}
+	s.file = file
 	digest := sha256.New()
-	for record, err := range Read(io.TeeReader(whole, digest), l.Mapping, l.Grid) {
-		if misfit, ok := err.(*Misfit); ok && l.DeadLetters != nil {
-			s.Misfits, err = s.Misfits+1, json.NewEncoder(l.DeadLetters).Encode(misfit)
-		} else if err == nil {
-			s.Places = record.Place + 1
-			if s.Events++; s.Events == 1 || record.Time < s.Earliest {
-				s.Earliest = record.Time
-			}
+	text, err := l.text(file, digest)
+	if err != nil {
+		return s, err
+	}
+	for record, err := range Read(text, l.Mapping.Checking(), l.Grid) {
+		if err == nil || record.Doubted && mapping.Credible(record.Time) {
+			s.add(record)
 		}
-		if err != nil {
+		if misfit, ok := err.(*Misfit); ok && l.DeadLetters != nil {
+			s.Misfits++
+			err = json.NewEncoder(l.DeadLetters).Encode(misfit)
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return s, err
 		}
 	}
 	s.Digest = digest.Sum(nil)
-	s.Bytes, err = file.Seek(0, io.SeekCurrent)
+	if lines, ok := text.(*finishedLines); ok {
+		s.Unfinished = lines.unfinished
+	}
+	if l.Replay && s.unsorted {
+		s.schedule, err = newSchedule(ctx, l.inFile(s))
+	}
 	return s, err
+}
+
+// text reads a file from its start. The content goes to digest as well, so a file has one identity with gzip and without.
+func (l Load) text(file *io.SectionReader, digest io.Writer) (io.Reader, error) {
+	content, err := textfile.Unpack(io.NewSectionReader(file, 0, file.Size()))
+	if err != nil {
+		return nil, err
+	}
+	text := textfile.Decode(io.TeeReader(content, digest))
+	if l.Source != "" { // the file may be growing, and what is stored can't be corrected
+		return newFinishedLines(text), nil
+	}
+	return text, nil
 }
 
 // Load says how to send a file. An event's seq is its record's Place, so sending
@@ -74,7 +122,8 @@ type Load struct {
 	Mapping     *mapping.Mapping
 	DeadLetters io.Writer // if set, it takes each Misfit as a line of JSON, and the rest are sent
 	Grid        event.Grid
-	Start       time.Time // if set, replay: the earliest event is moved to this time
+	Replay      bool
+	Start       time.Time // only of a replay, and Check doesn't need it: the trace's beginning is moved to this time
 	Speed       float64   // and the others follow this many times faster than they did
 	Progress    func(stored int)
 }
@@ -93,19 +142,25 @@ type Result struct {
 // Send stores the events of a file that has been checked, and stops at the first refusal.
 // With a Source it goes on past mistimed events, and fails for them at the end: the start
 // of a growing file becomes too old, and must not keep its new records out.
-func (l Load) Send(ctx context.Context, c *client.Client, file io.ReaderAt, survey Survey) (Result, error) {
+func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	u := &upload{client: c, fail: fail, goesOn: l.Source != "",
+	u := &upload{client: c, fail: fail, room: make(chan struct{}, maxPendingBatches),
 		result: Result{Source: cmp.Or(l.Source, l.identity(survey)), DeadLetters: survey.Misfits, UnfinishedBytes: survey.Unfinished}}
-	numbering, err := l.chooseNumbering(ctx, u, file, survey)
+	numbering, err := l.chooseNumbering(ctx, u, &survey)
 	if err != nil {
 		return u.result, err
+	}
+	// Records from before an earlier run's origin fall before Start, perhaps by months.
+	u.goesOn = l.Source != "" || survey.origin != survey.Earliest.Time
+	entries := l.inFile(survey)
+	if survey.schedule != nil {
+		entries = survey.schedule.entries(func() event.Millis { return l.dueBy(time.Now().Add(replayStep/2), survey.origin) })
 	}
 	var reports sync.WaitGroup
 	reports.Go(func() { u.report(ctx, l.Progress) })
 
-	if err := l.queueAll(ctx, u, l.records(file, survey, numbering)); err != nil {
+	if err := l.queueAll(ctx, u, l.records(entries, numbering, survey.origin)); err != nil {
 		fail(err)
 	}
 	u.pending.Wait()
@@ -120,25 +175,62 @@ func (l Load) identity(survey Survey) string {
 	return fmt.Sprintf("file-%x", digest[:12])
 }
 
-// records yields the events as they are to be sent, each with its seq as its Place.
-func (l Load) records(file io.ReaderAt, survey Survey, n numbering) iter.Seq2[Record, error] {
-	return func(yield func(Record, error) bool) {
-		var events uint64
-		for record, err := range Read(io.NewSectionReader(file, 0, survey.Bytes), l.Mapping, l.Grid) {
+// entry is a record with its seq under either numbering.
+type entry struct {
+	Record
+	ordinal uint64 // counts the entries before it
+}
+
+// inFile yields the events, and the misfits that are Doubted, in the file's order.
+func (l Load) inFile(survey Survey) iter.Seq2[entry, error] {
+	return func(yield func(entry, error) bool) {
+		text, err := l.text(survey.file, io.Discard)
+		if err != nil {
+			yield(entry{}, err)
+			return
+		}
+		var ordinal uint64
+		for record, err := range Read(text, l.Mapping, l.Grid) {
 			if _, misfit := err.(*Misfit); misfit && l.DeadLetters != nil {
-				continue
+				if !record.Doubted {
+					continue
+				}
+				err = nil
 			}
+			if !yield(entry{record, ordinal}, err) {
+				return
+			}
+			ordinal++
+		}
+	}
+}
+
+// records yields entries as the cluster is to have them, each with its seq as its Place.
+func (l Load) records(entries iter.Seq2[entry, error], n numbering, origin event.Millis) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for e, err := range entries {
 			if n == byEvent {
-				record.Place = events
+				e.Place = e.ordinal
 			}
-			if !l.Start.IsZero() {
-				record.Time = event.Millis(l.Start.UnixMilli()) + event.Millis(float64(record.Time-survey.Earliest)/l.Speed)
+			if l.Replay {
+				e.Time = l.shifted(e.Time, origin)
 			}
-			if events++; !yield(record, err) {
+			if !yield(e.Record, err) {
 				return
 			}
 		}
 	}
+}
+
+// shifted returns the time that a replay gives an event. Events' contents depend on this arithmetic: it may never change.
+func (l Load) shifted(t, origin event.Millis) event.Millis {
+	return event.Millis(l.Start.UnixMilli()) + event.Millis(float64(t-origin)/l.Speed)
+}
+
+// dueBy returns the time in the trace that a replay has reached at some moment.
+func (l Load) dueBy(moment time.Time, origin event.Millis) event.Millis {
+	const forever = 1 << 60
+	return origin + event.Millis(max(-forever, min(forever, float64(moment.Sub(l.Start).Milliseconds())*l.Speed)))
 }
 
 func (l Load) queueAll(ctx context.Context, u *upload, records iter.Seq2[Record, error]) error {
@@ -146,9 +238,11 @@ func (l Load) queueAll(ctx context.Context, u *upload, records iter.Seq2[Record,
 	for record, err := range records {
 		if err != nil {
 			return err
+		} else if record.Doubted {
+			continue
 		}
 		var wait time.Duration
-		if !l.Start.IsZero() {
+		if l.Replay {
 			wait = time.Until(time.UnixMilli(int64(record.Time)))
 		}
 		if n := len(batch); wait > replayStep || n == batchEvents || n > 0 && record.Place != batch[n-1].Place+1 {
@@ -175,6 +269,7 @@ type upload struct {
 	fail    context.CancelCauseFunc
 	goesOn  bool // past mistimed events
 	pending sync.WaitGroup
+	room    chan struct{} // holds one for each pending batch
 
 	toReserve  uint64 // so many seqs from the first
 	reservedAt time.Time
@@ -196,20 +291,30 @@ func (u *upload) queue(ctx context.Context, records []Record) error {
 	for i, r := range records {
 		batch.Events[i] = r.Event
 	}
+	select {
+	case u.room <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	u.pending.Add(1)
 	send := u.client.SendAsync
 	if u.goesOn {
 		send = u.client.SendEachAsync
 	}
 	err := send(ctx, batch, func(ack client.Ack, err error) {
-		defer u.pending.Done()
+		defer u.release()
 		u.settle(records, ack, err)
 	})
 	if err != nil {
-		u.pending.Done()
+		u.release()
 		return blame(records, err)
 	}
 	return nil
+}
+
+func (u *upload) release() {
+	<-u.room
+	u.pending.Done()
 }
 
 func (u *upload) settle(records []Record, ack client.Ack, err error) {

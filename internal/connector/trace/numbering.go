@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"iter"
 	"slices"
 	"time"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -27,7 +25,8 @@ const (
 // remembers of the source. Under any other, an event that is stored could land on a free seq.
 // If the two differ, it reserves the seqs and asks again, so that the earlier release adds nothing after that answer.
 // A file that can add nothing reserves nothing: its source may be another sender's, which would be shut out.
-func (l Load) chooseNumbering(ctx context.Context, u *upload, file io.ReaderAt, survey Survey) (numbering, error) {
+// For a replay it also sets the survey's origin: see storedOrigin.
+func (l Load) chooseNumbering(ctx context.Context, u *upload, survey *Survey) (numbering, error) {
 	source, hasGaps := u.result.Source, survey.Places > uint64(survey.Events)
 	_, err := u.client.ListBatches(ctx, source, 0)
 	switch cannotSay := client.ReasonOf(err) == client.Conflict; {
@@ -39,7 +38,7 @@ func (l Load) chooseNumbering(ctx context.Context, u *upload, file io.ReaderAt, 
 	case err != nil:
 		return 0, err
 	}
-	n, adds, err := l.askNumbering(ctx, u.client, source, file, survey)
+	n, adds, err := l.askNumbering(ctx, u.client, source, survey)
 	if err != nil || !adds || !hasGaps {
 		return n, err
 	}
@@ -47,16 +46,21 @@ func (l Load) chooseNumbering(ctx context.Context, u *upload, file io.ReaderAt, 
 	if err := u.reserve(ctx); err != nil {
 		return 0, err
 	}
-	n, _, err = l.askNumbering(ctx, u.client, source, file, survey)
+	n, _, err = l.askNumbering(ctx, u.client, source, survey)
 	return n, err
 }
 
-func (l Load) askNumbering(ctx context.Context, c *client.Client, source string, file io.ReaderAt, survey Survey) (_ numbering, adds bool, _ error) {
+func (l Load) askNumbering(ctx context.Context, c *client.Client, source string, survey *Survey) (_ numbering, adds bool, _ error) {
 	stored, err := storedBatches(ctx, c, source, survey.Places)
 	if err != nil || len(stored) == 0 {
 		return byRecord, true, err
 	}
-	return stored.numbering(source, func(n numbering) iter.Seq2[Record, error] { return l.records(file, survey, n) })
+	if l.Replay {
+		if survey.origin, err = l.storedOrigin(stored, l.inFile(*survey), survey.Earliest.Time); err != nil {
+			return 0, false, err
+		}
+	}
+	return stored.numbering(source, func(n numbering) iter.Seq2[Record, error] { return l.records(l.inFile(*survey), n, survey.origin) })
 }
 
 // reserveEvery is half the time for which a reservation covers what is sent.
@@ -71,7 +75,16 @@ func (u *upload) reserve(ctx context.Context) error {
 }
 
 // batches is what the cluster remembers of a source, in order of first seq.
-type batches []*apiv1.ListBatchesResponse_Stored
+type batches []storedBatch
+
+type storedBatch struct {
+	FirstSeq      uint64
+	Count, Digest uint32
+}
+
+func (b storedBatch) holds(events []event.Event) bool {
+	return event.Summarize(b.FirstSeq, events).Digest == b.Digest
+}
 
 // storedBatches waits for what the other region has stored until now, unless that one is cut off.
 func storedBatches(ctx context.Context, c *client.Client, source string, seqs uint64) (stored batches, _ error) {
@@ -87,9 +100,12 @@ func storedBatches(ctx context.Context, c *client.Client, source string, seqs ui
 			time.Sleep(timing.Beat)
 			continue
 		}
-		stored, page = append(stored, res.Batches...), page+1
+		for _, b := range res.Batches {
+			stored = append(stored, storedBatch{b.FirstSeq, b.Count, b.Digest})
+		}
+		page++
 	}
-	slices.SortFunc(stored, func(a, b *apiv1.ListBatchesResponse_Stored) int { return cmp.Compare(a.FirstSeq, b.FirstSeq) })
+	slices.SortFunc(stored, func(a, b storedBatch) int { return cmp.Compare(a.FirstSeq, b.FirstSeq) })
 	return stored, nil
 }
 
@@ -107,14 +123,24 @@ func (stored batches) numbering(source string, records func(numbering) iter.Seq2
 		"and sending it could count some twice; send it with the mapping that it had, or give other content a --source of its own", source)}
 }
 
-// compare counts the batches that the records make up exactly, and the records whose seq is in none.
-func (stored batches) compare(records iter.Seq2[Record, error]) (matching, free int, _ error) {
+// compare counts the batches that the records make up exactly, and the events to be sent whose seq is in none.
+func (stored batches) compare(records iter.Seq2[Record, error]) (matching, free int, err error) {
+	free, err = stored.cover(records, func(b storedBatch, events []event.Event) {
+		if b.holds(events) {
+			matching++
+		}
+	})
+	return matching, free, err
+}
+
+// cover calls visit for each batch that has a record for every seq, with their events. It counts the events to be sent whose seq is in no batch.
+func (stored batches) cover(records iter.Seq2[Record, error], visit func(storedBatch, []event.Event)) (free int, _ error) {
 	var open batches      // those that have begun, and not ended
 	var run []event.Event // of consecutive seqs up to the last, from where any of those may begin
 	var next uint64
 	for record, err := range records {
 		if err != nil {
-			return 0, 0, err
+			return 0, err
 		}
 		if record.Place != next || len(open) == 0 {
 			run = run[:0]
@@ -124,16 +150,16 @@ func (stored batches) compare(records iter.Seq2[Record, error]) (matching, free 
 			open = append(open, stored[0])
 		}
 		taken := false
-		open = slices.DeleteFunc(open, func(b *apiv1.ListBatchesResponse_Stored) bool {
+		open = slices.DeleteFunc(open, func(b storedBatch) bool {
 			end, from := b.FirstSeq+uint64(b.Count), len(run)-int(b.Count)
-			if taken = taken || end >= next; end == next && from >= 0 && event.Summarize(b.FirstSeq, run[from:]).Digest == b.Digest {
-				matching++
+			if taken = taken || end >= next; end == next && from >= 0 {
+				visit(b, run[from:])
 			}
 			return end <= next
 		})
-		if !taken {
+		if !taken && !record.Doubted {
 			free++
 		}
 	}
-	return matching, free, nil
+	return free, nil
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
@@ -46,7 +45,7 @@ func (s sending) store(r *rand.Rand, n numbering, held map[uint64]uint64) (store
 		for _, record := range run {
 			events, held[record.Place] = append(events, record.Event), record.Actor
 		}
-		stored = append(stored, &apiv1.ListBatchesResponse_Stored{FirstSeq: run[0].Place, Count: uint32(len(run)), Digest: event.Summarize(run[0].Place, events).Digest})
+		stored = append(stored, storedBatch{FirstSeq: run[0].Place, Count: uint32(len(run)), Digest: event.Summarize(run[0].Place, events).Digest})
 	}
 	return stored
 }
@@ -71,7 +70,7 @@ func TestAGrowingFileCountsOnceWhoeverBeganItAndHoweverItsMappingIsMended(t *tes
 				t.Fatalf("seed %d: %v", seed, err)
 			} else if err == nil {
 				stored = append(stored, file.store(r, n, held)...)
-				slices.SortFunc(stored, func(a, b *apiv1.ListBatchesResponse_Stored) int { return cmp.Compare(a.FirstSeq, b.FirstSeq) })
+				slices.SortFunc(stored, func(a, b storedBatch) int { return cmp.Compare(a.FirstSeq, b.FirstSeq) })
 			}
 		}
 		counted := map[uint64]bool{}

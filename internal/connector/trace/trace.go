@@ -6,14 +6,12 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
-	"slices"
-	"strings"
+	"regexp"
 
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -21,7 +19,7 @@ import (
 
 const (
 	maxRecordBytes = 1 << 20
-	byteOrderMark  = "\ufeff"
+	startBytes     = 64 << 10 // a file's form is told from so much of it
 )
 
 // Record is an event, and where in the file it began.
@@ -29,8 +27,10 @@ type Record struct {
 	event.Event
 	Line int
 	// Place counts the records before it, with those that make no event, so mending a mapping doesn't change it.
-	// A row of headings is not counted, even if the mapping has its own.
+	// Every row of CSV counts, but for a first one that no mapping could make an event of, as with most headings.
 	Place uint64
+	// Doubted marks a misfit whose Event an earlier release may have stored: see mapping.Doubt.
+	Doubted bool
 }
 
 // Misfit is a record that makes no event.
@@ -42,11 +42,11 @@ type Misfit struct {
 
 func (m *Misfit) Error() string { return fmt.Sprintf("line %d: %s", m.Line, m.Message) }
 
-// Read yields the records of r that the mapping doesn't skip. It goes on after
+// Read yields the records of some text that the mapping doesn't skip. It goes on after
 // a *Misfit, and ends after any other error.
-func Read(r io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, error] {
+func Read(text io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		for next, place := splitter(r, m), uint64(0); ; {
+		for next := splitter(text, m); ; {
 			raw, err := next()
 			if err != nil {
 				if err != io.EOF {
@@ -54,17 +54,14 @@ func Read(r io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, er
 				}
 				return
 			}
-			var e event.Event
-			if err = raw.bad; err == nil {
-				e, err = m.Event(raw.values, grid)
+			record := Record{Line: raw.line, Place: raw.place}
+			if raw.bad == nil || mapping.IsDoubt(raw.bad) {
+				record.Event, err = m.Event(raw.values, grid)
 			}
-			record := Record{e, raw.line, place}
-			if !raw.headings {
-				place++
-			}
-			if err == mapping.ErrSkipped {
+			if err = mapping.Gravest(raw.bad, err); err == mapping.ErrSkipped {
 				continue
 			} else if err != nil {
+				record.Doubted = mapping.IsDoubt(err)
 				err = &Misfit{raw.line, err.Error(), raw.text()}
 			}
 			if !yield(record, err) {
@@ -74,108 +71,92 @@ func Read(r io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, er
 	}
 }
 
-// finished returns a file's length without a last line that its writer may be in the middle of, and that line's length.
+// finishedLines is text without a last line that its writer may be in the middle of.
 // A row of CSV may be cut anywhere and still make an event, but an object of JSON shows its own end.
-func finished(file io.ReadSeeker) (length int64, unfinished int, err error) {
-	if length, err = file.Seek(0, io.SeekEnd); err != nil {
-		return 0, 0, err
+type finishedLines struct {
+	text       *bufio.Reader
+	line       []byte // what is yet to be read of it
+	err        error  // follows line
+	begun      bool
+	unfinished int // the length of the line that was left out
+}
+
+func newFinishedLines(text io.Reader) *finishedLines {
+	return &finishedLines{text: bufio.NewReaderSize(text, maxRecordBytes)}
+}
+
+func (f *finishedLines) Read(p []byte) (int, error) {
+	if len(f.line) == 0 && f.err == nil {
+		switch f.line, f.err = f.text.ReadSlice('\n'); f.err {
+		case bufio.ErrBufferFull: // the splitter refuses so long a record
+			f.err = nil
+		case io.EOF:
+			last := bytes.TrimSpace(f.line)
+			refused := !f.begun && endsLinesWithCR(last) // by the splitter, which names the cause
+			if len(last) > 0 && !refused && (last[0] != '{' || !json.Valid(last)) {
+				f.unfinished = len(f.line)
+				f.line = nil
+			}
+		}
+		f.begun = true
 	}
-	tail := make([]byte, min(length, maxRecordBytes))
-	if _, err = file.Seek(length-int64(len(tail)), io.SeekStart); err == nil {
-		_, err = io.ReadFull(file, tail)
+	if len(f.line) == 0 {
+		return 0, f.err
 	}
-	line := tail[bytes.LastIndexByte(tail, '\n')+1:]
-	text := bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark)))
-	if len(text) > 0 && len(line) < maxRecordBytes && (text[0] != '{' || !json.Valid(text)) {
-		unfinished = len(line)
-	}
-	_, rewind := file.Seek(0, io.SeekStart)
-	return length - int64(unfinished), unfinished, cmp.Or(err, rewind)
+	n := copy(p, f.line)
+	f.line = f.line[n:]
+	return n, nil
+}
+
+func endsLinesWithCR(text []byte) bool {
+	return bytes.Contains(text, []byte("\r")) && !bytes.Contains(text, []byte("\n"))
 }
 
 // rawRecord is a record whose end has been found.
 type rawRecord struct {
-	line     int
-	values   mapping.Record // unless it is bad
-	bad      error
-	text     func() string // until the next is read
-	headings bool          // it is a file's first row, and no mapping makes an event of it
+	line   int
+	place  uint64
+	values mapping.Record // unless it is bad beyond a doubt
+	bad    error
+	text   func() string // until the next is read
 }
+
+// jsonDocument matches the start of an array of objects, or of an indented object.
+var jsonDocument = regexp.MustCompile(`^(\[\s*\{|\{\r?\n\s*")`)
 
 // splitter tells the format by the first character, and returns a function
 // that gives one record after another and then io.EOF.
-func splitter(r io.Reader, m *mapping.Mapping) func() (rawRecord, error) {
-	in := bufio.NewReader(r)
-	if start, _ := in.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
-		in.Discard(len(byteOrderMark))
-	}
-	if start, _ := in.Peek(in.Size()); bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")) {
+func splitter(text io.Reader, m *mapping.Mapping) func() (rawRecord, error) {
+	in := bufio.NewReaderSize(text, startBytes)
+	start, err := in.Peek(startBytes)
+	switch trimmed := bytes.TrimSpace(start); {
+	case err != nil && err != io.EOF:
+	case endsLinesWithCR(trimmed):
+		err = errors.New("the line ends are carriage returns alone, as on old Macs: save the file with LF or CRLF")
+	case jsonDocument.Match(trimmed):
+		err = errors.New("this is a JSON array or indented JSON: write one object a line (NDJSON), as jq -c does")
+	case bytes.HasPrefix(trimmed, []byte("{")):
 		return splitJSON(in, m)
+	default:
+		return newCSVSplitter(in, m, separatorOf(start, m)).next
 	}
-	return splitCSV(in, m)
+	return func() (rawRecord, error) { return rawRecord{line: 1}, err }
 }
 
 func splitJSON(r io.Reader, m *mapping.Mapping) func() (rawRecord, error) {
 	lines := bufio.NewScanner(r)
 	lines.Buffer(nil, maxRecordBytes)
 	raw := rawRecord{text: lines.Text}
+	var records uint64
 	return func() (rawRecord, error) {
-		for raw.line++; lines.Scan(); raw.line++ {
+		for raw.line++; lines.Scan() && lines.Err() == nil; raw.line++ {
 			if len(bytes.TrimSpace(lines.Bytes())) > 0 {
+				raw.place = records
+				records++
 				raw.values, raw.bad = m.JSON(lines.Bytes())
 				return raw, nil
 			}
 		}
 		return raw, cmp.Or(lines.Err(), io.EOF)
 	}
-}
-
-func splitCSV(r io.Reader, m *mapping.Mapping) func() (rawRecord, error) {
-	budget := &io.LimitedReader{R: r} // an unclosed quote would swallow the file
-	rows := csv.NewReader(budget)
-	rows.FieldsPerRecord = -1
-	var row []string
-	raw := rawRecord{line: 1, text: func() string { return joinCSV(row) }}
-	readRow := func() (err error) {
-		budget.N = maxRecordBytes
-		row, err = rows.Read()
-		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			raw.line, err = bad.StartLine, bad.Err
-		} else if err == nil {
-			raw.line, _ = rows.FieldPos(0)
-		}
-		if budget.N == 0 {
-			err = fmt.Errorf("a record is over %d bytes long", maxRecordBytes)
-		}
-		return err
-	}
-	var table mapping.Table
-	var err error
-	if row = m.Columns; row == nil {
-		err = readRow()
-	}
-	if err == nil {
-		table, err = m.Table(row)
-	}
-	if i := slices.IndexFunc(row, mapping.MayLocate); err == nil && m.Columns == nil && i >= 0 {
-		// Under a mapping with columns this row takes a place, so the file would have two numberings.
-		err = fmt.Errorf("the heading %q could be a cell or degrees, so this row can't be told from a record: "+
-			"rename it, or take the row out and give the mapping columns", row[i])
-	}
-	first := m.Columns != nil
-	return func() (rawRecord, error) {
-		if err == nil {
-			if err = readRow(); err == nil {
-				raw.values, raw.bad = table.Row(row)
-				raw.headings, first = first && !slices.ContainsFunc(row, mapping.MayLocate), false
-			}
-		}
-		return raw, err
-	}
-}
-
-func joinCSV(row []string) string {
-	var text strings.Builder
-	csv.NewWriter(&text).WriteAll([][]string{row})
-	return strings.TrimSuffix(text.String(), "\n")
 }

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -9,8 +10,20 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-func readAll(input string) (records []Record, _ error) {
-	for record, err := range Read(strings.NewReader(input), mapping.Native(), event.Grid{Resolution: 9}) {
+func readAll(input string) ([]Record, error) {
+	return readBy(mapping.Native(), input)
+}
+
+func fileOf(content string) *io.SectionReader {
+	return io.NewSectionReader(strings.NewReader(content), 0, int64(len(content)))
+}
+
+func readBy(m *mapping.Mapping, input string) (records []Record, _ error) {
+	text, err := Load{}.text(fileOf(input), io.Discard)
+	if err != nil {
+		return nil, err
+	}
+	for record, err := range Read(text, m, event.Grid{Resolution: 9}) {
 		if err != nil {
 			return records, err
 		}
@@ -33,8 +46,8 @@ TRIP_COMPLETED, 7,1798761601000,,37.775938728915946,-122.41795063018799,1250`
 
 func TestBothFormatsGiveTheSameRecords(t *testing.T) {
 	want := []Record{
-		{event.Event{Time: 1798761600123, Cell: 0x892a100d2c3ffff, Kind: event.RideRequest, Actor: 1<<64 - 1}, 2, 0},
-		{event.Event{Time: 1798761601000, Cell: 0x8928308280fffff, Kind: event.TripCompleted, Actor: 7, FareCents: 1250}, 4, 1},
+		{event.Event{Time: 1798761600123, Cell: 0x892a100d2c3ffff, Kind: event.RideRequest, Actor: 1<<64 - 1}, 2, 0, false},
+		{event.Event{Time: 1798761601000, Cell: 0x8928308280fffff, Kind: event.TripCompleted, Actor: 7, FareCents: 1250}, 4, 1, false},
 	}
 	for _, input := range []string{asJSON, asCSV} {
 		if got, err := readAll(input); err != nil || !slices.Equal(got, want) {
@@ -44,7 +57,7 @@ func TestBothFormatsGiveTheSameRecords(t *testing.T) {
 }
 
 func TestBadRecordIsNamedByLine(t *testing.T) {
-	const headings, good = "time_ms,lat,lng,kind,actor,fare_cents\n", "1,0,0,DRIVER_BUSY,1,\n"
+	const headings, good = "time_ms,lat,lng,kind,actor,fare_cents\n", "1798761600000,0,1,DRIVER_BUSY,1,\n"
 	for input, want := range map[string]string{
 		headings + good + "1,91,0,DRIVER_BUSY,1,":                          `line 3: lat: "91"`,
 		headings + good + "1,NaN,0,DRIVER_BUSY,1,":                         `line 3: lat: "NaN"`,
@@ -114,7 +127,7 @@ func TestAHeadingThatBeginsWithADigitTakesNoPlace(t *testing.T) {
 	for heading, couldBeData := range map[string]bool{"2nd stop": false, "2026": false, "-1h": false, "NaN": false, "5": true, " 892a100d2c3ffff": true} {
 		without, refused := firstEvent(heading, "")
 		with, err := firstEvent(heading, ", columns: [at, h3, who, type, stop]")
-		if err != nil || (refused != nil) != couldBeData || refused == nil && with.Place != without.Place {
+		if err != nil || refused != nil || (with.Place == 1) != couldBeData || with.Place != without.Place {
 			t.Errorf("%q: the place is %d without columns (%v), and %d with them (%v)", heading, without.Place, refused, with.Place, err)
 		}
 	}
@@ -122,8 +135,10 @@ func TestAHeadingThatBeginsWithADigitTakesNoPlace(t *testing.T) {
 
 func TestOnlyALastLineThatMayBeUnfinishedIsLeft(t *testing.T) {
 	for input, want := range map[string]int{"": 0, "a,b\n1,2\n": 0, "a,b\n1,2": 3, "a,b\r\n1,2\r": 4, "a\n12": 2, "a,": 2, "{}\n ": 0, "{}\n{}": 0, "\ufeff{}": 0, "{}\n{\"a\": 1": 7} {
-		if length, left, err := finished(strings.NewReader(input)); err != nil || left != want || int(length)+left != len(input) {
-			t.Errorf("%q: got %d and %d, %v", input, length, left, err)
+		text := must(Load{Source: "growing"}.text(fileOf(input), io.Discard))
+		kept := must(io.ReadAll(text))
+		if left := text.(*finishedLines).unfinished; left != want || string(kept) != strings.TrimPrefix(input[:len(input)-want], "\ufeff") {
+			t.Errorf("%q: got %q and %d", input, kept, left)
 		}
 	}
 }

@@ -1,0 +1,131 @@
+package mapping
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	_ "time/tzdata" // the container image has no zone files
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// The errors of a time's reader follow the value that they are about.
+
+var timeFormats = map[string]func(string) (event.Millis, error){
+	"unix_s": unixTime(3, "seconds"), "unix_ms": unixTime(0, "milliseconds"),
+	"unix_us": unixTime(-3, "microseconds"), "unix_ns": unixTime(-6, "nanoseconds"),
+	"rfc3339": rfc3339,
+}
+
+// A time outside these years is a placeholder, or a number in another unit. The cluster
+// would refuse it for its age, but a replay moves it to the present.
+const (
+	year1990 event.Millis = 631152000000
+	year2200 event.Millis = 7258118400000
+)
+
+// Credible reports whether an event may have happened at t.
+func Credible(t event.Millis) bool { return year1990 <= t && t < year2200 }
+
+const maxTimeMs = 1 << 48
+
+func unixTime(places int, unit string) func(string) (event.Millis, error) {
+	refusal := fmt.Errorf("is not a Unix time in the expected unit, %s", unit)
+	return func(text string) (event.Millis, error) {
+		d, ok := parseDecimal(text)
+		if !ok {
+			return 0, notANumber(text, refusal)
+		}
+		ms, fits := d.shifted(places)
+		switch t := event.Millis(ms); {
+		case !fits || ms == 0 || ms >= maxTimeMs:
+			return 0, refusal
+		case !Credible(t):
+			return t, Doubt{fmt.Errorf("is in the year %d if its unit is %s: give a mapping whose time.format has the right unit", time.UnixMilli(int64(t)).UTC().Year(), unit)}
+		case d.abridged():
+			return t, Doubt{errRounded}
+		default:
+			return t, nil
+		}
+	}
+}
+
+// rfc3339 also reads the space in place of T, and the shorter offsets, that pandas and databases write.
+func rfc3339(text string) (event.Millis, error) {
+	if date := len(time.DateOnly); len(text) > date && text[date] != 'T' {
+		text = strings.ToUpper(strings.Replace(text, " ", "T", 1))
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07"} {
+		if t, err := time.ParseInLocation(layout, text, time.UTC); err == nil {
+			return writtenTime(t)
+		}
+	}
+	return 0, errors.New("is not a time with its zone's offset, like 2027-01-31T18:30:00Z: others need a mapping with a pattern and a zone")
+}
+
+func writtenTime(t time.Time) (event.Millis, error) {
+	ms := event.Millis(t.UnixMilli())
+	if !Credible(ms) {
+		return ms, Doubt{fmt.Errorf("is in the year %d: a time before 1990 or after 2199 is taken for a placeholder, or the work of a wrong unit or pattern", t.Year())}
+	}
+	return ms, nil
+}
+
+func timeReader(format, zone string) (func(string) (event.Millis, error), error) {
+	errZone := errors.New("time.zone, such as UTC or America/New_York, goes with a time.format that is a pattern without %z, and with no other")
+	if !strings.Contains(format, "%") {
+		read, err := choose("time.format, unless it is a pattern with %Y and so on,", format, timeFormats)
+		if err == nil && zone != "" {
+			return nil, errZone
+		}
+		return read, err
+	}
+	p, err := newPattern(format)
+	if err != nil {
+		return nil, fmt.Errorf("time.format %q %w", format, err)
+	}
+	if p.hasOffset == (zone != "") || zone == "Local" {
+		return nil, errZone
+	}
+	location, err := time.LoadLocation(zone)
+	if err != nil {
+		return nil, fmt.Errorf("time.zone: %w", err)
+	}
+	return func(text string) (event.Millis, error) {
+		t, err := p.parse(text)
+		if err != nil {
+			return 0, err
+		}
+		return inZone(t, location)
+	}, nil
+}
+
+// errRepeatedHour is the Doubt about a local time that came twice.
+var errRepeatedHour = errors.New("is ambiguous, as it came twice in time.zone when daylight saving time ended: it needs its offset from UTC")
+
+// inZone returns the moment at which a zone's clocks showed what UTC's show at clock.
+func inZone(clock time.Time, zone *time.Location) (event.Millis, error) {
+	year, month, day := clock.Date()
+	hour, minute, second := clock.Clock()
+	t := time.Date(year, month, day, hour, minute, second, clock.Nanosecond(), zone)
+	ms, err := writtenTime(t)
+	if err != nil {
+		return ms, err
+	}
+	offset := offsetAt(t)
+	if !t.Add(offset).Equal(clock) {
+		return ms, Doubt{errors.New("never came in time.zone, whose clocks skipped it when daylight saving time began")}
+	}
+	for _, near := range []time.Duration{-3 * time.Hour, 3 * time.Hour} { // no zone moves its clocks further
+		if other := offsetAt(t.Add(near)); other != offset && offsetAt(t.Add(offset-other)) == other {
+			return ms, Doubt{errRepeatedHour}
+		}
+	}
+	return ms, nil
+}
+
+func offsetAt(t time.Time) time.Duration {
+	_, seconds := t.Zone()
+	return time.Duration(seconds) * time.Second
+}

@@ -1,0 +1,52 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// Version 3 made an event of the row at 0,0, and a dead letter of the actor 2.0, which is the earliest.
+// So its replay began with the second row, and it stored the first two as one batch.
+func TestAFileThatAnEarlierReleaseReadOtherwiseIsFinishedAndCountsOnce(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	const timesSquare, atSea = "892a100d67bffff", "89754e64993ffff"
+	start := time.Now().UTC().Truncate(time.Second).Add(-10 * time.Second)
+	now := start.UnixMilli()
+	for i, run := range []struct {
+		first int64
+		flags []string
+	}{{now, nil}, {1546300800000, []string{"--replay", "--start", start.Format(time.RFC3339)}}} {
+		s := earlierSending{
+			batch: batch{Source: fmt.Sprint("rides-", i), Events: []event{
+				{TimeMs: now + 1000, Cell: atSea, Kind: "RIDE_REQUEST", Actor: 0},
+				{TimeMs: now, Cell: timesSquare, Kind: "RIDE_REQUEST", Actor: 1}}},
+			file: fmt.Sprintf("time_ms,lat,lng,kind,actor\n%d,0,0,RIDE_REQUEST,0\n%d,40.758,-73.9855,RIDE_REQUEST,1\n"+
+				"%d,40.758,-73.9855,RIDE_REQUEST,2.0\n%d,40.758,-73.9855,RIDE_REQUEST,3\n", run.first+1000, run.first, run.first-5000, run.first+2000),
+		}
+		c.send(new(ledger), east, s.batch)
+		for range 2 {
+			args := []string{"send", "-", "--source", s.Source, "--dead-letters", os.DevNull, "--region", east, "--dir", c.dir}
+			again := execute(s.file, append(args, run.flags...)...)
+			if got := c.totalsSoFar(timesSquare).RideRequest; int(got) != 3*(i+1) || again.err != nil {
+				t.Fatalf("with %v the cluster counts %d of %d; send gave\n%s", run.flags, got, 3*(i+1), again)
+			}
+		}
+	}
+}
+
+func TestAReplayHoldsNoEventBehindALaterRow(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	file := filepath.Join(t.TempDir(), "unsorted.csv")
+	must(t, os.WriteFile(file, fmt.Appendf(nil, "time,cell,kind,actor\n2019-06-01T23:00:00Z,%s,RIDE_REQUEST,1\n"+
+		"2019-06-01T22:00:01Z,%[1]s,RIDE_REQUEST,2\n2019-06-01T22:00:00Z,%[1]s,RIDE_REQUEST,3\n", cells[0]), 0o600))
+	background(t, "send", file, "--replay", "--dir", c.dir)
+	eventually(t, "the events that are due", func() error {
+		got := c.totalsSoFar(cells[0]).RideRequest
+		return unless(got == 2, "%d events are stored, and 2 are due", got)
+	})
+}
