@@ -58,7 +58,7 @@ func checkYAML(parent *yaml.Node) error {
 		case IsNull(child) && (isKey || parent.Kind == yaml.SequenceNode):
 			return fmt.Errorf("line %d: YAML reads the key or list item %q as null: remove it, or put it in quotes", child.Line, child.Value)
 		case !strings.HasPrefix(child.ShortTag(), "!!"):
-			return fmt.Errorf("line %d: the tag %s is unknown: write the value itself, in quotes if it starts with !", child.Line, child.ShortTag())
+			return fmt.Errorf("line %d: the tag %s is unknown: write the value itself, in quotes if the ! is part of it", child.Line, child.ShortTag())
 		case child.Style == 0 && strings.Contains(child.Value, noBreakSpace):
 			return fmt.Errorf("line %d %w", child.Line, errNoBreakSpace)
 		}
