@@ -30,7 +30,7 @@ Tried with the released binary first, on 600 rows of all four kinds: whole, with
 In the other order the old program is refused, and the count is right.
 
 **What is left.**
-- Two releases that send one replay, with one `--start`, to regions that can't hear each other choose their origins alone. That is [EDGE-14](bugs/EDGE-14-file-sent-by-two-releases.md)'s case.
+- Two releases that send one replay, with one `--start`, to regions that can't hear each other choose their origins alone. If only one can read the earliest record, the times differ, so the events count twice and the regions report a clash. This was reasoned, not tried.
 - 03d6772 numbered events, not records. A file that it sent with dead letters that now fit is refused until its events pass `--max-age`, as under a mended mapping. Nothing counts twice.
 
 ## strptime

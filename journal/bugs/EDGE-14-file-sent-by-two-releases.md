@@ -22,8 +22,6 @@ No other sender can add to the reserved pages of its `--source`.
 
 **What is left, and assumed not to happen.** Both regions are past version 2. In a cut, or while a region is behind on its twin's log, one region gets such a file from the old program and the other from the new one, before either's events or reservation have crossed. Every event after the first such record can then count twice, and the regions report an identity clash, unless the events are alike.
 
-The same holds for one replay, with one `--start`, that 49e901c7 and a later program send to such regions, if only one of them can read the file's earliest record: see [files.md](../files.md).
-
 **Why no numbering ends it.** Take a file whose mapping M is mended to N. `send` runs with N at west, which has heard nothing of the source. It can't tell these apart, and east can't hear what it does:
 
 1. The old program sends the file to east with N. To count once, `send` must use the old seqs under N.
