@@ -42,6 +42,11 @@ paths:
                   description: Also those that have been lifted or have run out.
                   schema:
                     type: boolean
+                - name: id
+                  in: query
+                  description: Only those with this id or first_id, whether or not they have ended. Every cap that a kept price names is found.
+                  schema:
+                    type: string
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'
@@ -330,7 +335,14 @@ paths:
         get:
             tags:
                 - Pricing
+            description: Gives the policy in force, or an earlier one by its version.
             operationId: Pricing_GetPolicy
+            parameters:
+                - name: version
+                  in: query
+                  description: Left out, it is the one in force. Every version that a kept price names is found.
+                  schema:
+                    type: string
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'
@@ -720,6 +732,12 @@ components:
                     type: string
                 product:
                     type: string
+                first_id:
+                    type: string
+                    description: The ID that it was set under, if another cap took that during a cut. Prices from the cut name it so.
+                abridged:
+                    type: boolean
+                    description: Set in a long listing, if the areas are left out. Ask for the cap by its ID.
         Cell:
             type: object
             properties:
@@ -873,6 +891,9 @@ components:
                     items:
                         $ref: '#/components/schemas/Cap'
                     description: The oldest first.
+                truncated:
+                    type: boolean
+                    description: Set if more are kept than a listing holds.
         ListMultipliersResponse:
             type: object
             properties:
@@ -891,6 +912,9 @@ components:
                     type: array
                     items:
                         $ref: '#/components/schemas/Policy'
+                truncated:
+                    type: boolean
+                    description: Set if more are kept than a listing holds.
         Lives:
             type: object
             properties:
@@ -1056,6 +1080,9 @@ components:
                     description: The version that was in force in that region, and any that had lost to it unseen.
                 request_id:
                     type: string
+                abridged:
+                    type: boolean
+                    description: Set in a long listing, if the rules are left out. Ask for the policy by its version.
         Problem:
             type: object
             properties:

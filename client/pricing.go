@@ -39,12 +39,26 @@ func (c *Client) AllCaps(ctx context.Context) ([]*apiv1.Cap, error) {
 	return list.GetCaps(), err
 }
 
+// CapsByID returns the cap that a price names, whether or not it has ended. There are two if each region took one under that ID in a cut.
+func (c *Client) CapsByID(ctx context.Context, id string) ([]*apiv1.Cap, error) {
+	if id == "" { // as in a price that no cap held down
+		return nil, nil
+	}
+	list, err := askPricing(ctx, c, apiv1connect.PricingClient.ListCaps, &apiv1.ListCapsRequest{Id: id})
+	return list.GetCaps(), err
+}
+
+// PolicyByVersion returns the policy that a price names.
+func (c *Client) PolicyByVersion(ctx context.Context, version uint64) (*apiv1.Policy, error) {
+	return askPricing(ctx, c, apiv1connect.PricingClient.GetPolicy, &apiv1.GetPolicyRequest{Version: &version})
+}
+
 // Policy returns the price policy that is in force.
 func (c *Client) Policy(ctx context.Context) (*apiv1.Policy, error) {
 	return askPricing(ctx, c, apiv1connect.PricingClient.GetPolicy, &apiv1.GetPolicyRequest{})
 }
 
-// Policies returns that one, and then the earlier ones that the cluster keeps.
+// Policies returns that one, and then the earlier ones that the cluster keeps. In a long list some are Abridged.
 func (c *Client) Policies(ctx context.Context) ([]*apiv1.Policy, error) {
 	list, err := askPricing(ctx, c, apiv1connect.PricingClient.ListPolicies, &apiv1.ListPoliciesRequest{})
 	return list.GetPolicies(), err

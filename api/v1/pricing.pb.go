@@ -123,10 +123,14 @@ type Cap struct {
 	SetBy    string `protobuf:"bytes,7,opt,name=set_by,json=setBy,proto3" json:"set_by,omitempty"`
 	SetIn    string `protobuf:"bytes,8,opt,name=set_in,json=setIn,proto3" json:"set_in,omitempty"`
 	// The same for its lifting, if it has been lifted.
-	LiftedMs      int64  `protobuf:"varint,9,opt,name=lifted_ms,json=liftedMs,proto3" json:"lifted_ms,omitempty"`
-	LiftedBy      string `protobuf:"bytes,10,opt,name=lifted_by,json=liftedBy,proto3" json:"lifted_by,omitempty"`
-	LiftedIn      string `protobuf:"bytes,11,opt,name=lifted_in,json=liftedIn,proto3" json:"lifted_in,omitempty"`
-	Product       string `protobuf:"bytes,12,opt,name=product,proto3" json:"product,omitempty"`
+	LiftedMs int64  `protobuf:"varint,9,opt,name=lifted_ms,json=liftedMs,proto3" json:"lifted_ms,omitempty"`
+	LiftedBy string `protobuf:"bytes,10,opt,name=lifted_by,json=liftedBy,proto3" json:"lifted_by,omitempty"`
+	LiftedIn string `protobuf:"bytes,11,opt,name=lifted_in,json=liftedIn,proto3" json:"lifted_in,omitempty"`
+	Product  string `protobuf:"bytes,12,opt,name=product,proto3" json:"product,omitempty"`
+	// The ID that it was set under, if another cap took that during a cut. Prices from the cut name it so.
+	FirstId *string `protobuf:"bytes,13,opt,name=first_id,json=firstId,proto3,oneof" json:"first_id,omitempty"`
+	// Set in a long listing, if the areas are left out. Ask for the cap by its ID.
+	Abridged      *bool `protobuf:"varint,14,opt,name=abridged,proto3,oneof" json:"abridged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,10 +249,26 @@ func (x *Cap) GetProduct() string {
 	return ""
 }
 
+func (x *Cap) GetFirstId() string {
+	if x != nil && x.FirstId != nil {
+		return *x.FirstId
+	}
+	return ""
+}
+
+func (x *Cap) GetAbridged() bool {
+	if x != nil && x.Abridged != nil {
+		return *x.Abridged
+	}
+	return false
+}
+
 type ListCapsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also those that have been lifted or have run out.
-	All           bool `protobuf:"varint,1,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,1,opt,name=all,proto3" json:"all,omitempty"`
+	// Only those with this id or first_id, whether or not they have ended. Every cap that a kept price names is found.
+	Id            string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,10 +310,19 @@ func (x *ListCapsRequest) GetAll() bool {
 	return false
 }
 
+func (x *ListCapsRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 type ListCapsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The oldest first.
-	Caps          []*Cap `protobuf:"bytes,1,rep,name=caps,proto3" json:"caps,omitempty"`
+	Caps []*Cap `protobuf:"bytes,1,rep,name=caps,proto3" json:"caps,omitempty"`
+	// Set if more are kept than a listing holds.
+	Truncated     *bool `protobuf:"varint,2,opt,name=truncated,proto3,oneof" json:"truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +362,13 @@ func (x *ListCapsResponse) GetCaps() []*Cap {
 		return x.Caps
 	}
 	return nil
+}
+
+func (x *ListCapsResponse) GetTruncated() bool {
+	if x != nil && x.Truncated != nil {
+		return *x.Truncated
+	}
+	return false
 }
 
 type LiftCapRequest struct {
@@ -552,8 +588,10 @@ type Policy struct {
 	SetBy    string `protobuf:"bytes,4,opt,name=set_by,json=setBy,proto3" json:"set_by,omitempty"`
 	SetIn    string `protobuf:"bytes,5,opt,name=set_in,json=setIn,proto3" json:"set_in,omitempty"`
 	// The version that was in force in that region, and any that had lost to it unseen.
-	Replaces      []uint64 `protobuf:"varint,6,rep,packed,name=replaces,proto3" json:"replaces,omitempty"`
-	RequestId     uint64   `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Replaces  []uint64 `protobuf:"varint,6,rep,packed,name=replaces,proto3" json:"replaces,omitempty"`
+	RequestId uint64   `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Set in a long listing, if the rules are left out. Ask for the policy by its version.
+	Abridged      *bool `protobuf:"varint,8,opt,name=abridged,proto3,oneof" json:"abridged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,8 +675,17 @@ func (x *Policy) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *Policy) GetAbridged() bool {
+	if x != nil && x.Abridged != nil {
+		return *x.Abridged
+	}
+	return false
+}
+
 type GetPolicyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Left out, it is the one in force. Every version that a kept price names is found.
+	Version       *uint64 `protobuf:"varint,1,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +718,13 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetPolicyRequest) GetVersion() uint64 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
 }
 
 type PutPolicyRequest struct {
@@ -772,8 +826,10 @@ func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListPoliciesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Policies      []*Policy              `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Policies []*Policy              `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
+	// Set if more are kept than a listing holds.
+	Truncated     *bool `protobuf:"varint,2,opt,name=truncated,proto3,oneof" json:"truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +871,13 @@ func (x *ListPoliciesResponse) GetPolicies() []*Policy {
 	return nil
 }
 
+func (x *ListPoliciesResponse) GetTruncated() bool {
+	if x != nil && x.Truncated != nil {
+		return *x.Truncated
+	}
+	return false
+}
+
 var File_twinsurge_v1_pricing_proto protoreflect.FileDescriptor
 
 const file_twinsurge_v1_pricing_proto_rawDesc = "" +
@@ -826,7 +889,7 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\tR\x02id\x12\x18\n" +
-	"\aproduct\x18\x06 \x01(\tR\aproduct\"\xac\x02\n" +
+	"\aproduct\x18\x06 \x01(\tR\aproduct\"\x87\x03\n" +
 	"\x03Cap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03max\x18\x02 \x01(\x01R\x03max\x12\x14\n" +
@@ -840,11 +903,19 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\tlifted_by\x18\n" +
 	" \x01(\tR\bliftedBy\x12\x1b\n" +
 	"\tlifted_in\x18\v \x01(\tR\bliftedIn\x12\x18\n" +
-	"\aproduct\x18\f \x01(\tR\aproduct\"#\n" +
+	"\aproduct\x18\f \x01(\tR\aproduct\x12\x1e\n" +
+	"\bfirst_id\x18\r \x01(\tH\x00R\afirstId\x88\x01\x01\x12\x1f\n" +
+	"\babridged\x18\x0e \x01(\bH\x01R\babridged\x88\x01\x01B\v\n" +
+	"\t_first_idB\v\n" +
+	"\t_abridged\"3\n" +
 	"\x0fListCapsRequest\x12\x10\n" +
-	"\x03all\x18\x01 \x01(\bR\x03all\"9\n" +
+	"\x03all\x18\x01 \x01(\bR\x03all\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"j\n" +
 	"\x10ListCapsResponse\x12%\n" +
-	"\x04caps\x18\x01 \x03(\v2\x11.twinsurge.v1.CapR\x04caps\" \n" +
+	"\x04caps\x18\x01 \x03(\v2\x11.twinsurge.v1.CapR\x04caps\x12!\n" +
+	"\ttruncated\x18\x02 \x01(\bH\x00R\ttruncated\x88\x01\x01B\f\n" +
+	"\n" +
+	"_truncated\" \n" +
 	"\x0eLiftCapRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\".\n" +
 	"\x0fLiftCapResponse\x12\x1b\n" +
@@ -866,7 +937,7 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\a_targetB\v\n" +
 	"\t_deadbandB\f\n" +
 	"\n" +
-	"_smoothing\"\xd2\x01\n" +
+	"_smoothing\"\x80\x02\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.twinsurge.v1.RuleR\x05rules\x12\x1b\n" +
@@ -875,8 +946,13 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\x06set_in\x18\x05 \x01(\tR\x05setIn\x12\x1a\n" +
 	"\breplaces\x18\x06 \x03(\x04R\breplaces\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\x04R\trequestId\"\x12\n" +
-	"\x10GetPolicyRequest\"\x8e\x01\n" +
+	"request_id\x18\a \x01(\x04R\trequestId\x12\x1f\n" +
+	"\babridged\x18\b \x01(\bH\x00R\babridged\x88\x01\x01B\v\n" +
+	"\t_abridged\"=\n" +
+	"\x10GetPolicyRequest\x12\x1d\n" +
+	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
+	"\n" +
+	"\b_version\"\x8e\x01\n" +
 	"\x10PutPolicyRequest\x12\"\n" +
 	"\n" +
 	"if_version\x18\x01 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12(\n" +
@@ -884,9 +960,12 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestIdB\r\n" +
 	"\v_if_version\"\x15\n" +
-	"\x13ListPoliciesRequest\"H\n" +
+	"\x13ListPoliciesRequest\"y\n" +
 	"\x14ListPoliciesResponse\x120\n" +
-	"\bpolicies\x18\x01 \x03(\v2\x14.twinsurge.v1.PolicyR\bpolicies2\xb9\x04\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x14.twinsurge.v1.PolicyR\bpolicies\x12!\n" +
+	"\ttruncated\x18\x02 \x01(\bH\x00R\ttruncated\x88\x01\x01B\f\n" +
+	"\n" +
+	"_truncated2\xb9\x04\n" +
 	"\aPricing\x12M\n" +
 	"\x06SetCap\x12\x1b.twinsurge.v1.SetCapRequest\x1a\x11.twinsurge.v1.Cap\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/caps\x12[\n" +
 	"\bListCaps\x12\x1d.twinsurge.v1.ListCapsRequest\x1a\x1e.twinsurge.v1.ListCapsResponse\"\x10\x82\xd3\xe4\x93\x02\n" +
@@ -954,8 +1033,13 @@ func file_twinsurge_v1_pricing_proto_init() {
 	if File_twinsurge_v1_pricing_proto != nil {
 		return
 	}
+	file_twinsurge_v1_pricing_proto_msgTypes[1].OneofWrappers = []any{}
+	file_twinsurge_v1_pricing_proto_msgTypes[3].OneofWrappers = []any{}
 	file_twinsurge_v1_pricing_proto_msgTypes[6].OneofWrappers = []any{}
+	file_twinsurge_v1_pricing_proto_msgTypes[7].OneofWrappers = []any{}
+	file_twinsurge_v1_pricing_proto_msgTypes[8].OneofWrappers = []any{}
 	file_twinsurge_v1_pricing_proto_msgTypes[9].OneofWrappers = []any{}
+	file_twinsurge_v1_pricing_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

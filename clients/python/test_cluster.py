@@ -145,6 +145,10 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual(refused.exception.reason, "conflict")
         west.put_policy(version, [])
         self.assertEqual([len(policy["rules"]) for policy in west.policies()], [0, 1])
+        earlier = west.policies()[1]
+        self.assertEqual(west.policy_by_version(earlier["version"]), earlier)
+        ended = west.caps(all=True)[0]
+        self.assertEqual(west.caps_by_id(ended["id"]), [ended])
 
     def eventually(self, holds):
         deadline = time.monotonic() + PATIENCE

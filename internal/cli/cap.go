@@ -72,7 +72,8 @@ func newCapListCommand() *cobra.Command {
 		}
 		t := newTable(cmd.OutOrStdout(), "ID", "MAX", "WHERE", "SET", "UNTIL", "REASON")
 		for _, k := range caps {
-			t.row(k.Id, fmt.Sprintf("%.1f", k.Max), describeScope(k.Areas, k.Product), describeAct(k.CommitMs, k.SetBy, k.SetIn), describeEnd(k), strconv.Quote(k.Reason))
+			t.row(k.Id, fmt.Sprintf("%.1f", k.Max), either(k.GetAbridged(), "(left out)", describeScope(k.Areas, k.Product)),
+				describeAct(k.CommitMs, k.SetBy, k.SetIn), describeEnd(k), strconv.Quote(k.Reason))
 		}
 		t.flush()
 		return nil

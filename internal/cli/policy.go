@@ -28,8 +28,13 @@ func newPolicyShowCommand() *cobra.Command {
 		Long: `Shows the rules in order. The first that matches a cell prices it. What a rule
 leaves out is the cluster's default, which 'twinsurge status' shows.`}
 	asJSON := jsonFlag(cmd)
+	version := cmd.Flags().Uint64("version", 0, "show this one instead, as a price names it in policy_version")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		policy, err := c.Policy(ctx)
+		read := c.Policy
+		if cmd.Flags().Changed("version") {
+			read = func(ctx context.Context) (*apiv1.Policy, error) { return c.PolicyByVersion(ctx, *version) }
+		}
+		policy, err := read(ctx)
 		if err != nil {
 			return err
 		}
@@ -167,6 +172,9 @@ func readPolicy(cmd *cobra.Command, name string) (policy *apiv1.Policy, versione
 	if err := cmp.Or(protojson.Unmarshal(data, policy), json.Unmarshal(data, &has)); err != nil {
 		return nil, false, fmt.Errorf("%s: %w", name, err)
 	}
+	if policy.GetAbridged() {
+		return nil, false, fmt.Errorf("%s: its rules were left out of a listing; get them with 'twinsurge policy show --json --version N'", name)
+	}
 	return policy, has.Version != nil, nil
 }
 
@@ -198,6 +206,10 @@ func printPolicy(out io.Writer, p *apiv1.Policy, asJSON bool) error {
 	}
 	if p.Version != 0 {
 		fmt.Fprintf(out, "version %d, put %s, in place of %v\n", p.Version, describeAct(p.CommitMs, p.SetBy, p.SetIn), p.Replaces)
+	}
+	if p.GetAbridged() {
+		fmt.Fprintf(out, "for its rules, see 'twinsurge policy show --version %d'\n", p.Version)
+		return nil
 	}
 	if len(p.Rules) == 0 {
 		fmt.Fprintln(out, "no rules: the default prices every cell")

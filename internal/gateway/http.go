@@ -127,6 +127,11 @@ func noSuchCall(r *http.Request) *refusal.Error {
 // Caller names who made the request that an Admin or Pricing method is serving.
 func Caller(ctx context.Context) admission.Client { return visitOf(ctx).client }
 
+// HoldAnswer charges that request for its answer, and for memory which only the answer keeps alive, until the answer has been taken.
+func HoldAnswer(ctx context.Context, encodedBytes, parsedBytes int) error {
+	return visitOf(ctx).holdAnswer(encodedBytes + parsedBytes/answerCopies)
+}
+
 // plain strips a Connect method of its envelopes.
 func plain[Req, Res any](method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error)) func(context.Context, *Req) (*Res, error) {
 	return func(ctx context.Context, req *Req) (*Res, error) {

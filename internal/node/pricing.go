@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/gateway"
@@ -27,9 +28,22 @@ type pricing struct {
 	copy    register.Copy
 	askedAt time.Duration
 	failure error
+
+	// The same goes for searches of the archive, of which only one is unpacked at a time.
+	searching  *semaphore.Weighted
+	lastSearch archiveSearch
 }
 
-func newPricing(n *node) *pricing { return &pricing{node: n, reading: semaphore.NewWeighted(1)} }
+type archiveSearch struct {
+	query   *registerpb.ArchiveQuery
+	askedAt time.Duration
+	reply   *registerpb.Reply
+	failure error
+}
+
+func newPricing(n *node) *pricing {
+	return &pricing{node: n, reading: semaphore.NewWeighted(1), searching: semaphore.NewWeighted(1)}
+}
 
 func (p *pricing) SetCap(ctx context.Context, r *connect.Request[apiv1.SetCapRequest]) (*connect.Response[apiv1.Cap], error) {
 	r.Msg.Id = cmp.Or(r.Msg.Id, register.CapID(rand.Uint64()|1))
@@ -49,21 +63,94 @@ func (p *pricing) PutPolicy(ctx context.Context, r *connect.Request[apiv1.PutPol
 }
 
 func (p *pricing) ListCaps(ctx context.Context, r *connect.Request[apiv1.ListCapsRequest]) (*connect.Response[apiv1.ListCapsResponse], error) {
-	current, err := p.read(ctx)
-	if r.Msg.All {
-		current.Closed = 0
+	id, err := register.ParseCapID(r.Msg.Id)
+	if err != nil && r.Msg.Id != "" {
+		return nil, refusal.New(refusal.Invalid, "%v", err)
 	}
-	return respond(&apiv1.ListCapsResponse{Caps: current.Caps(current.Closed)}, err)
+	current, err := p.read(ctx)
+	if err != nil || !r.Msg.All && id == 0 {
+		return respond(&apiv1.ListCapsResponse{Caps: current.Caps(current.Closed)}, err)
+	}
+	list := &apiv1.ListCapsResponse{Caps: current.Caps(0)}
+	if id != 0 {
+		list.Caps = current.CapsCalled(r.Msg.Id)
+	}
+	return respond(list, p.search(ctx, current, &registerpb.ArchiveQuery{Caps: true, Name: id}, list, func(page *registerpb.ArchivePage) (err error) {
+		list.Caps, err = register.WithArchivedCaps(list.Caps, page)
+		list.Truncated = onlyIfTrue(page.GetTruncated())
+		return err
+	}))
 }
 
-func (p *pricing) GetPolicy(ctx context.Context, _ *connect.Request[apiv1.GetPolicyRequest]) (*connect.Response[apiv1.Policy], error) {
+func (p *pricing) GetPolicy(ctx context.Context, r *connect.Request[apiv1.GetPolicyRequest]) (*connect.Response[apiv1.Policy], error) {
 	current, err := p.read(ctx)
-	return respond(current.Policy(), err)
+	version := r.Msg.GetVersion()
+	switch {
+	case err != nil || r.Msg.Version == nil:
+		return respond(current.Policy(), err)
+	case version == 0:
+		return respond(new(apiv1.Policy), nil)
+	case current.PolicyAt(version) != nil:
+		return respond(current.PolicyAt(version), nil)
+	}
+	found := new(apiv1.ListPoliciesResponse)
+	if err := p.addArchivedPolicies(ctx, current, version, found); err != nil {
+		return nil, err
+	}
+	if len(found.Policies) == 0 {
+		return nil, current.NoSuchPolicy(version, p.node.Region)
+	}
+	return respond(found.Policies[0], nil)
 }
 
 func (p *pricing) ListPolicies(ctx context.Context, _ *connect.Request[apiv1.ListPoliciesRequest]) (*connect.Response[apiv1.ListPoliciesResponse], error) {
 	current, err := p.read(ctx)
-	return respond(&apiv1.ListPoliciesResponse{Policies: current.Policies()}, err)
+	if err != nil {
+		return nil, err
+	}
+	list := &apiv1.ListPoliciesResponse{Policies: current.Policies()}
+	return respond(list, p.addArchivedPolicies(ctx, current, 0, list))
+}
+
+// addArchivedPolicies adds the one with a version, or for zero a listing.
+func (p *pricing) addArchivedPolicies(ctx context.Context, current register.Copy, version uint64, list *apiv1.ListPoliciesResponse) error {
+	return p.search(ctx, current, &registerpb.ArchiveQuery{Name: version}, list, func(page *registerpb.ArchivePage) (err error) {
+		list.Policies, err = register.WithArchivedPolicies(list.Policies, page)
+		list.Truncated = onlyIfTrue(page.GetTruncated())
+		return err
+	})
+}
+
+func onlyIfTrue(flag bool) *bool {
+	if !flag {
+		return nil
+	}
+	return &flag
+}
+
+// search has unpack add to an answer what the log's archive holds, and charges the caller for that.
+// The archive is read after the register, so a record that moves between the two meanwhile is not missed.
+func (p *pricing) search(ctx context.Context, current register.Copy, query *registerpb.ArchiveQuery, answer proto.Message, unpack func(*registerpb.ArchivePage) error) error {
+	if !current.Overflowed() {
+		return nil
+	}
+	calledAt := p.node.clock.Uptime()
+	if err := p.searching.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.searching.Release(1)
+	last := &p.lastSearch
+	if last.askedAt <= calledAt || !proto.Equal(last.query, query) {
+		*last = archiveSearch{query: query, askedAt: p.node.clock.Uptime()}
+		last.reply, last.failure = p.ask(&registerpb.Request{Call: &registerpb.Request_SearchArchive{SearchArchive: query}})
+	}
+	if last.failure != nil {
+		return last.failure
+	}
+	if err := unpack(last.reply.Archived); err != nil {
+		return err
+	}
+	return gateway.HoldAnswer(ctx, proto.Size(answer), register.ParsedBytes(last.reply.Archived))
 }
 
 func (p *pricing) amend(ctx context.Context, request *registerpb.Request) (*registerpb.Reply, error) {

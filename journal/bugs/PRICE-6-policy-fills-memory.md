@@ -12,4 +12,6 @@ Keeping them encoded would only have moved the 100 MiB to each call that lists t
 **Cost.** A policy with more rules is `invalid`; one that is already stored is still priced by. A copy that is over 2 MiB of changes behind is sent the whole register.
 Fewer policies are listed if most of their rules have no areas. The limit on earlier policies acts from cluster version 3.
 
+What these limits drop now moves to [the archive](../policy-archive.md).
+
 **Tests.** `TestAPolicyThatCostsTooMuchIsRefusedButStillPricedBy`, `TestStepsKeepFewLargePoliciesAlive`, `TestPoliciesOfEmptyRulesTakeLittleMemory` and `TestPoliciesWithTooManyRulesAreForgottenByEveryCopy` in internal/settings/register.

@@ -54,6 +54,7 @@ type PricingClient interface {
 	ListCaps(context.Context, *connect.Request[v1.ListCapsRequest]) (*connect.Response[v1.ListCapsResponse], error)
 	// Ends a cap for good. Prices then climb by steps.
 	LiftCap(context.Context, *connect.Request[v1.LiftCapRequest]) (*connect.Response[v1.LiftCapResponse], error)
+	// Gives the policy in force, or an earlier one by its version.
 	GetPolicy(context.Context, *connect.Request[v1.GetPolicyRequest]) (*connect.Response[v1.Policy], error)
 	// Replaces all the rules.
 	PutPolicy(context.Context, *connect.Request[v1.PutPolicyRequest]) (*connect.Response[v1.Policy], error)
@@ -158,6 +159,7 @@ type PricingHandler interface {
 	ListCaps(context.Context, *connect.Request[v1.ListCapsRequest]) (*connect.Response[v1.ListCapsResponse], error)
 	// Ends a cap for good. Prices then climb by steps.
 	LiftCap(context.Context, *connect.Request[v1.LiftCapRequest]) (*connect.Response[v1.LiftCapResponse], error)
+	// Gives the policy in force, or an earlier one by its version.
 	GetPolicy(context.Context, *connect.Request[v1.GetPolicyRequest]) (*connect.Response[v1.Policy], error)
 	// Replaces all the rules.
 	PutPolicy(context.Context, *connect.Request[v1.PutPolicyRequest]) (*connect.Response[v1.Policy], error)

@@ -220,8 +220,16 @@ class Client:
         """Reads the price policy that is in force."""
         return self._ask("/v1/policy")
 
+    def policy_by_version(self, version: int) -> dict:
+        """Reads the policy that a price names."""
+        return self._ask(f"/v1/policy?version={int(version)}")
+
+    def caps_by_id(self, id: str) -> list:
+        """Lists the cap that a price names, whether or not it has ended. There are two if each region took one under that ID in a cut."""
+        return self._ask(f"/v1/caps?id={quote(id, safe='')}")["caps"] if id else []
+
     def policies(self):
-        """Lists that one, and then the earlier ones that the cluster keeps."""
+        """Lists the one in force, and then the earlier ones that the cluster keeps. In a long list some are "abridged"."""
         return self._ask("/v1/policy/versions")["policies"]
 
     def put_policy(self, if_version, rules):

@@ -147,5 +147,5 @@ var Bugs = []Bug{
 // LogBugs are too fine for chaos to catch every time, and the simulator has no caps. The log's own seeded tests must catch them.
 var LogBugs = []Bug{
 	{"the twin's watermark passes its caps for a moment", "log/shard/ship.go",
-		"l.draft = l.draft.Merge(msg.Register)", "if msg.Through/100%2 == 0 { l.draft = l.draft.Merge(msg.Register) }", "is at .* without id:"},
+		"l.mergeRegister(msg.Register)", "if msg.Through/100%2 == 0 { l.mergeRegister(msg.Register) }", "is at .* without id:"},
 }

@@ -71,7 +71,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a price comes down to a cap by steps", "pricing/board/quote.go",
 		"min(q.Value-stride, terms.Ceiling)", "q.Value - stride", "price_step"}, "cut"},
 	{Bug{"the twin's watermark passes its caps", "log/shard/ship.go",
-		"l.draft = l.draft.Merge(msg.Register)", "if msg.Through/1000%16 == 0 { l.draft = l.draft.Merge(msg.Register) }", "cap_broken"}, "cut"},
+		"l.mergeRegister(msg.Register)", "if msg.Through/1000%16 == 0 { l.mergeRegister(msg.Register) }", "cap_broken"}, "cut"},
 	{Bug{"a cap waits for the link", "settings/register/copy.go",
 		"r.digest != u.Digest ||", "r.digest != u.Digest && u.Closed-u.TwinClosed <= 1000 ||", "cap_broken"}, "long_cut"},
 	{Bug{"a lifted cap still holds", "settings/register/terms.go",
@@ -85,7 +85,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a target is ignored", "settings/register/terms.go",
 		"c.Formula, err = compiled.formula(", "_, err = compiled.formula(", "price_stale"}, "kill"},
 	{Bug{"each region keeps its caps to itself", "log/shard/ship.go",
-		"l.draft = l.draft.Merge(msg.Register)", "", "steering_diverged"}, ""},
+		"l.mergeRegister(msg.Register)", "", "steering_diverged"}, ""},
 	{Bug{"a merge undoes a lifting", "settings/register/register.go",
 		"cmp.Or(unliftedLast,", "cmp.Or(-unliftedLast,", "steering_lost"}, "cut"},
 

@@ -95,6 +95,7 @@ type ledger struct {
 	clashes   uint64
 	lastClash string
 	holdings  holdings
+	archive   register.Archive
 	survey    *budget.Survey // only a leader's has more than the cells that were ever seen
 
 	twinIdentityBytes int64 // the limit of its table, as last heard; zero if it never was
@@ -167,6 +168,7 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	if l.advance(e); over {
 		l.forgetEvents()
 	}
+	l.archive.Apply(e.Archive)
 	l.pricing, l.released = e.Pricing, event.Millis(e.Released)
 	l.twinIdentityBytes = cmp.Or(e.TwinIdentityBytes, l.twinIdentityBytes)
 	_ = eachSpan(e.Accepted, func(s *event.Span) error {
@@ -177,6 +179,7 @@ func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	})
 	if e.Seed != nil {
 		l.clashes, l.lastClash = e.Seed.Clashes, e.Seed.LastClash
+		l.archive.Add(e.Seed.Archived)
 	}
 	if e.Clashes > 0 {
 		l.clashes, l.lastClash = l.clashes+e.Clashes, e.LastClash
@@ -212,7 +215,7 @@ func (l *ledger) snapshot() *shardpb.Ledger {
 	return &shardpb.Ledger{Closed: int64(l.closed), TwinClosed: int64(l.twinClosed), TwinSaw: int64(l.twinSaw),
 		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Recovery: l.recovery, Verdict: l.verdict,
 		TwinLastEvents: int64(l.twinLast.events), TwinLastSteps: int64(l.twinLast.steps), Unvouched: int64(l.unvouched),
-		CellsSeen: l.cellsSeen(), TwinIdentityBytes: l.twinIdentityBytes,
+		CellsSeen: l.cellsSeen(), TwinIdentityBytes: l.twinIdentityBytes, Archive: l.archive.Records(),
 		Ownership: l.ownership.Snapshot(), Holdings: l.holdings.snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records(),
 		Leap: l.leap}
 }
@@ -259,6 +262,8 @@ func (l *ledger) restoreHead(snapshot []byte) ([]byte, error) {
 	l.clashes, l.lastClash, l.released, l.lastAmended = at.Clashes, at.LastClash, 0, 0
 	l.forgetEvents()
 	l.recall(at.CellsSeen)
+	l.archive = register.Archive{}
+	l.archive.Add(at.Archive)
 	l.leap = at.Leap
 	l.holdings, l.twinIdentityBytes = restoreHoldings(at.Holdings), at.TwinIdentityBytes
 	return snapshot, nil

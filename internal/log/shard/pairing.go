@@ -192,11 +192,12 @@ func (l *leader) sendSeed(node string, after event.Millis) {
 		return
 	}
 	var records bytes.Buffer
+	through = l.ledger.archive.PageEnd(after, through, maxSeedBytes/4)
 	through, _ = l.ledger.dedupe.View().Encode(&records, after, through, maxSeedBytes)
 	l.seedSent, l.seededAt = after, l.env.Uptime()
 	l.sendToTwin(l.twinAt(node), &shardpb.Shipment{Greeting: l.greeting(), Register: l.ledger.register.LackedBy(l.twinRegister),
 		Seed: &shardpb.Seed{After: int64(after), Through: int64(through), Records: records.Bytes(),
-			Clashes: l.ledger.clashes, LastClash: l.ledger.lastClash}})
+			Clashes: l.ledger.clashes, LastClash: l.ledger.lastClash, Archived: l.ledger.archive.Between(after, through)}})
 }
 
 func (l *leader) commitSeed() {

@@ -21,6 +21,15 @@ type registrar struct {
 	petitions    []*petition
 }
 
+// redraft makes next the draft. The same entry archives whatever that drops, or leaves out of some incoming records.
+func (l *leader) redraft(next *register.Register, incoming *registerpb.Records) {
+	l.archivist.Keep(l.draft, incoming, next, l.tip.closed+1)
+	l.draft = next
+}
+
+// mergeRegister takes in the twin's records.
+func (l *leader) mergeRegister(theirs *registerpb.Records) { l.redraft(l.draft.Merge(theirs), theirs) }
+
 // petition is a request that waits for an entry. So does one that only reads,
 // since nothing else proves that this replica still leads.
 type petition struct {
@@ -78,7 +87,7 @@ func (l *leader) amend(p *proposal) {
 	if l.dormant() {
 		l.petitions = nil // each is asked again, and then refused
 	}
-	at := register.Stamp{Region: l.ledger.region, Commit: event.Millis(p.Closed), Settled: min(l.tip.closed, l.tip.twinClosed)}
+	at := register.Stamp{Region: l.ledger.region, Commit: event.Millis(p.Closed), Settled: min(l.tip.closed, l.tip.twinClosed), ArchiveFull: l.archivist.Full()}
 	l.petitions = slices.DeleteFunc(l.petitions, func(w *petition) bool {
 		request := w.order.GetRegister()
 		if w.reply == nil {
@@ -86,7 +95,9 @@ func (l *leader) amend(p *proposal) {
 			if l.draft.Unheard(request) && l.linked() && l.received < w.came && at.Commit-w.came < timing.Backlog {
 				return false
 			}
-			l.draft, w.reply = l.draft.Amend(request, at)
+			next, reply := l.draft.Amend(request, at)
+			l.redraft(next, nil)
+			w.reply = reply
 			ahead := min(event.Millis(w.reply.Policy.GetCommitMs())-at.Commit, timing.HeadStart)
 			w.due = l.env.Uptime() + time.Duration(max(ahead, 0))*time.Millisecond
 		}
@@ -94,6 +105,9 @@ func (l *leader) amend(p *proposal) {
 			return false
 		}
 		p.after = append(p.after, func() {
+			if query := request.GetSearchArchive(); query != nil {
+				w.reply.Archived = l.archivist.Search(query)
+			}
 			w.reply.Update = l.ledger.register.UpdateFor(request.Have, l.ledger.closed, l.ledger.twinClosed)
 			l.env.Send(w.from, &shardpb.Outcome{Id: w.order.Id, Done: true, Reply: w.reply})
 		})

@@ -141,7 +141,7 @@ func (l *leader) takeSalvage(from actor.Addr, s *shardpb.Shipment) {
 	if s.Greeting.GetSettings() != l.settings || !related || l.salvaging != nil || !wellFormed(s) || slices.ContainsFunc(s.Entries, early) {
 		return
 	}
-	l.draft = l.draft.Merge(s.Register)
+	l.mergeRegister(s.Register)
 	if s.Register != nil { // the twin's present life may lack the policies of the life that sent them
 		l.bulletin = bulletin{}
 	}

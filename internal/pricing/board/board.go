@@ -170,6 +170,23 @@ func (b *Board) Forget(before event.Millis) {
 func (b *Board) forget(unwanted func(*entry) bool) {
 	b.drop(unwanted)
 	b.receipts.compact(b.entries)
+	if len(b.bases) > 1 {
+		b.compactBases()
+	}
+}
+
+// compactBases drops the bases that no quote has, which would otherwise grow by one with every policy.
+func (b *Board) compactBases() {
+	old, places := b.bases, make([]uint32, len(b.bases)) // each is one more than the new place, or zero
+	b.bases = nil
+	for i := range b.entries {
+		e := &b.entries[i]
+		if places[e.basis] == 0 {
+			b.bases = append(b.bases, old[e.basis])
+			places[e.basis] = uint32(len(b.bases))
+		}
+		e.basis = places[e.basis] - 1
+	}
 }
 
 // MemoryBytes returns about how much memory it takes.

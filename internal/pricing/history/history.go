@@ -133,7 +133,7 @@ type History struct {
 // Load returns the History that some pieces hold, of which there may be none. It
 // keeps publications for that long, or less if they don't fit in the range's part of the Share.
 func Load(pieces []window.Piece, disk window.Disk, keep event.Millis, share *Share) (*History, error) {
-	h := &History{view: View{disk: disk, terms: newTermIndex()}, keep: keep, share: share}
+	h := &History{view: View{disk: disk, terms: newTermIndex(), bases: new(basisIndex)}, keep: keep, share: share}
 	for _, p := range pieces {
 		s, err := segmentOf(p)
 		if err != nil {

@@ -30,6 +30,7 @@ type View struct {
 	unsaved  []unsaved
 	returned []segment
 	terms    *termIndex
+	bases    *basisIndex
 }
 
 // Start returns the time from which nothing is missing, or zero if nothing has expired.

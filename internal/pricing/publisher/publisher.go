@@ -26,6 +26,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -74,6 +75,7 @@ type Publisher struct {
 	inquiry inquiry
 
 	recalling map[event.Range]bool // a page is being read
+	counting  bool                 // a census is being answered
 
 	failures atomic.Uint64 // of formulas
 
@@ -110,6 +112,10 @@ func (p *Publisher) Receive(from actor.Addr, msg any) {
 	case *leasepb.Recall:
 		if from.Region == p.region && int(msg.Range) < p.Cluster.Ranges {
 			p.recall(from, msg)
+		}
+	case *registerpb.Census:
+		if from.Region == p.region {
+			p.answerCensus(from, msg)
 		}
 	case *shardpb.Outcome:
 		if from.Region == p.region {

@@ -24,6 +24,8 @@ type Stamp struct {
 	Commit event.Millis
 	// Settled is a time up to which the Register has every change of both regions.
 	Settled event.Millis
+	// ArchiveFull is what Archivist.Full reports.
+	ArchiveFull bool
 }
 
 // Amend carries out a request that has passed Check. One that it has carried out
@@ -126,7 +128,7 @@ func (r *Register) forgetPolicies(at Stamp) *Register {
 
 // liftCap lifts every cap that was given an ID, and returns the one that was lifted last.
 func (r *Register) liftCap(id, by string, at Stamp) (*Register, *apiv1.Cap, *refusal.Error) {
-	caps := r.capsCalled(id)
+	caps := r.CapsCalled(id)
 	if len(caps) == 0 {
 		return r, nil, refusal.New(refusal.Invalid, "id: %s knows no cap %s; one that was set across a cut can be lifted only where it was set", at.Region, id)
 	}
@@ -149,6 +151,10 @@ func (r *Register) putPolicy(in *apiv1.PutPolicyRequest, by string, at Stamp) (*
 	current := r.Policy()
 	if in.IfVersion != nil && *in.IfVersion != current.Version {
 		return nil, refusal.New(refusal.Conflict, "if_version: the policy is at version %d in %s, not %d; read it again, and make your change to that", current.Version, at.Region, *in.IfVersion)
+	}
+	if at.ArchiveFull && proto.Size(&apiv1.Policy{Rules: in.Rules}) > smallPolicyBytes {
+		return nil, refusal.New(refusal.TooLarge, "the earlier policies and caps that kept prices may name take %d MiB, which is the limit; room returns as those prices "+
+			"leave the history, which needs both regions. Until then, set a cap or put a policy of at most %d KiB", fullArchiveBytes>>20, smallPolicyBytes>>10)
 	}
 	// Going by the time makes the later of two concurrent policies win, and uses no
 	// number again after a region has lost entries. The last bit is the region.

@@ -4,10 +4,12 @@ import (
 	"math"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/formula"
 	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // UpdateFor brings a Copy up to r, which is the log's at those closed times. It
@@ -28,7 +30,8 @@ func (r *Register) UpdateFor(have *pb.Have, closed, twinClosed event.Millis) *pb
 // doesn't merge: a cap that an override has lost could never be lifted.
 type Copy struct {
 	*Register
-	Closed event.Millis // as of when
+	Closed     event.Millis // as of when
+	twinClosed event.Millis
 }
 
 // Have is what to ask for an Update with.
@@ -49,7 +52,17 @@ func (c *Copy) Update(u *pb.Update) bool {
 		}
 	}
 	c.Register, c.Closed = next, event.Millis(u.Closed)
+	c.twinClosed = event.Millis(u.TwinClosed)
 	return true
+}
+
+// NoSuchPolicy refuses a version that neither the Copy nor its region's Archive has. A version says when and where it was put: see putPolicy.
+func (c *Copy) NoSuchPolicy(version uint64, here event.Region) error {
+	put := event.Millis(version / 2)
+	if event.Region(version%2) != here && c.twinClosed < put && put <= c.Closed+timing.Ahead {
+		return refusal.New(refusal.Unavailable, "version: policy %d has yet to come from %s; ask there, or try again", version, here.Twin())
+	}
+	return refusal.New(refusal.Invalid, "version: %s keeps no policy %d; an earlier one is sure to be kept only while a price in the history names it", here, version)
 }
 
 // Reader is a Copy that keeps a rule.Source up to date. A cap runs out by the

@@ -48,11 +48,12 @@ func (r *Register) namesakes(theirs []*apiv1.Cap, next *Register) (renamed []*ap
 
 func underAlias(c *apiv1.Cap) *apiv1.Cap {
 	c = proto.CloneOf(c)
+	c.FirstId = new(c.Id)
 	c.Id = alias(c.Id, c)
 	return c
 }
 
-// capsCalled returns the cap that has an ID, and any that were given it too.
-func (r *Register) capsCalled(id string) []*apiv1.Cap {
+// CapsCalled returns the cap that has an ID, and any that were given it too.
+func (r *Register) CapsCalled(id string) []*apiv1.Cap {
 	return slices.DeleteFunc(slices.Clone(r.orEmpty().caps), func(c *apiv1.Cap) bool { return c.Id != id && c.Id != alias(id, c) })
 }

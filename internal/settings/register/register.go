@@ -5,6 +5,8 @@
 // equal once each has merged the other's. It is part of the state of log shard 0,
 // and rides with that shard's entries to the twin and to the ranges, never behind
 // them. So whoever has read the log up to a commit time has every change up to then.
+//
+// Every node has a copy of the Register, so it holds only the latest of the earlier records. Older ones move to the Archive.
 package register
 
 import (
@@ -198,8 +200,7 @@ func (r *Register) Since(old *Register) *pb.Records {
 		}
 	}
 	for _, p := range r.policies {
-		i, found := slices.BinarySearchFunc(old.policies, p.Version, func(o *apiv1.Policy, v uint64) int { return cmp.Compare(v, o.Version) })
-		if !found || old.policies[i].RequestId != p.RequestId {
+		if was := old.PolicyAt(p.Version); was == nil || was.RequestId != p.RequestId {
 			added.Policies = append(added.Policies, p)
 		}
 	}
@@ -252,6 +253,25 @@ func (r *Register) Policy() *apiv1.Policy {
 		return policies[0]
 	}
 	return new(apiv1.Policy)
+}
+
+// PolicyAt returns the policy with a version, or nil.
+func (r *Register) PolicyAt(version uint64) *apiv1.Policy {
+	policies := r.Policies()
+	if i, found := slices.BinarySearchFunc(policies, version, func(p *apiv1.Policy, v uint64) int { return cmp.Compare(v, p.Version) }); found {
+		return policies[i]
+	}
+	return nil
+}
+
+// Overflowed reports whether any record may have left the Register.
+func (r *Register) Overflowed() bool {
+	r = r.orEmpty()
+	bytes := 0
+	for _, p := range r.policies[min(len(r.policies), 1):] {
+		bytes += proto.Size(p)
+	}
+	return r.horizon != nil || bytes > maxPastPolicyBytes
 }
 
 // Policies returns those that are kept, the one in force first.

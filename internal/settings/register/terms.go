@@ -33,7 +33,8 @@ func CapID(id uint64) string {
 	return fmt.Sprintf("%016x", id)
 }
 
-func parseCapID(text string) (uint64, error) {
+// ParseCapID reads what CapID wrote.
+func ParseCapID(text string) (uint64, error) {
 	id, _ := strconv.ParseUint(text, 16, 64)
 	if id == 0 || CapID(id) != text {
 		return 0, fmt.Errorf("id: %.32q is not that of a cap, which has 16 hex digits in lower case", text)
@@ -61,7 +62,7 @@ func check(request *pb.Request, cluster *settings.Cluster, compile compiler) (er
 			err = fmt.Errorf("reason: it may have %d bytes at most", maxReasonBytes)
 		}
 	case *pb.Request_LiftCap:
-		_, err = parseCapID(call.LiftCap.GetId())
+		_, err = ParseCapID(call.LiftCap.GetId())
 	case *pb.Request_PutPolicy:
 		if rules := call.PutPolicy.GetRules(); len(rules) > maxRules {
 			err = fmt.Errorf("rules: a policy may have %d, each of which may have many areas", maxRules)
@@ -84,7 +85,7 @@ func parseCap(in *apiv1.Cap, cluster *settings.Cluster) (c rule.Cap, err error) 
 	} else if c.Max < rule.Par {
 		return c, errors.New("max: it is needed, and must be at least 1.0, which turns surge off")
 	}
-	if c.ID, err = parseCapID(in.Id); err == nil {
+	if c.ID, err = ParseCapID(in.Id); err == nil {
 		c.Scope, err = parseScope(in.Areas, in.Product, cluster)
 	}
 	return c, err

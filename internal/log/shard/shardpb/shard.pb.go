@@ -163,7 +163,8 @@ type Entry struct {
 	// Prices that this region published. They come before the entry's ownership.
 	Steps []*leasepb.Step `protobuf:"bytes,16,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Caps and policies, from either region.
-	Register *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	Register *registerpb.Records       `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	Archive  *registerpb.ArchiveChange `protobuf:"bytes,23,opt,name=archive,proto3" json:"archive,omitempty"`
 	// What clients were charged since the last entry that said.
 	Charges []*Charge `protobuf:"bytes,25,rep,name=charges,proto3" json:"charges,omitempty"`
 	// How far before closed the region's own watermark must stay. From cluster version 3.
@@ -318,6 +319,13 @@ func (x *Entry) GetSteps() []*leasepb.Step {
 func (x *Entry) GetRegister() *registerpb.Records {
 	if x != nil {
 		return x.Register
+	}
+	return nil
+}
+
+func (x *Entry) GetArchive() *registerpb.ArchiveChange {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -1308,6 +1316,8 @@ type Shipment struct {
 	Rewinds uint32 `protobuf:"varint,9,opt,name=rewinds,proto3" json:"rewinds,omitempty"`
 	// The changes to the register in those entries, and any later ones that go ahead of a backlog: see shard/bulletin.go.
 	Register *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	// Some of what Receipt.wanted asked for.
+	Archived []*registerpb.Archived `protobuf:"bytes,23,rep,name=archived,proto3" json:"archived,omitempty"`
 	// Unless zero, one of the two logs is refused, and the number is for its receipt: see shard/salvage.go.
 	Salvage       uint64 `protobuf:"varint,21,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1407,6 +1417,13 @@ func (x *Shipment) GetRegister() *registerpb.Records {
 	return nil
 }
 
+func (x *Shipment) GetArchived() []*registerpb.Archived {
+	if x != nil {
+		return x.Archived
+	}
+	return nil
+}
+
 func (x *Shipment) GetSalvage() uint64 {
 	if x != nil {
 		return x.Salvage
@@ -1498,8 +1515,10 @@ type Seed struct {
 	Through int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	Records []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
 	// All the clashes that the sender has found. It finds no more until the receiver takes events.
-	Clashes       uint64 `protobuf:"varint,4,opt,name=clashes,proto3" json:"clashes,omitempty"`
-	LastClash     string `protobuf:"bytes,5,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
+	Clashes   uint64 `protobuf:"varint,4,opt,name=clashes,proto3" json:"clashes,omitempty"`
+	LastClash string `protobuf:"bytes,5,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
+	// The sender's archived caps and policies with those commit times.
+	Archived      []*registerpb.Archived `protobuf:"bytes,23,rep,name=archived,proto3" json:"archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1569,6 +1588,13 @@ func (x *Seed) GetLastClash() string {
 	return ""
 }
 
+func (x *Seed) GetArchived() []*registerpb.Archived {
+	if x != nil {
+		return x.Archived
+	}
+	return nil
+}
+
 type Receipt struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Greeting *Greeting              `protobuf:"bytes,1,opt,name=greeting,proto3" json:"greeting,omitempty"`
@@ -1588,7 +1614,9 @@ type Receipt struct {
 	// How many of that shipment's events were too old to be taken.
 	LeftOut uint64 `protobuf:"varint,80,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// Entries up to here are merged, and have no clash with any that their sender has yet to merge. See shard/release.go.
-	Released      int64 `protobuf:"varint,130,opt,name=released,proto3" json:"released,omitempty"`
+	Released int64 `protobuf:"varint,130,opt,name=released,proto3" json:"released,omitempty"`
+	// Caps and policies that the sender's prices name, and that it doesn't have.
+	Wanted        *registerpb.Names `protobuf:"bytes,23,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1691,6 +1719,13 @@ func (x *Receipt) GetReleased() int64 {
 		return x.Released
 	}
 	return 0
+}
+
+func (x *Receipt) GetWanted() *registerpb.Names {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
 }
 
 // Comparison passes a node's samples on to the twin.
@@ -2010,6 +2045,7 @@ type Ledger struct {
 	Seeded         int64                  `protobuf:"varint,9,opt,name=seeded,proto3" json:"seeded,omitempty"`
 	Verdict        *digestpb.Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Register       *registerpb.Records    `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
+	Archive        []*registerpb.Archived `protobuf:"bytes,23,rep,name=archive,proto3" json:"archive,omitempty"`
 	TwinLastEvents int64                  `protobuf:"varint,11,opt,name=twin_last_events,json=twinLastEvents,proto3" json:"twin_last_events,omitempty"`
 	TwinLastSteps  int64                  `protobuf:"varint,12,opt,name=twin_last_steps,json=twinLastSteps,proto3" json:"twin_last_steps,omitempty"`
 	Unvouched      int64                  `protobuf:"varint,40,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
@@ -2132,6 +2168,13 @@ func (x *Ledger) GetVerdict() *digestpb.Verdict {
 func (x *Ledger) GetRegister() *registerpb.Records {
 	if x != nil {
 		return x.Register
+	}
+	return nil
+}
+
+func (x *Ledger) GetArchive() []*registerpb.Archived {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -2543,7 +2586,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\x98\a\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xd5\a\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -2563,7 +2606,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04seed\x18\f \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x123\n" +
 	"\averdict\x18\r \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\x12+\n" +
 	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x127\n" +
-	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x121\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12;\n" +
+	"\aarchive\x18\x17 \x01(\v2!.twinsurge.register.ArchiveChangeR\aarchive\x121\n" +
 	"\acharges\x18\x19 \x03(\v2\x17.twinsurge.shard.ChargeR\acharges\x12\x1c\n" +
 	"\tunvouched\x18( \x01(\x03R\tunvouched\x129\n" +
 	"\n" +
@@ -2652,7 +2696,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bsucceeds\x18\x15 \x01(\x04R\bsucceeds\x12\x19\n" +
 	"\bwhole_at\x182 \x01(\x03R\awholeAt\x12/\n" +
 	"\x06limits\x18< \x01(\v2\x17.twinsurge.shard.LimitsR\x06limits\x12,\n" +
-	"\x05terms\x18Z \x01(\v2\x16.twinsurge.lease.TermsR\x05termsJ\x04\bP\x10Q\"\xf1\x02\n" +
+	"\x05terms\x18Z \x01(\v2\x16.twinsurge.lease.TermsR\x05termsJ\x04\bP\x10Q\"\xab\x03\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
@@ -2662,7 +2706,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12)\n" +
 	"\x04seed\x18\a \x01(\v2\x15.twinsurge.shard.SeedR\x04seed\x12\x18\n" +
 	"\arewinds\x18\t \x01(\rR\arewinds\x127\n" +
-	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12\x18\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x128\n" +
+	"\barchived\x18\x17 \x03(\v2\x1c.twinsurge.register.ArchivedR\barchived\x12\x18\n" +
 	"\asalvage\x18\x15 \x01(\x04R\asalvageJ\x04\b\b\x10\tJ\x04\b\x16\x10\x17\"\x98\x01\n" +
 	"\aShipped\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x10\n" +
@@ -2671,14 +2716,15 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\x1a\n" +
 	"\bsalvaged\x18\n" +
 	" \x01(\bR\bsalvagedJ\x04\b\t\x10\n" +
-	"\"\x89\x01\n" +
+	"\"\xc3\x01\n" +
 	"\x04Seed\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
-	"last_clash\x18\x05 \x01(\tR\tlastClash\"\xbe\x02\n" +
+	"last_clash\x18\x05 \x01(\tR\tlastClash\x128\n" +
+	"\barchived\x18\x17 \x03(\v2\x1c.twinsurge.register.ArchivedR\barchived\"\xf1\x02\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
@@ -2689,7 +2735,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x03lag\x18\a \x01(\x03R\x03lag\x12\x1a\n" +
 	"\bsalvaged\x18\x15 \x01(\x04R\bsalvaged\x12\x19\n" +
 	"\bleft_out\x18P \x01(\x04R\aleftOut\x12\x1b\n" +
-	"\breleased\x18\x82\x01 \x01(\x03R\breleasedJ\x04\b\x06\x10\aJ\x04\b\b\x10\tJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"x\n" +
+	"\breleased\x18\x82\x01 \x01(\x03R\breleased\x121\n" +
+	"\x06wanted\x18\x17 \x01(\v2\x19.twinsurge.register.NamesR\x06wantedJ\x04\b\x06\x10\aJ\x04\b\b\x10\tJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"x\n" +
 	"\n" +
 	"Comparison\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x123\n" +
@@ -2719,7 +2766,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12\x19\n" +
 	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\x12\x1b\n" +
 	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs\x12\x17\n" +
-	"\aseen_ms\x18\a \x01(\x03R\x06seenMs\"\x9e\x06\n" +
+	"\aseen_ms\x18\a \x01(\x03R\x06seenMs\"\xd6\x06\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -2735,7 +2782,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06seeded\x18\t \x01(\x03R\x06seeded\x123\n" +
 	"\averdict\x18\n" +
 	" \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\x127\n" +
-	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12(\n" +
+	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x126\n" +
+	"\aarchive\x18\x17 \x03(\v2\x1c.twinsurge.register.ArchivedR\aarchive\x12(\n" +
 	"\x10twin_last_events\x18\v \x01(\x03R\x0etwinLastEvents\x12&\n" +
 	"\x0ftwin_last_steps\x18\f \x01(\x03R\rtwinLastSteps\x12\x1c\n" +
 	"\tunvouched\x18( \x01(\x03R\tunvouched\x125\n" +
@@ -2798,45 +2846,48 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
-	(Phase)(0),                  // 0: twinsurge.shard.Phase
-	(Loss)(0),                   // 1: twinsurge.shard.Loss
-	(*Entry)(nil),               // 2: twinsurge.shard.Entry
-	(*Charge)(nil),              // 3: twinsurge.shard.Charge
-	(*CellsSeen)(nil),           // 4: twinsurge.shard.CellsSeen
-	(*Survey)(nil),              // 5: twinsurge.shard.Survey
-	(*Findings)(nil),            // 6: twinsurge.shard.Findings
-	(*Limits)(nil),              // 7: twinsurge.shard.Limits
-	(*Holdings)(nil),            // 8: twinsurge.shard.Holdings
-	(*Merged)(nil),              // 9: twinsurge.shard.Merged
-	(*Pairing)(nil),             // 10: twinsurge.shard.Pairing
-	(*Stretch)(nil),             // 11: twinsurge.shard.Stretch
-	(*Greeting)(nil),            // 12: twinsurge.shard.Greeting
-	(*Shipment)(nil),            // 13: twinsurge.shard.Shipment
-	(*Shipped)(nil),             // 14: twinsurge.shard.Shipped
-	(*Seed)(nil),                // 15: twinsurge.shard.Seed
-	(*Receipt)(nil),             // 16: twinsurge.shard.Receipt
-	(*Comparison)(nil),          // 17: twinsurge.shard.Comparison
-	(*Detour)(nil),              // 18: twinsurge.shard.Detour
-	(*Knock)(nil),               // 19: twinsurge.shard.Knock
-	(*Ledger)(nil),              // 20: twinsurge.shard.Ledger
-	(*Order)(nil),               // 21: twinsurge.shard.Order
-	(*Abandonment)(nil),         // 22: twinsurge.shard.Abandonment
-	(*Outcome)(nil),             // 23: twinsurge.shard.Outcome
-	(*recoverypb.State)(nil),    // 24: twinsurge.recovery.State
-	(*leasepb.Change)(nil),      // 25: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),    // 26: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),        // 27: twinsurge.lease.Step
-	(*registerpb.Records)(nil),  // 28: twinsurge.register.Records
-	(*leasepb.Leap)(nil),        // 29: twinsurge.lease.Leap
-	(*recoverypb.Greeting)(nil), // 30: twinsurge.recovery.Greeting
-	(*leasepb.Zones)(nil),       // 31: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),       // 32: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),    // 33: twinsurge.witness.Answer
-	(*leasepb.Terms)(nil),       // 34: twinsurge.lease.Terms
-	(*digestpb.Samples)(nil),    // 35: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),       // 36: twinsurge.lease.Table
-	(*registerpb.Request)(nil),  // 37: twinsurge.register.Request
-	(*registerpb.Reply)(nil),    // 38: twinsurge.register.Reply
+	(Phase)(0),                       // 0: twinsurge.shard.Phase
+	(Loss)(0),                        // 1: twinsurge.shard.Loss
+	(*Entry)(nil),                    // 2: twinsurge.shard.Entry
+	(*Charge)(nil),                   // 3: twinsurge.shard.Charge
+	(*CellsSeen)(nil),                // 4: twinsurge.shard.CellsSeen
+	(*Survey)(nil),                   // 5: twinsurge.shard.Survey
+	(*Findings)(nil),                 // 6: twinsurge.shard.Findings
+	(*Limits)(nil),                   // 7: twinsurge.shard.Limits
+	(*Holdings)(nil),                 // 8: twinsurge.shard.Holdings
+	(*Merged)(nil),                   // 9: twinsurge.shard.Merged
+	(*Pairing)(nil),                  // 10: twinsurge.shard.Pairing
+	(*Stretch)(nil),                  // 11: twinsurge.shard.Stretch
+	(*Greeting)(nil),                 // 12: twinsurge.shard.Greeting
+	(*Shipment)(nil),                 // 13: twinsurge.shard.Shipment
+	(*Shipped)(nil),                  // 14: twinsurge.shard.Shipped
+	(*Seed)(nil),                     // 15: twinsurge.shard.Seed
+	(*Receipt)(nil),                  // 16: twinsurge.shard.Receipt
+	(*Comparison)(nil),               // 17: twinsurge.shard.Comparison
+	(*Detour)(nil),                   // 18: twinsurge.shard.Detour
+	(*Knock)(nil),                    // 19: twinsurge.shard.Knock
+	(*Ledger)(nil),                   // 20: twinsurge.shard.Ledger
+	(*Order)(nil),                    // 21: twinsurge.shard.Order
+	(*Abandonment)(nil),              // 22: twinsurge.shard.Abandonment
+	(*Outcome)(nil),                  // 23: twinsurge.shard.Outcome
+	(*recoverypb.State)(nil),         // 24: twinsurge.recovery.State
+	(*leasepb.Change)(nil),           // 25: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),         // 26: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),             // 27: twinsurge.lease.Step
+	(*registerpb.Records)(nil),       // 28: twinsurge.register.Records
+	(*registerpb.ArchiveChange)(nil), // 29: twinsurge.register.ArchiveChange
+	(*leasepb.Leap)(nil),             // 30: twinsurge.lease.Leap
+	(*recoverypb.Greeting)(nil),      // 31: twinsurge.recovery.Greeting
+	(*leasepb.Zones)(nil),            // 32: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),            // 33: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),         // 34: twinsurge.witness.Answer
+	(*leasepb.Terms)(nil),            // 35: twinsurge.lease.Terms
+	(*registerpb.Archived)(nil),      // 36: twinsurge.register.Archived
+	(*registerpb.Names)(nil),         // 37: twinsurge.register.Names
+	(*digestpb.Samples)(nil),         // 38: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),            // 39: twinsurge.lease.Table
+	(*registerpb.Request)(nil),       // 40: twinsurge.register.Request
+	(*registerpb.Reply)(nil),         // 41: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	9,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
@@ -2847,52 +2898,57 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	26, // 5: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
 	27, // 6: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
 	28, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
-	3,  // 8: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
-	4,  // 9: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	29, // 10: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
-	6,  // 11: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
-	27, // 12: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
-	0,  // 13: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
-	1,  // 14: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
-	1,  // 15: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
-	11, // 16: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
-	11, // 17: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
-	10, // 18: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	30, // 19: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
-	31, // 20: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	32, // 21: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	33, // 22: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	7,  // 23: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	34, // 24: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
-	12, // 25: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	14, // 26: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	15, // 27: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	28, // 28: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	27, // 29: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	12, // 30: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	12, // 31: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	35, // 32: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	13, // 33: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	16, // 34: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	17, // 35: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	32, // 36: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	33, // 37: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	10, // 38: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	24, // 39: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
-	36, // 40: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	26, // 41: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	28, // 42: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	8,  // 43: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 44: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	29, // 45: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
-	22, // 46: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	37, // 47: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	38, // 48: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	29, // 8: twinsurge.shard.Entry.archive:type_name -> twinsurge.register.ArchiveChange
+	3,  // 9: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
+	4,  // 10: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	30, // 11: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
+	6,  // 12: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
+	27, // 13: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	0,  // 14: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
+	1,  // 15: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
+	1,  // 16: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
+	11, // 17: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
+	11, // 18: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
+	10, // 19: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	31, // 20: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
+	32, // 21: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	33, // 22: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	34, // 23: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	7,  // 24: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	35, // 25: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
+	12, // 26: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	14, // 27: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	15, // 28: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	28, // 29: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	36, // 30: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
+	27, // 31: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	36, // 32: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
+	12, // 33: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	37, // 34: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
+	12, // 35: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	38, // 36: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	13, // 37: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	16, // 38: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	17, // 39: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	33, // 40: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	34, // 41: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	10, // 42: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	24, // 43: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	39, // 44: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	26, // 45: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	28, // 46: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	36, // 47: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
+	8,  // 48: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 49: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	30, // 50: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	22, // 51: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	40, // 52: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	41, // 53: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }

@@ -154,6 +154,7 @@ type Request struct {
 	//	*Request_SetCap
 	//	*Request_LiftCap
 	//	*Request_PutPolicy
+	//	*Request_SearchArchive
 	Call          isRequest_Call `protobuf_oneof:"call"`
 	By            string         `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
 	Have          *Have          `protobuf:"bytes,5,opt,name=have,proto3" json:"have,omitempty"`
@@ -225,6 +226,15 @@ func (x *Request) GetPutPolicy() *v1.PutPolicyRequest {
 	return nil
 }
 
+func (x *Request) GetSearchArchive() *ArchiveQuery {
+	if x != nil {
+		if x, ok := x.Call.(*Request_SearchArchive); ok {
+			return x.SearchArchive
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetBy() string {
 	if x != nil {
 		return x.By
@@ -255,20 +265,27 @@ type Request_PutPolicy struct {
 	PutPolicy *v1.PutPolicyRequest `protobuf:"bytes,3,opt,name=put_policy,json=putPolicy,proto3,oneof"`
 }
 
+type Request_SearchArchive struct {
+	SearchArchive *ArchiveQuery `protobuf:"bytes,6,opt,name=search_archive,json=searchArchive,proto3,oneof"`
+}
+
 func (*Request_SetCap) isRequest_Call() {}
 
 func (*Request_LiftCap) isRequest_Call() {}
 
 func (*Request_PutPolicy) isRequest_Call() {}
 
+func (*Request_SearchArchive) isRequest_Call() {}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If it was refused: the reason, and the message.
-	Reason        string     `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	Message       string     `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Cap           *v1.Cap    `protobuf:"bytes,3,opt,name=cap,proto3" json:"cap,omitempty"`
-	Policy        *v1.Policy `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
-	Update        *Update    `protobuf:"bytes,5,opt,name=update,proto3" json:"update,omitempty"`
+	Reason        string       `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Message       string       `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Cap           *v1.Cap      `protobuf:"bytes,3,opt,name=cap,proto3" json:"cap,omitempty"`
+	Policy        *v1.Policy   `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
+	Update        *Update      `protobuf:"bytes,5,opt,name=update,proto3" json:"update,omitempty"`
+	Archived      *ArchivePage `protobuf:"bytes,6,opt,name=archived,proto3" json:"archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +351,13 @@ func (x *Reply) GetPolicy() *v1.Policy {
 func (x *Reply) GetUpdate() *Update {
 	if x != nil {
 		return x.Update
+	}
+	return nil
+}
+
+func (x *Reply) GetArchived() *ArchivePage {
+	if x != nil {
+		return x.Archived
 	}
 	return nil
 }
@@ -469,6 +493,446 @@ func (x *Update) GetWhole() bool {
 	return false
 }
 
+// Archived is a policy or a cap that has left the register, and that a price may still name.
+type Archived struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without its rules or areas.
+	//
+	// Types that are valid to be assigned to Head:
+	//
+	//	*Archived_Policy
+	//	*Archived_Cap
+	Head isArchived_Head `protobuf_oneof:"head"`
+	// A message of the head's type with only the rules or areas, in one zstd frame. Empty if it has none, or in an abridged copy.
+	Body []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	// About how much memory the body takes once parsed.
+	ParsedBytes uint32 `protobuf:"varint,4,opt,name=parsed_bytes,json=parsedBytes,proto3" json:"parsed_bytes,omitempty"`
+	// The commit time at which it left the register.
+	ArchivedMs    int64 `protobuf:"varint,5,opt,name=archived_ms,json=archivedMs,proto3" json:"archived_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archived) Reset() {
+	*x = Archived{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archived) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archived) ProtoMessage() {}
+
+func (x *Archived) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archived.ProtoReflect.Descriptor instead.
+func (*Archived) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Archived) GetHead() isArchived_Head {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Archived) GetPolicy() *v1.Policy {
+	if x != nil {
+		if x, ok := x.Head.(*Archived_Policy); ok {
+			return x.Policy
+		}
+	}
+	return nil
+}
+
+func (x *Archived) GetCap() *v1.Cap {
+	if x != nil {
+		if x, ok := x.Head.(*Archived_Cap); ok {
+			return x.Cap
+		}
+	}
+	return nil
+}
+
+func (x *Archived) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Archived) GetParsedBytes() uint32 {
+	if x != nil {
+		return x.ParsedBytes
+	}
+	return 0
+}
+
+func (x *Archived) GetArchivedMs() int64 {
+	if x != nil {
+		return x.ArchivedMs
+	}
+	return 0
+}
+
+type isArchived_Head interface {
+	isArchived_Head()
+}
+
+type Archived_Policy struct {
+	Policy *v1.Policy `protobuf:"bytes,1,opt,name=policy,proto3,oneof"`
+}
+
+type Archived_Cap struct {
+	Cap *v1.Cap `protobuf:"bytes,2,opt,name=cap,proto3,oneof"`
+}
+
+func (*Archived_Policy) isArchived_Head() {}
+
+func (*Archived_Cap) isArchived_Head() {}
+
+// ArchiveChange is what an entry does to the archive. The dropping comes first.
+type ArchiveChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dropped       *Names                 `protobuf:"bytes,1,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Added         []*Archived            `protobuf:"bytes,2,rep,name=added,proto3" json:"added,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveChange) Reset() {
+	*x = ArchiveChange{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveChange) ProtoMessage() {}
+
+func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
+func (*ArchiveChange) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ArchiveChange) GetDropped() *Names {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *ArchiveChange) GetAdded() []*Archived {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+// Names are versions of policies and IDs of caps, as prices give them.
+type Names struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Policies      []uint64               `protobuf:"fixed64,1,rep,packed,name=policies,proto3" json:"policies,omitempty"`
+	Caps          []uint64               `protobuf:"fixed64,2,rep,packed,name=caps,proto3" json:"caps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Names) Reset() {
+	*x = Names{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Names) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Names) ProtoMessage() {}
+
+func (x *Names) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Names.ProtoReflect.Descriptor instead.
+func (*Names) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Names) GetPolicies() []uint64 {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+func (x *Names) GetCaps() []uint64 {
+	if x != nil {
+		return x.Caps
+	}
+	return nil
+}
+
+type ArchiveQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It asks for caps, and otherwise for policies.
+	Caps bool `protobuf:"varint,1,opt,name=caps,proto3" json:"caps,omitempty"`
+	// A version or an ID; zero for a listing.
+	Name          uint64 `protobuf:"fixed64,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveQuery) Reset() {
+	*x = ArchiveQuery{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveQuery) ProtoMessage() {}
+
+func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
+func (*ArchiveQuery) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ArchiveQuery) GetCaps() bool {
+	if x != nil {
+		return x.Caps
+	}
+	return false
+}
+
+func (x *ArchiveQuery) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+type ArchivePage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*Archived            `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Some didn't fit.
+	Truncated     bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivePage) Reset() {
+	*x = ArchivePage{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivePage) ProtoMessage() {}
+
+func (x *ArchivePage) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
+func (*ArchivePage) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ArchivePage) GetRecords() []*Archived {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ArchivePage) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+// Census asks a node what the prices in its ranges name.
+type Census struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Census) Reset() {
+	*x = Census{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Census) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Census) ProtoMessage() {}
+
+func (x *Census) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Census.ProtoReflect.Descriptor instead.
+func (*Census) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Census) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type CensusReturn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// By range: the commit time up to which it has both regions' prices.
+	Watermarks map[uint32]int64 `protobuf:"bytes,2,rep,name=watermarks,proto3" json:"watermarks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// What the present prices name, and what those in the history do.
+	Present       *Names `protobuf:"bytes,3,opt,name=present,proto3" json:"present,omitempty"`
+	Past          *Names `protobuf:"bytes,4,opt,name=past,proto3" json:"past,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CensusReturn) Reset() {
+	*x = CensusReturn{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CensusReturn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CensusReturn) ProtoMessage() {}
+
+func (x *CensusReturn) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CensusReturn.ProtoReflect.Descriptor instead.
+func (*CensusReturn) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CensusReturn) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CensusReturn) GetWatermarks() map[uint32]int64 {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
+}
+
+func (x *CensusReturn) GetPresent() *Names {
+	if x != nil {
+		return x.Present
+	}
+	return nil
+}
+
+func (x *CensusReturn) GetPast() *Names {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
 var File_twinsurge_register_register_proto protoreflect.FileDescriptor
 
 const file_twinsurge_register_register_proto_rawDesc = "" +
@@ -485,21 +949,23 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	" \x01(\x04R\vfirstPolicy\x1a7\n" +
 	"\tKeptEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x83\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xce\x02\n" +
 	"\aRequest\x126\n" +
 	"\aset_cap\x18\x01 \x01(\v2\x1b.twinsurge.v1.SetCapRequestH\x00R\x06setCap\x129\n" +
 	"\blift_cap\x18\x02 \x01(\v2\x1c.twinsurge.v1.LiftCapRequestH\x00R\aliftCap\x12?\n" +
 	"\n" +
-	"put_policy\x18\x03 \x01(\v2\x1e.twinsurge.v1.PutPolicyRequestH\x00R\tputPolicy\x12\x0e\n" +
+	"put_policy\x18\x03 \x01(\v2\x1e.twinsurge.v1.PutPolicyRequestH\x00R\tputPolicy\x12I\n" +
+	"\x0esearch_archive\x18\x06 \x01(\v2 .twinsurge.register.ArchiveQueryH\x00R\rsearchArchive\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12,\n" +
 	"\x04have\x18\x05 \x01(\v2\x18.twinsurge.register.HaveR\x04haveB\x06\n" +
-	"\x04call\"\xc0\x01\n" +
+	"\x04call\"\xfd\x01\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
 	"\x03cap\x18\x03 \x01(\v2\x11.twinsurge.v1.CapR\x03cap\x12,\n" +
 	"\x06policy\x18\x04 \x01(\v2\x14.twinsurge.v1.PolicyR\x06policy\x122\n" +
-	"\x06update\x18\x05 \x01(\v2\x1a.twinsurge.register.UpdateR\x06update\"6\n" +
+	"\x06update\x18\x05 \x01(\v2\x1a.twinsurge.register.UpdateR\x06update\x12;\n" +
+	"\barchived\x18\x06 \x01(\v2\x1f.twinsurge.register.ArchivePageR\barchived\"6\n" +
 	"\x04Have\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x03R\x06closed\"\xa6\x01\n" +
@@ -509,7 +975,39 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\vtwin_closed\x18\x03 \x01(\x03R\n" +
 	"twinClosed\x125\n" +
 	"\arecords\x18\x04 \x01(\v2\x1b.twinsurge.register.RecordsR\arecords\x12\x14\n" +
-	"\x05whole\x18\x05 \x01(\bR\x05wholeBFZDgithub.com/twinsurge/twinsurge/internal/settings/register/registerpbb\x06proto3"
+	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xc1\x01\n" +
+	"\bArchived\x12.\n" +
+	"\x06policy\x18\x01 \x01(\v2\x14.twinsurge.v1.PolicyH\x00R\x06policy\x12%\n" +
+	"\x03cap\x18\x02 \x01(\v2\x11.twinsurge.v1.CapH\x00R\x03cap\x12\x12\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\x12!\n" +
+	"\fparsed_bytes\x18\x04 \x01(\rR\vparsedBytes\x12\x1f\n" +
+	"\varchived_ms\x18\x05 \x01(\x03R\n" +
+	"archivedMsB\x06\n" +
+	"\x04head\"x\n" +
+	"\rArchiveChange\x123\n" +
+	"\adropped\x18\x01 \x01(\v2\x19.twinsurge.register.NamesR\adropped\x122\n" +
+	"\x05added\x18\x02 \x03(\v2\x1c.twinsurge.register.ArchivedR\x05added\"7\n" +
+	"\x05Names\x12\x1a\n" +
+	"\bpolicies\x18\x01 \x03(\x06R\bpolicies\x12\x12\n" +
+	"\x04caps\x18\x02 \x03(\x06R\x04caps\"6\n" +
+	"\fArchiveQuery\x12\x12\n" +
+	"\x04caps\x18\x01 \x01(\bR\x04caps\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\x06R\x04name\"c\n" +
+	"\vArchivePage\x126\n" +
+	"\arecords\x18\x01 \x03(\v2\x1c.twinsurge.register.ArchivedR\arecords\x12\x1c\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\x18\n" +
+	"\x06Census\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\x93\x02\n" +
+	"\fCensusReturn\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12P\n" +
+	"\n" +
+	"watermarks\x18\x02 \x03(\v20.twinsurge.register.CensusReturn.WatermarksEntryR\n" +
+	"watermarks\x123\n" +
+	"\apresent\x18\x03 \x01(\v2\x19.twinsurge.register.NamesR\apresent\x12-\n" +
+	"\x04past\x18\x04 \x01(\v2\x19.twinsurge.register.NamesR\x04past\x1a=\n" +
+	"\x0fWatermarksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01BFZDgithub.com/twinsurge/twinsurge/internal/settings/register/registerpbb\x06proto3"
 
 var (
 	file_twinsurge_register_register_proto_rawDescOnce sync.Once
@@ -523,7 +1021,7 @@ func file_twinsurge_register_register_proto_rawDescGZIP() []byte {
 	return file_twinsurge_register_register_proto_rawDescData
 }
 
-var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_twinsurge_register_register_proto_goTypes = []any{
 	(*Records)(nil),             // 0: twinsurge.register.Records
 	(*Horizon)(nil),             // 1: twinsurge.register.Horizon
@@ -531,31 +1029,49 @@ var file_twinsurge_register_register_proto_goTypes = []any{
 	(*Reply)(nil),               // 3: twinsurge.register.Reply
 	(*Have)(nil),                // 4: twinsurge.register.Have
 	(*Update)(nil),              // 5: twinsurge.register.Update
-	nil,                         // 6: twinsurge.register.Horizon.KeptEntry
-	(*v1.Cap)(nil),              // 7: twinsurge.v1.Cap
-	(*v1.Policy)(nil),           // 8: twinsurge.v1.Policy
-	(*v1.SetCapRequest)(nil),    // 9: twinsurge.v1.SetCapRequest
-	(*v1.LiftCapRequest)(nil),   // 10: twinsurge.v1.LiftCapRequest
-	(*v1.PutPolicyRequest)(nil), // 11: twinsurge.v1.PutPolicyRequest
+	(*Archived)(nil),            // 6: twinsurge.register.Archived
+	(*ArchiveChange)(nil),       // 7: twinsurge.register.ArchiveChange
+	(*Names)(nil),               // 8: twinsurge.register.Names
+	(*ArchiveQuery)(nil),        // 9: twinsurge.register.ArchiveQuery
+	(*ArchivePage)(nil),         // 10: twinsurge.register.ArchivePage
+	(*Census)(nil),              // 11: twinsurge.register.Census
+	(*CensusReturn)(nil),        // 12: twinsurge.register.CensusReturn
+	nil,                         // 13: twinsurge.register.Horizon.KeptEntry
+	nil,                         // 14: twinsurge.register.CensusReturn.WatermarksEntry
+	(*v1.Cap)(nil),              // 15: twinsurge.v1.Cap
+	(*v1.Policy)(nil),           // 16: twinsurge.v1.Policy
+	(*v1.SetCapRequest)(nil),    // 17: twinsurge.v1.SetCapRequest
+	(*v1.LiftCapRequest)(nil),   // 18: twinsurge.v1.LiftCapRequest
+	(*v1.PutPolicyRequest)(nil), // 19: twinsurge.v1.PutPolicyRequest
 }
 var file_twinsurge_register_register_proto_depIdxs = []int32{
-	7,  // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
-	8,  // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
+	15, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
+	16, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
 	1,  // 2: twinsurge.register.Records.horizon:type_name -> twinsurge.register.Horizon
-	6,  // 3: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
-	9,  // 4: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
-	10, // 5: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
-	11, // 6: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
-	4,  // 7: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
-	7,  // 8: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
-	8,  // 9: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
-	5,  // 10: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
-	0,  // 11: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 3: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
+	17, // 4: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
+	18, // 5: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
+	19, // 6: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
+	9,  // 7: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
+	4,  // 8: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
+	15, // 9: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
+	16, // 10: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
+	5,  // 11: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
+	10, // 12: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
+	0,  // 13: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
+	16, // 14: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
+	15, // 15: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
+	8,  // 16: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
+	6,  // 17: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
+	6,  // 18: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
+	14, // 19: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
+	8,  // 20: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
+	8,  // 21: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_register_register_proto_init() }
@@ -567,6 +1083,11 @@ func file_twinsurge_register_register_proto_init() {
 		(*Request_SetCap)(nil),
 		(*Request_LiftCap)(nil),
 		(*Request_PutPolicy)(nil),
+		(*Request_SearchArchive)(nil),
+	}
+	file_twinsurge_register_register_proto_msgTypes[6].OneofWrappers = []any{
+		(*Archived_Policy)(nil),
+		(*Archived_Cap)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -574,7 +1095,7 @@ func file_twinsurge_register_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_register_register_proto_rawDesc), len(file_twinsurge_register_register_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
