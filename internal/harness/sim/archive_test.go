@@ -59,7 +59,7 @@ func (r *run) expectPoliciesKept(cells ...event.Cell) {
 // Each policy moves one price. Two others rest: the east's under the first policy, and the west's under one that lost in a cut.
 func TestExactlyThePoliciesThatPricesNameAreKeptForGood(t *testing.T) {
 	const inRegister = 4
-	bend := func(s *shape) { calmRegions(3, 4)(s); s.cluster.PriceHistory, s.witness = 40*time.Second, false }
+	bend := func(s *shape) { calmRegions(3, 4)(s); s.cluster.PriceHistory, s.witness = 2*time.Minute, false }
 	steered(t, bend, func(r *run, east *region, cells []event.Cell) {
 		west, resting, moving := east.twin(), cells[0], cells[1]
 		_, western := r.border()
@@ -84,7 +84,7 @@ func TestExactlyThePoliciesThatPricesNameAreKeptForGood(t *testing.T) {
 			put(west)
 			put(east)
 		}
-		r.pass(90 * time.Second)
+		r.pass(2 * time.Minute)
 		heal()
 		healedAt := r.Now()
 		r.await(func() error {
@@ -104,7 +104,7 @@ func TestExactlyThePoliciesThatPricesNameAreKeptForGood(t *testing.T) {
 		}
 		for range 24 {
 			r.expectPoliciesKept(resting, moving, western)
-			r.pass(8 * time.Second)
+			r.pass(13 * time.Second)
 		}
 		want := []uint64{west.awaitPrice(western).Policy, east.awaitPrice(resting).Policy}
 		for _, g := range r.regions {
