@@ -59,7 +59,12 @@ func (r *run) expectPoliciesKept(cells ...event.Cell) {
 // Each policy moves one price. Two others rest: the east's under the first policy, and the west's under one that lost in a cut.
 func TestExactlyThePoliciesThatPricesNameAreKeptForGood(t *testing.T) {
 	const inRegister = 4
-	bend := func(s *shape) { calmRegions(3, 4)(s); s.cluster.PriceHistory, s.witness = 2*time.Minute, false }
+	bend := func(s *shape) {
+		calmRegions(3, 4)(s)
+		s.witness = false
+		s.cluster.PriceHistory = 2 * time.Minute // longer than the grace of an unnamed policy
+		s.sendEvery = 24 * time.Hour             // or other cells' prices would name policies too
+	}
 	steered(t, bend, func(r *run, east *region, cells []event.Cell) {
 		west, resting, moving := east.twin(), cells[0], cells[1]
 		_, western := r.border()
