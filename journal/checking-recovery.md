@@ -1,6 +1,6 @@
 # Checking recovery: one model of all the rules, and a judge with fewer excuses
 
-[Marks](marks.md), [admission](admission.md) and [terms](terms.md) had each been modelled alone, with one log and no witness, and were amended afterwards.
+[Marks](marks.md), [admission](lives.md) and [terms](terms.md) had each been modelled alone, with one log and no witness, and were amended afterwards.
 The simulator excused the very faults that they close: acknowledgements behind a watermark, and any epoch after an override.
 
 ## The model

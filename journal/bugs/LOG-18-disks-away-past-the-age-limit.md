@@ -1,6 +1,6 @@
 # LOG-18: events that were only on disks which were away past the age limit are dropped
 
-**Closed: the loss is declared.** Reads, scans and status list the commit times as a gap, before any watermark passes them: see [admission](../admission.md#gaps). It is what the fixes of [PROM-6](PROM-6-old-disks-acknowledge.md) and [LOG-4](LOG-4-older-history-returns.md) leave.
+**Closed: the loss is declared.** Reads, scans and status list the commit times as a gap, before any watermark passes them: see [admission](../lives.md#gaps). It is what the fixes of [PROM-6](PROM-6-old-disks-acknowledge.md) and [LOG-4](LOG-4-older-history-returns.md) leave.
 
 **How it shows.** A region acknowledges events that don't cross. It then runs on other disks, after a rebuild or on a backup, until those events are older than `--max-age`. For one that was sent late, that can be a minute.
 The first disks return. Their log holds the events, but the twin leaves them out, and the rebuild that status asks for takes them out of the counts.

@@ -21,4 +21,4 @@ It breaks no promise. From the heal of the link, status says that this region ha
 **Tests.** In internal/log/shard, `TestALogOutlastsARestartBesideAnOldDiskFromAnOverride`, `TestAnOldDiskFromAnOverrideRejoinsIfAllThatItTookHasCrossed`, and `TestAnOldDiskFromAnOverrideDoesNotWipeTheLog` as it first was.
 `TestAnOldDiskFromAnOverrideKeepsWhatNeverCrossed` fails if either half of the condition is taken out. `TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed` and `TestAnOldDiskFromAnOverrideInheritsTheLogOnASecondAbandon` show the rest.
 
-**Since then** [admission](../admission.md) has replaced this repair. The tests are now `TestAnOldDiskFromAnOverrideHandsOverItsEventsOnASecondAbandon` and its neighbours.
+**Since then** [admission](../lives.md) has replaced this repair. The tests are now `TestAnOldDiskFromAnOverrideHandsOverItsEventsOnASecondAbandon` and its neighbours.

@@ -28,4 +28,4 @@ Never to give way would have brought LOG-32 back, and a mark that only the repli
 
 **Tests.** In internal/log/shard, `TestASurvivorThatRestartsDoesNotJoinTheAbandonedLog` for the first fix, and outlived_test.go for the second. `TestAManifestKeepsAllOfAPosition` in internal/state/checkpoint.
 
-**Since then** [admission](../admission.md) has replaced this repair. The tests are now `TestTheTwinAdmitsOnlyOneOfTwoLogs`, in which the survivor may join, and its ranges are found astray.
+**Since then** [admission](../lives.md) has replaced this repair. The tests are now `TestTheTwinAdmitsOnlyOneOfTwoLogs`, in which the survivor may join, and its ranges are found astray.

@@ -1,6 +1,6 @@
 # LOG-35: watermarks and the history left out what abandoned nodes did by themselves
 
-**Fixed.** Abandoned nodes return dormant, and the twin admits one life at a time: see [admission](../admission.md).
+**Fixed.** Abandoned nodes return dormant, and the twin admits one life at a time: see [admission](../lives.md).
 
 **How it showed.** Abandoned nodes returned, having dropped the node that went on, and couldn't reach it. Each side elected a leader and acknowledged events.
 Until the sides met, both regions gave watermarks that passed the abandoned side's events, in counts that were not `partial`: for 17 s in `two_running_logs` of test/promises. A reader could also see a price go back.

@@ -12,4 +12,4 @@ If such a disk returns in a restart of the whole region, the log waits for an op
 
 **Test.** `TestAbandonedNodesHandOverToAnOverrideFromAnEmptyDisk` in internal/log/shard, and the model with those settings.
 
-**Since then** [admission](../admission.md) has replaced this repair. The tests are now `TestAbandonedNodesThatWentOnKeepTheirLogBesideAFurtherOverride`.
+**Since then** [admission](../lives.md) has replaced this repair. The tests are now `TestAbandonedNodesThatWentOnKeepTheirLogBesideAFurtherOverride`.

@@ -12,4 +12,4 @@ It took a disk that had been elected since the fork. The fix of [LOG-36](LOG-36-
 
 **Test.** `TestADiskThatHandsOverAfterARebuildStrandsNoRange` in internal/log/shard.
 
-**Since then** [admission](../admission.md) has replaced this repair. The tests are now `TestADiskThatReturnsAfterARebuildRejoinsAndStrandsNoRange`, in which the events that the override gave up stay in a declared gap.
+**Since then** [admission](../lives.md) has replaced this repair. The tests are now `TestADiskThatReturnsAfterARebuildRejoinsAndStrandsNoRange`, in which the events that the override gave up stay in a declared gap.

@@ -1,6 +1,6 @@
 # STATE-18: a disk from after the backup wins a restored log's election, and ranges are lost
 
-**Fixed.** Where the later disk still wins, the log stays [dormant](../admission.md), so to restore every node again forgets nothing that was acknowledged.
+**Fixed.** Where the later disk still wins, the log stays [dormant](../lives.md), so to restore every node again forgets nothing that was acknowledged.
 It was found by running [STATE-15](STATE-15-later-disk-before-a-restored-log-runs.md)'s script on more shapes, and is older than that fix.
 
 **How it showed.** In a region of more than three, one node was left on its later disk as a restored region first started, and all the replicas of one of its logs were up. Status then said that no node had a checkpoint of some ranges, and they gave no answer.
