@@ -8,6 +8,8 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
 | [restart-rule](restart-rule.md) | How a replica returns on an old disk and loses nothing, and the flaws that modelling found |
+| [marks](marks.md) | How a crashed replica proves by its machine's memory that its disk is the latest |
+| [lives](lives.md) | Why a restarted log acknowledges nothing until its twin admits it, and which repairs that replaced |
 | [identity](identity.md) | What is remembered so that an event counts once |
 | [watermarks](watermarks.md) | Why commit time is both the position and the watermark |
 | [backlog](backlog.md) | Whether to drain a cut by replay, by pieces or own cells first, and how fast |
@@ -20,10 +22,14 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [checkpoints](checkpoints.md) | How a checkpoint gets to three slow disks, and stays there |
 | [ownership](ownership.md) | Why leases live in the log and not in etcd, and how a new owner carries on from the last |
 | [prices-in-the-log](prices-in-the-log.md) | Why a price is committed before it is served, and what that replaced |
+| [dates-after-commits](dates-after-commits.md) | Why a price is dated after its commit, and what `as_of_ms` is |
+| [terms](terms.md) | Why epochs rise by counters, and what no rule can put in order |
 | [witness](witness.md) | How a region takes over with no operator, by leave of a process with no disk |
 | **The cluster** | |
 | [control-plane](control-plane.md) | How little etcd can be trusted with |
 | [versions](versions.md) | How a node tells an unknown format from damage, and when a new one may be written |
+| [founding](founding.md) | Why only an operator founds a cluster |
+| [upgrades](upgrades.md) | Why an upgrade goes a region at a time |
 | [placement](placement.md) | How one function places 3 nodes or 500 |
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
 | [hot-cell](hot-cell.md) | Why 359 machines gave out with idle cores, and what a large cluster costs |
@@ -43,6 +49,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [slow-subscribers](slow-subscribers.md) | Why a stream that was being read looked stopped, and what being behind costs |
 | [client-overload](client-overload.md) | Why an overload waits in the client |
 | [input](input.md) | Why missing and unknown fields are refused, how mappings work, and how window counts pass 32 bits |
+| [kafka-identity](kafka-identity.md) | What names a Kafka record, and how an upgrade keeps the earlier names |
 | [overload](overload.md) | How the nodes refuse before it is too late, and before a flood outruns the twin |
 | [admission](admission.md) | Fair shares: why the client that asks too much is the one refused |
 | [budgets](budgets.md) | Who is refused when memory or disk runs short, and how a leader knows that a cell is new |
@@ -57,8 +64,10 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [city-policy](city-policy.md) | How the recommended policy was chosen, and what it can't do |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | How the real protocol code runs from a seed |
+| [checking-recovery](checking-recovery.md) | The model of all the rules of recovery, the simulator's excuses, and the scripts that were replaced |
+| [log-tests](log-tests.md) | Each test of the log that dormancy outdated, and its replacement |
 | [chaos](chaos.md) | How every read is judged from outside while nodes fail, and whether each change to a check left it as strict |
-| [outside-check](outside-check.md) | What a tester who read only the documents checked on separate machines, and found |
+| [outside-check](outside-check.md) | What a check written from the documents alone found, on separate machines |
 | [bugs](bugs.md) | Each bug in committed code, the check that found it, and its fix |
 | [bugs/](bugs/README.md) | The bugs found since 03d6772, fixed or open, and how an open one's test is marked |
 | [benchmark](benchmark.md) | How the benchmark knows the right answer |

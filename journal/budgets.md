@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review sent three kinds of valid traffic that stopped everyone.
+In trials, three kinds of valid traffic each stopped every client.
 
 - **Clashes.** 80 requests of 263 KB in all, with the same identities in both regions and every other event different, took 10 GB. The merge cut a span wherever the verdict changed: 50,000 spans, each with its 128-byte source.
 - **Identities.** 9.4M sources of one event filled a shard's fixed 1 GiB, and every sender in both regions was refused for up to an hour.
@@ -35,7 +35,7 @@ The first version used Bloom filters. Their 0.5% of errors would have let a floo
 
 ## What the first version got wrong
 
-It passed the review's scenarios, which have one sender that waits for each answer. With eight senders over both regions and nodes of 1.5 GiB, it did not:
+It passed those first scenarios, which have one sender that waits for each answer. With eight senders over both regions and nodes of 1.5 GiB, it did not:
 
 | | first version | now |
 |---|---|---|
@@ -50,7 +50,7 @@ And it charged 6 bytes an event where a new actor costs 40, so the store was all
 
 At a quarter of the standard load, three alternating runs gave 246k to 291k events per CPU-second before and 265k to 278k after, on a busy machine.
 At 0.15 of it with full windows and `--memory 2900MiB` (16 GiB, scaled), `bench` met every target, and its one client stood at three quarters of its share of the windows. The full load was not run.
-The review's sender of identities is refused at 8.2M sources and 680 MiB, which is 87 bytes each; narrower links between blocks brought that down from 114.
+The first trials' sender of identities is refused at 8.2M sources and 680 MiB, which is 87 bytes each; narrower links between blocks brought that down from 114.
 
 ## What falls short
 

@@ -1,6 +1,6 @@
 # Bugs, and what found them
 
-Each was in committed code. "Review" is reading by someone who had not written it, or reading it against a measurement.
+Each was in committed code. "Review" is a separate reading of the code, by itself or against a measurement.
 `git show` on a hash has the fix, and most often the test that now holds it.
 
 ## Counts and logs
@@ -168,7 +168,7 @@ Each was in committed code. "Review" is reading by someone who had not written i
 | where | what was wrong | found by | fix |
 |---|---|---|---|
 | harness/sim | Once identities came in blocks of 8,192, no seed sealed or forgot one. Two planted bugs, that one and an early handover, went uncaught in 1,000 seeds. | the planted bugs | 68a15d0, 9d6bd79 |
-| harness/local | `cluster up` could not resume once a node had been drained, and `--nodes 1` or `2` waited for ever. | the commands, by hand | 643d833 |
+| harness/local | `cluster up` could not resume once a node had been drained, and `--nodes 1` or `2` waited for ever. | running the commands | 643d833 |
 | harness/local | `cluster up` straight after a kill found a port still held by the dead node's etcd process. | `make race` | it waits for the port |
 | harness/chaos | Dials to a node that was frozen for 100 s piled up until the checker had no files left, and could not undo its faults. The first fix was to its own dials, and the seed failed again: the link between the regions made more. | chaos seed 4121505647 | 4527c0a, 3c677b2 |
 | harness/bench | The fill never ended if acks took over 50 ms. | `bench --scenario concert` | 5868bb2 |

@@ -42,10 +42,10 @@ No wrong count, and no epoch or owner out of order. All four bugs were in prices
 
 ## Where the checker was wrong
 
-- It took a 409 to mean that nothing was stored. The contract says that only of the reused identities, and the run had a new one in the same batch.
+- It took a 409 to mean that nothing was stored. That is promised only of the reused identities, and the run had a new one in the same batch.
   Now an event is ruled out exactly when the region was known to have another version, whatever the status.
 - It wanted a price's inputs to come from the windows open at `published_ms`. After its log had stalled, an owner published from windows that ended where the log did, marked
-  partial. The contract allows that. In a fault the inputs must now fit some one moment since the fault began. That let an owner lag without saying so, so a
+  partial. The promises allow that. In a fault the inputs must now fit some one moment since the fault began. That let an owner lag without saying so, so a
   publication seen promptly on a stream must also fit its own watermark.
 - It killed a leaving node for good while a second replica of one log restarted, and called the wait that followed `stuck`. A restarted disk proves nothing, so the
   log was right to wait. Now it starts the node if status asks for it, and only if another node of that region has restarted.
@@ -72,7 +72,7 @@ then missed it: that waited for a race. The new one loses the last prices and le
 
 ## Changes to the checks, read a second time
 
-Each was read by someone who had not written it, with two questions: was the old check wrong, and is the new one as strict?
+Each had a separate reading, with two questions: was the old check wrong, and is the new one as strict?
 
 | change | the old check | the new one |
 |---|---|---|
@@ -81,7 +81,7 @@ Each was read by someone who had not written it, with two questions: was the old
 | 4527c0a, a limit on dials | Wrong: the checker ran out of files. | As strict. The limit is the call's own, so no call ends sooner. |
 | 3c677b2, the same limit in the link | Wrong in the same way. | As strict. A connection to a frozen node is closed after 5 s, which is when the mesh gives up on a silent one by itself. |
 | a8d71cc, `price_reset` | Too lenient: an old watermark excused an old price. | Stricter, here and in the simulator. The wait that it adds to `TestZoneMoveSurvivesCutsAndCrashes` lets the handover start before the crashes, as it used to. |
-| 7cc6c30, `price_inputs` on a stream | Kept. It asks more than the contract, which lets a watermark be later than the inputs. | Unchanged. The only other way onto a stream is the publisher's own, and a line counts as prompt for half a second, so no later step can have moved the watermark. |
+| 7cc6c30, `price_inputs` on a stream | Kept. It asks more than the promises, which let a watermark be later than the inputs. | Unchanged. The only other way onto a stream is the publisher's own, and a line counts as prompt for half a second, so no later step can have moved the watermark. |
 | b1b34d0, the two repairs above | As said there. | Stricter than the two that it mends. Against the checks before those, it still excuses a full disk unless the log has four voters on four nodes, and under load it still calls only 64 nodes a region. Read, not run. |
 | a8d71cc, the operator spares east in `TestOverridesThatKnowNothingOfEachOtherShareNoEpoch` | Wrong: the script waited for a region that its own operator could wipe. | As strict. With the override's era taken out of the terms, it still fails, with two owners of one epoch. |
 | a8d71cc, the wait of 12 s in `TestZoneMoveSurvivesCutsAndCrashes` | Not wrong today. Without the wait the handover also began inside the cut, in both of two runs, but only through [a gap in the rule](ownership.md#a-new-owner-must-have-seen-what-the-last-one-had) for steady prices. | It asserts the same, and a probe showed the new owner pricing inside the cut. It is gentler in one way: that cut no longer comes 1.5 s after a region's restart. Neither version asserts that the handover began inside it. |
@@ -171,7 +171,7 @@ range wrote checkpoints that passed for sound and could never be loaded (d1e8286
 | A second seed for a planted bug that `chaos` misses | **Rejected**, as running until it passes. |
 | A leaving node that a log waits for is started as soon as only operations are left | The old order was wrong: a zone move, if it was ended before the removal, waited 90 s for a log that waited for that node, which nothing had started yet. The node is started on the same conditions, the operations end in the same order, and each has the time that it had. |
 | The outside check's `still_right` and `good_request` | The first follows the deadband's definition. The second was too wide, and now wants `invalid`. |
-| 0d4a850, that change, read by another | As strict. Only faults that are already over can restart a node, so the conditions are the same when they are tested earlier. A round has one removal at most. |
+| 0d4a850, that change, read again | As strict. Only faults that are already over can restart a node, so the conditions are the same when they are tested earlier. A round has one removal at most. |
 | 4ce69ca, a term may leap by as many moves as the round ordered | The old rule was wrong: two moves between two sightings are no takeover. It counts the moves of every zone, but a round has three at most, and a takeover leaps by the seconds since the last. Nothing tested the allowance; two doctored histories now do, one on each side of it. |
 | 077d222, four planted bugs are caught without luck | The old runs depended on luck. Three are the same bugs, with longer cuts or with no faults; the two without are no longer shown to be caught under faults. The fourth, a watermark that passes its caps, was made grosser. A finer one than before, which holds caps back for 100 ms in 200, is now planted as well, and the log's seeded test catches it every time. The checker's own test holds `cap_broken` to the millisecond. |
 | 754aa2d, the simulated operator begins a rebuild again when status says that it can't end | Not wrong: seed 42361 was a real bug, and this is its cure. Looser, since a new way into that state would be cured in silence. The tally now has `rebuild that could not end`, and the script must reach it. It fails no seed, so a rise there has to be noticed by whoever reads the tally. |
@@ -181,7 +181,7 @@ range wrote checkpoints that passed for sound and could never be loaded (d1e8286
 The same reading found that a price which waits for its neighbours could still be vouched for too far, if its range was loaded a moment before. [That wait has been replaced](smoothing.md#turning-it-on).
 
 The planted bug "a cut after a dead witness stops the prices" went uncaught at 5664e268, in three runs of three. Its seed's cuts stop the prices for about the 5 s that are allowed: at cd4a5653 it was caught by a few reads, of 5.02 to 5.04 s.
-It now has `long_cut` in place of `cut`, which caught it in the first such round of both runs. The bug, the rule and its limit are the same. A second reader agreed, and found no violation in that run without the bug.
+It now has `long_cut` in place of `cut`, which caught it in the first such round of both runs. The bug, the rule and its limit are the same. A separate check agreed, and found no violation in that run without the bug.
 
 ## The margins of the planted bugs
 

@@ -125,7 +125,7 @@ At commit bc6bfcd, with every setting at its default, over all six nodes: memory
 against the benchmark's 5. The recount of 680M events was right.
 
 - **Disk** rises until the checkpoints hold 31 minutes, which is the history and the longest window. It drops as the pieces from the fill expire, and the checkpoints then stay within 0.4%.
-- **What still creeps is the identities**, which the contract has us keep for an hour: 11.5 bytes a batch, or 0.15 GiB in ten minutes, in memory and a little less on disk. That ends at the hour, by arithmetic 0.3 GiB higher.
+- **What still creeps is the identities**, which the age limit has us keep for an hour: 11.5 bytes a batch, or 0.15 GiB in ten minutes, in memory and a little less on disk. That ends at the hour, by arithmetic 0.3 GiB higher.
   With `--max-age=2m`, a node's identities stopped growing after three minutes, and stayed between 8.1 and 8.5 MB.
 - With full windows, a round wrote 1.5% of the checkpoints' bytes or less, and no range over 3.8% of its own, in samples 14 s apart. No checkpoint was older than 14.1 s.
 - The run **missed its latency gates**. It shared its disk and some of its cores with other clusters, and a bare fsync beside it took up to 975 ms. In the median ten seconds, acks had a p99 of 62 ms and reads of 13.

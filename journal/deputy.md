@@ -49,7 +49,7 @@ Asking for vouchers five times as often would raise that to about 97%, at five t
 
 ## What went wrong
 
-- A holder first waited for all the vouchers of a shard before releasing any range. A range that had started its prices afresh then went unpublished for 1.09 s. A second reader found it (709d506).
+- A holder first waited for all the vouchers of a shard before releasing any range. A range that had started its prices afresh then went unpublished for 1.09 s. A second reading found it (709d506).
 - A request and the first bulletin can cross. Taken for a lost series, that would have had some ranges copied whole every second. It was seen in reading, before it ran.
 
 The simulator reads deputies beside publishers, and catches five planted bugs in them. A Spin model, since removed, checked the rule of the voucher.
@@ -70,7 +70,7 @@ Of 1,370 changes of owner, five jumped by 0.8 to 1.3. Each replica walks toward 
 Only the last was built (8df3ae6). In the simulator's swings the jumps went from 16 to 25 in a run to none. The pricing that a standby saves pays for the bulletins: side by side at scale 0.1, old and new both made 291,000 events per CPU-second.
 A run before that, one after the other on a busy machine, had 272,000 and 248,000.
 
-A second reader found three things that the old way had given for nothing (2488cae):
+A second reading found three things that the old way had given for nothing (2488cae):
 
 - Ten steps in a row had also kept the lease from a node that keeps failing. With the preferred replica down for 3 s in every 10, its range went unpublished for 20% of the time, and now again for 2.3%.
 - A standby had always just stepped. A deputy that gets a dead node's lease has not, and gave moving prices a watermark 2.3 s old. It now steps first.

@@ -55,4 +55,4 @@ A new lease holder can't price until it has read its grant, which took up to a r
 
 - **The hottest cell was only the first limit.** With it gone, 360 machines still gave out at 30M, because [the logs took one slow replica for an overload](runs/scaling.md#rising-load). That may have been part of the earlier failure too.
 - **A third of the messages is not a third of the cost.** The nodes went from 33 cores to 21. Most of the rest is commits.
-- **Repeats made checkpoints that could not be loaded.** A piece's reader took over two million events in one piece for damage, which until then it had been. A review found it before any release (d1e8286); our tests had used small counts.
+- **Repeats made checkpoints that could not be loaded.** A piece's reader took over two million events in one piece for damage, which until then it had been. A second reading found it before any release (d1e8286); our tests had used small counts.

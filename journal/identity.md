@@ -49,6 +49,6 @@ Each shipped entry says how far its sender had merged our log. Only our entries 
 
 ## What we got wrong
 
-- Merging a contested span scanned our whole entry for each one, which is quadratic for a resend of many small batches. A review found it before any run did.
+- Merging a contested span scanned our whole entry for each one, which is quadratic for a resend of many small batches. A second reading found it before any run did.
 - Entries were bounded in bytes, but 50,000 equal events pack into 30. They are now bounded in events too.
 - We assumed that a region never accepts what it has already shipped. After an operator abandons a replica it can, and the twin counted those events twice.

@@ -34,7 +34,7 @@ The last two rows had 32 ranges. With the test's own 1 to 4, none of 10 seeds mi
 
 - **The first wrong guess** was that a starved publisher steps from old inputs. More often it waits for fresh ones, so its bulletins are fresh and late.
 - **The second** was that a laggard can tell that it is one. Bulletins wait in the same queue as its events, so by the time it reads one, it has caught up with it.
-- *Ahead* was first a rank of its own, which shifted the others. A second reader saw that during an upgrade old nodes would then have outbid new ones, and kept their leases while stopping. It is now a flag that only decides who is asked to yield (1c16770).
+- *Ahead* was first a rank of its own, which shifted the others. A second reading showed that during an upgrade old nodes would then have outbid new ones, and kept their leases while stopping. It is now a flag that only decides who is asked to yield (1c16770).
 - **A move made laggards of healthy nodes.** When a lease passed to a third replica, the new one saw its old publisher fall silent. A concert at the full load had 283 changes of epoch among its audited cells, and one multiplier missing for 2.2 s,
   probably because a node that the plan had just dropped bid as ahead, and got a lease where no gateway looked. Now only two replicas at rest judge each other (8e850c3).
   At scale 0.5 on one machine, that took a concert's handovers from 920 to 246, of which none took over 0.1 s.

@@ -39,5 +39,5 @@ A sink that only follows the stream is wrong after a crash: a price that fell wh
 
 ## Can the tests fail?
 
-Three bugs were planted by hand, and each failed its test: marking offsets before the acknowledgement (the recount fell short), a Python client that remembers no epoch (it returned
+Three bugs were planted, and each failed its test: marking offsets before the acknowledgement (the recount fell short), a Python client that remembers no epoch (it returned
 the old owner's after a takeover), and the demo's buttons without their check of the origin (another page cut the link).

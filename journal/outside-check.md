@@ -1,6 +1,6 @@
 # The outside check, second edition
 
-[The outside check](../test/outside/README.md) was extended by a tester who read the contract and the documents, and none of the system's code. It was run on separate machines against c36c8cf. On one machine, a second such tester ran it against [ccb417e](#at-ccb417e), and a third against [6bf8f57](#at-6bf8f57). It ran unchanged against [09400a9](#at-09400a9) and [1829226](#at-1829226), and found nothing. At [644b3db](#at-644b3db) it found one late multiplier.
+[The outside check](../test/outside/README.md) was extended from the promises and the documents, without reading the system's code. It was run on separate machines against c36c8cf. On one machine, it then ran against [ccb417e](#at-ccb417e), and against [6bf8f57](#at-6bf8f57). It ran unchanged against [09400a9](#at-09400a9) and [1829226](#at-1829226), and found nothing. At [644b3db](#at-644b3db) it found one late multiplier.
 **At none was an event lost, a rule of safety broken by the system, or an epoch out of order. At 6bf8f57 [a cap was late](#a-late-cap) after a node froze**, which broke promise 8's limit of 2 s, and is fixed.
 At ccb417e one publication broke a rule, and the record shows that [the rule was wrong](#the-one-objection).
 Other runs found a wrong price before c36c8cf, and [late multipliers and a wrong epoch in the history](runs/witness.md#the-outside-check) after it. Those are fixed.
@@ -22,7 +22,7 @@ The promises were listed again, and compared with the 42 rules that there were. 
 | Nothing is wrong in silence; clashes; a cut longer than the age limit | Seven trials in `trials.py` |
 
 That makes 54 rules. `doctor.py` falsified a record of c36c8cf in 76 ways, at least one for each rule, and each was caught.
-The trials failed as they should when spoilt by hand: with the data deleted in place of garbled (run for one of the three that share that check), a flag that agrees, no rebuild, no clash, and an event more.
+The trials failed as they should when spoilt on purpose: with the data deleted in place of garbled (run for one of the three that share that check), a flag that agrees, no rebuild, no clash, and an event more.
 
 ## On separate machines
 
@@ -67,7 +67,7 @@ Every run that was started at ccb417e is here. They ran one after another on six
 | run | seed | faults | events | cell reads | multipliers | oldest watermark in calm or a rescale | slowest takeover | result |
 |---|---|--:|--:|--:|--:|--:|--:|---|
 | With a witness | 1042933094 | 22 | 5,613,073 | 113,808 | 594,894 | 1.1 s | 3.9 s | Nothing. This seed had late multipliers at bc6cd45 |
-| Without | 380261463 | 20 | 4,125,494 | 82,307 | 435,249 | 1.0 s | By hand | Nothing |
+| Without | 380261463 | 20 | 4,125,494 | 82,307 | 435,249 | 1.0 s | By command | Nothing |
 | With a witness | 1523072906 | 22 | 5,646,970 | 115,273 | 625,316 | 1.1 s | 3.6 s | **1 `neighbours`**, and nothing once that rule was mended |
 
 With one node down, a multiplier was missing for 2.6 s at most. The seven trials held.
@@ -85,8 +85,8 @@ Smaller promises that have no rule were added to [the check's own list](../test/
 
 ### The rule on a takeover's price
 
-The change to `takeover_price` in 51f9db9 was reviewed by the second tester, who didn't write it. **The old rule was wrong.** It wanted the publication with the latest time, but by the contract the higher `(epoch, version)` is in force, so a second takeover rightly goes on from what the first one gave.
-The new rule was right in that, but like the old it compared only times, which is less than the contract asks. Made-up sequences, in which version 34 was overruled by 33, show the difference:
+The change to `takeover_price` in 51f9db9 had a separate reading. **The old rule was wrong.** It wanted the publication with the latest time, but by the promises the higher `(epoch, version)` is in force, so a second takeover rightly goes on from what the first one gave.
+The new rule was right in that, but like the old it compared only times, which is less than is promised. Made-up sequences, in which version 34 was overruled by 33, show the difference:
 
 | the next takeover gives | which is | the old rule | 51f9db9 | now |
 |---|---|---|---|---|
@@ -114,7 +114,7 @@ The trials ran beside the first, and old records were judged beside both.
 | run | seed | faults | events | cell reads | multipliers | oldest watermark in calm or a rescale | slowest takeover | result |
 |---|---|--:|--:|--:|--:|--:|--:|---|
 | With a witness | 1907283383 | 22 | 5,562,206 | 114,104 | 615,631 | 1.2 s | 3.8 s | Nothing |
-| Without | 836182536 | 20 | 4,090,727 | 81,065 | 415,299 | 1.2 s | By hand | Nothing unsafe, and **3 `cap_in_time`** of 24,002 |
+| Without | 836182536 | 20 | 4,090,727 | 81,065 | 415,299 | 1.2 s | By command | Nothing unsafe, and **3 `cap_in_time`** of 24,002 |
 
 With one node down, a multiplier was missing for 2.7 s at most. The seven trials held.
 
@@ -133,7 +133,7 @@ The answers were marked partial and their watermarks were below the cap's commit
 
 ### The rule on neighbours, read again
 
-The third tester reviewed 5aacf85 and ebd03df. The latter only adds conditions.
+5aacf85 and ebd03df had a separate reading. The latter only adds conditions.
 
 **The old rule was wrong.** In the record of [the one objection](#the-one-objection), a read of the neighbour still had the east at 12.42 a third of a second before the publication, and the guide lets a neighbour's target be half a second late.
 **The new rule was looser than the documents allow.** It gave a whole 2 s after a heal. And like the old, it went by a watermark that stands still in a cut, so it would have passed neighbours that ignored all their own region's events and policies since the cut began.
@@ -144,48 +144,48 @@ Both records of 6bf8f57 were judged by 5aacf85 and then by this rule, with the s
 
 ## At 09400a9
 
-A new holder now waits for its first step rather than give a price above a cap, and a read of many multipliers asks again for those that its wait has aged. The check was run by the author of those two fixes, with the third tester's scripts unchanged.
+A new holder now waits for its first step rather than give a price above a cap, and a read of many multipliers asks again for those that its wait has aged. This run was not independent of those two fixes, but the scripts were unchanged.
 
 | run | seed | faults | events | cell reads | multipliers | oldest watermark in calm or a rescale | slowest takeover | result |
 |---|---|--:|--:|--:|--:|--:|--:|---|
-| Without a witness | 836182536 | 20 | 4,091,570 | 81,733 | 420,876 | 1.2 s | By hand | Nothing |
+| Without a witness | 836182536 | 20 | 4,091,570 | 81,733 | 420,876 | 1.2 s | By command | Nothing |
 | With one | 1458227445 | 22 | 5,734,888 | 117,445 | 631,191 | 1.1 s | 3.7 s | Nothing |
 
 With one node down, a multiplier was missing for 2.6 s at most. The trials were not repeated.
 
 ## At 1829226
 
-After [three more fixes](runs/second-round.md#three-fixes-after-review), a tester who had written none of the system ran the scripts unchanged, once each, on one machine.
+After [three more fixes](runs/second-round.md#three-fixes-after-review), the scripts ran unchanged, once each, on one machine.
 
 | run | seed | faults | events | cell reads | multipliers | oldest watermark in calm or a rescale | slowest takeover | result |
 |---|---|--:|--:|--:|--:|--:|--:|---|
-| Without a witness | 1303340650 | 20 | 4,178,770 | 83,720 | 435,465 | 1.3 s | By hand | Nothing |
+| Without a witness | 1303340650 | 20 | 4,178,770 | 83,720 | 435,465 | 1.3 s | By command | Nothing |
 | With one | 1504228600 | 22 | 5,619,753 | 114,942 | 582,390 | 1.3 s | 3.9 s | Nothing |
 
 All seven trials held. With one node down, a multiplier was missing for 2.6 s at most. Four reads from the other region, with a patience of 500 ms, had 24 cells refused just after a cap or a lower `max`. That is very likely the wait that d31a061 brought.
 
-The tester then read the three fixes, and found one thing: a region that is emptied and started on a build from before 90e402c is never adopted. No release is affected, as the first can't run beside this one.
+A separate reading of the three fixes found one thing: a region that is emptied and started on a build from before 90e402c is never adopted. No release is affected, as the first can't run beside this one.
 
-Held against the contract, the judge lacks these rules:
+Held against the promises, the judge lacks these rules:
 
-- A region obeys its own *policy* within 2 s. Checked by hand for `max` on these two records, it did, in 343,415 reads.
+- A region obeys its own *policy* within 2 s. Checked apart for `max` on these two records, it did, in 343,415 reads.
 - A watch stream delivers at all. Only the order and content of what arrives is judged.
-- The refusal in a cut is `not_owner`, where any 503 passes. By hand, it was.
+- The refusal in a cut is `not_owner`, where any 503 passes. A separate look showed that it was.
 - Freshness with a node down, and full windows within 20 s of a restart, which `bench` times; `/readyz`, `twinsurge compare`, and two rebuilds in a row.
 
 ## At 644b3db
 
-Another tester ran the scripts unchanged, once each, with the nodes and the recorder on six cores of a machine whose others were all busy.
+The scripts ran unchanged, once each, with the nodes and the recorder on six cores of a machine whose others were all busy.
 
 | run | seed | faults | events | cell reads | multipliers | slowest takeover | result |
 |---|---|--:|--:|--:|--:|--:|---|
-| Without a witness | 692596223 | 20 | 4,030,706 | 81,107 | 419,093 | By hand | Nothing |
+| Without a witness | 692596223 | 20 | 4,030,706 | 81,107 | 419,093 | By command | Nothing |
 | With one | 1166049258 | 22 | 5,890,673 | 111,569 | 608,435 | 3.7 s | **One `fresh`** |
 
 All seven trials held, and no rule of safety was broken. The late answer was one multiplier, read in the west, 2,154 ms old, while east-1 was being removed. The planner had changed 2.6 s before, a policy 1.3 s before, a log's leader 0.7 s before and a cap 0.1 s before.
 **Its cause has not been found**, and the run was not repeated.
 
-Reading e8fa5f0 and 644b3db, the tester found nothing wrong for honest resends, and two small things that are left. If an identity is reused with other content in both regions, and resent after an override, the regions can differ, which the digests should report. And events that are shipped again count in status as accepted.
+A separate reading of e8fa5f0 and 644b3db found nothing wrong for honest resends, and two small things that are left. If an identity is reused with other content in both regions, and resent after an override, the regions can differ, which the digests should report. And events that are shipped again count in status as accepted.
 
 ## Findings
 
@@ -201,7 +201,7 @@ Reading e8fa5f0 and 644b3db, the tester found nothing wrong for honest resends, 
 
 ## Fewer excuses
 
-A review found six places where the judge asked less than the promises. No rule was loosened in closing them.
+A second reading found six places where the judge asked less than the promises. No rule was loosened in closing them.
 
 | it was | it is |
 |---|---|

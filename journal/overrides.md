@@ -66,8 +66,8 @@ The ack of a duplicate rests on this: what a log holds, the twin has or will be 
 | Ship everything again that the twin had not confirmed | It would save events that nobody resends, too. But it may be a long cut's worth, and must be merged ahead of every later entry, through changes of leader in both regions. Not built. |
 | **Ship the resend itself again** (e8fa5f0) | It goes in the entry that acknowledges it, so the twin's watermark covers it. The twin already drops what it is sent twice. It needs nothing from the twin, and is no larger than the request. |
 
-At first the resend was shipped like any new span. A review found that the twin then compared it with its own copy, as it does for events that we have forgotten. So a changed resend, which we had taken for a duplicate, counted there alone,
-and one request of 15,000 events had the twin's leader reading old entries for 32 s. It now has a field of its own, and the twin drops those seqs by their records, unread: 15 ms. The reviewer's 560 random histories of overrides, cuts, trims and rebuilds pass.
+At first the resend was shipped like any new span. A second reading found that the twin then compared it with its own copy, as it does for events that we have forgotten. So a changed resend, which we had taken for a duplicate, counted there alone,
+and one request of 15,000 events had the twin's leader reading old entries for 32 s. It now has a field of its own, and the twin drops those seqs by their records, unread: 15 ms. A separate check's 560 random histories of overrides, cuts, trims and rebuilds pass.
 
 What is left: such a resend can be refused for its client's share of identities or disk. And if nobody resends such an event, the first override has given it up, and the rebuild drops it although the region held it again for a time. The regions differ meanwhile, and status says so.
 

@@ -46,7 +46,7 @@ the frozen one then woke, won the lease and published 3.7 (chaos seed 2839648188
 
 A replica's own steps used to count as having priced that far. After a long stall of the logs, in the drain that followed, two replicas each started at the targets of their own moment, 4.6 and 1.7, and the lease passed between them.
 The first still bid as in step, for having held it, and brought back 3.6 after 1.6 (chaos seed 2451679832). Now only a step under the lease, a publisher's bulletin, a start at the targets or ten steps of its own in a row count (d1aeeb9).
-A second reader found that a replica long in step still got through, as the steps that it had adopted were counted as its own (16a0b70).
+A second reading found that a replica long in step still got through, as the steps that it had adopted were counted as its own (16a0b70).
 The cost is that a standby which has been on its own for a few seconds starts at the targets instead, which it does at once, to spare a failover another second.
 
 `internal/state/replica/succession.go` holds a replica's side of both.

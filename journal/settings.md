@@ -2,7 +2,7 @@
 
 ## The problem
 
-At c3c671e the resolution and the price rule were flags of each node, outside the fingerprint that nodes compare. A review restarted one node with
+At c3c671e the resolution and the price rule were flags of each node, outside the fingerprint that nodes compare. A trial restarted one node with
 `--price-max 2 --resolution 8`: equal cells read 2.0 and 5.0, an honest resend got `identity_reused`, and status said healthy.
 The settings that were compared had to be repeated on every command line, and a refusal didn't say which one differed.
 

@@ -25,7 +25,7 @@ eight of the bugs below are also kept as scripts in `scenario_test.go`.
 - **Power fails just before a write.** At first it failed at a random moment, and only 3 seeds of 30 ever tore anything.
   Waiting up to 40 ms for the next write made it 247 of 800.
 - **Reads are judged at the end**, since a watermark also answers for acknowledgements given after the read.
-- **One bad disk at a time** in a region, and another only once the region has been whole again. Beyond that the contract promises nothing.
+- **One bad disk at a time** in a region, and another only once the region has been whole again. Beyond that nothing is promised.
 - **Raft's timeouts come from `crypto/rand`**, which a test can pin only for its whole process. Hence a script that starts many.
 
 ## What it found

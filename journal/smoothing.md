@@ -54,7 +54,7 @@ Targets are announced only where a policy smooths, so a newly smoothed cell's ri
 Two things changed. The cell no longer stands still: it is priced as on a node that has yet to hear of the policy, which every check and every reader already allows for. So the special cases in steps, reads and receipts went, and so did an excuse in each checker.
 And the wait ends on evidence. A step ends with a notice for all ranges, "complete under policy V", and a range's rings keep the highest from each. That is ranges² notices for a change of policy, and again every 64 s in case an override lost one: 180 KB at 128 ranges, and none without smoothing.
 A node that has just started has no old rule. If its rings are not complete, it prices no smoothed cell until they are.
-Review found that the first version announced a waiting cell's target by its old rule, which its neighbours then mixed into prices under the new one.
+A second reading found that the first version announced a waiting cell's target by its old rule, which its neighbours then mixed into prices under the new one.
 We also tried to hold back only the steps of ranges that had a waiting cell (b0e8ab3). But a silent cell has no ring until it hears, so its range vouched for it too early, which `chaos` caught (`price_stale`, seed 43274). All are held again.
 
 Turning it off had the same race the other way: a neighbour that heard first withdrew its target from under a cell that was still smoothed. A target that no longer concerns anybody is now withdrawn only after 64 s.
@@ -74,7 +74,7 @@ Once a log had been without a majority for two minutes, and once a region had re
 
 It was the same mistake as the timer above: silence was taken for an answer. `TestANeighboursTargetOutlastsItsSilence` has the script.
 
-Review then found one more. "Complete" was never taken back. A node that slept from one smoothing policy to the next, through a time with none, took its emptied rings for whole, and a surge dipped.
+A further reading found one more. "Complete" was never taken back. A node that slept from one smoothing policy to the next, through a time with none, took its emptied rings for whole, and a surge dipped.
 A range now takes it back as soon as smoothing is off, so such a node waits as one that has just started does.
 
 | option | |
@@ -84,7 +84,7 @@ A range now takes it back as soon as smoothing is off, so such a node waits as o
 | **"Complete under policy zero"** | Chosen. It lies in the log before the withdrawals that it warns of. |
 
 `TestASteadySurgeIsSmoothedRightlyThroughALongStorm` keeps every own target constant, so that any other mean is wrong. It caught the lapse by the clock in 6 seeds of 12, and found no wrong mean in 24 with both fixes. It did not find the sleeper, which has a script.
-Its seed 10 fails with `price reset`, before that fix and after. Both regions there take over by mistake in a cut, and the west lacks a publication that never crossed the link, which the contract allows. The checker's excuse ends 4 s after the order, while the living east goes on answering. The checker has not been changed.
+Its seed 10 fails with `price reset`, before that fix and after. Both regions there take over by mistake in a cut, and the west lacks a publication that never crossed the link, which the promises allow. The checker's excuse ends 4 s after the order, while the living east goes on answering. The checker has not been changed.
 
 Lapsing alone left a target whose withdrawal an override had lost standing for three rounds. [Row 12](bugs/ROW-12-override-loses-a-withdrawal.md) has how that was ended, by having each range retract everything after an override, with one search for many ranges.
 

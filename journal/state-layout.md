@@ -83,4 +83,4 @@ The aim was 100 ns, and it is missed. The profile is flat: at scale 1 no functio
 ## How it is checked
 
 `TestRangeEqualsBruteForce` drives a range at random beside a plain list of events: ages at the windows' edges, echoes, jumps of the present, cuts saved and abandoned, and restarts that replay in another order.
-Of ten faults put in by hand, the tests caught eight. One more, a floor not recorded by an idle range, has a test now. The last, using a stale address after the cell index grows, shows only if another range has taken that memory meanwhile.
+Of ten planted faults, the tests caught eight. One more, a floor not recorded by an idle range, has a test now. The last, using a stale address after the cell index grows, shows only if another range has taken that memory meanwhile.

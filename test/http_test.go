@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// The API's JSON, spelt out from the contract and not from the schema.
+// The API's JSON, spelt out as in docs/reference/api.md, and not made from the schema.
 
 type event struct {
 	TimeMs    int64  `json:"time_ms"`

@@ -1,6 +1,6 @@
-// Package test checks the contract from outside, on real processes. It speaks
-// plain HTTP and JSON and runs the commands, so it shares no code with what it
-// checks, apart from the harness that starts the nodes.
+// Package test checks docs/guarantees.md from outside, on real processes. Most tests
+// speak plain HTTP and JSON and run the commands, so they share no code with what they
+// check, apart from the harness that starts the nodes. Others use the client libraries.
 //
 // A failed test leaves its cluster's logs behind, and says where.
 package test

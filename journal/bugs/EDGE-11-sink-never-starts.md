@@ -11,4 +11,4 @@ Silence alone is not taken for the end: with a slow broker the sink would then w
 
 **Cost.** A second at the start, for such a topic.
 
-**Shown by** `TestTheSinkStartsThoughAPartitionEndsInAMarker`. No test has a compacted end. In one run by hand, compaction had removed six aborted records before the last marker, and the sink started.
+**Shown by** `TestTheSinkStartsThoughAPartitionEndsInAMarker`. No test has a compacted end. In one run outside the tests, compaction had removed six aborted records before the last marker, and the sink started.

@@ -22,7 +22,7 @@ To merge the future and wind the twin's position back at the rebuild was rejecte
 A log follows a leap of more than 5 minutes plus `--max-ahead` once something shows that the time has come: an event, a twin's or a sibling's commit time, or a kernel that calls its clock synchronised. A cluster on loopback trusts its one clock.
 Until then it goes on from the last time that was shown: reads are partial, no multipliers are published, and status and `/readyz` say why. That holds in a cut too. Putting the clocks right ends it, and loses nothing.
 
-The first version of this had three faults, found in review:
+The first version of this had three faults, found in a second reading:
 
 - It waited for ever. After a true outage no event may come: the cluster is idle, or its load balancer heeds `/readyz`, or its senders are stuck on events from before the outage. No node can tell that from wrong clocks, and P49 and P51 owe it service. So the hold ends after 2.5 minutes.
 - A takeover took its term from the held time, and could come out below an earlier one with every clock right. It now waits, and so does a rebuild.

@@ -33,7 +33,7 @@ Until an upgrade has raised the cluster version to 3, reads are not confirmed, a
 So did a region of six in which shard 0's leader was killed four times, with no watermark older than 1.2 s, and two of its voters were then frozen twice.
 The first three had failed with this fix on starved cores. `one_node_down` also failed once on a disk that other programs were saturating, by one multiplier that was 2.1 s old while a node was frozen that did not lead shard 0. It held on the same disk when that was quiet. The disk is the likely cause, but that was not proved.
 
-A second reader had shard 0's leader killed, frozen, restarted and parted from one node, and changed the caps 15 times a second, also in a cut. No promise was broken, nor in rolling upgrades from 03d6772 and cd4a5653.
+A separate check had shard 0's leader killed, frozen, restarted and parted from one node, and changed the caps 15 times a second, also in a cut. No promise was broken, nor in rolling upgrades from 03d6772 and cd4a5653.
 With every fsync 170 ms late, multipliers were as old as at 28737135: 829 ms against 815 at the median, and 1.59 s at p99 in both.
 One run of `chaos` (seed 2350264819) found multipliers up to 3.9 s old in calm, on a disk that others were saturating and beside a second cluster. Acks took 400 ms when that began. With its data in memory, that seed found nothing.
 
@@ -41,4 +41,4 @@ One run of `chaos` (seed 2350264819) found multipliers up to 3.9 s old in calm, 
 `TestASurgeIsConfirmedByWayOfAFollowerOfTheCaps`, `TestAPriceClimbsWhileTheCapsKeepChanging` and `TestAPriceClimbsThoughTheCapsAreSlowToBeConfirmed` guard the other side, as do three tests of surges in the gateway's `confirm_test.go`.
 
 `TestAPlannedHandoverMovesNoPrice` took it that some read gives every version. With this fix's timing, one that was made just before a handover was given by none, though the history has it. The test now follows `previous` through the history across such a gap, and only where the epoch changes.
-A second reader saw the gap: the old holder's last step, from 1.4 to 1.3, and the new holder's first, from 1.3 to 1.5.
+A separate check saw the gap: the old holder's last step, from 1.4 to 1.3, and the new holder's first, from 1.3 to 1.5.

@@ -1,6 +1,6 @@
 # ROW-5: A lost region's watermarks don't cover later acks, if both regions' clocks were wrong
 
-**Closed: each watermark names its life,** in `lives`, and a reader discards it when that changes. Nothing can make such a watermark true. Row 5 of the review's older failures (seeds 36276 and 98516 at 9233f05) is a region that is lost while its clocks are ahead. [LOG-14](LOG-14-future-watermarks-outlive-a-rebuild.md) fixes that unless its twin's were wrong too.
+**Closed: each watermark names its life,** in `lives`, and a reader discards it when that changes. Nothing can make such a watermark true. Row 5 of [the older failures](recorded-earlier.md) (seeds 36276 and 98516 at 9233f05) is a region that is lost while its clocks are ahead. [LOG-14](LOG-14-future-watermarks-outlive-a-rebuild.md) fixes that unless its twin's were wrong too.
 
 **How it shows.** Both regions start a minute ahead, and the link is cut. The west restarts with right clocks, and its logs stand still. The east runs on for 40 s, and loses every disk.
 It is rebuilt when the west's time has come, and what it then acknowledges has commit times before its last watermarks, against P7. No count is wrong.

@@ -30,7 +30,7 @@ With only its fix taken out, `TestASourceThatIsNotUTF8IsRefusedAtOnce` (EDGE-6) 
 
 ## The first reproductions, at db26964
 
-Each ran once, and passed: the review's own tests of EDGE-1 to EDGE-4, EDGE-6 to EDGE-11 and EDGE-13, unchanged.
+Each ran once, and passed: the tests that first showed EDGE-1 to EDGE-4, EDGE-6 to EDGE-11 and EDGE-13, unchanged.
 So did their counterparts in `test`, with `TestKafka` and both runs of the Python client's tests. Those of EDGE-1, EDGE-3, EDGE-6 and EDGE-13 are in `test/refused_events_test.go`, and run with `TWINSURGE_SLOW=1`.
 
 `TestMistimedEventsCostOnlyThemselvesThroughKillsAndACut` passed: a Go Producer, a Python one and the Kafka source, with mistimed events, through kills and a cut, equal to the recount at all six nodes.

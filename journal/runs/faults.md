@@ -63,7 +63,7 @@ They say little about speed. Builds and tests shared the cores of the first two,
 
 ### A second check, from the documents alone
 
-Someone who had not read the code listed 81 promises from these pages, and wrote a recorder and a checker of their own, which are not in this repository. They also use the Go client library. Their checker catches all 47 ways in which they doctored a good record.
+81 promises were listed from these pages, and a recorder and a checker were written for those without reading the code. Neither is in this repository. They also use the Go client library. The checker catches all 47 ways in which a good record was doctored.
 On separate machines, beside 400,000 events a second, the faults were real power loss of a node, a region and both regions, a freeze, a wipe, rollbacks, a node cut off, two adds, two removals and two cuts.
 A second plan has a stale majority, damaged and full disks, clocks that jump by an hour, one-way cuts, an add in a cut, a node that dies as it leaves, zone moves and a takeover.
 A third has full windows, a slow node, disks put back by a plain copy, slow subscribers, and a region that loses every disk and is rebuilt.
@@ -85,8 +85,8 @@ A third has full windows, a slow node, disks put back by a plain copy, slow subs
 | 43e9c38 | 8 machines, the third plan | 352,829 | 448,015 | 464,930 | **3**: a slow rebuild, a lost count of clashes and dropped subscribers. Fixed in 1a286e8, 0961863 and 34ee435. |
 | 8ed78ae | 8 machines, the second plan | 372,233 | 477,823 | 538,532 | 0 by its rules, and the full disk paused writes for 0.55 s. But a restart took over 68 s. |
 
-Those tools were then lost, so someone else began again from these pages: 78 promises, of which their own checker covers 61, and the same three plans, with prices that swing as owners change. It catches all 65 ways in which a record was doctored.
-Its author loosened four rules after seeing results; a second reviewer found each first rule wrong by the documents, and tightened two of those and the allowance for clocks. Clocks were measured, and judged so.
+Those tools were then lost, so new ones were written from these pages: 78 promises, of which the new checker covers 61, and the same three plans, with prices that swing as owners change. It catches all 65 ways in which a record was doctored.
+Four of its rules were loosened after results had been seen; a separate reading found each first rule wrong by the documents, and tightened two of those and the allowance for clocks. Clocks were measured, and judged so.
 **In none of these was an event lost, a count wrong or an epoch out of order.**
 
 | commit | plan | events | cell reads | multipliers | violations |

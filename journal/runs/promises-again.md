@@ -1,6 +1,6 @@
 # Part of the check against the promises again, at d5c3c56
 
-[The whole check](promises.md) was made at 814baf6. More mends followed, so the scenarios that meet them were run at d5c3c56, by someone who wrote none of them.
+[The whole check](promises.md) was made at 814baf6. More mends followed, so the scenarios that meet them were run at d5c3c56, independently of the mends.
 Every node was its own process. Six to ten clusters at a time shared eight cores. Each case ran once, and none failed.
 
 | what | cases | result |

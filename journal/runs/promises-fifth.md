@@ -1,6 +1,6 @@
 # The check against the promises, from b4bc52cf to bf6cc9df
 
-This is [the same check](promises.md) against [the same list](../../test/promises/PROMISES.md), made twice after the fourth round of fixes, by people who wrote none of them. Every node was its own process on one machine.
+This is [the same check](promises.md) against [the same list](../../test/promises/PROMISES.md), made twice after the fourth round of fixes, independently of those. Every node was its own process on one machine.
 Fixes landed while it ran. The first check was of **A** b4bc52cf and **B** bbf73b67. The second was of **C** c706591b, **D** ffab2fa4, **E** f21ceeac, **F** f860c4f8 and **G** bf6cc9df. **Later commits were not checked.**
 
 The cores were mostly 50 to 85% busy in the first check, and 75 to 100% in the second, where the outside check had four nearly to itself. The data was in memory, so no power was cut.
@@ -39,7 +39,7 @@ In `dropped_then_abandon@5` at A, `region abandon` failed without saying what it
 
 ## What held
 
-`@N` means N nodes in a region. The scripts of the scenarios that [test/promises](../../test/promises/README.md) lacks are not kept. The review's first cases ran unedited, and so did its `kafka:abandon`.
+`@N` means N nodes in a region. The scripts of the scenarios that [test/promises](../../test/promises/README.md) lacks are not kept. The scripts that first showed the bugs ran unedited, and so did `kafka:abandon`.
 
 - **A:** `abandon_in_both`, `abandon_under_load`, `abandoned_nodes_return`, `big_restarts@6`, `blackout_then_abandon`, `cap_frozen_holder`, `dropped_then_abandon@5`, `each_link_down`, `history_through_faults`, `kafka`, `leaders_die`, `old_disks_price_in_cut`, `one_log_waits`, `one_node_down`, `one_node_loses_link`, `rescale_with_caps`, `restart_in_rescale@4`, `restart_in_rescale@5`, `survivor_restarts@6`, `upgrade_from_2`, `upgrade_half_way`, `upgrade_in_cut`, `whole_restart_in_cut@5`.
 - **B:** The first cases of LOG-4 and PROM-2. `abandon_then_old_disk`, `abandon_with_slow_clocks`, `abandoned_nodes_return`, `answers_after_abandon`, `backup_beside_twin`, `boots_ahead_in_cut`, `concert`, `cut_reads`, `dead_region`, `disks_from_before_twins_rebuild`, `dropped_then_abandon@4`, `empty_then_own_disks`, `every_disk_slow`, `false_takeover_witness`, `history_through_faults`, `identities`, `later_disk_in_restore`, `lost_node`, `lost_region_witness`, `old_disks_after_rebuild`, `partitions`, `rescale_at_once`, `rescale_in_cut`, `restore_from_2`, `rollback_in_cut`, `secured`, `shuffle_override`, `steering_in_cut`, `stray_disk_after_abandon`, `stray_disk_after_rebuild`, `two_running_logs`, `two_running_logs:cut`, `upgrade_after_abandon`, `upgrade_with_leader_deaths`, `whole_backup@5`, `witness_both_die`.

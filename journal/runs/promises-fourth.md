@@ -1,6 +1,6 @@
 # The check against the promises, from 1fe24956 to 233f835c
 
-This is [the same check](promises.md) against [the same list](../../test/promises/PROMISES.md), after the third round of fixes, by someone who wrote none of them. Every node was its own process on one machine.
+This is [the same check](promises.md) against [the same list](../../test/promises/PROMISES.md), after the third round of fixes, independently of those. Every node was its own process on one machine.
 Fixes landed while it ran, so each result is of one of five commits, in this order: **A** 1fe24956, **B** 16cfcadb, **C** 16524354, **D** d00b708d, **E** 233f835c. Few scenarios ran at more than one, only eight at E, and **later commits were not checked**.
 
 There was about one cluster to a core, and the cores were mostly 60 to 95% busy, at times 100%. The outside check had four to itself. The data was in memory, so no power was cut.

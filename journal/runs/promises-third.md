@@ -1,6 +1,6 @@
 # The check against the promises, at 23a8112
 
-This is [the same check](promises.md) against [the same list](../../test/promises/PROMISES.md), after the second round of fixes, by someone who wrote none of them.
+This is [the same check](promises.md) against [the same list](../../test/promises/PROMISES.md), after the second round of fixes, independently of those.
 Every node was its own process on one machine. **Later commits were not checked**, but for the runs at 9a2b4382 and ad8c99b4 below.
 
 Up to sixteen clusters shared eight cores with other work. The cores were 98 to 100% busy, and at times hundreds of threads waited for them. So a promise of time that held had no help, and one that broke may have broken by the load.

@@ -1,6 +1,6 @@
 # The check against the promises, at 814baf6
 
-[The list](../../test/promises/PROMISES.md) was drawn up at 03d6772, and checked there. This is the same check after the first fixes, by someone who wrote none of them.
+[The list](../../test/promises/PROMISES.md) was drawn up at 03d6772, and checked there. This is the same check after the first fixes, independently of those.
 Every node was its own process on one machine. **Commits after 814baf6 were not checked**, but for one case below and [some scenarios at d5c3c56](promises-again.md).
 
 The runs shared six cores, which were 88 to 99% busy unless it says otherwise below. So a promise of time that held had little help, and one that broke may have broken by the load.

@@ -7,7 +7,7 @@ The code went on changing as these ran, since they found bugs. So each names its
 | commit | seeds | failed | what they were |
 |---|---|--:|---|
 | 15a9929 | 5118, met in passing | 1 | An epoch went back after two takeovers in one second. Fixed in fd5752c. |
-| 375e0d6 | 100,001 to 108,000 | 2 | Both the judge's: a takeover that showed late, and a log's only disk. Corrected in f277dcd, and [read by another](../chaos.md#since-e4f1492). |
+| 375e0d6 | 100,001 to 108,000 | 2 | Both the judge's: a takeover that showed late, and a log's only disk. Corrected in f277dcd, and [read again](../chaos.md#since-e4f1492). |
 | c36c8cf | 1 to 100,050 | 9 | Acks lost after an `abandon` that outlived its node's return (2319, 49791); a rebuild that never ended (633, 86615, and by their symptom 12730 and 82843); an epoch that went back after a suspension (36291). Those were real. Two were the simulator's own (1429, 92357). |
 | 9b6ca99 | 1 to 100,050 | 1 | 42361: a region that was told to start over a second time, in mid-rebuild, was left with a range that no node served. Its twin went on, and no answer was wrong. [Fixed since](../overrides.md#a-rebuild-that-cannot-end). |
 | d6987ed; a9f6a08 | 42,001 to 44,000; 1,001 to 2,500 | 0 | |
@@ -29,7 +29,7 @@ Of the four at 09400a9, none lost an event or miscounted:
 ## Three fixes after review
 
 - **A late greeting** (90e402c). The survivor of a rebuild adopted whichever new log it had last heard. In 52816 that was one from the rebuild before, in a message 8 s late. I took it for a loss of time only.
-  A second reader injected such a greeting after the new log had opened, and 100 to 250 ms of acknowledged events were left in a region that status then said to empty. Incarnations are random, so they have no order.
+  A separate check injected such a greeting after the new log had opened, and 100 to 250 ms of acknowledged events were left in a region that status then said to empty. Incarnations are random, so they have no order.
   A new log now names the one that it found recorded, and is adopted only if that is still so. No timer is involved.
 - **A cap and a holder that wakes** (d31a061). My first try refused a price above the cap only if the holder's last finished tick was over 1 s old, to spare reads a wait after every cap. It took two more fields, and failed 3 of the test's 24 runs, presumably as a tick can finish between waking and hearing of the cap.
   The rule that stayed has no time in it: a holder gives no price above a cap that it knows of. Those reads wait for one step. A holder that wakes and has *not* yet heard can still give the old price, marked partial, for as long as its lease runs.

@@ -1,5 +1,5 @@
 // Package chaos runs real nodes under load and random faults, records what the
-// clients sent and got, and checks that record against the contract.
+// clients sent and got, and checks that record against docs/guarantees.md.
 //
 // It is written from the promises, and knows the nodes only by their public API.
 // Package load makes the traffic, record keeps it, check judges it, and this
@@ -36,7 +36,7 @@ const (
 const (
 	// patience is how long the cluster gets to recover once its faults are over.
 	patience = 90 * time.Second
-	// The contract assumes clocks within 250 ms. On one machine they are the same.
+	// The promises assume clocks within 250 ms. On one machine they are the same.
 	remoteClockSlack = 250 * time.Millisecond
 	localClockSlack  = 5 * time.Millisecond
 	defaultMaxAge    = time.Hour

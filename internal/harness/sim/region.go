@@ -225,7 +225,7 @@ func (r *run) describe() {
 	}
 }
 
-// diskBudget keeps the faults within the contract, which can't save data from
+// diskBudget keeps the faults within the promises' assumptions, as nothing can save data from
 // the loss of all its copies: a region has one bad disk at a time. Another may
 // go bad only once the region has been whole for a while.
 type diskBudget struct {

@@ -8,7 +8,7 @@ import (
 )
 
 // A fault strikes one region for about d, and returns what ends it. It returns
-// nil if it can't strike now without going outside the contract.
+// nil if it can't strike now without breaking an assumption of docs/guarantees.md.
 type fault struct {
 	name   string
 	strike func(g *region, d time.Duration) (end func())

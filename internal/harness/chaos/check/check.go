@@ -1,4 +1,4 @@
-// Package check judges the record of a chaos run against the contract.
+// Package check judges the record of a chaos run against docs/guarantees.md.
 //
 // It shares no code with the system. Sends go into a ledger as they arrive.
 // A call is judged only once the horizon has passed its end: by then the ledger

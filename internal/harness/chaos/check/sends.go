@@ -78,7 +78,7 @@ func (c *Checker) checkAge(call *record.Call, e *event) {
 
 // checkReuse fails an ack for e if the region knew another version before it was
 // first offered this one. The workload only reuses identities in the two ways
-// that the contract says are always noticed.
+// that docs/concepts/identity.md says are always noticed.
 func (c *Checker) checkReuse(call *record.Call, id identity, e *event) {
 	if c.ledger.hasRival(id, e, c.knownTo(call, e.sent[call.Region])) {
 		c.blame(call, ReuseUnnoticed, "(%s, %d) was acknowledged with new content", id.source.Value(), id.seq)

@@ -204,7 +204,7 @@ func (l *Load) clash(ctx context.Context, random *rand.Rand) {
 	other.Wait()
 }
 
-// alter changes content in a way that the contract says is always noticed: one
+// alter changes content in a way that docs/concepts/identity.md says is always noticed: one
 // field within the same bounds, or other bounds with times outside the first's.
 func (l *Load) alter(random *rand.Rand, items []item) []item {
 	items = slices.Clone(items)

@@ -1,7 +1,7 @@
 package record
 
-// The types here are the public API's JSON, written from the contract and not
-// from the schema, so that a slip in the schema shows as a wrong answer.
+// The types here are the public API's JSON, as docs/reference/api.md has it. They are not
+// made from the schema, so that a slip in the schema shows as a wrong answer.
 
 // Regions are the two regions. Pairs of values are indexed in this order.
 var Regions = [2]string{"east", "west"}

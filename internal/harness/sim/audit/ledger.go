@@ -1,4 +1,4 @@
-// Package audit holds what simulated clients sent and got against the contract.
+// Package audit holds what simulated clients sent and got against docs/guarantees.md.
 // It recounts from a plain list of events, and shares no logic with the system.
 package audit
 
