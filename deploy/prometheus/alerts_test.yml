@@ -16,6 +16,7 @@ tests:
           - exp_labels: {region: east, severity: page}
             exp_annotations:
               summary: "east is behind on the other region's events, so its answers are partial. Check the link, and the other region."
+              runbook: docs/guides/runbook.md#a-cut
 
   - name: a dormant log pages once, and not while an abandon settles
     interval: 15s
@@ -34,6 +35,7 @@ tests:
           - exp_labels: {region: east, severity: page}
             exp_annotations:
               summary: "A log of east can't prove its history, so it takes no events and gives no multipliers. 'twinsurge status' gives the next step."
+              runbook: docs/guides/runbook.md#a-dormant-log
 
   - name: a failover, or one lagging follower, pages nobody
     interval: 15s
@@ -63,12 +65,14 @@ tests:
           - exp_labels: {region: west, shard: "2", severity: page}
             exp_annotations:
               summary: "Log 2 of west has no leader, so it takes no events. Bring back the nodes that it waits for."
+              runbook: docs/guides/runbook.md#the-wait-for-a-missing-replica
       - eval_time: 2m
         alertname: TwinsurgeRangesUnpriced
         exp_alerts:
           - exp_labels: {region: west, severity: page}
             exp_annotations:
               summary: "Some cells of west have no publisher, and so no multiplier."
+              runbook: docs/guides/runbook.md#a-region-that-is-slow
 
   - name: regions that differ page until a rebuild, whatever a replica that is behind says
     interval: 15s
@@ -87,6 +91,7 @@ tests:
           - exp_labels: {region: east, severity: page}
             exp_annotations:
               summary: "east and its twin hold different data. 'twinsurge status' says which to rebuild."
+              runbook: docs/guides/runbook.md#regions-that-differ
       - {eval_time: 7m, alertname: TwinsurgeRegionsDiffer}
 
   - name: a comparison that has stopped is no all-clear
@@ -102,6 +107,7 @@ tests:
           - exp_labels: {region: east, severity: ticket}
             exp_annotations:
               summary: "east has not been compared with its twin for minutes. That takes the link, and two replicas of every range."
+              runbook: docs/guides/runbook.md#regions-that-differ
 
   - name: a client that keeps being refused is named, and one burst is not
     interval: 15s
@@ -115,6 +121,7 @@ tests:
           - exp_labels: {region: east, client: token A (loader), resource: log intake, severity: ticket}
             exp_annotations:
               summary: "In east, token A (loader) has used up its share of log intake, and is being refused."
+              runbook: docs/guides/runbook.md#a-client-that-asks-too-much
 
   - name: a client that nears its share of a store is named, and only a full store pages as full
     interval: 15s
@@ -133,9 +140,11 @@ tests:
           - exp_labels: {region: east, store: identities, client: token 1f (billing), severity: page}
             exp_annotations:
               summary: "In east, token 1f (billing) has used most or all of its share of the room for identities. At its share it is refused."
+              runbook: docs/guides/runbook.md#a-budget-is-running-out
       - eval_time: 4m
         alertname: TwinsurgeStoreFull
         exp_alerts:
           - exp_labels: {region: west, store: cells, severity: page}
             exp_annotations:
               summary: "west has no room left for cells, so every client that needs more is refused. Add nodes."
+              runbook: docs/guides/runbook.md#a-budget-is-running-out

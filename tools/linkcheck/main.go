@@ -38,8 +38,8 @@ func main() {
 	}
 }
 
-// mention matches the path of a page, from the root of the repository.
-var mention = regexp.MustCompile(`\b(docs|journal)/[\w/-]+\.md\b`)
+// mention matches the path of a page, from the root of the repository, and any heading after it.
+var mention = regexp.MustCompile(`\b(docs|journal)/[\w/-]+\.md\b(#[\w-]+)?`)
 
 // check returns a line for each broken reference in the named files.
 func check(root fs.FS, names []string) (problems []string) {
