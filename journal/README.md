@@ -49,6 +49,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [slow-subscribers](slow-subscribers.md) | Why a stream that was being read looked stopped, and what being behind costs |
 | [client-overload](client-overload.md) | Why an overload waits in the client |
 | [input](input.md) | Why missing and unknown fields are refused, how mappings work, and how window counts pass 32 bits |
+| [files](files.md) | How files are read as they are really saved, without changing what an identity holds |
 | [kafka-identity](kafka-identity.md) | What names a Kafka record, and how an upgrade keeps the earlier names |
 | [overload](overload.md) | How the nodes refuse before it is too late, and before a flood outruns the twin |
 | [admission](admission.md) | Fair shares: why the client that asks too much is the one refused |
