@@ -390,7 +390,7 @@ func TestAStrayedRangeIsNotClearedByAComparisonThatItMissed(t *testing.T) {
 // The range has the twin's copy of an event from a lost entry, and so passes over the echo that offsets the resend. It then differs only in
 // what both regions took, which proves nothing while senders keep giving events to both. That is not to be taken for equal.
 func TestAStrayedRangeIsNotClearedByAComparisonThatProvedNothing(t *testing.T) {
-	scenario(t, 2, func(s *shape) { calmRegions(7, 32)(s); s.tuning.TrimSlack = time.Hour }, func(r *run, east, west *region) {
+	scenario(t, 2, noSurges, func(r *run, east, west *region) {
 		cells, release := east.holdStill()
 		cell, holders, log := east.apartFromTheLog(cells)
 		send := r.newCrowd([]event.Cell{cell})
@@ -406,6 +406,7 @@ func TestAStrayedRangeIsNotClearedByAComparisonThatProvedNothing(t *testing.T) {
 			r.pass(time.Second)
 			r.readCell(holders[0], cell, r.Now().Second()+1)
 		}
+		east.expectAdmitted()
 		east.spared = false
 		release()
 	})
@@ -445,9 +446,21 @@ func TestARangeThatMissedPricesInAnotherHistoryIsNotClearedByItsCounts(t *testin
 
 func untrimmedRegions(s *shape) { calmRegions(7, 32)(s); s.tuning.TrimSlack = time.Hour }
 
+// noSurges keeps a log from losing a price, for which it would be refused.
+func noSurges(s *shape) {
+	untrimmedRegions(s)
+	s.cluster.Price.Max = rule.Par
+}
+
+// expectAdmitted is for scripts that need the regions to be compared, which a refused log never is.
+func (g *region) expectAdmitted() {
+	if s := g.status().Shards[0]; s.Dormant != "" || s.Resumed {
+		g.run.fail(fmt.Errorf("the twin has not admitted the log: %v", s))
+	}
+}
+
 // As TestAStrayedRangeIsNotClearedByAComparisonThatProvedNothing, but the senders go on giving events to both regions.
 func TestStatusReportsARangeThatRefusesItsCounts(t *testing.T) {
-	noSurges := func(s *shape) { untrimmedRegions(s); s.cluster.Price.Max = rule.Par } // a lost price would be reported
 	scenario(t, 1, noSurges, func(r *run, east, west *region) {
 		cells, release := east.holdStill()
 		cell, holders, log := east.apartFromTheLog(cells)
@@ -464,6 +477,7 @@ func TestStatusReportsARangeThatRefusesItsCounts(t *testing.T) {
 			both(west)
 			r.pass(time.Second)
 		}
+		east.expectAdmitted()
 		err := holders[0].State.Read(cell, r.Now().Second()+1, new(replica.Reading))
 		if status := east.status(); refusal.ReasonOf(err) == refusal.Unsound && !status.NeedsRebuild {
 			r.fail(fmt.Errorf("a minute after the heal the range still refuses its counts, and status asks for no rebuild; its problems are %q", status.Problems))
