@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -64,6 +66,7 @@ func (up *clusterUp) run(cmd *cobra.Command) error {
 	if up.detach && !up.supervise {
 		return up.runDetached(starting, cmd)
 	}
+	signal.Ignore(syscall.SIGPIPE) // the nodes end with this process, whose banner may be piped to head
 	cluster, err := local.Launch(up.config)
 	if err != nil {
 		return err

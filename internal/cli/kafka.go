@@ -97,6 +97,7 @@ func runConnector(cmd *cobra.Command, run func(context.Context, connector) error
 	format := cmd.Flags().String("format", string(kafka.JSON), "of the records' values: json, protobuf, or for a source with a --mapping, csv")
 	listen := cmd.Flags().String("metrics-listen", "", "serve /metrics at this `address`, in plain text and to anyone")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		outliveHangups()
 		c := connector{topic: args[0], format: kafka.Format(*format), logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
 		if c.format != kafka.JSON && c.format != kafka.Protobuf && c.format != kafka.CSV {
 			return fmt.Errorf("--format must be json, protobuf or csv, not %q", c.format)

@@ -43,6 +43,7 @@ Any flag can go in the YAML file given by --config, under the same name; flags w
     --twin west-1.example.com:7601,west-2.example.com:7601`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			outliveHangups()
 			if err := readFlagFile(cmd.Flags(), opts.file); err != nil {
 				return err
 			}

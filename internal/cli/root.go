@@ -18,6 +18,7 @@ import (
 
 // Main runs the command line and returns the exit code.
 func Main() int {
+	ignoreProxies()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once

@@ -18,6 +18,7 @@ The witness keeps nothing on disk and may be restarted at any time. Never run tw
 		Example: `  twinsurge witness --certs /etc/twinsurge --listen :7600 --peer-listen :7601`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			outliveHangups()
 			logger, err := opts.logger()
 			if err != nil {
 				return err

@@ -15,7 +15,7 @@ from ._process import this_process
 _SERVICE = "twinsurge.v1.Surge"
 _REFLECT = "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo"
 _BY_SYMBOL = 4  # the field of reflection's request that asks for a symbol's files, and that of its answer that has them
-_OPTIONS = [("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1)]
+_OPTIONS = [("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
 _GRPC_PROCESS = this_process()  # grpcio's threads and sockets don't survive a fork
 
 

@@ -18,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/node/metrics"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 func metricsPage(families []*dto.MetricFamily) string {
@@ -58,6 +59,7 @@ func gatherMetrics() ([]*dto.MetricFamily, error) {
 		return nil, err
 	}
 	registry := metrics.NewRegistry(metrics.Node{Name: "east-1", Clock: stillClock{}, TargetFailures: func() uint64 { return 0 },
+		Levels: func() map[rule.Tenths]uint64 { return nil },
 		Report: func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy) {
 			serving := filled(new(apiv1.RangeCopy))
 			serving.State = "serving"

@@ -168,11 +168,11 @@ func (s scrape) levels(cells map[rule.Tenths]uint64) {
 				atOrBelow += n
 			}
 		}
-		le := bound.String()
+		label := bound.String()
 		if bound == math.MaxUint16 {
-			le = "+Inf"
+			label = "+Inf"
 		}
-		s.by("le", le).gauge("cells_priced", "Cells whose multiplier is at most `le`, in the ranges whose leases this node holds. A region's nodes add up to all the active cells of both regions' zones.", atOrBelow)
+		s.by("at_most", label).gauge("cells_priced", "Cells whose multiplier is no higher than `at_most`, in the ranges whose leases this node holds. A region's nodes add up to all the active cells of both regions' zones.", atOrBelow)
 	}
 }
 
