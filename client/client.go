@@ -29,34 +29,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// The vocabulary of events.
-type (
-	// Event is one thing that happened in one cell. Leave its Origin zero.
-	Event = event.Event
-	// Cell is an H3 cell index, for one Product.
-	Cell = event.Cell
-	// Product is a kind of ride. Give it to Cell.For, and send to or read the cell that you get.
-	Product = event.Product
-	// Millis is a Unix time in milliseconds.
-	Millis = event.Millis
-	// Kind says what happened.
-	Kind = event.Kind
-)
-
-// The kinds of event.
-const (
-	DriverAvailable = event.DriverAvailable
-	DriverBusy      = event.DriverBusy
-	RideRequest     = event.RideRequest
-	TripCompleted   = event.TripCompleted
-)
-
-// ParseCell reads a cell in hex.
-func ParseCell(s string) (Cell, error) { return event.ParseCell(s) }
-
 // Config describes a Client. Only URLs is required.
 type Config struct {
 	// URLs names a few nodes, of one region or both. The rest are learned.
+	// A port forward or a load balancer will do, and is used for as long as the nodes' own addresses can't be reached.
 	URLs []string
 	// Region is the region to prefer, "east" or "west". By default it is that
 	// of the first of URLs that answers.
@@ -121,6 +97,7 @@ type Client struct {
 	cfg     Config
 	calls   *http.Client
 	streams *http.Client
+	proxied *http.Client // for the calls to an entrance
 	life    context.Context
 	end     context.CancelFunc
 
@@ -152,6 +129,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		calls:       newCallClient(cfg),
 		stuckRounds: make(chan struct{}, maxStuckRounds),
 		streams:     newStreamClient(cfg),
+		proxied:     newProxiedClient(cfg),
 		stale:       make(chan struct{}, 1),
 		room:        semaphore.NewWeighted(int64(cfg.MaxBufferedEvents)),
 		seen:        newVersions(cfg.RememberedCells),
@@ -176,7 +154,7 @@ func (c *Client) ClusterName() string { return c.table.Load().name }
 func (c *Client) Resolution() int { return c.Grid().Resolution }
 
 // Grid returns the resolution of the cluster's cells, and the names of its products.
-func (c *Client) Grid() event.Grid { return c.table.Load().grid }
+func (c *Client) Grid() Grid { return c.table.Load().grid }
 
 // Product returns the one of that name, or fails with Invalid if the cluster has none such.
 func (c *Client) Product(name string) (Product, error) {
@@ -215,6 +193,7 @@ func (c *Client) Close() {
 	c.end()
 	c.calls.CloseIdleConnections()
 	c.streams.CloseIdleConnections()
+	c.proxied.CloseIdleConnections()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, n := range c.nodes {

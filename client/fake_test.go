@@ -87,7 +87,7 @@ func newFakeCluster() *fakeCluster {
 				}
 				if r.URL.Path == express.Path && !f.onlyHTTP.Load() {
 					shortCut.ServeHTTP(w, r)
-				} else {
+				} else if r.URL.Path != "/healthz" {
 					api.ServeHTTP(w, r)
 				}
 			}))

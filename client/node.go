@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"sync"
@@ -18,9 +19,12 @@ import (
 // node is what the Client knows of one server.
 type node struct {
 	route.Health
-	url  string
-	pool *express.Pool
-	api  func() apiv1connect.SurgeClient // made on first use: most nodes of a large cluster are never asked
+	url string
+	// proxied says that url has a path, as an entrance's does and an advertised one's never.
+	proxied bool
+	pool    *express.Pool
+	calls   *http.Client
+	api     func() apiv1connect.SurgeClient // made on first use: most nodes of a large cluster are never asked
 
 	lane   lane
 	shared sharedReads
@@ -36,9 +40,12 @@ func (c *Client) nodeAt(url string) *node {
 	defer c.mu.Unlock()
 	if c.nodes[url] == nil {
 		pool := &express.Pool{URL: url, HTTP: c.calls, Life: c.life}
-		n := &node{url: url, pool: pool, lane: lane{window: firstWindow}}
+		n := &node{url: url, proxied: strings.Count(url, "/") > 2, pool: pool, calls: c.calls, lane: lane{window: firstWindow}}
+		if n.proxied {
+			n.calls = c.proxied
+		}
 		n.api = sync.OnceValue(func() apiv1connect.SurgeClient {
-			return expressClient{apiv1connect.NewSurgeClient(c.calls, url, uncompressed), pool, n}
+			return expressClient{apiv1connect.NewSurgeClient(n.calls, url, uncompressed), pool, n}
 		})
 		n.Health = route.Health{Life: c.life, Ping: func(ctx context.Context) error { return c.ping(ctx, url) },
 			Overdue: c.cfg.Patience*2/3 + 1, Limit: max(time.Second, c.cfg.Patience)}
@@ -69,7 +76,7 @@ func (n *node) resting() *Error {
 	return nil
 }
 
-// ping takes any status for a sign of life.
+// ping fails on any status but 200, which is how a proxy reports a node's silence.
 func (c *Client) ping(ctx context.Context, url string) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/healthz", nil)
 	if err != nil {
@@ -79,5 +86,9 @@ func (c *Client) ping(ctx context.Context, url string) error {
 	if err != nil {
 		return err
 	}
-	return resp.Body.Close()
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return errors.New(resp.Status)
+	}
+	return nil
 }

@@ -60,13 +60,13 @@ func (c *Client) PutPolicy(ctx context.Context, ifVersion uint64, rules []*apiv1
 // Status returns what one node knows of its region. It has the cluster's settings, which rules fall back on.
 func (c *Client) Status(ctx context.Context) (*apiv1.Status, error) {
 	return ask(ctx, c, anyRoute, 0, func(ctx context.Context, n *node) (*apiv1.Status, error) {
-		return message(apiv1connect.NewAdminClient(c.calls, n.url, uncompressed).GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{})))
+		return message(apiv1connect.NewAdminClient(n.calls, n.url, uncompressed).GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{})))
 	})
 }
 
 func askPricing[Req, Res any](ctx context.Context, c *Client,
 	method func(apiv1connect.PricingClient, context.Context, *connect.Request[Req]) (*connect.Response[Res], error), request *Req) (*Res, error) {
 	return ask(ctx, c, anyRoute, 0, func(ctx context.Context, n *node) (*Res, error) {
-		return message(method(apiv1connect.NewPricingClient(c.calls, n.url, uncompressed), ctx, connect.NewRequest(request)))
+		return message(method(apiv1connect.NewPricingClient(n.calls, n.url, uncompressed), ctx, connect.NewRequest(request)))
 	})
 }

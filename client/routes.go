@@ -3,9 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,6 +34,7 @@ type table struct {
 
 	grid event.Grid
 	name string // the cluster's
+	seed string // the last of Config.URLs to have answered
 }
 
 type region struct {
@@ -39,6 +42,28 @@ type region struct {
 	nodes          []*node
 	shards, ranges [][]*node // best first
 	spares         []*node   // any node forwards
+
+	entrance      *node // see entrance.go; it may be nil
+	entranceFirst bool
+}
+
+// candidates yields the nodes that can answer a request, best first. Some may come twice.
+func (r *region) candidates(via choice) iter.Seq[*node] {
+	return func(yield func(*node) bool) {
+		if r.entranceFirst && !yield(r.entrance) {
+			return
+		}
+		for _, nodes := range [...][]*node{via(r), r.spares} {
+			for _, n := range nodes {
+				if !yield(n) {
+					return
+				}
+			}
+		}
+		if r.entrance != nil {
+			yield(r.entrance)
+		}
+	}
 }
 
 // choice picks the nodes of a region that can answer a request, best first.
@@ -63,9 +88,9 @@ func anyRoute(*region) []*node { return nil }
 // best returns the first trusted node on a route in the Client's own region,
 // or failing that any node of it.
 func (c *Client) best(r *region, via choice) *node {
-	for _, nodes := range [...][]*node{via(r), r.spares} {
-		if i := slices.IndexFunc(nodes, (*node).trusted); i >= 0 {
-			return nodes[i]
+	for n := range r.candidates(via) {
+		if n.trusted() {
+			return n
 		}
 	}
 	return r.nodes[0]
@@ -79,7 +104,7 @@ func (c *Client) targets(via choice, regions ...*region) []target {
 		if r == nil {
 			continue
 		}
-		for _, n := range slices.Concat(via(r), r.spares) {
+		for n := range r.candidates(via) {
 			list := &suspects
 			if n.trusted() {
 				list = &trusted
@@ -119,7 +144,7 @@ func (c *Client) keepRoutes() {
 func (c *Client) learnRoutes(ctx context.Context) error {
 	_, _, err := race(ctx, c, c.informants(), 0, func(ctx context.Context, n *node) (struct{}, error) {
 		resp, err := n.api().GetRoutes(ctx, connect.NewRequest(&apiv1.GetRoutesRequest{}))
-		if err == nil && !c.adopt(resp.Msg) {
+		if err == nil && !c.adopt(resp.Msg, n) {
 			err = &Error{Reason: Unavailable, Node: n.url, Message: "the node knows no routes for the region yet"}
 		}
 		return struct{}{}, err
@@ -128,11 +153,11 @@ func (c *Client) learnRoutes(ctx context.Context) error {
 }
 
 // informants lists the nodes to ask for routes. The configured URLs come last,
-// for the day when every node that the Client knew has been replaced.
+// so one of them answers only when the advertised addresses are out of reach or out of date.
 func (c *Client) informants() []target {
 	var list []target
 	if t := c.table.Load(); t != nil {
-		list = c.targets(anyRoute, t.own, t.twin)
+		list = slices.DeleteFunc(c.targets(anyRoute, t.own, t.twin), func(t target) bool { return t.proxied })
 	}
 	for _, url := range c.cfg.URLs {
 		list = append(list, target{node: c.nodeAt(url)})
@@ -141,11 +166,16 @@ func (c *Client) informants() []target {
 }
 
 // adopt replaces the table, and reports false if routes lacks the own region.
-func (c *Client) adopt(routes *apiv1.Routes) bool {
+func (c *Client) adopt(routes *apiv1.Routes, informant *node) bool {
 	next := table{grid: event.Grid{Resolution: int(routes.Resolution), Products: routes.Products}, name: routes.Cluster}
 	preferred := c.cfg.Region
 	if old := c.table.Load(); old != nil {
 		preferred, next.twin = old.own.name, old.twin
+		next.seed = old.seed
+	}
+	fromSeed := c.isSeed(informant.url)
+	if fromSeed {
+		next.seed = informant.url
 	}
 	for _, described := range routes.Regions {
 		preferred = cmp.Or(preferred, described.Name)
@@ -153,8 +183,10 @@ func (c *Client) adopt(routes *apiv1.Routes) bool {
 		case len(described.Nodes) == 0 || len(described.Shards) == 0 || len(described.Ranges) == 0:
 		case described.Name == preferred:
 			next.own = c.newRegion(described)
+			c.openEntrance(next.own, routes, next.seed, fromSeed)
 		case !c.cfg.Pinned:
 			next.twin = c.newRegion(described)
+			c.openEntrance(next.twin, routes, next.seed, fromSeed)
 		}
 	}
 	if next.own == nil {
@@ -163,6 +195,10 @@ func (c *Client) adopt(routes *apiv1.Routes) bool {
 	c.table.Store(&next)
 	c.forgetNodesOutside(next.own, next.twin)
 	return true
+}
+
+func (c *Client) isSeed(url string) bool {
+	return slices.ContainsFunc(c.cfg.URLs, func(seed string) bool { return strings.TrimSuffix(seed, "/") == url })
 }
 
 func (c *Client) newRegion(described *apiv1.Routes_Region) *region {
@@ -198,6 +234,7 @@ func (c *Client) forgetNodesOutside(regions ...*region) {
 	current := map[*node]bool{}
 	for _, r := range regions {
 		if r != nil {
+			current[r.entrance] = true
 			for _, n := range r.nodes {
 				current[n] = true
 			}
@@ -205,5 +242,5 @@ func (c *Client) forgetNodesOutside(regions ...*region) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.nodes, func(_ string, n *node) bool { return !current[n] })
+	maps.DeleteFunc(c.nodes, func(_ string, n *node) bool { return !current[n] && !c.isSeed(n.url) })
 }

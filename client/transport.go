@@ -45,6 +45,16 @@ func (s *spillway) CloseIdleConnections() {
 	s.shared.CloseIdleConnections()
 }
 
+// newProxiedClient speaks only HTTP/1.1, which every load balancer does.
+func newProxiedClient(cfg Config) *http.Client {
+	const maxConnections = 128
+	t := newTransport(cfg)
+	t.Protocols.SetHTTP1(true)
+	t.MaxConnsPerHost = maxConnections
+	t.MaxIdleConnsPerHost = maxConnections
+	return withToken(t, cfg.Token)
+}
+
 // newStreamClient pings often, because a quiet stream and a frozen node look alike.
 func newStreamClient(cfg Config) *http.Client {
 	return withToken(newSharedTransport(cfg, time.Second), cfg.Token)

@@ -142,6 +142,9 @@ func (c *Client) subscribe(ctx context.Context, zone Cell, product Product, into
 }
 
 func (c *Client) stream(ctx context.Context, n *node, req *apiv1.WatchMultipliersRequest, into chan<- *apiv1.Multiplier) (heard bool, err error) {
+	if n.proxied {
+		return c.streamLines(ctx, n, req, into)
+	}
 	stream, err := apiv1connect.NewSurgeClient(c.streams, n.url, uncompressed).WatchMultipliers(ctx, connect.NewRequest(req))
 	if err != nil {
 		return false, err

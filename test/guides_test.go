@@ -67,3 +67,26 @@ func TestTheBackupGuideMovesEveryZoneOutOfTheEast(t *testing.T) {
 		t.Errorf("the east is about to be stopped, and still prices a zone that it was given")
 	}
 }
+
+func TestTheSchemaLoadsInNodeByTheReferencesSteps(t *testing.T) {
+	onRequest(t)
+	npm, node := tool(t, "npm"), tool(t, "node")
+	c, dir := newCluster(t), t.TempDir()
+	page, err := os.ReadFile("../docs/reference/api.md")
+	must(t, err)
+	steps := regexp.MustCompile("(?s)    npm (install [^\n]*)\n\n```js\n(.*?)```").FindSubmatch(page)
+	must(t, os.WriteFile(filepath.Join(dir, "read.js"), steps[2], 0o644))
+	schema, err := filepath.Abs("../proto")
+	must(t, err)
+	var out []byte
+	for _, step := range []*exec.Cmd{
+		exec.Command(npm, append(strings.Fields(string(steps[1])), "--prefix", dir, "--ignore-scripts", "--no-audit")...),
+		exec.Command(node, "read.js", schema, strings.TrimPrefix(c.any(east), "http://")),
+	} {
+		step.Dir = dir
+		c.waitUntilHealthy()
+		out, err = step.CombinedOutput()
+		must(t, unless(err == nil, "%s: %v\n%s", step, err, out))
+	}
+	contains(t, string(out), "the multiplier is 1, at epoch")
+}

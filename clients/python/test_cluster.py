@@ -5,6 +5,7 @@ With TWINSURGE_STREAMS=true the clients use streams.
 """
 
 import contextlib
+import importlib.util
 import itertools
 import json
 import multiprocessing
@@ -86,6 +87,27 @@ class ClusterTest(unittest.TestCase):
         for read in (lambda: west.multiplier(cell, product="lux"), lambda: next(west.watch(product="lux"))):
             with self.assertRaisesRegex(Error, "not declared"):
                 read()
+
+    @unittest.skipUnless(importlib.util.find_spec("numpy") or os.environ.get("TWINSURGE_TEST_SKIP_NOTHING"), "it needs NumPy")
+    def test_numpy_values_count_as_pythons_own(self) -> None:
+        import numpy as np
+
+        cell, east = "892a100d67bffff", self.connect("east")
+        index, now = np.uint64(int(cell, 16)), np.int64(time.time() * 1000)
+        producer = Producer(east, source=np.str_("arrays"), first_seq=np.uint8(255), batch_events=1)
+        for place in ({"lat": np.float32(40.758), "lng": np.float64(-73.9855)}, {"cell": np.str_(cell)}, {"cell": index}):
+            producer.produce(time_ms=now, kind=np.str_("TRIP_COMPLETED"), actor=np.uint64(2**64 - 1), fare_cents=np.int32(700), **place)
+        ack = np.int64(producer.flush())
+        for cells in (np.array([cell] * 2), np.array([cell] * 2, dtype=object), np.array([cell] * 2, dtype="S"), np.array([index] * 2)):
+            self.assertEqual([read["totals"]["fare_cents"] for read in east.cells(cells, min_watermark_ms=ack)], [2100, 2100])
+        self.assertEqual(east.multiplier(index)["cell"], cell)
+        self.assertEqual(east.multiplier_at(np.str_(cell), ack)["cell"], cell)
+        cap = east.set_cap(np.float32(1.5), areas=np.array([index]), until_ms=now + 600_000)
+        east.lift_cap(cap["id"])
+        self.assertEqual((cap["max"], cap["areas"]), (1.5, [cell]))
+        for bad in ({"time_ms": np.datetime64(int(now), "ns")}, {"actor": np.float32(1.5)}, {"actor": np.float64("nan")}):
+            with self.subTest(bad), self.assertRaisesRegex(Error, "invalid"):
+                east.send("arrays/bad", 0, [{**request(cell, 1), **bad}])
 
     def test_a_watch_replaces_an_old_surge_with_a_read(self) -> None:
         cell, east = "892a100d213ffff", self.connect("east")

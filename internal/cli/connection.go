@@ -32,7 +32,7 @@ type connection struct {
 
 func connectionFlags(cmd *cobra.Command) *connection {
 	c, flags := new(connection), cmd.Flags()
-	flags.StringSliceVar(&c.addresses, "addr", nil, "the URL of a node, or of several; the rest are found (or $TWINSURGE_ADDR)")
+	flags.StringSliceVar(&c.addresses, "addr", nil, "the URL of a node, a port forward or a load balancer, or several; the rest are found (or $TWINSURGE_ADDR)")
 	flags.StringVar(&c.dir, "dir", "", "the directory of a cluster on this machine, in place of --addr (or $TWINSURGE_DIR)")
 	flags.StringVar(&c.token, "token", "", "a bearer token (better: $TWINSURGE_TOKEN, which other users can't see)")
 	flags.StringVar(&c.caFile, "ca", "", "the certificate that signed the nodes' own, in PEM (or $TWINSURGE_CA)")
@@ -203,7 +203,11 @@ func withClient(cmd *cobra.Command, run func(ctx context.Context, c *client.Clie
 			return err
 		}
 		defer c.Close()
-		return run(ctx, c, args)
+		err = run(ctx, c, args)
+		if *region != "" && client.ReasonOf(err) == client.Unavailable {
+			return fmt.Errorf("--region needs an answer from %s, and in a cut the address of a node there: %w", region, err)
+		}
+		return err
 	}
 	return cmd
 }

@@ -23,7 +23,8 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Say whether the cluster is healthy, why not, and what to do",
 		Long: `Gives a verdict on each region (healthy, degraded or unavailable), the reasons
-for it and the next step, then its nodes and log shards.
+for it and the next step, then its nodes and log shards. A region that this machine
+can't reach is asked through its twin, and is unknown if that can't be asked either.
 It fails if no node answers, or if --wait runs out of time.`,
 		Example: `  twinsurge status --addr https://east-1.example.com:7600
   twinsurge status --dir /tmp/surge --wait --timeout 2m

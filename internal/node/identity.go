@@ -86,13 +86,15 @@ func storeName(disk vfs.FS, dir string, name identity.Name) error {
 }
 
 // peerHandler serves the peer port. Until the node follows a plan it can't tell whose
-// messages are meant for it, so only the coordinator answers.
+// messages are meant for it, so only the coordinator and the public API answer.
 func (n *node) peerHandler() http.Handler {
 	stages := http.NewServeMux()
 	stages.Handle(mesh.Path, n.mesh)
 	n.gateway.MountPeer(stages)
 	mux := http.NewServeMux()
 	n.coordinator.Mount(mux)
+	path, api := n.gateway.ForTwin()
+	mux.Handle(path, n.guard.Handler(api))
 	mux.Handle("/", n.guard.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if n.view.Load() == nil {
 			http.Error(w, "this node has yet to join its region", http.StatusServiceUnavailable)

@@ -36,7 +36,25 @@ func Discover(ctx context.Context, seeds []string, client *http.Client) (Cluster
 	if twin, _ := ask(ctx, given, node.FindTwin, &apiv1.FindTwinRequest{}); twin.GetUrl() != "" {
 		c.learn(&apiv1.Routes{Regions: []*apiv1.Routes_Region{{Name: twin.Region, Nodes: []*apiv1.Routes_Node{{Url: twin.Url}}}}})
 	}
+	for _, seed := range slices.Backward(given.URLs) {
+		c.enterAt(seed)
+	}
 	return c, nil
+}
+
+// enterAt keeps an address that the operator gave as a way into both regions, ahead of any entered before.
+func (c *Cluster) enterAt(seed string) {
+	for r := range c {
+		region, through := &c[r], apiv1.RegionURL(seed, event.Region(r).String())
+		switch i := slices.Index(region.URLs, seed); {
+		case i >= 0:
+			region.URLs = slices.Insert(slices.Delete(region.URLs, i, i+1), 0, seed)
+		case slices.Contains(c.URLs(), seed):
+			region.detours = slices.Insert(region.detours, 0, through)
+		default:
+			region.tunnels = slices.Insert(region.tunnels, 0, through)
+		}
+	}
 }
 
 // emptyRegionAt stands in for the routes of nodes that have no plan, and so answer nothing but a status.
@@ -75,6 +93,7 @@ func (c Cluster) URLs() []string { return slices.Concat(c[event.East].URLs, c[ev
 const (
 	Healthy     = "healthy"
 	Degraded    = "degraded"
+	Unknown     = "unknown" // the region could not be asked, and nothing says that it is down
 	Unavailable = "unavailable"
 )
 
@@ -83,7 +102,7 @@ const (
 func (c Cluster) Statuses(ctx context.Context) (statuses [2]*apiv1.Status, err error) {
 	for r := range c {
 		if len(c[r].URLs) == 0 { // the regions may not have met when c was discovered
-			found, _ := Discover(ctx, c.URLs(), c[r].HTTP)
+			found, _ := Discover(ctx, c[event.Region(r).Twin()].ways(), c[r].HTTP)
 			c[r].URLs = found[r].URLs
 		}
 	}
@@ -97,18 +116,26 @@ func (c Cluster) Statuses(ctx context.Context) (statuses [2]*apiv1.Status, err e
 		if final(err) {
 			return statuses, err
 		} else if err != nil {
-			statuses[r] = &apiv1.Status{Region: event.Region(r).String(), Verdict: Unavailable, Problems: []*apiv1.Problem{{
-				What:     "no node answers: " + err.Error(),
-				NextStep: "check that its nodes run and can be reached from here; if the region is lost, see 'twinsurge region takeover --help'",
-			}}}
+			statuses[r] = c.silence(event.Region(r), err)
 		}
 	}
 	return statuses, nil
 }
 
+// silence is the Status of a region that didn't answer. The fault may lie with the operator's machine,
+// so the region is unavailable only if its twin can't reach it either, or if it runs on that machine.
+func (c Cluster) silence(r event.Region, err error) *apiv1.Status {
+	verdict, next := Unknown, "this says nothing of the region itself: check this machine's way to it, or give --addr a node that can be reached"
+	if c[r].Local || unreached(err) {
+		verdict = Unavailable
+		next = "check from its own site whether its nodes run, since a cut can look the same; if the region is lost, see 'twinsurge region takeover --help'"
+	}
+	return &apiv1.Status{Region: r.String(), Verdict: verdict, Problems: []*apiv1.Problem{{What: "no node answers: " + err.Error(), NextStep: next}}}
+}
+
 // Verdict returns the worst of the regions' verdicts.
 func Verdict(statuses ...*apiv1.Status) string {
-	order, worst := []string{Healthy, Degraded, Unavailable}, 0
+	order, worst := []string{Healthy, Degraded, Unknown, Unavailable}, 0
 	for _, s := range statuses {
 		rank := slices.Index(order, s.Verdict)
 		if rank < 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -38,5 +39,24 @@ func TestATwinThatAppearsLaterIsFound(t *testing.T) {
 	n.routes.Store(&apiv1.Routes{Regions: []*apiv1.Routes_Region{{Name: "east", Nodes: nodes}, {Name: "west", Nodes: nodes}}})
 	if statuses, err := c.Statuses(t.Context()); err != nil || statuses[event.West].Verdict == Unavailable {
 		t.Fatal(statuses, err)
+	}
+}
+
+func TestALostTunnelIsNoLostRegion(t *testing.T) {
+	n, mux := new(changingRoutes), http.NewServeMux()
+	mux.Handle(apiv1connect.NewSurgeHandler(n))
+	tunnel := httptest.NewServer(mux)
+	nodes := []*apiv1.Routes_Node{{Url: tunnel.URL + "/advertised"}}
+	n.routes.Store(&apiv1.Routes{Regions: []*apiv1.Routes_Region{{Name: "east", Nodes: nodes}, {Name: "west", Nodes: nodes}}})
+	c, err := Discover(t.Context(), []string{tunnel.URL}, nil)
+	tunnel.Close()
+	if err != nil {
+		t.Fatal(err)
+	}
+	statuses, err := c.Statuses(t.Context())
+	for _, s := range statuses {
+		if err != nil || s.Verdict != "unknown" || strings.Contains(s.String(), "takeover") {
+			t.Error(s, err)
+		}
 	}
 }

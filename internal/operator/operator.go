@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -79,9 +80,24 @@ func Ready(ctx context.Context, url string) error {
 
 // Region is a way to reach one region.
 type Region struct {
-	URLs []string     // any of its nodes
-	HTTP *http.Client // carries the credentials; http.DefaultClient if nil
+	URLs  []string     // any of its nodes
+	HTTP  *http.Client // carries the credentials; http.DefaultClient if nil
+	Local bool         // its nodes run on this machine
+
+	// These lead to the region through the addresses that the operator gave, for when URLs can't be reached:
+	// tunnels through those that no node advertises, and detours through nodes of the other region.
+	tunnels, detours []string
 }
+
+// ways returns every URL, in the order to try them. Detours come early, since
+// an operator who can't reach one node of a region often can't reach any.
+func (r Region) ways() []string {
+	first := min(1, len(r.URLs))
+	return slices.Concat(r.tunnels, r.URLs[:first], r.detours, r.URLs[first:])
+}
+
+// at returns a way to those URLs and no others.
+func (r Region) at(urls ...string) Region { return Region{URLs: urls, HTTP: r.HTTP} }
 
 // node is the API of one node.
 type node struct {
@@ -110,17 +126,18 @@ func ask[Request, Response any](ctx context.Context, r Region, call method[Reque
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcomes := make(chan outcome, len(r.URLs))
+	ways := r.ways()
+	outcomes := make(chan outcome, len(ways))
 	err := errors.New("no address of this region is known")
-	for asked, failed := 0, 0; failed < len(r.URLs); {
+	for asked, failed := 0, 0; failed < len(ways); {
 		var slow <-chan time.Time
-		if asked < len(r.URLs) {
+		if asked < len(ways) {
 			go func(n node) {
 				ctx, cancel := context.WithTimeout(ctx, callTimeout)
 				defer cancel()
 				response, err := call(n, ctx, connect.NewRequest(request))
 				outcomes <- outcome{response, err}
-			}(r.node(r.URLs[asked]))
+			}(r.node(ways[asked]))
 			asked, slow = asked+1, time.After(patience)
 		}
 		select {
@@ -128,13 +145,25 @@ func ask[Request, Response any](ctx context.Context, r Region, call method[Reque
 		case o := <-outcomes:
 			if o.err == nil {
 				return o.response.Msg, nil
-			} else if final(o.err) {
+			} else if final(o.err) && !unimplemented(o.err) {
 				return nil, o.err
 			}
-			failed, err = failed+1, o.err
+			if failed == 0 || !unreached(err) && !unimplemented(o.err) {
+				err = o.err
+			}
+			failed++
 		}
 	}
 	return nil, err
+}
+
+// unimplemented reports whether one way lacks a call. Another may have it, as during an upgrade.
+func unimplemented(err error) bool { return connect.CodeOf(err) == connect.CodeUnimplemented }
+
+// unreached reports whether a node of the other region has said that it can't reach the region either.
+func unreached(err error) bool {
+	answer, ok := errors.AsType[*connect.Error](err)
+	return ok && answer.Meta().Get(apiv1.UnreachedHeader) != ""
 }
 
 // final reports whether asking again would get the same refusal.

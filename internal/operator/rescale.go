@@ -53,7 +53,8 @@ func (r Region) RemoveNode(ctx context.Context, name string, progress Progress) 
 		switch {
 		case leaving == nil && (status.PlanVersion == 0 || FindNode(status, status.Node) == nil):
 			// Such as the node that left, or one that has just started: ask another first.
-			r.URLs = slices.Concat(r.URLs[1:], r.URLs[:1])
+			ways := r.ways()
+			r = r.at(slices.Concat(ways[1:], ways[:1])...)
 			return status.Node + " doesn't know the region's members", nil
 		case leaving == nil && ordered:
 			return "", nil

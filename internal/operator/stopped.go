@@ -24,7 +24,7 @@ func (c Cluster) ConfirmStopped(ctx context.Context, region event.Region, status
 	if twinAnswered = err == nil; twinAnswered {
 		c.learn(routes)
 	}
-	unlisted := c[region]
+	unlisted := c[region].at(c[region].URLs...)
 	unlisted.URLs = slices.DeleteFunc(slices.Clone(unlisted.URLs), func(url string) bool {
 		return slices.ContainsFunc(status.Nodes, func(n *apiv1.NodeStatus) bool { return n.Url == url })
 	})
@@ -46,8 +46,7 @@ func (r Region) ConfirmSilent(ctx context.Context, status *apiv1.Status, names [
 		if !slices.Contains(names, n.Name) {
 			continue
 		}
-		r.URLs = []string{n.Url}
-		if _, err := ask(ctx, r, node.GetRoutes, &apiv1.GetRoutesRequest{}); n.Up || err == nil {
+		if _, err := ask(ctx, r.at(n.Url), node.GetRoutes, &apiv1.GetRoutesRequest{}); n.Up || err == nil {
 			return fmt.Errorf("%s is up, so nothing was done; wait for the election, or stop that node first if its disk is beyond use", n.Name)
 		}
 	}

@@ -32,7 +32,7 @@ func (c *Cluster) Flags() *flag.FlagSet {
 	f.Var((*optionalDuration)(&c.PingLife), "ping-life", "count free_drivers: a ping shows a driver as free for this `duration`, such as 30s")
 	f.DurationVar(&c.Lease, "lease", c.Lease, "how long a dead publisher is waited for")
 	f.Var((*homes)(&c.ZoneHomes), "zone-home", "`ZONE=REGION`, for zones that shouldn't go by hash")
-	f.DurationVar(&c.PriceHistory, "price-history", c.PriceHistory, "how long every publication of a multiplier is kept")
+	f.DurationVar(&c.PriceHistory, "price-history", c.PriceHistory, "how long every publication of a multiplier is kept, up to 168h")
 	f.Var((*weights)(&c.Price.Weights), "price-weights", "default `weights` of the 1, 5 and 15 minute windows")
 	f.Uint64Var(&c.Price.Cushion, "price-cushion", c.Price.Cushion, "by default, added to demand and to supply")
 	f.Var((*tenths)(&c.Price.Max), "price-max", "by default, the highest `multiplier`")

@@ -1,12 +1,13 @@
 """The client: retries, failover, and multipliers that never go back."""
 
+import numbers
 import random
 import re
 import secrets
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from typing import Optional
+from typing import Any, Optional
 from urllib.parse import quote, urlencode
 
 from ._nodes import Call, Error, Node, by_standing
@@ -44,7 +45,8 @@ class Ack(int):
 class Client:
     """Talks to one cluster. Threads may share it, and a forked process may go on using it.
 
-    urls names a few nodes; the rest are learned. region is the one to prefer, by
+    urls names a few nodes; the rest are learned. A port forward or a load balancer will do,
+    and is used for as long as the nodes' own addresses can't be reached. region is the one to prefer, by
     default that of the first node to answer, and pinned keeps every request there.
     A call is retried for timeout seconds, and a node is passed over once it has
     been silent for patience seconds. Answers are the API's JSON, with ints for its
@@ -64,6 +66,7 @@ class Client:
             from ._streams import StreamingNode
         self._new_node = lambda url: (StreamingNode if streams else Node)(url.rstrip("/"), token, ssl_context)
         self._seeds = [self._new_node(url) for url in ([urls] if isinstance(urls, str) else urls)]
+        self._new_entrance = lambda url: Node(url, token, ssl_context)
         self._nodes = {"east": [], "west": []}
         self._routes_due = 0.0
         self._seen, self._lock = {}, PerProcess(threading.Lock)
@@ -91,7 +94,7 @@ class Client:
 
     def _send_spans(self, source, first_seq, events, spans):
         """Stores events[start:stop] for each span, in one request."""
-        request = {"batches": [{"source": source, "first_seq": first_seq + start, "events": events[start:stop]} for start, stop in spans]}
+        request = {"batches": [{"source": source, "first_seq": _whole(first_seq) + start, "events": list(map(_in_hex, events[start:stop]))} for start, stop in spans]}
         try:
             answer = self._ask("/v1/events", request, streamed=("SendStream", "send", request))
         except Error as error:
@@ -109,7 +112,7 @@ class Client:
         """Reads any number of cells, in order, and all with one window_end_ms."""
         readings, wait = [], _RECOUNT_WAIT if options.get("window_end_ms") else 0
         for i in range(0, len(cells), _MAX_CELLS):
-            request = {"cells": cells[i : i + _MAX_CELLS], **options}
+            request = {"cells": list(map(_hex, cells[i : i + _MAX_CELLS])), **options}
             readings += self._ask("/v1/cells:read", request, wait, streamed=("ReadStream", "cells", request))["cells"]
             options["window_end_ms"] = readings[0]["window_end_ms"]
         return readings
@@ -119,7 +122,7 @@ class Client:
 
         In a cut it asks the owning region itself, and fails at once with "not_owner" if it can't.
         """
-        call = Call(_path(cell, "multiplier", product=product), streamed=("ReadStream", "multiplier", {"cell": cell, "product": product}))
+        call = Call(_path(cell, "multiplier", product=product), streamed=("ReadStream", "multiplier", {"cell": _hex(cell), "product": product}))
 
         def from_either_region(failing):
             failures = []
@@ -145,7 +148,7 @@ class Client:
         A surge that is over a second old when its turn comes is replaced by a read of its cell, since a cap may bind by then.
         """
         unread = {}
-        path = "/v1/multipliers:watch" + _query(zone=zone, product=product)
+        path = "/v1/multipliers:watch" + _query(zone=zone and _hex(zone), product=product)
         served = time.monotonic()
         while True:
             self._refresh_routes()
@@ -205,7 +208,7 @@ class Client:
         It covers all products unless it names one, or "default".
         However often it is retried, there is one cap. To retry after an Error, choose the id yourself: 16 hex digits.
         """
-        cap = {"max": max, "areas": list(areas), "product": product, "until_ms": until_ms, "reason": reason}
+        cap = {"max": max, "areas": list(map(_hex, areas)), "product": product, "until_ms": until_ms, "reason": reason}
         return self._ask("/v1/caps", {**cap, "id": id or secrets.token_hex(8)})
 
     def lift_cap(self, id):
@@ -283,9 +286,13 @@ class Client:
 
     def _first_answer(self, nodes, call, wait=0):
         failure = Error("unavailable", "no node of the region is known yet")
-        for node in by_standing(nodes):
+        asked = set()
+        while node := next((node for node in by_standing(nodes) if node not in asked), None):  # each silence may change the order
+            asked.add(node)
             try:
-                return node.call(call, self._patience + wait)
+                answer = node.call(call, self._patience + wait)
+                node.has_answered = True
+                return answer
             except Error as error:
                 if error.reason != "unavailable":
                     raise
@@ -306,11 +313,45 @@ class Client:
     def _learn_routes(self):
         regions = self._first_answer(self._known(), Call("/v1/routes"))["regions"]
         known = {node.url: node for node in self._known()}
+        advertised = {n["url"] for region in regions for n in region["nodes"]}
+        self.region = self.region or regions[0]["name"]
         for region in regions:
             if region["nodes"]:
-                self._nodes[region["name"]] = [known.get(n["url"]) or self._new_node(n["url"]) for n in region["nodes"]]
-        self.region = self.region or regions[0]["name"]
+                nodes = [known.get(n["url"]) or self._new_node(n["url"]) for n in region["nodes"]]
+                entrances = self._entrances(region["name"], nodes, advertised, known)
+                self._nodes[region["name"]] = nodes + [entrance for entrance in entrances if entrance not in nodes]
+                for entrance in entrances + self._seeds:
+                    entrance.given = True
         self._routes_due = time.monotonic() + _ROUTES_LAST
+
+    def _entrances(self, region: str, nodes: list[Node], advertised: set[str], known: dict[str, Node]) -> list[Node]:
+        """Returns the ways into a region through the given URLs. A load balancer may lead to either region, so the path names one."""
+        entrances = []
+        for seed in self._seeds:
+            url = f"{seed.url}/regions/{region}"
+            if seed in nodes:
+                entrances.append(seed)
+            elif seed.url not in advertised or (self._pinned and region == self.region):
+                entrances.append(known.get(url) or self._new_entrance(url))
+        return entrances
+
+
+def _whole(number: Any) -> Any:
+    """Returns any integer as Python's, since NumPy's overflow."""
+    return int(number) if isinstance(number, numbers.Integral) else number
+
+
+def _hex(cell: Any) -> Any:
+    """Returns a cell as the API takes it. H3's libraries and NumPy's arrays may hold one as an integer or as bytes."""
+    if isinstance(cell, bytes):
+        return cell.decode(errors="replace")
+    return f"{int(cell):x}" if isinstance(cell, numbers.Integral) else cell
+
+
+def _in_hex(event: Any) -> Any:
+    if isinstance(event, dict) and not isinstance(event.get("cell", ""), str):
+        return {**event, "cell": _hex(event["cell"])}
+    return event
 
 
 def _query(**parameters):
@@ -319,7 +360,7 @@ def _query(**parameters):
 
 
 def _path(cell, resource, **parameters):
-    return f"/v1/cells/{quote(cell, safe='')}/{resource}{_query(**parameters)}"
+    return f"/v1/cells/{quote(_hex(cell), safe='')}/{resource}{_query(**parameters)}"
 
 
 def _worth_retrying(error):

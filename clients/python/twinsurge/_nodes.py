@@ -5,6 +5,7 @@ import json
 import random
 import threading
 import time
+from typing import Any
 from urllib.parse import urlsplit
 
 from ._process import PerProcess, this_process
@@ -40,6 +41,15 @@ def _decode(text):
     return json.loads(text, object_hook=convert)
 
 
+def _builtin(value: Any) -> Any:
+    """Returns a scalar or an array of NumPy's or pandas's as Python's own, without importing either."""
+    if not hasattr(value, "tolist"):
+        raise TypeError(f"Object of type {type(value).__name__} is not JSON serializable")
+    if getattr(getattr(value, "dtype", None), "kind", "") in ("m", "M"):  # tolist may give a bare count, in any unit
+        raise TypeError(f"give a {value.dtype} as a whole number of milliseconds")
+    return value.tolist()
+
+
 def _refusal(response):
     text = response.read(1 << 16).decode(errors="replace")
     try:
@@ -62,7 +72,7 @@ class Call:
     def body(self):
         if self._request and not self._body:
             try:
-                self._body = json.dumps(self._request).encode()
+                self._body = json.dumps(self._request, default=_builtin).encode()
             except (TypeError, ValueError, RecursionError) as cause:
                 raise Error("invalid", f"it can't be written as JSON: {cause}") from cause
         return self._body
@@ -98,9 +108,14 @@ class Node:
         self._ssl_context = ssl_context
         self._pool = PerProcess(_Pool)
         self._suspect_until = 0.0
+        self.given = False  # the user gave its address, which works even where the advertised ones don't
+        self.has_answered = False
 
     def suspect(self):
         return time.monotonic() < self._suspect_until
+
+    def has_been_silent(self) -> bool:
+        return self._suspect_until > 0
 
     def call(self, call, timeout):
         if connection := self._pool.get().take():
@@ -143,9 +158,11 @@ class Node:
         return http.client.HTTPConnection(self._address.netloc, timeout=timeout)
 
     def _request(self, connection, call, headers=None):
-        connection.request(call.method, call.path, call.body(), {**self._headers, **(headers or {})})
+        connection.request(call.method, self._address.path + call.path, call.body(), {**self._headers, **(headers or {})})
         response = connection.getresponse()
         if response.status != 200:
+            if response.status >= 500 and not response.getheader("Twinsurge-Reason"):  # a proxy's word that the node is silent
+                self._suspect_until = time.monotonic() + _SUSPECT_FOR
             raise _refusal(response)
         return response
 
@@ -166,5 +183,7 @@ class Node:
 
 
 def by_standing(nodes):
-    """Orders nodes at random, with the suspects last."""
-    return sorted(random.sample(nodes, len(nodes)), key=Node.suspect)
+    """Orders nodes at random, with the suspects last. Given ones go first if the others have only ever been silent."""
+    learned = [node for node in nodes if not node.given]
+    out_of_reach = any(node.has_been_silent() for node in learned) and not any(node.has_answered for node in learned)
+    return sorted(random.sample(nodes, len(nodes)), key=lambda node: (node.suspect(), out_of_reach and not node.given))

@@ -4,7 +4,7 @@ import numbers
 import re
 import secrets
 
-from ._client import _MAX_EVENTS, Ack
+from ._client import _MAX_EVENTS, Ack, _whole
 from ._nodes import Error
 from ._process import this_process
 
@@ -35,7 +35,7 @@ class Producer:
         self.source = source_prefix + (source or secrets.token_hex(16))
         self._prefix, self._named, self._process = source_prefix, bool(source), this_process()
         self._client, self._batch_events = client, min(batch_events, _MAX_EVENTS)
-        self._first_seq, self._produced = first_seq, 0
+        self._first_seq, self._produced = _whole(first_seq), 0
         self._open = None  # the batch that takes events
         self._unsettled = []  # (a batch, the places in it of one request's events); the last goes first
         self._ack, self._refused = Ack(), []

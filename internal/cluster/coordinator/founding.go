@@ -25,7 +25,7 @@ func (c *Coordinator) Init(ctx context.Context, name string) error {
 		return refusal.New(refusal.Invalid, "%v, not of %.64q, so nothing was changed; check --cluster and --addr", own, name)
 	}
 	regions := []event.Region{c.cfg.Region, c.cfg.Region.Twin()}
-	addrs := [][]string{{c.self.Addr}, c.twinLeads(ctx)}
+	addrs := [][]string{{c.self.Addr}, c.TwinAddrs(ctx)}
 	var notReady error
 	for i, region := range regions {
 		answer := c.askRegion(ctx, region, addrs[i], pb.Order_ORDER_NONE)
@@ -49,12 +49,12 @@ func (c *Coordinator) Init(ctx context.Context, name string) error {
 // PrepareRefill has the twin start its logs if it is on empty directories, so that they can be refilled.
 // It reports no failure, since the logs here then refuse the rebuild, and the twin's status has the cause.
 func (c *Coordinator) PrepareRefill(ctx context.Context) {
-	c.askRegion(ctx, c.cfg.Region.Twin(), c.twinLeads(ctx), pb.Order_ORDER_REFILL)
+	c.askRegion(ctx, c.cfg.Region.Twin(), c.TwinAddrs(ctx), pb.Order_ORDER_REFILL)
 }
 
 // TwinURL returns where clients reach a running node of the other region, or "". Neither region needs a plan.
 func (c *Coordinator) TwinURL(ctx context.Context) string {
-	return cmp.Or(gather(ctx, c.twinLeads(ctx), func(ctx context.Context, addr string) string {
+	return cmp.Or(gather(ctx, c.TwinAddrs(ctx), func(ctx context.Context, addr string) string {
 		reply, _ := call(ctx, timing.Silence, c.peer(addr).Inspect, &pb.InspectRequest{From: c.self})
 		if len(reply.GetReports()) == 0 {
 			return ""
@@ -70,8 +70,8 @@ func checkReady(region event.Region, answer *pb.FoundResponse) error {
 	return refusal.New(refusal.Unavailable, "%s is not ready: %s", region, answer.NotReady)
 }
 
-// twinLeads adds the address from which the twin last called, which only the planner knows.
-func (c *Coordinator) twinLeads(ctx context.Context) []string {
+// TwinAddrs returns a few peer addresses in the other region. It includes the one from which the twin last called, which only the planner knows.
+func (c *Coordinator) TwinAddrs(ctx context.Context) []string {
 	var reply *pb.InspectResponse
 	if p, _ := c.knownPlanner(); p != nil {
 		reply, _ = call(ctx, timing.Silence, c.peer(p.Addr).Inspect, &pb.InspectRequest{From: c.self})

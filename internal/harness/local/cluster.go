@@ -94,7 +94,7 @@ func (s Status) URLs(region string) []string {
 
 // Operator returns an operator's way into these nodes.
 func (s Status) Operator() operator.Cluster {
-	return operator.Cluster{{URLs: s.URLs(event.East.String())}, {URLs: s.URLs(event.West.String())}}
+	return operator.Cluster{{URLs: s.URLs(event.East.String()), Local: true}, {URLs: s.URLs(event.West.String()), Local: true}}
 }
 
 // Cluster is a running cluster. Its methods may be called concurrently.

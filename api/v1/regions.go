@@ -1,0 +1,8 @@
+package apiv1
+
+// RegionURL returns the base URL at which any node, or a load balancer before
+// any nodes, serves the API of the named region.
+func RegionURL(base, region string) string { return base + "/regions/" + region }
+
+// UnreachedHeader names the region in the answer of a node that could not pass a call on to it.
+const UnreachedHeader = "Twinsurge-Unreached"
