@@ -1,12 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +16,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/platform/textfile"
 )
 
 func newPolicyCommand() *cobra.Command {
@@ -28,8 +29,13 @@ func newPolicyShowCommand() *cobra.Command {
 		Long: `Shows the rules in order. The first that matches a cell prices it. What a rule
 leaves out is the cluster's default, which 'twinsurge status' shows.`}
 	asJSON := jsonFlag(cmd)
+	version := cmd.Flags().Uint64("version", 0, "show this one instead, as a price names it in policy_version")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		policy, err := c.Policy(ctx)
+		read := c.Policy
+		if cmd.Flags().Changed("version") {
+			read = func(ctx context.Context) (*apiv1.Policy, error) { return c.PolicyByVersion(ctx, *version) }
+		}
+		policy, err := read(ctx)
 		if err != nil {
 			return err
 		}
@@ -155,17 +161,23 @@ If the file has a version, it is refused unless that is still the one in force.`
 func readPolicy(cmd *cobra.Command, name string) (policy *apiv1.Policy, versioned bool, err error) {
 	var data []byte
 	if name == "-" {
-		data, err = io.ReadAll(cmd.InOrStdin())
+		data, err = textfile.ReadAll(cmd.InOrStdin())
 	} else {
-		data, err = os.ReadFile(name)
+		data, err = textfile.ReadFile(name)
 	}
 	if err != nil {
 		return nil, false, err
 	}
+	if len(bytes.TrimSpace(data)) == 0 {
+		return nil, false, fmt.Errorf(`%s: the file is empty; a policy with no rules is {"rules": []}`, name)
+	}
 	policy = new(apiv1.Policy)
 	var has struct{ Version any }
 	if err := cmp.Or(protojson.Unmarshal(data, policy), json.Unmarshal(data, &has)); err != nil {
-		return nil, false, fmt.Errorf("%s: %w", name, err)
+		return nil, false, fmt.Errorf("%s: %w%s", name, err, either(json.Valid(data), "", "; a policy is strict JSON, with no comments or trailing commas"))
+	}
+	if policy.GetAbridged() {
+		return nil, false, fmt.Errorf("%s: its rules were left out of a listing; get them with 'twinsurge policy show --json --version N'", name)
 	}
 	return policy, has.Version != nil, nil
 }
@@ -198,6 +210,10 @@ func printPolicy(out io.Writer, p *apiv1.Policy, asJSON bool) error {
 	}
 	if p.Version != 0 {
 		fmt.Fprintf(out, "version %d, put %s, in place of %v\n", p.Version, describeAct(p.CommitMs, p.SetBy, p.SetIn), p.Replaces)
+	}
+	if p.GetAbridged() {
+		fmt.Fprintf(out, "for its rules, see 'twinsurge policy show --version %d'\n", p.Version)
+		return nil
 	}
 	if len(p.Rules) == 0 {
 		fmt.Fprintln(out, "no rules: the default prices every cell")
