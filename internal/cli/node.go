@@ -104,7 +104,7 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.Float64Var(&cfg.HistoryShare, "price-history-share", cfg.HistoryShare, "the part of this node's disk beyond which the oldest publications are dropped")
 	f.DurationVar(&cfg.ReplaceAfter, "replace-after", cfg.ReplaceAfter, "how long a node may be silent, or unable to save, before others take its share and logs are trimmed without it")
 	f.IntVar(&cfg.LogReplicas, "log-replicas", 0, "3 or 5 replicas of each log (default: 5 in a region of 400 nodes and over 9 shards, else 3)")
-	f.Uint32Var(&cfg.HoldVersion, "hold-version", 0, "keep the cluster version from rising above this, so that an upgrade can be rolled back")
+	f.Uint32Var(&cfg.HoldVersion, "hold-version", 0, "keep the cluster version from rising above this (4 or more), so that a rolling upgrade can be rolled back")
 	opts.logFlags(f)
 	f.StringVar(&cfg.Faults, "faults", "", "file through which a test harness breaks this node")
 	f.MarkHidden("faults")
