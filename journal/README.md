@@ -57,6 +57,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [recovery](recovery.md) | Why a restart, a rebuild and a change of leader were slow under load, and what a node syncs as it starts |
 | [history](history.md) | Where every publication is kept, and what that costs |
 | [settings](settings.md) | Where a cluster keeps its settings, its policy and its caps |
+| [policy-archive](policy-archive.md) | How the policies and caps that prices name are kept |
 | [targets](targets.md) | How a rule's own formula and its deadband are bounded and kept current |
 | [tidying](tidying.md) | Which timings are derived from the promises and which are not, and the words that were replaced |
 | [free-drivers](free-drivers.md) | How a count that can fall is exact in any order, and what it costs |
