@@ -77,3 +77,6 @@ An ack before its fsync took 316 s of seeds for the same reason, and `TestAPower
 |---|---|---|---|
 | 2226 | c6bc3c9d | While a rebuild's entry was being committed, the survivor told the witness the old twin's life under the new pair. The witness then refused the new twin for good, and supported neither region. | It asks nothing until that entry is committed: `TestTheWitnessSupportsARegionThatWasRebuiltAfterARestart` |
 | 2286 | c6bc3c9d | An abandoned replica returned with a damaged log, so it could not show that it held nothing of its own. Status named two histories, and the operator followed that only after a restore or a lone override. | The operator follows it there too |
+| 3258 | 3fb77724 | **Events were lost outside any gap.** A region was lost while its twin was suspended. The gap ended at the twin's log time, which had not yet followed its clocks. | A log whose time is held back tells its twin the machine's: `TestAGapCoversWhatWasLostWhileTheTwinWasSuspended` |
+| 3031 | 3fb77724 | Two overrides had left two dormant leaders, one of which refused a takeover for good. The operator kept repeating it, with the twin down. | The operator stops at a final refusal, as the command does |
+| 324, 454, 675, 732, 744 | before c6bc3c9d | A price was given after its successor's date, or the history passed over a pending one. | Fixed in the publisher and the history |

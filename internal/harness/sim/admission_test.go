@@ -428,3 +428,28 @@ func TestAPowerCutInACutLosesNothing(t *testing.T) {
 		heal()
 	})
 }
+
+// The west has just woken, so its log's time is still that of its suspension, before the east's last acknowledgements.
+func TestAGapCoversWhatWasLostWhileTheTwinWasSuspended(t *testing.T) {
+	scenario(t, 3, busyRegions, func(r *run, east, west *region) {
+		for _, n := range west.nodes {
+			n.Suspend(10 * time.Second)
+		}
+		r.pass(6 * time.Second)
+		r.ledger.LoseRegion(east.id, r.Elapsed())
+		east.wipe()
+		east.reboot()
+		r.pass(20 * time.Second)
+	})
+}
+
+// As above, but the west's log is slow to follow so long a leap.
+func TestAGapCoversWhatWasLostWhileTheTwinWasDown(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); s.adrift = true }, func(r *run, east, west *region) {
+		startWest := losePowerEverywhere(west, 0)
+		r.pass(20 * time.Minute)
+		r.fail(east.refusesEvents())
+		loseRegion(east, 0)()
+		startWest()
+	})
+}

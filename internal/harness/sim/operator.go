@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
 const (
@@ -217,19 +218,19 @@ func (r *run) noteTakeover(from actor.Addr, line slog.Record) {
 	}
 }
 
-// insist repeats a command until it succeeds, or until the region can't go on without
+// insist repeats a command until it succeeds or is refused for good, or until the region can't go on without
 // its twin, which an operator must then start, whatever the command was waiting for.
 func (g *region) insist(order *shardpb.Order, then func()) {
-	r, succeeded := g.run, false
+	r, ended := g.run, false
 	r.storm.unfinished++
 	var try func()
 	try = func() {
-		if succeeded || g.needsTwin() {
+		if ended || g.needsTwin() {
 			r.storm.unfinished--
 			then()
 			return
 		}
-		g.order(order, func(err error) { succeeded = succeeded || err == nil })
+		g.order(order, func(err error) { ended = ended || err == nil || refusal.ReasonOf(err) == refusal.Invalid })
 		r.After(orderTimeout, try)
 	}
 	try()

@@ -77,6 +77,9 @@ func (l *leader) timeForTwin() event.Millis {
 	if l.aheadBy() > 0 {
 		return l.now()
 	}
+	if l.timeHeldBack() { // as after a suspension, during which the twin's last life went on
+		return max(l.now(), l.ledger.closed, l.Wall())
+	}
 	return max(l.now(), l.ledger.closed)
 }
 
