@@ -80,3 +80,4 @@ An ack before its fsync took 316 s of seeds for the same reason, and `TestAPower
 | 3258 | 3fb77724 | **Events were lost outside any gap.** A region was lost while its twin was suspended. The gap ended at the twin's log time, which had not yet followed its clocks. | A log whose time is held back tells its twin the machine's: `TestAGapCoversWhatWasLostWhileTheTwinWasSuspended` |
 | 3031 | 3fb77724 | Two overrides had left two dormant leaders, one of which refused a takeover for good. The operator kept repeating it, with the twin down. | The operator stops at a final refusal, as the command does |
 | 324, 454, 675, 732, 744 | before c6bc3c9d | A price was given after its successor's date, or the history passed over a pending one. | Fixed in the publisher and the history |
+| 4207 | 3cb39f63 | A replica that had been resumed and then abandoned kept its history, as it should. The operator kept emptying the disk that had gone bad, and not the one that status named. | The operator empties the one outside the running log |

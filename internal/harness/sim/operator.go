@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -111,9 +112,20 @@ func (g *region) attendHistories() {
 		g.oneHistoryAt = r.Elapsed()
 	} else if r.Elapsed()-g.oneHistoryAt > abandonLasts && g.spoil() != nil {
 		r.Reached["one of two histories is emptied"]++
-		g.bad.restore(diskCopy{})
-		g.bad.start()
+		n := cmp.Or(g.outsider(), g.bad)
+		n.restore(diskCopy{})
+		n.start()
 	}
+}
+
+// outsider returns a node that status shows to keep an earlier history beside a log that most replicas run, or nil.
+func (g *region) outsider() *server {
+	for _, s := range g.status().GetShards() {
+		if s.Role == "leader" && s.Dormant == "" && len(s.EarlierHistoryOn) == 1 && !slices.Contains(s.Voters, s.EarlierHistoryOn[0]) {
+			return g.find(s.EarlierHistoryOn[0])
+		}
+	}
+	return nil
 }
 
 // stopToAbandon follows the runbook, as a node that answers can't be abandoned: it stays down until every log has a leader.
