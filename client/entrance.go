@@ -93,6 +93,9 @@ func (c *Client) streamLines(ctx context.Context, n *node, req *apiv1.WatchMulti
 func restError(response *http.Response) error {
 	body := struct{ Message string }{response.Status}
 	_ = json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&body) // a proxy's page leaves the status
+	if response.StatusCode == http.StatusNotFound {
+		return connect.NewError(connect.CodeUnimplemented, errors.New(body.Message))
+	}
 	err := connect.NewError(connect.CodeUnavailable, errors.New(body.Message))
 	for _, name := range []string{"Twinsurge-Reason", "Retry-After"} {
 		err.Meta().Set(name, response.Header.Get(name))

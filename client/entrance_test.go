@@ -45,3 +45,23 @@ func TestALoadBalancerIsUsedOnlyWhileTheNodesAreOutOfReach(t *testing.T) {
 		t.Error("a dead node took a write")
 	}
 }
+
+func TestAnAddressThatLacksTheRegionsPathRefusesNoEvent(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	f, mux := newFakeCluster(), http.NewServeMux()
+	mux.Handle("/", f.regions[0][0].server.Config.Handler)
+	mux.HandleFunc("/regions/", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Twinsurge-Reason", "invalid")
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusNotFound)
+		w.Write([]byte(`{"reason": "invalid", "message": "there is no such call"}`))
+	})
+	seed := httptest.NewServer(mux)
+	defer seed.Close()
+	c := must(client.Dial(ctx, client.Config{URLs: []string{seed.URL}}))
+	defer c.Close()
+	if _, err := c.Send(ctx, client.Batch{Source: "s", Events: someEvents(1)}); err != nil || f.stored() != 1 {
+		t.Error(f.stored(), err)
+	}
+}

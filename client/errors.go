@@ -135,7 +135,7 @@ func errorFrom(n *node, err error) *Error {
 	}
 	e := &Error{Reason: Unavailable, Message: err.Error(), Node: n.url, silent: true}
 	answer, ok := errors.AsType[*connect.Error](err)
-	if !ok {
+	if !ok || n.proxied && answer.Code() == connect.CodeUnimplemented { // a path that leads nowhere says nothing of the request
 		return e
 	}
 	if seconds, err := strconv.ParseFloat(answer.Meta().Get("Retry-After"), 64); err == nil && seconds > 0 {

@@ -24,6 +24,8 @@ None was timed: they differ in what they get right.
 - The Go client's watch speaks HTTP/2, for its pings, and many load balancers don't. Through one it reads the REST stream, whose empty lines show life from end to end.
 - A client that isn't pinned never uses an advertised node of one region as a way to the other. It would only delay the turn to that node's own region.
 
+**A wrong guess:** that an earlier release's 404 would be harmless. It carries the reason `invalid`, so the clients gave up on sound events. They now take it for silence, and turn to the advertised addresses.
+
 ## What is left
 
 - `node remove` can't see its end through a port forward to the node that leaves.

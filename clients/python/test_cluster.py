@@ -109,6 +109,11 @@ class ClusterTest(unittest.TestCase):
             with self.subTest(bad), self.assertRaisesRegex(Error, "invalid"):
                 east.send("arrays/bad", 0, [{**request(cell, 1), **bad}])
 
+    def test_an_address_that_lacks_the_regions_path_refuses_no_event(self) -> None:
+        east = self.connect("east")
+        east._nodes["east"] = [east._new_entrance(nodes("east")[0]["url"] + "/elsewhere")]
+        self.assertEqual(east.send("astray", 0, [request("892a100d673ffff", 1)]).accepted, 1)
+
     def test_a_watch_replaces_an_old_surge_with_a_read(self) -> None:
         cell, east = "892a100d213ffff", self.connect("east")
         read = east.multiplier(cell)

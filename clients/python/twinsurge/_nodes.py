@@ -160,6 +160,8 @@ class Node:
     def _request(self, connection, call, headers=None):
         connection.request(call.method, self._address.path + call.path, call.body(), {**self._headers, **(headers or {})})
         response = connection.getresponse()
+        if response.status == 404 and self._address.path:  # a path that leads nowhere says nothing of the request
+            raise self._silence(_refusal(response))
         if response.status != 200:
             if response.status >= 500 and not response.getheader("Twinsurge-Reason"):  # a proxy's word that the node is silent
                 self._suspect_until = time.monotonic() + _SUSPECT_FOR
