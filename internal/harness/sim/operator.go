@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
 const (
@@ -110,9 +112,20 @@ func (g *region) attendHistories() {
 		g.oneHistoryAt = r.Elapsed()
 	} else if r.Elapsed()-g.oneHistoryAt > abandonLasts && g.spoil() != nil {
 		r.Reached["one of two histories is emptied"]++
-		g.bad.restore(diskCopy{})
-		g.bad.start()
+		n := cmp.Or(g.outsider(), g.bad)
+		n.restore(diskCopy{})
+		n.start()
 	}
+}
+
+// outsider returns a node that status shows to keep an earlier history beside a log that most replicas run, or nil.
+func (g *region) outsider() *server {
+	for _, s := range g.status().GetShards() {
+		if s.Role == "leader" && s.Dormant == "" && len(s.EarlierHistoryOn) == 1 && !slices.Contains(s.Voters, s.EarlierHistoryOn[0]) {
+			return g.find(s.EarlierHistoryOn[0])
+		}
+	}
+	return nil
 }
 
 // stopToAbandon follows the runbook, as a node that answers can't be abandoned: it stays down until every log has a leader.
@@ -217,19 +230,19 @@ func (r *run) noteTakeover(from actor.Addr, line slog.Record) {
 	}
 }
 
-// insist repeats a command until it succeeds, or until the region can't go on without
+// insist repeats a command until it succeeds or is refused for good, or until the region can't go on without
 // its twin, which an operator must then start, whatever the command was waiting for.
 func (g *region) insist(order *shardpb.Order, then func()) {
-	r, succeeded := g.run, false
+	r, ended := g.run, false
 	r.storm.unfinished++
 	var try func()
 	try = func() {
-		if succeeded || g.needsTwin() {
+		if ended || g.needsTwin() {
 			r.storm.unfinished--
 			then()
 			return
 		}
-		g.order(order, func(err error) { succeeded = succeeded || err == nil })
+		g.order(order, func(err error) { ended = ended || err == nil || refusal.ReasonOf(err) == refusal.Invalid })
 		r.After(orderTimeout, try)
 	}
 	try()
