@@ -69,6 +69,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [simulation](simulation.md) | How the real protocol code runs from a seed |
 | [checking-recovery](checking-recovery.md) | The model of all the rules of recovery, the simulator's excuses, and the scripts that were replaced |
 | [log-tests](log-tests.md) | Each test of the log that dormancy outdated, and its replacement |
+| [replaced-tests](replaced-tests.md) | Whether those replacements are as strict, and the two faults that they had hidden |
 | [chaos](chaos.md) | How every read is judged from outside while nodes fail, and whether each change to a check left it as strict |
 | [outside-check](outside-check.md) | What a check written from the documents alone found, on separate machines |
 | [bugs](bugs.md) | Each bug in committed code, the check that found it, and its fix |

@@ -54,7 +54,7 @@ One of those resumes old disks, and only its epochs may go back.
 | none | PRICE-12 | `TestOverridesInOneCutKeepEpochsInOrder` |
 | `TestWhatDisksFromBeforeARebuildAcknowledgedIsKept`, `TestARegionThatRanALittleAheadLosesNothingByWaiting` | | wants the refusal, resumes, and then checks as before |
 | `TestAWithdrawalThatAnOverrideLostIsMadeAgain` | | wants the refusal, waits for the admission, and then checks as before |
-| PricesMadeAfterAnOverrideWithASlowClockChangeNoWholeHistory | JUDGE-2 | ASurvivorWithASlowClockChangesNoWholeHistory: no price, resume refused, with and without a witness (3 seeds each; was 10) |
+| PricesMadeAfterAnOverrideWithASlowClockChangeNoWholeHistory | JUDGE-2 | ASurvivorWithASlowClockChangesNoWholeHistory: no price, resume refused, with and without a witness (3 seeds each; was 2) |
 | PricesResumedAfterAnOverrideWithASlowClockStayInTheHistory, PricesThatAnotherHistoryHasNotShippedOutlastARestart | JUDGE-2 | the refusal above; WhatOldDisksPublishedOnAnOperatorsWordStaysInTheHistory |
 | CopiesOfPricesThatAreHandedBackCountOnce | JUDGE-2 | none: there are no copies. expectScanned in the hand-back tests wants each record once |
 | PricesOutlast{Many,AnyNumberOf}RestartsInOneDoubt | JUDGE-2 | PricesOutlastAnyNumberOfRestartsInOneCut (40 restarts, past the 32 lives kept; was 130, past 128 eras) |

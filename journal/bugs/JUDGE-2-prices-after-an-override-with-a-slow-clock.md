@@ -57,3 +57,4 @@ A second leader of the same log that goes on probing can keep one in doubt from 
 **Tests.** internal/harness/sim/slow_override_test.go, with `TestPricesOutlastAnyNumberOfRestartsInOneDoubt` and the four `TestLateShipmentsHideNoPrices…`, which since LOG-31's fix pass without tickets too; in internal/log/shard, `TestLateShipmentsOfADeadHistoryDoNotMoveTheTwin` and `TestALeaderThatCannotCommitAdmitsNoLife` ([what became of the others](../log-tests.md)); and `TestARestatedRecordIsReadOnceThoughItsCopyIsReturned`. On real processes, `abandon_with_slow_clocks` and `kafka:slowly` in test/promises.
 
 **Since then** [admission](../lives.md) has replaced this repair. The tests are now `TestASurvivorWithASlowClockChangesNoWholeHistory`, `TestLateShipmentsOfADeadLifeHideNoPrices` and `TestPricesOutlastAnyNumberOfRestartsInOneCut`.
+After a resume such prices join the history only at the rebuild, [in a declared gap](../replaced-tests.md): `TestPricesResumedAfterAnOverrideWithASlowClockStayInTheHistory`.

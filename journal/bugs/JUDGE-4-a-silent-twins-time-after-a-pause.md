@@ -29,4 +29,4 @@ The script didn't give exactly 16 s. That fits the second row, counted from the 
 No promise breaks. The 10 s assume clocks within 250 ms, and such a region prices its own zones no more than its twin's. It is the cost of [LOG-5](LOG-5-clocks-ahead-at-start.md)'s fix, as 03d6772 followed any clocks into the future.
 [The guide](../../docs/guides/witness.md#what-it-costs) now says so.
 
-**Tests.** `TestNoPriceIsDatedByATwinsTimeFromBeforeTheLeaderWasPaused`, `TestNoPriceIsDatedByDeadNodesTimeFromBeforeTheLeaderWasPaused`, `TestNoPriceIsDatedByALogThatItsTwinHoldsBack`, `TestNoTakeoverGoesByATwinsTimeFromBeforeTheLeaderWasPaused`, `TestNoTakeoverGoesByALogThatItsTwinHoldsBack` and `TestASurvivorWithFastClocksTakesOverOnceTheyAreRight` in internal/harness/sim.
+**Tests.** `TestNoPriceIsDatedByATwinsTimeFromBeforeTheLeaderWasPaused`, `TestNoPriceIsDatedByDeadNodesTimeFromBeforeTheLeaderWasPaused`, `TestNoPriceIsDatedByALogThatItsTwinHoldsBack`, `TestATakeoverIsObeyedAfterTheLeaderWasPaused`, `TestATakeoverIsObeyedByALogThatItsTwinHoldsBack` and `TestASurvivorWithFastClocksTakesOverOnceTheyAreRight` in internal/harness/sim.

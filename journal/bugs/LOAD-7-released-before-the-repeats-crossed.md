@@ -9,4 +9,4 @@ The west then merged the east's changed event as an echo, so it lost an acknowle
 
 **Cost.** A drain that follows the return of an older history makes no room for itself, and may need larger disks.
 
-**Test.** `TestACopyIsKeptForAClashWithWhatTheTwinHasYetToShipAgain` in `internal/log/shard`.
+**Test.** `TestACopyIsKeptForAClashWithWhatARefusedTwinHasYetToHandOver` in `internal/log/shard`.

@@ -35,3 +35,4 @@ A running log that was rebuilt after the override doesn't stand aside. The twin 
 **Tests.** `TestAbandonedNodesFoundNoSecondLogBesideOneThatTheyHadDropped` in internal/log/quorum, internal/log/shard/bequest_test.go, `TestTwoLogsOfOneRegionBecomeOne` in the simulator, and `two_running_logs` in test/promises.
 
 **Since then** [admission](../lives.md) has replaced this repair. The tests are now those in internal/log/shard/two_logs_test.go.
+resumed_sides_test.go has the cases in which both sides acknowledge. One of those [had come back](../replaced-tests.md).

@@ -12,3 +12,4 @@ A range that had read that entry would have counted its events twice, if the sur
 **Test.** `TestTheLastEntryOfAbandonedNodesIsContestedToo` in internal/log/shard.
 
 **Since then** [admission](../lives.md) has replaced this repair. The tests are now `TestAbandonedNodesThatReturnAcknowledgeNothingAndJoinTheAdmittedLog`.
+`TestARangeAtTheLastEntryOfAbandonedNodesIsFoundAstray` has the power cut.

@@ -64,7 +64,7 @@ func TestPricesThatAnotherHistoryHasShippedAreNotShippedAgain(t *testing.T) {
 	})
 }
 
-// That is more lives than a log remembers of those that its twin has recorded.
+// A log keeps only 32 earlier lives once it is admitted. Until then it must not forget the one that its twin has recorded.
 func TestPricesOutlastAnyNumberOfRestartsInOneCut(t *testing.T) {
 	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
 		w := r.watchTwinsHistory()

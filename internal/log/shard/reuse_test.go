@@ -175,3 +175,22 @@ func TestEveryResendIsAcknowledgedAfterARestartInACut(t *testing.T) {
 		t.Errorf("the identities took %d bytes, and now take %d", before, after)
 	}
 }
+
+// The digest of a batch of one says which event differs.
+func TestAChangedBatchOfOneCountsThoughTheTwinHasTrimmedItsFirstVersion(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1, trimsAtOnce)
+	w.goOnFromBehind(0, func() {
+		w.send(east, []event.Span{span("s", 0, 1)})
+		w.settle()
+		w.awaitTrim(west)
+	})
+	w.resume(east)
+	before := w.leader(west).ledger.closed
+	w.send(east, []event.Span{changedSpan(0, 1, 0, otherActor)})
+	w.cut = false
+	w.wantDormant(east, apiv1.DormantRefused)
+	if w.Run(5 * time.Second); w.recount(west, before)[99] != (taken{east: 1}) {
+		t.Errorf("the west has since merged %v", w.recount(west, before))
+	}
+}

@@ -1,0 +1,82 @@
+# Are the replaced tests as strict?
+
+**The problem.** Dormancy, marks, `init` and version 4 removed or renamed 94 tests, and changed many more. A test of a fault can stay green because the log now refuses, and the fault never comes.
+[log-tests](log-tests.md) and [checking-recovery](checking-recovery.md) list the replacements.
+
+**The check.** Every change to a test, judge or model since 49e901c7 was read beside the old version. Then:
+
+- Where `region resume` can still reach an old case that the replacement left out, the old script was written again with a resume. This found two faults.
+- Doubtful tests were run without their safeguard. This found one that had become empty.
+- Statement coverage of the log's tests and the simulator's scripts was compared with that at 49e901c7. This found little: 12 blocks of unchanged code are no longer reached.
+
+The tests on real processes and the models were only read.
+
+## Fixed bugs that had come back
+
+| bug | what the replacement left out | fault | now |
+|---|---|---|---|
+| LOG-31, LOG-37 | Abandoned nodes used to acknowledge before a further override or a rebuild. The replacement had them do so after it. | A replica took all its entries from before the rival's last override or rebuild for given up. But that gap begins at the twin's position. So 10 of 10 events were dropped, outside any gap. | A log that has been resumed, and not admitted since, keeps its entries until the twin has them: `TestWhatResumedNodesAcknowledgedOutlastsALaterReplacementOfTheSurvivor` |
+| JUDGE-2, LOG-3 | No script priced under a slow clock after a resume. | The prices joined the history behind the twin's cursors, and no gap had them. The twin's watermark was past such events too. | A refused log declares what it committed behind the twin's position: `TestPricesResumedAfterAnOverrideWithASlowClockStayInTheHistory`, `TestNoWatermarkOfTheTwinMovesOverWhatItHasPassedOver` |
+
+Both fixes rest on `State.resumed_ms`, and all three tests fail without it. To drop only what lies in a declared gap would be simpler to state. It was not built: an override declares its gap only once it is admitted or rebuilt, and may need that replica's vote for either.
+
+## Without the safeguard
+
+| taken out | test | fails |
+|---|---|---|
+| sparing identities after an override | `…ReachesTheTwinAtAnyAge`, whose age limit rose from 20 s to 40 s, and two others | yes |
+| salvage goes by the twin's position, not the time | `WhatDisksFromBeforeARebuildAcknowledgedReachesTheTwinOnce`, likewise | yes |
+| shipments only from the recorded life | `LateShipmentsOfADeadHistoryDoNotMoveTheTwin` | yes |
+| the same, at both ends | `NoWatermarkOfTheTwinMovesOverWhatItHasPassedOver`, and LOAD-7's test | yes |
+| a position names its override (LOG-34, LOG-38) | `AbandonedNodesThatReturnAcknowledgeNothingAndJoinTheAdmittedLog` | yes |
+| a strayed range refuses counts | `…DoesNotShowThemTwice`, `…AComparisonThatItMissed` | yes |
+| a range that missed prices refuses its history | both `ARangeThatMissedPrices…` | yes |
+| a comparison that proves nothing clears no range | `…AComparisonThatProvedNothing` | **no**, though it did at 49e901c7. Its log was refused for a lost price, so nothing was compared. It now has no surges, requires the admission, and fails |
+
+## Restored
+
+- A leader's change while the twin takes the events of two sides (LOG-31), and a range at the abandoned side's last entry (LOG-38). Neither had a test left. Both are in `resumed_sides_test.go`.
+- A changed batch of one that the twin has trimmed (ROW-8), and a foreseen entry (STATE-19). Scripts used to reach those by chance.
+- The simulator's operator gave up any order while status said that a log could not be resumed. It now does so only in a region that may have lost something.
+
+## As strict, though changed
+
+- `Reboot` is what `Kill` used to be. Wiping the third node of five likewise keeps that node from proving its disk.
+- The added waits are for the twin's verdict or the 30 s after an override. The assertions after them are the same.
+- `givenOut` was an excuse, and `tameClocks` had one caller, whose replacement has calm clocks.
+- The slow survivor's script has 6 seeds, and had 2.
+- The deleted tests of founding, tickets, eras, bequests and mixed versions went with their code. Each of those bugs has a test of its symptom, but for EDGE-17, which can't arise.
+- A Kafka topic that is made anew is now recounted, where the source only had to stop.
+
+## Excuses that a judge gained
+
+| judge | excuse |
+|---|---|
+| chaos | Without a witness, a zone's term may leap in any round that may stop a log, if the zone keeps its owner or a move was ordered. It can't be held to the stride of 32, as two logs may propose their floors at once. |
+| simulator | A read during a spell of wrong clocks in its own region may be later than its successor's date. Before, only a spell in the successor's region excused that. Both are held to `as_of_ms`. |
+| simulator | Seeds no longer fail a step that was committed long after it was drafted, as its date now follows its commit. `TestAStepThatWasLongOnItsWayIsNotCommitted` checks that. |
+| simulator | A read that a step in flight may have replaced is judged only once the log confirms it. |
+| simulator | The new fault that resumes old disks excuses the order of epochs, and which price was in force, for the whole run. |
+| its operator | It empties one of two histories after an override with a damaged disk too, and gives up an order that a refused or minority log can't obey. |
+| planted bugs | Three accept further symptoms. An ack before fsync and a majority of pledges are now left to scripts, where seeds used to catch them. |
+
+Two excuses are narrower than before, but wider than the documented assumption: a read need declare no gap after every disk is put back, even if the twin refused the log (`TestDisksThatArePutBackAndRefusedLeaveAGap` covers that), or for future commit times of a region that ever ran ahead.
+
+## Weaker than before
+
+| test | what it no longer asks |
+|---|---|
+| `NoWatermarkOfTheTwinMovesOverWhatItHasPassedOver` | The watermark stands still, and doesn't go back. After a backup in between, no gap is asked for either. |
+| `PricesResumedAfterAnOverrideWithASlowClockStayInTheHistory` | A cursor gets those prices only by scanning the gap again. **The Kafka sink doesn't.** The survivors' disks are from after the last admission, since older ones give a lower epoch. |
+| `PricesOutlastAnyNumberOfRestartsInOneCut` | 40 restarts for 130, and no override after them. The script above has 8 and an override. No list grows with restarts in a cut now. |
+| `ADiskThatReturnsAfterARebuildRejoinsAndStrandsNoRange` | Events that the override gave up are in a gap, and used to count. |
+| `TheTwinAdmitsOnlyOneOfTwoLogs` | The survivor may join the abandoned log. It has acknowledged nothing. |
+| `AbandonedNodesThatWentOnKeepTheirLogBesideAFurtherOverride` | An override from an empty disk is not taken through its rebuild to one log. |
+| `TwoLogsOfOneRegionBecomeOne` | The two become one only after the heal. |
+| `ATakeoverIsObeyedAfterTheLeaderWasPaused`, `…ByALogThatItsTwinHoldsBack` | The term rises by a stride, and not to the time of day. |
+| `OnlyARegionThatProvesItsDisksResumesOnTheWitnesssWord`, `…StaysRefusedWhileItsTwinIsSilent` | Prices after a power cut in a cut, or with the twin silent. |
+| `WhatTheTwinHoldsComesBackAfterAnOverride`, on real processes | The metric of differing ranges, which no test now reads, and uncrossed events that the rebuild must wait for. |
+| `OperatorCanGiveUpEntriesThatNoDiskHolds` | Before the rebuild it goes by status, and not by a recount. |
+| the marked tests of EDGE-14 and PROM-12 | Both still happen: a file that two releases send to the two sides of a cut counts twice, and a raw stream can trail a read. They are now assumptions. |
+
+No test of those packages reaches `mostLackApplied` (STATE-18), which only a replica that the plan has dropped goes by.
