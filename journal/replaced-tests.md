@@ -37,7 +37,7 @@ Both fixes rest on `State.resumed_ms`, and all three tests fail without it. To d
 
 - A leader's change while the twin takes the events of two sides (LOG-31), and a range at the abandoned side's last entry (LOG-38). Neither had a test left. Both are in `resumed_sides_test.go`.
 - A changed batch of one that the twin has trimmed (ROW-8), and a foreseen entry (STATE-19). Scripts used to reach those by chance.
-- The simulator's operator gave up any order while status said that a log could not be resumed. It now does so only in a region that may have lost something.
+- The simulator's operator gave up any order while status said that a log could not be resumed, or at a final refusal. It now does so only in a region that may have lost something.
 
 ## As strict, though changed
 
@@ -57,7 +57,7 @@ Both fixes rest on `State.resumed_ms`, and all three tests fail without it. To d
 | simulator | Seeds no longer fail a step that was committed long after it was drafted, as its date now follows its commit. `TestAStepThatWasLongOnItsWayIsNotCommitted` checks that. |
 | simulator | A read that a step in flight may have replaced is judged only once the log confirms it. |
 | simulator | The new fault that resumes old disks excuses the order of epochs, and which price was in force, for the whole run. |
-| its operator | It empties one of two histories after an override with a damaged disk too, and gives up an order that a refused or minority log can't obey. |
+| its operator | It empties one of two histories after an override with a damaged disk too, and may pick a second node for that, if status names it. After a loss, it gives up an order that is refused for good. |
 | planted bugs | Three accept further symptoms. An ack before fsync and a majority of pledges are now left to scripts, where seeds used to catch them. |
 
 Two excuses are narrower than before, but wider than the documented assumption: a read need declare no gap after every disk is put back, even if the twin refused the log (`TestDisksThatArePutBackAndRefusedLeaveAGap` covers that), or for future commit times of a region that ever ran ahead.

@@ -242,17 +242,20 @@ func (g *region) insist(order *shardpb.Order, then func()) {
 			then()
 			return
 		}
-		g.order(order, func(err error) { ended = ended || err == nil || refusal.ReasonOf(err) == refusal.Invalid })
+		g.order(order, func(err error) {
+			ended = ended || err == nil || g.mayHaveLost() && refusal.ReasonOf(err) == refusal.Invalid
+		})
 		r.After(orderTimeout, try)
 	}
 	try()
 }
 
+// mayHaveLost is false if the region has kept its latest disks, and so has no excuse for refusing an order for good.
+func (g *region) mayHaveLost() bool { return g.forfeited || g.overridden || g.restored }
+
 // needsTwin reports whether the region has begun to be rebuilt, or status says of a log that no order can open it.
-// A region that has kept its latest disks has no such excuse.
 func (g *region) needsTwin() bool {
-	mayHaveLost := g.forfeited || g.overridden || g.restored
-	return g.startedOver && !g.established || mayHaveLost && slices.ContainsFunc(g.status().GetShards(), func(s *apiv1.ShardStatus) bool {
+	return g.startedOver && !g.established || g.mayHaveLost() && slices.ContainsFunc(g.status().GetShards(), func(s *apiv1.ShardStatus) bool {
 		return s.Dormant == apiv1.DormantRefused || s.Dormant == apiv1.DormantTwin && !s.Resumable
 	})
 }
