@@ -1,5 +1,6 @@
 """Acks, refusals, windows and watermarks."""
 
+import bisect
 import collections
 import functools
 import math
@@ -67,6 +68,22 @@ def check_acks(record, tally):
         if record.owed(row):
             for key in keys:
                 known.setdefault(key, row["t1"])
+
+
+def check_dormancy(record, tally):
+    """Between two of a node's statuses in which every log is dormant, it acknowledges nothing and its reads are partial."""
+    pulses, served = collections.defaultdict(list), collections.defaultdict(list)
+    for row in record.answered["pulse"]:
+        pulses[row["node"]].append(row)
+    whole = [row for row in record.answered["cells"] if not all(answer["partial"] for answer in row["body"].get("cells", [row["body"]]))]
+    for row in sorted(whole + [row for op in ("send", "bulk", "cap", "lift", "policy") for row in record.answered[op]], key=lambda row: row["t0"]):
+        served[row["node"]].append(row)
+    for node, rows in pulses.items():
+        for a, b in zip(rows, rows[1:]):
+            if a.get("dormant") and b.get("dormant") and b["t0"] - a["t1"] < 2000:
+                first, last = (bisect.bisect(served[node], t, key=lambda row: row["t0"]) for t in (a["t1"], b["t0"]))
+                wrong = [row["op"] for row in served[node][first:last] if row["t1"] <= b["t0"]]
+                tally.check("dormant", not wrong, a["t1"], node, "served", wrong)
 
 
 def check_refusals(record, tally):

@@ -125,6 +125,18 @@ def check_history(record, tally, name):
             if not any(record.may_take_over(region, row["at_ms"]) for region in REGIONS):
                 tally.check("history_at", p.published <= row["at_ms"] and not newer, row["t1"], name, "at", row["at_ms"], p, "but", newer[-1:])
     check_in_force(record, tally, name, set(made) - set(map(identity, kept)))
+    check_recalled(record, tally, name)
+
+
+def check_recalled(record, tally, name):
+    """`at_ms` gives a read's publication at its `as_of_ms`, and at some time within it, unless a takeover overruled it."""
+    for row in record.answered["price_at"]:
+        if row["cell"] == name and "read" in row and not row["body"]["partial"]:
+            read, then = price_of(row["read"], row["read"]["body"]), price_of(row, row["body"])
+            lost = any(f["kind"] == "region_loss" and f["region"] == read.owner and f["start_ms"] - 3000 < read.published < f["start_ms"] + 1000 for f in record.faults)
+            overruled = then.owner != read.owner and any(record.may_take_over(region, read.t1) for region in REGIONS)
+            if not lost and not overruled:
+                tally.check(row["rule"], same(read, then), read.t1, name, read, "but at", row["at_ms"], then)
 
 
 def check_in_force(record, tally, name, lost):

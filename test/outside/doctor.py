@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Shows that every rule can fail: it falsifies a good record in one way at a time, and expects that rule to object.
 
-The record needs a cut, a killed node, a zone move, a takeover by the witness and a greedy client:
+The record needs a cut, a killed node, a dormant region, a zone move, a takeover by the witness and a greedy client:
 
-    drive.py DIR --witness --faults cut,kill,zone_move,region_kill,greedy
+    drive.py DIR --witness --faults cut,kill,zone_move,region_kill,dormancy,greedy
     doctor.py DIR/record [RULE...]
 """
 
@@ -249,6 +249,20 @@ def past_price_is_early_in_a_takeover(f):
     f.cells.update(PLAIN)
     fault = f.fault("silent")
     each(f.all("price_at", lambda row: fault["start_ms"] + 5000 < row["at_ms"] < fault["end_ms"] - 3000), "at_ms", 3000)
+
+
+for recalled in "as_of", "during_read":
+    @breaks(recalled)
+    def history_contradicts_a_read(f, rule=recalled):
+        row = f.one("price_at", lambda row: row.get("rule") == rule and f.calm(row) and not row["body"]["partial"])
+        f.cells.add(row["cell"])
+        add(row["read"]["body"], "published_ms", 250)
+
+
+@breaks("dormant")
+def dormant_region_acknowledges(f):
+    for row in f.all("pulse", f.calm):
+        row["dormant"] = True
 
 
 def main():

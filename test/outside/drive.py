@@ -20,7 +20,7 @@ from world import *
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 ANY_CLUSTER = """kill freeze wipe rollback flip zone_move cut one_way_cut flapping_cut rescale region_kill region_freeze stale_majority blackout region_loss
-    cut_and_kill move_and_kill move_and_cut rescale_and_kill greedy""".split()
+    power_cut dormancy cut_and_kill move_and_kill move_and_cut rescale_and_kill greedy""".split()
 WITH_WITNESS = "isolate witness_kill".split()
 
 
@@ -210,9 +210,23 @@ class Driver:
             else:
                 time.sleep(8)
 
-    def blackout(self, _):
-        with self.dead(self.nodes()):
+    def power_cut(self, region):
+        """The machines' memory goes too, and with it the marks that would prove their disks."""
+        with open(self.directory + "/cluster/cluster.json") as file:
+            cluster = json.load(file)["cluster"]
+        with self.dead(nodes := self.nodes(region)):
+            for node in nodes:
+                os.remove("/dev/shm/twinsurge.%s.%s.marks" % (cluster, node["name"]))
             time.sleep(2)
+
+    def blackout(self, _):
+        self.power_cut(None)
+
+    def dormancy(self, region):
+        with self.severed():
+            time.sleep(3)
+            self.power_cut(region)
+            time.sleep(12)
 
     def region_loss(self, region):
         nodes = self.nodes(region)

@@ -123,14 +123,25 @@ class Evidence:
         return max((watermark for when, watermark in self.heard[region] if when <= by), default=0)
 
     def owed(self, ack):
-        """An ack holds for ever, unless its region lost every disk before the twin had it."""
+        """An ack holds for ever, unless its region lost every disk before the twin had it, and every read since then that passes it declares a gap there."""
         for fault in self.faults:
             if fault["kind"] == "region_loss" and fault["region"] == ack["region"] and ack["t0"] < fault["start_ms"] + 1000:
                 if "crossed" not in fault:
                     fault["crossed"] = self.crossed(fault["region"], fault["start_ms"] + 5000)
-                if int(ack["body"]["commit_ms"]) > fault["crossed"]:
+                    fault["declared"] = self.declared(fault["region"], fault["start_ms"] + 1000)
+                commit = int(ack["body"]["commit_ms"])
+                if commit > fault["crossed"] and all(any(after < commit <= through for after, through in gaps) for gaps, mark in fault["declared"].items() if commit <= mark):
                     return False
         return True
+
+    def declared(self, region, since):
+        """Each list of the region's gaps that reads have given since then, with the highest watermark that came with it."""
+        highest = {}
+        for row, answer in (read for reads in self.reads.values() for read in reads):
+            if row["t0"] > since:
+                gaps = tuple((int(gap["after_ms"]), int(gap["through_ms"])) for gap in answer["gaps"] if gap["region"] == region)
+                highest[gaps] = max(highest.get(gaps, 0), int(answer["watermarks"][region]))
+        return highest
 
     def during(self, start, stop):
         return [f for f in self.faults if f["start_ms"] <= stop and start <= f["end_ms"] + SETTLE_MS]

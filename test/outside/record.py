@@ -5,6 +5,7 @@ It runs until SIGTERM or for --seconds. Then it resends whatever has no answer, 
 """
 
 import argparse
+import collections
 import http.client
 import itertools
 import json
@@ -284,12 +285,19 @@ def read_prices(client, node, stop, every=0.3):
         client.call("prices", node, "POST", "/v1/multipliers:read", many(WATCHED, patience_ms=500))
 
 
-def read_price(client, node, stop, every=0.04):
+def read_price(client, node, stop, every=0.04, edges=None):
+    """`edges` gets the reads on both sides of each change."""
+    last = None
     while not stop.wait(every):
         # All nodes ask for one cell at a time, so that their answers are close together.
         cell = WATCHED[int(now() / 700) * 11 % len(WATCHED)]
-        if client.call("prices", node, "GET", path_of(cell, "/multiplier"), cell=cell)["status"] != 200:
+        row = client.call("prices", node, "GET", path_of(cell, "/multiplier"), cell=cell)
+        if row["status"] != 200:
             stop.wait(0.2)
+            continue
+        if edges is not None and last and last["cell"] == cell and last["body"]["published_ms"] != row["body"]["published_ms"]:
+            edges += last, row
+        last = row
 
 
 def history(client, node, cell, start, end, **notes):
@@ -298,6 +306,18 @@ def history(client, node, cell, start, end, **notes):
 
 def price_at(client, node, cell, at, **notes):
     return client.call("price_at", node, "GET", path_of(cell, "/multiplier", at_ms=at), cell=cell, at_ms=at, **notes)
+
+
+def recall(client, node, stop, edges):
+    """Asks the history about earlier reads: for their `as_of_ms`, and for the first time within them at which they can have been in force."""
+    while not stop.wait(0.2):
+        if edges and edges[0]["t1"] < now() - 2000:
+            read = edges.popleft()
+            within = min(max(int(read["body"]["published_ms"]), int(read["t0"])), int(read["t1"]) + 1)
+            for rule, at in ("as_of", int(read["body"]["as_of_ms"])), ("during_read", within):
+                while (row := price_at(client, node, read["cell"], at, rule=rule, read=read))["status"] != 200 or row["body"]["partial"]:
+                    if stop.wait(1):
+                        return
 
 
 def read_history(client, node, stop):
@@ -332,7 +352,8 @@ def take_pulse(client, node, stop):
             status = row.pop("body")
             own = next((n for n in status["nodes"] if n["name"] == node["name"]), {})
             checkpoints = [max((int(copy["checkpoint_ms"]) for copy in part["copies"]), default=0) for part in status["ranges"]]
-            client.write(dict(row, op="pulse", verdict=status["verdict"], problems=[p["what"] for p in status["problems"]], checkpoint_ms=min(checkpoints, default=0),
+            client.write(dict(row, op="pulse", verdict=status["verdict"], dormant=bool(status["shards"]) and all(shard["dormant"] for shard in status["shards"]),
+                              problems=[p["what"] for p in status["problems"]], checkpoint_ms=min(checkpoints, default=0),
                               **{name: own.get(name) for name in ("cpu_seconds", "rss_bytes", "disk_free_bytes", "refused_clients")}))
 
 
@@ -357,7 +378,9 @@ def run_readers(directory, node, stop):
         spawn(watch, client, node, stop, zone=zone)
     for name in PRODUCTS:
         spawn(watch, client, node, stop, product=name)
-    for thread in [spawn(reader, client, node, stop) for reader in (read_windows, read_with_options, read_prices, read_price, read_history, take_pulse)]:
+    edges = collections.deque(maxlen=200)
+    threads = [spawn(reader, client, node, stop, edges=edges) for reader in (read_price, recall)]
+    for thread in threads + [spawn(reader, client, node, stop) for reader in (read_windows, read_with_options, read_prices, read_history, take_pulse)]:
         thread.join()
     client.lock.acquire()  # so that no stream is left with half a line written
 

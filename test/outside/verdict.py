@@ -20,7 +20,7 @@ from world import *
 SAFETY = """lost invented bulk shard_sum window_end watermark partial min_watermark ack refusal error_form good_request diverged stuck
     two_owners two_values went_back stream_order across_cut previous takeover_price step rate inputs still_right named
     cap cap_in_time max_in_time policy policy_conflict steering_same steering_kept history_order history_whole history_same history_at history_scan
-    free_drivers right_cell receipt variables neighbours deadband answered_once fair greed_refused bounded""".split()
+    free_drivers right_cell receipt variables neighbours deadband answered_once fair greed_refused bounded as_of during_read dormant""".split()
 TIMING = "fresh paused failover served waited delivered recovered takeover_in_time moved home stream_answers drained checkpointed".split()
 
 
@@ -48,6 +48,7 @@ def judge(record, cells=(*WATCHED, REFUSED)):
         for part in pool.imap(judge_cell, cells):
             tally.add(part)
     check_events.check_acks(record, tally)
+    check_events.check_dormancy(record, tally)
     check_events.check_refusals(record, tally)
     check_events.check_streams(record, tally)
     check_events.check_greed(record, tally)

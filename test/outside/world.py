@@ -78,7 +78,7 @@ BLOCKS = [[child(zone, 2, n, 0, a, b, c) for a in range(7) for b in range(7) for
 REFUSED, SCRATCH = (child("832a10fffffffff", 3, 0, 0, 0, 0, n) for n in range(2))
 
 # The faults that may stop a region's logs, so that its twin may take over.
-REGION_FAULTS = {"region_kill", "region_freeze", "region_loss", "stale_majority", "blackout", "isolate"}
+REGION_FAULTS = {"region_kill", "region_freeze", "region_loss", "stale_majority", "blackout", "power_cut", "dormancy", "isolate"}
 
 
 def twin(region):
