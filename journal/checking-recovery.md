@@ -1,6 +1,6 @@
 # Checking recovery: one model of all the rules, and a judge with fewer excuses
 
-[Marks](marks.md), [admission](admission.md) and [terms](terms.md) had each been modelled alone, with one log and no witness, and were amended afterwards.
+[Marks](marks.md), [admission](lives.md) and [terms](terms.md) had each been modelled alone, with one log and no witness, and were amended afterwards.
 The simulator excused the very faults that they close: acknowledgements behind a watermark, and any epoch after an override.
 
 ## The model
@@ -69,6 +69,7 @@ One of those resumes old disks, and only its epochs may go back.
 
 Ten new bugs are planted, and all are caught. Dormancy hides two planted bugs of elections from random seeds: the twin refuses the log before a read can show the loss.
 Neither was caught in 100 s of seeds. `TestTheTwinIsNoSubstituteForTheOnlyDiskThatHasEverything` catches both.
+An ack before its fsync took 316 s of seeds for the same reason, and `TestAPowerCutInACutLosesNothing` catches that.
 
 ## What the seeds found
 
@@ -76,3 +77,6 @@ Neither was caught in 100 s of seeds. `TestTheTwinIsNoSubstituteForTheOnlyDiskTh
 |---|---|---|---|
 | 2226 | c6bc3c9d | While a rebuild's entry was being committed, the survivor told the witness the old twin's life under the new pair. The witness then refused the new twin for good, and supported neither region. | It asks nothing until that entry is committed: `TestTheWitnessSupportsARegionThatWasRebuiltAfterARestart` |
 | 2286 | c6bc3c9d | An abandoned replica returned with a damaged log, so it could not show that it held nothing of its own. Status named two histories, and the operator followed that only after a restore or a lone override. | The operator follows it there too |
+| 3258 | 3fb77724 | **Events were lost outside any gap.** A region was lost while its twin was suspended. The gap ended at the twin's log time, which had not yet followed its clocks. | A log whose time is held back tells its twin the machine's: `TestAGapCoversWhatWasLostWhileTheTwinWasSuspended` |
+| 3031 | 3fb77724 | Two overrides had left two dormant leaders, one of which refused a takeover for good. The operator kept repeating it, with the twin down. | The operator stops at a final refusal, as the command does |
+| 324, 454, 675, 732, 744 | before c6bc3c9d | A price was given after its successor's date, or the history passed over a pending one. | Fixed in the publisher and the history |

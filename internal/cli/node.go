@@ -7,12 +7,10 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"go.yaml.in/yaml/v3"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/node"
@@ -43,6 +41,7 @@ Any flag can go in the YAML file given by --config, under the same name; flags w
     --twin west-1.example.com:7601,west-2.example.com:7601`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			outliveHangups()
 			if err := readFlagFile(cmd.Flags(), opts.file); err != nil {
 				return err
 			}
@@ -105,7 +104,7 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.Float64Var(&cfg.HistoryShare, "price-history-share", cfg.HistoryShare, "the part of this node's disk beyond which the oldest publications are dropped")
 	f.DurationVar(&cfg.ReplaceAfter, "replace-after", cfg.ReplaceAfter, "how long a node may be silent, or unable to save, before others take its share and logs are trimmed without it")
 	f.IntVar(&cfg.LogReplicas, "log-replicas", 0, "3 or 5 replicas of each log (default: 5 in a region of 400 nodes and over 9 shards, else 3)")
-	f.Uint32Var(&cfg.HoldVersion, "hold-version", 0, "keep the cluster version from rising above this, so that an upgrade can be rolled back")
+	f.Uint32Var(&cfg.HoldVersion, "hold-version", 0, "keep the cluster version from rising above this (4 or more), so that a rolling upgrade can be rolled back")
 	opts.logFlags(f)
 	f.StringVar(&cfg.Faults, "faults", "", "file through which a test harness breaks this node")
 	f.MarkHidden("faults")
@@ -144,42 +143,4 @@ func (o *nodeOptions) logger() (*slog.Logger, error) {
 		return slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})), nil
 	}
 	return nil, fmt.Errorf("--log-format must be text or json, not %q", o.logFormat)
-}
-
-// readFlagFile sets, from a YAML file, the flags that the command line left alone.
-func readFlagFile(flags *pflag.FlagSet, path string) error {
-	if path == "" {
-		return nil
-	}
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	var values map[string]yaml.Node
-	if err := yaml.Unmarshal(data, &values); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	for name, value := range values {
-		if flags.Changed(name) {
-			continue
-		}
-		if err := flags.Set(name, flagText(&value)); err != nil {
-			return fmt.Errorf("%s, line %d: %w", path, value.Line, err)
-		}
-	}
-	return nil
-}
-
-// flagText writes a list as a,b and a mapping as k=v,k=v.
-func flagText(n *yaml.Node) string {
-	var text strings.Builder
-	for i, item := range n.Content {
-		if n.Kind == yaml.MappingNode && i%2 == 1 {
-			text.WriteByte('=')
-		} else if i > 0 {
-			text.WriteByte(',')
-		}
-		text.WriteString(item.Value)
-	}
-	return n.Value + text.String()
 }
