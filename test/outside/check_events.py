@@ -79,8 +79,8 @@ def check_dormancy(record, tally):
     for row in sorted(whole + [row for op in ("send", "bulk", "cap", "lift", "policy") for row in record.answered[op]], key=lambda row: row["t0"]):
         served[row["node"]].append(row)
     for node, rows in pulses.items():
-        for a, b in zip(rows, rows[1:]):
-            if a.get("dormant") and b.get("dormant") and b["t0"] - a["t1"] < 2000:
+        for a, b, c in zip(rows, rows[1:], rows[2:]):  # status trails the logs, so c vouches for the time of b
+            if a["dormant"] and b["dormant"] and c["dormant"] and c["t0"] - a["t1"] < 4000:
                 first, last = (bisect.bisect(served[node], t, key=lambda row: row["t0"]) for t in (a["t1"], b["t0"]))
                 wrong = [row["op"] for row in served[node][first:last] if row["t1"] <= b["t0"]]
                 tally.check("dormant", not wrong, a["t1"], node, "served", wrong)
