@@ -87,6 +87,10 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.Duration("cut", 0, "how long the cut lasts (default: half of --duration if that is given, else 10m)")
 	flags.DurationVar(&f.HealAt, "heal-at", 0, "when you will heal your cut, after the start (default: observe it)")
 	flags.Float64Var(&f.Overload, "overload", 0, "paused-owner's events a second (default: 8 times the rate of the fill, to be 3 times the capacity)")
+	flags.StringSliceVar(&f.Excess.Of, "excess-of", []string{bench.OfReads, bench.OfEvents}, "overload: what there is too much of, in turn")
+	flags.Float64SliceVar(&f.Excess.Factors, "excess", []float64{3}, "overload: the multiples of the capacity to offer, each for --fault-for")
+	flags.Float64Var(&f.Excess.Reads, "read-capacity", 0, "overload: the reads a second that the cluster can serve (default: found by a ramp)")
+	flags.Float64Var(&f.Excess.Events, "event-capacity", 0, "overload: the same for events")
 }
 
 func (f *benchFlags) declarePlace(cmd *cobra.Command) {
@@ -124,6 +128,9 @@ func (f *benchFlags) complete(cmd *cobra.Command) error {
 		} else if f.FaultFor == 0 {
 			f.FaultFor = 10 * time.Minute
 		}
+	}
+	if f.Scenario != bench.Overload {
+		f.Excess = bench.Excess{}
 	}
 	if f.policy != "" {
 		policy, _, err := readPolicy(cmd, f.policy)
@@ -200,7 +207,15 @@ func printBench(out io.Writer, r *bench.Report) {
 	for _, g := range r.Gates {
 		gates.row(g.Name, g.Value, g.Limit, either(g.Pass, "pass", "MISSED"))
 	}
-	if gates.flush(); len(r.ByStep) == 0 {
+	if gates.flush(); len(r.Trials) > 0 {
+		fmt.Fprintln(out)
+		trials := newTable(out, "EXCESS OF", "TIMES", "CAPACITY/S", "OFFERED/S", "SERVED/S", "GOODPUT SHARE", "ACK P99 MS", "WATERMARK MS")
+		for _, t := range r.Trials {
+			trials.row(t.Of, t.Factor, int(t.Capacity), int(t.Offered), int(t.Served), t.GoodputShare, t.AckP99, t.MaxWatermark)
+		}
+		trials.flush()
+	}
+	if len(r.ByStep) == 0 {
 		return
 	}
 	fmt.Fprintln(out)

@@ -60,6 +60,7 @@ func (a *analysis) report() *Report {
 		r.RecoveryS, r.OverloadFactor = a.recovery(), ratio(overload.OfferedPerS, capacity)
 	}
 	a.reportSteps(r)
+	a.reportTrials(r)
 	return r
 }
 

@@ -29,10 +29,11 @@ const (
 	KillNode    = "kill-node"
 	FreezeNode  = "freeze-node"
 	KillRegion  = "kill-region"
+	Overload    = "overload"
 )
 
 // Scenarios lists the scenarios.
-var Scenarios = []string{Steady, Concert, LongCut, PausedOwner, KillNode, FreezeNode, KillRegion}
+var Scenarios = []string{Steady, Concert, LongCut, PausedOwner, KillNode, FreezeNode, KillRegion, Overload}
 
 // The ways in. ViaGRPC uses the schema's streams, and ViaUnary a call for each request.
 const (
@@ -74,6 +75,7 @@ type Load struct {
 	HealAt time.Duration `json:"heal_at_ns,omitempty"`
 	// Overload is paused-owner's events a second. If zero, it is a multiple of what the cluster took while filling.
 	Overload float64 `json:"overload,omitempty"`
+	Excess   Excess  `json:"excess,omitzero"`
 }
 
 // Config describes one machine's part in a run.
@@ -125,7 +127,7 @@ func (c *Config) check() error {
 	case c.Scenario == PausedOwner && c.Overload == 0 && (c.Fill < time.Minute || !c.StartAt.IsZero()):
 		return errors.New("the cluster's capacity is measured only by a fill of a minute or more without --start-at: give --overload")
 	}
-	return nil
+	return c.checkExcess()
 }
 
 // nodeFlags returns the flags of a cluster of the run's own.

@@ -59,6 +59,8 @@ func gatesOf(r *Report) []Gate {
 		return append(append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("drain_s", r.DrainS, 60)), serviceGates(r.Figures)...)
 	case KillRegion:
 		return append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("restart_s", r.RestartS, 20))
+	case Overload:
+		return append(gates, trialGates(r)...)
 	case PausedOwner:
 		return append(gates, ownerMoved, happened("not_overloaded", r.OverloadFactor >= 3),
 			under("max_checkpoint_age_s", r.MaxCheckpointS, 16), // 15, in whole seconds

@@ -33,6 +33,7 @@ type Record struct {
 	Partial []Span                  // from before a region was seen to be partial, until it was seen not to be
 	Stall   Span                    // the longest that a region heard nothing from its twin
 	Fault   Span                    // if the run caused it
+	Trials  Trials                  `json:",omitzero"`
 
 	// How long the run's own commands took: to add nodes, to remove one, and to bring one or a region back.
 	Add, Remove, Restart time.Duration
@@ -83,7 +84,7 @@ func join(records []*Record) (*Record, error) {
 	records = slices.SortedFunc(slices.Values(records), func(a, b *Record) int { return a.Part - b.Part })
 	first := records[0]
 	all := &Record{Load: first.Load, From: first.From, Schedule: first.Schedule, Fault: first.Fault, Claims: first.Claims,
-		Add: first.Add, Remove: first.Remove, Restart: first.Restart,
+		Add: first.Add, Remove: first.Remove, Restart: first.Restart, Trials: first.Trials,
 		Slots: make([]Slot, len(first.Slots)), Skipped: map[int][]traffic.Ticks{}}
 	for i, r := range records {
 		if fmt.Sprint(r.Load, r.From, r.Schedule, len(r.Slots)) != fmt.Sprint(all.Load, all.From, all.Schedule, len(all.Slots)) {

@@ -55,6 +55,9 @@ type Report struct {
 	EpochChanges   int     `json:"epoch_changes"`
 	OverloadFactor float64 `json:"overload_factor,omitempty"` // what was due during the overload, over the most that was taken in any 10 s
 
+	GoodputShare float64        `json:"goodput_share"`
+	Trials       []TrialFigures `json:"trials,omitempty"`
+
 	SenderCores        float64 `json:"sender_cores"`
 	FillPerS           float64 `json:"fill_events_per_s"`
 	StateBytesPerEvent float64 `json:"state_bytes_per_event"` // in the window, for one copy

@@ -39,6 +39,7 @@ type run struct {
 
 	senders [2][]*client.Client // as an application would have them: they fail over
 	pinned  [2]*client.Client   // for reads, and for resends that must reach that region
+	reading [2][]*client.Client // the overload scenario's readers
 	probing [2][]way            // what the probes are sent by
 	away    [2]way              // what resends are sent by that must reach that region
 	dialled [2]atomic.Int64     // plain clients, which take the nodes in turn
@@ -56,6 +57,9 @@ type run struct {
 
 	mu     sync.Mutex
 	record Record
+	// The overload scenario's load by slot, and the batches that it has given up on.
+	paces          []pace
+	unsettledTicks map[unsettledTick]bool
 }
 
 // Run plays one machine's part.
@@ -63,7 +67,7 @@ func Run(ctx context.Context, cfg Config) (*Record, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
-	r := &run{Config: cfg, began: time.Now()}
+	r := &run{Config: cfg, began: time.Now(), unsettledTicks: map[unsettledTick]bool{}}
 	var err error
 	from := cmp.Or(cfg.StartAt, r.began).Add(-cfg.Fill)
 	if r.traffic, err = traffic.New(cfg.spec(from)); err != nil {
@@ -129,12 +133,16 @@ func (r *run) products() event.Products { return r.pinned[event.East].Grid().Pro
 
 // connect makes the clients, which last until ctx ends.
 func (r *run) connect(ctx context.Context) (err error) {
+	buffered := 1 << 21
+	if r.Scenario == Overload { // room for all that is due in giveUpAfter
+		buffered <<= 4
+	}
 	dial := func(region event.Region, pinned bool) (c *client.Client) {
 		limited, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
 		if err == nil {
 			c, err = client.Dial(limited, client.Config{URLs: r.URLs[region], Region: region.String(), Pinned: pinned,
-				Token: r.Token, TLS: r.TLS, MaxBufferedEvents: max(1<<16, 1<<21/r.Clients), Retrying: r.noteRefusal(region)})
+				Token: r.Token, TLS: r.TLS, MaxBufferedEvents: max(1<<16, buffered/r.Clients), Retrying: r.noteRefusal(region)})
 		}
 		if err == nil {
 			context.AfterFunc(ctx, c.Close)
@@ -148,6 +156,9 @@ func (r *run) connect(ctx context.Context) (err error) {
 	for _, p := range r.traffic.ProbersOf(r.Part) {
 		for range r.Clients {
 			r.senders[p.Region] = append(r.senders[p.Region], dial(p.Region, false))
+		}
+		for r.Scenario == Overload && len(r.reading[p.Region]) < readingClients {
+			r.reading[p.Region] = append(r.reading[p.Region], dial(p.Region, true))
 		}
 		for _, c := range r.senders[p.Region] {
 			r.probing[p.Region] = append(r.probing[p.Region], r.wayIn(ctx, p.Region, c))
@@ -195,8 +206,11 @@ func (r *run) measure(ctx context.Context) {
 	sleepUntil(ctx, r.end())
 	r.record.SenderCPU = ownCPU() - cpu
 	r.phase.Store("finishing")
-	defer time.AfterFunc(ackLimit, cancel).Stop()
+	limit := time.AfterFunc(ackLimit, cancel)
+	defer limit.Stop()
 	r.tasks.Wait()
+	limit.Reset(patience)
+	r.resendUnsettled(ctx)
 	r.record.Schedule, r.record.Slots = *r.traffic.Schedule(), r.meter.export(r.end())
 }
 

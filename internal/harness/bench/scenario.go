@@ -36,7 +36,9 @@ const (
 func (l *Load) crowded() bool { return l.Crowd || l.Scenario == Concert }
 
 // scripted reports whether the run causes faults itself, and so ends when they are over.
-func (r *run) scripted() bool { return r.cluster != nil && r.Scenario != Steady }
+func (r *run) scripted() bool {
+	return r.cluster != nil && r.Scenario != Steady || r.Scenario == Overload
+}
 
 func (r *run) scheduleFrom(start time.Time) {
 	after := func(d time.Duration) event.Millis { return traffic.Millis(start.Add(d)) }
@@ -69,7 +71,7 @@ func (r *run) play(ctx context.Context) {
 	if !r.scripted() {
 		return
 	}
-	script := map[string]func(context.Context) error{Concert: r.playConcert, LongCut: r.playCut,
+	script := map[string]func(context.Context) error{Concert: r.playConcert, LongCut: r.playCut, Overload: r.playOverload,
 		PausedOwner: r.playPausedOwner, KillNode: r.playKill, FreezeNode: r.playFreeze, KillRegion: r.playKillRegion}[r.Scenario]
 	if sleepUntil(ctx, r.start().Add(r.FaultAt)) {
 		if err := script(ctx); err != nil && ctx.Err() == nil {

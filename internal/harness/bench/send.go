@@ -36,6 +36,7 @@ type sender struct {
 	source *traffic.Source
 	client *client.Client // fills the windows, which is not measured
 	way    way
+	hasty  way // for the overload scenario
 	tick   int64
 	seq    uint64
 	events []event.Event
@@ -48,6 +49,7 @@ func (r *run) startSources(ctx context.Context) {
 		clients := r.senders[source.Region]
 		s := &sender{run: r, source: source, client: clients[turn[source.Region]%len(clients)], seq: rand.Uint64N(1 << 40)}
 		s.way = r.wayIn(ctx, source.Region, s.client)
+		s.hasty = r.hastyWayIn(ctx, source.Region, s.client)
 		turn[source.Region]++
 		r.filling.Add(1)
 		r.tasks.Go(func() {
@@ -86,6 +88,11 @@ func (s *sender) sendTick(ctx context.Context) {
 	due, timing := s.source.Due(s.tick), ackTime
 	if s.source.Crowd {
 		timing = ackPause
+	}
+	if s.Scenario == Overload && !due.Before(s.start()) {
+		s.events = s.source.Append(s.events[:0], s.tick)
+		s.sendImpatiently(ctx, due)
+		return
 	}
 	if s.tooLate(due) {
 		s.shed(due, timing)

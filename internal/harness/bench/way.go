@@ -23,12 +23,24 @@ var plainProtocols = map[string]plain.Protocol{ViaGRPC: plain.GRPCStreams, ViaUn
 // wayIn returns the way of one source or reader: c itself, or a plain client
 // of its own in that region, which lasts until ctx ends.
 func (r *run) wayIn(ctx context.Context, region event.Region, c *client.Client) way {
+	return r.newWay(ctx, region, c, false)
+}
+
+// hastyWayIn is wayIn, but a plain client leaves retries to its caller. It is nil outside the overload scenario.
+func (r *run) hastyWayIn(ctx context.Context, region event.Region, c *client.Client) way {
+	if r.Scenario != Overload {
+		return nil
+	}
+	return r.newWay(ctx, region, c, true)
+}
+
+func (r *run) newWay(ctx context.Context, region event.Region, c *client.Client, once bool) way {
 	protocol, ok := plainProtocols[r.Via]
 	if !ok {
 		return library{c}
 	}
 	return plain.New(ctx, plain.Config{Protocol: protocol, URLs: r.URLs[region], First: int(r.dialled[region].Add(1)), Token: r.Token, TLS: r.TLS,
-		Products: r.products(), Retrying: r.noteRefusal(region)})
+		Products: r.products(), Once: once, Retrying: r.noteRefusal(region)})
 }
 
 // library is the way through the Go client.

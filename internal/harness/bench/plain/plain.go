@@ -44,6 +44,7 @@ type Config struct {
 	TLS      *tls.Config
 	Products event.Products // the cluster's
 	Retrying func(error)    // as in client.Config
+	Once     bool           // it makes one attempt at each request
 }
 
 // node makes one attempt at each request. A refusal is a *client.Error.
@@ -59,13 +60,14 @@ type Client struct {
 	nodes      []func() node // dialled on first use
 	products   event.Products
 	retrying   func(error)
+	once       bool
 	at         atomic.Int64
 	unanswered chan struct{}
 }
 
 // New returns a Client whose connections last until life ends.
 func New(life context.Context, cfg Config) *Client {
-	c := &Client{products: cfg.Products, retrying: cfg.Retrying, unanswered: make(chan struct{}, maxUnanswered)}
+	c := &Client{products: cfg.Products, retrying: cfg.Retrying, once: cfg.Once, unanswered: make(chan struct{}, maxUnanswered)}
 	c.at.Store(int64(cfg.First))
 	for _, url := range cfg.URLs {
 		c.nodes = append(c.nodes, sync.OnceValue(func() node {
@@ -91,7 +93,7 @@ func (c *Client) retry(ctx context.Context, attempt func(context.Context, node) 
 		refused, wasRefused := errors.AsType[*client.Error](err)
 		pause := rand.N(retryPause)
 		switch {
-		case err == nil || ctx.Err() != nil || wasRefused && (!refused.Retriable() || refused.Reason == client.NotOwner):
+		case err == nil || c.once || ctx.Err() != nil || wasRefused && (!refused.Retriable() || refused.Reason == client.NotOwner):
 			return err
 		case wasRefused:
 			pause += refused.RetryAfter
