@@ -26,6 +26,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/route"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -106,6 +107,7 @@ type Client struct {
 	room  *semaphore.Weighted
 	seen  *versions
 
+	hedges      route.Budget
 	fallbacks   [64]fallback // by shard
 	setback     atomic.Pointer[setback]
 	stuck       atomic.Int64  // requests that are resting after a long failure

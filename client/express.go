@@ -33,10 +33,19 @@ func tryRead[Req, Res any](ctx context.Context, e expressClient, method express.
 	if why := e.node.resting(); why != nil {
 		return nil, why
 	}
+	throttle := &e.node.smallReads
+	if many, ok := any(req.Msg).(interface{ GetCells() []string }); ok && len(many.GetCells()) > fewCells {
+		throttle = &e.node.largeReads
+	}
+	if why := throttle.refusal(time.Now()); why != nil {
+		return nil, why
+	}
 	res, err := tryExpress(ctx, e.pool, method, req, overHTTP)
 	if err != nil {
 		if why := errorFrom(e.node, err); why.Reason == Unavailable && why.RetryAfter > 0 {
 			e.node.rest.Store(&rest{time.Now().Add(why.RetryAfter), why})
+		} else if why.Reason == Overloaded {
+			throttle.refused(why)
 		}
 	}
 	return res, err

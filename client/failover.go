@@ -179,7 +179,7 @@ func race[T any](ctx context.Context, c *Client, targets []target, wait time.Dur
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
 	won, asked, failure := false, 0, errNoAnswer
-	s := route.Search[target, []target, outcome[T]]{Questions: [][]target{targets}, Nodes: withinRegion, Once: true,
+	s := route.Search[target, []target, outcome[T]]{Questions: [][]target{targets}, Nodes: withinRegion, Once: true, Budget: &c.hedges,
 		Hedge: c.cfg.Patience / 3, Restraint: max(slowHedge, c.cfg.Patience) + wait, Patience: raceLimit + wait,
 		Ask: func(to target, _ [][]target, done func([]outcome[T], error)) {
 			if asked++; asked == 2 {

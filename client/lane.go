@@ -1,8 +1,11 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A lane's load is measured in events, and each piece counts for some more.
@@ -12,7 +15,8 @@ const (
 	// sent again, would swamp a node; held back, they become a few large ones.
 	leastRequestWeight = maxRequestEvents / 8
 	// This much is worth a commit of its own: its events cost several times what the commit does.
-	plenty = 3000
+	plenty     = 3000
+	staleAfter = 4 * timing.Beat
 	// The bounds of the window. The least lets one full request out at a time.
 	leastWindow, firstWindow, greatestWindow = maxRequestEvents, 2 * maxRequestEvents, 32 * maxRequestEvents
 )
@@ -30,6 +34,9 @@ const (
 // are slow and grows when they are quick. So an overload waits here, where
 // that is free. Left to wait in the cluster it would time out and be sent
 // again, until the cluster did nothing but take in copies.
+//
+// If pieces with deadlines wait in order, each leaves just in time to be given up.
+// So once the oldest has waited for staleAfter, the newest leave first.
 type lane struct {
 	mu      sync.Mutex
 	pieces  []piece
@@ -48,13 +55,20 @@ func (c *Client) enqueue(n *node, p piece) {
 	l := &n.lane
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p.lane = l
+	p.lane, p.queuedAt = l, time.Now()
 	l.pieces, l.queued = append(l.pieces, p), l.queued+p.weight()
 	c.dispatch(l)
 }
 
 // dispatch sends what may leave now. The caller holds the lane's lock.
 func (c *Client) dispatch(l *lane) {
+	if abandoned := l.takeAbandoned(); len(abandoned) > 0 {
+		go func() {
+			for _, p := range abandoned {
+				p.settle(Ack{}, c.heldUp(p.ctx.Err(), p.queuedAt))
+			}
+		}()
+	}
 	for len(l.pieces) > 0 && l.out < l.window && (l.due || l.queued >= maxRequestEvents) {
 		go c.deliver(l.take(), newBackoff())
 	}
@@ -83,15 +97,39 @@ func (c *Client) dispatchAfter(l *lane, running *bool, wait time.Duration, least
 	})
 }
 
-// take removes one request's worth of pieces.
-func (l *lane) take() []piece {
-	n, weight := 1, l.pieces[0].weight()
-	for ; n < len(l.pieces) && weight+l.pieces[n].weight() <= maxRequestEvents; n++ {
-		weight += l.pieces[n].weight()
+// takeAbandoned removes the oldest pieces, as far as their senders have stopped waiting.
+func (l *lane) takeAbandoned() []piece {
+	n := 0
+	for ; n < len(l.pieces) && l.pieces[n].ctx.Err() != nil; n++ {
+		l.queued -= l.pieces[n].weight()
 	}
-	taken := l.pieces[:n:n]
+	abandoned := l.pieces[:n:n]
+	l.pieces = l.pieces[n:]
+	return abandoned
+}
+
+// take removes one request's worth of pieces.
+func (l *lane) take() (taken []piece) {
+	_, timed := l.pieces[0].ctx.Deadline()
+	newestFirst, order := timed && time.Since(l.pieces[0].queuedAt) > staleAfter, slices.All(l.pieces)
+	if newestFirst {
+		order = slices.Backward(l.pieces)
+	}
+	n, weight := 0, 0
+	for _, p := range order {
+		if n > 0 && weight+p.weight() > maxRequestEvents {
+			break
+		}
+		n++
+		weight += p.weight()
+	}
+	if rest := len(l.pieces) - n; newestFirst {
+		taken, l.pieces = slices.Clone(l.pieces[rest:]), slices.Delete(l.pieces, rest, rest+n)
+	} else {
+		taken, l.pieces = l.pieces[:n:n], l.pieces[n:]
+	}
 	taken[0].surcharge = max(0, leastRequestWeight-weight)
-	l.pieces, l.queued, l.out, l.due = l.pieces[n:], l.queued-weight, l.out+weight+taken[0].surcharge, false
+	l.queued, l.out, l.due = l.queued-weight, l.out+weight+taken[0].surcharge, false
 	return taken
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -64,7 +65,11 @@ func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error)
 		req := &apiv1.ReadMultipliersRequest{}
 		req.Cells, req.Products = c.names(g.cells)
 		resp, err := read(ctx, c, g.via, 0, func(ctx context.Context, n *node) (*apiv1.ReadMultipliersResponse, error) {
-			return message(n.api().ReadMultipliers(ctx, connect.NewRequest(req)))
+			resp, err := message(n.api().ReadMultipliers(ctx, connect.NewRequest(req)))
+			if len(resp.GetRefused()) > fewCells && slices.ContainsFunc(resp.Refused, func(r *apiv1.Refused) bool { return Reason(r.Reason) == Overloaded }) {
+				return nil, holderOverloaded(n) // or mend would make a call of each
+			}
+			return resp, err
 		})
 		given := make(map[Cell]*apiv1.Multiplier, len(g.cells))
 		for _, m := range resp.GetMultipliers() {

@@ -29,6 +29,8 @@ type node struct {
 	lane   lane
 	shared sharedReads
 	rest   atomic.Pointer[rest]
+
+	smallReads, largeReads readThrottle // apart, as the node sheds large ones first
 }
 
 // uncompressed keeps nodes from spending CPU on compressing small answers.

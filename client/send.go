@@ -161,8 +161,9 @@ type piece struct {
 	events    int
 	shard     int
 	lane      *lane // once it is queued
-	surcharge int   // what the first piece of a small request weighs on its behalf
-	inDoubt   bool  // an attempt got no clear answer, and may have stored it
+	queuedAt  time.Time
+	surcharge int  // what the first piece of a small request weighs on its behalf
+	inDoubt   bool // an attempt got no clear answer, and may have stored it
 }
 
 func (d *delivery) split(b Batch, shards int) []piece {

@@ -85,13 +85,20 @@ func (c *Client) readSharedPrices(n *node, cells []Cell, patienceMs uint32) ([]p
 		case len(given) > 0 && given[0].Cell == cell && given[0].Product == product:
 			portions[i].value, given = given[0], given[1:]
 		case len(refused) > 0 && refused[0].Cell == cell && refused[0].Product == product:
-			if Reason(refused[0].Reason) == NotOwner {
+			switch Reason(refused[0].Reason) {
+			case NotOwner:
 				portions[i].err = &Error{Reason: NotOwner, Node: n.url, Message: refused[0].OwnerRegion + " owns the cell, and can't be reached"}
+			case Overloaded: // asking for it alone would add to that
+				portions[i].err = holderOverloaded(n)
 			}
 			refused = refused[1:]
 		}
 	}
 	return portions, err
+}
+
+func holderOverloaded(asked *node) *Error {
+	return &Error{Reason: Overloaded, Node: asked.url, Message: "the node that prices the cell has more reads than it has CPU for", RetryAfter: time.Second}
 }
 
 // share gets a cell's answer in company if there is any. One sick range can

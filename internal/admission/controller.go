@@ -2,14 +2,15 @@
 //
 // Each thing that can run out is shared among clients, and the one that has had the
 // most of it is the one that waits or is refused. Time is shared by a [Fair], of which
-// a node's [Queue] and each log shard's throttle have one, and room by a [Budget].
+// a node's [Queue], its pacers and each log shard's throttle have one, and room by a [Budget].
 // Nothing is refused on a node that keeps up. journal/admission.md has the reasons.
 package admission
 
 import (
+	"context"
 	"maps"
-	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -17,15 +18,6 @@ import (
 )
 
 const (
-	// The node is starved if a goroutine waits starvedWait to run, in starvedSamples in a row. One stall is not that.
-	starvedWait, starvedSamples = 40 * time.Millisecond, 2
-	// leastWindow requests may always be in progress.
-	leastWindow = 32
-	// The window gives modestFactor shares to a client that another has outdone over about arrivalMemory requests.
-	modestFactor, arrivalMemory = 16, 1000
-	// In that comparison, bytesPerRequest of memory count as one more request.
-	bytesPerRequest = 64 << 10
-
 	// Requests that end in a refusal may use about one part in refusalShare of the CPU.
 	refusalShare = 20
 	// handshakeCost is about twice what the server of a TLS handshake computes.
@@ -34,9 +26,8 @@ const (
 	costPerByte = 2 * time.Nanosecond
 	// longestHold is how long after its arrival a refusal leaves at the latest. Only a flow with
 	// hundreds of refusals at once gets near it, and each of its connections then asks no more often than that.
-	longestHold = timing.Fresh
-	// longestBan is how long a flow that holding hasn't slowed is refused unheard.
-	longestBan = 50 * time.Millisecond
+	// A client that gave up first, as many do after a second, would come back on a new connection.
+	longestHold = timing.Silence * 3 / 4
 )
 
 // Flow is one client's requests of one priority.
@@ -45,7 +36,10 @@ type Flow struct {
 	Priority Priority
 }
 
-// Controller is a node's admission control. A request enters, holds Memory, and computes while it has a Permit.
+// Controller is a node's admission control. A request is admitted, holds Memory, and computes while it has a Permit.
+//
+// In an overload the logs and the feed come first, as requests compute only under permits. Then
+// come writes, single reads and large ones, since Admit paces reads, and last whatever heeds Overloaded.
 type Controller struct {
 	Memory *Budget
 	CPU    *Queue
@@ -54,22 +48,17 @@ type Controller struct {
 	Background *Queue
 	Refusals   Refusals
 
-	cores int
+	cores         int
+	reads, writes pacer
+	overloaded    atomic.Bool
 
 	mu              sync.Mutex
-	inside          map[Flow]int   // requests in progress
-	total           int            // their sum
-	window          int            // how many there may be; zero for any number
-	arrivals        Fair[struct{}] // each by its flow's load; counted only while there is a window
+	readLimit       readLimit
+	writeLimit      writeLimit
+	observedAt      time.Time
 	backgroundSlots int
-	starved         int // samples in a row
-	debts           map[Flow]debt
-}
-
-// debt is what a flow owes for requests that were refused.
-type debt struct {
-	paidAt time.Time
-	cause  *refusal.Error // the last refusal that came after work was done
+	starved         int                // samples in a row
+	debts           map[Flow]time.Time // when each flow will have paid for its refusals
 }
 
 // New returns the controller of a node with so many cores, and bytes for its requests.
@@ -77,37 +66,38 @@ func New(cores int, bytes int64) *Controller {
 	// The spare slot keeps one permit that waits for a lock from stopping a small node.
 	return &Controller{Memory: NewBudget("request memory", bytes), CPU: NewQueue("CPU", cores+1),
 		Background: NewQueue("CPU for past windows", max(cores/2, 1)), backgroundSlots: max(cores/2, 1),
-		cores: cores, inside: map[Flow]int{}, debts: map[Flow]debt{}}
+		cores: cores, observedAt: time.Now(), debts: map[Flow]time.Time{}}
 }
 
-// Enter lets a request in, before its body is read. Unless it refuses, call Leave.
-func (c *Controller) Enter(f Flow, now time.Time) *refusal.Error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if d, owes := c.debts[f]; owes && d.cause != nil && d.paidAt.Sub(now) > longestHold {
-		return d.cause
+var (
+	errTooManyReads  = refusal.Exhausted("CPU", "this node has more reads than it has CPU for, and this client has had its share: wait a moment and ask again")
+	errTooManyWrites = refusal.Exhausted("CPU", "this node is short of CPU, and the logs are refusing events; this client has had its share: wait a moment and send them again")
+)
+
+func (c *Controller) pacerOf(f Flow) *pacer {
+	if f.Priority == Write {
+		return &c.writes
 	}
-	if c.window > 0 && !c.fits(f) {
-		return refusal.Exhausted("CPU", "this node is starved of CPU, and %v has more than its share of the requests in progress: wait a moment and send it again", f.Client)
-	}
-	c.inside[f]++
-	c.total++
-	return nil
+	return &c.reads
 }
 
-// fits reports whether there is room in the window, or else in the flow's share of it.
-func (c *Controller) fits(f Flow) bool {
-	c.arrivals.Charge(f.Client, 1+c.load(f), int64(arrivalMemory*c.window))
-	window := c.window
-	if c.arrivals.Modest(f.Client) {
-		window *= modestFactor
+// Admit lets a request start. Call it before anything is spent on the request. It waits only in an overload, and never for long.
+func (c *Controller) Admit(ctx context.Context, f Flow) *refusal.Error {
+	switch {
+	case c.pacerOf(f).await(ctx, f):
+		return nil
+	case f.Priority == Write:
+		return errTooManyWrites
 	}
-	return c.total < window || c.inside[f]*len(c.inside) < window
+	return errTooManyReads
 }
 
-// load is how much a flow has in progress. A few large requests can be more work than many small ones.
-func (c *Controller) load(f Flow) int64 {
-	return int64(c.inside[f]) + c.Memory.heldBy(f.Client)/bytesPerRequest
+// Charge tells of work that an admitted request is about to cause, beyond what any request does.
+func (c *Controller) Charge(f Flow, cost time.Duration) { c.pacerOf(f).charge(f, cost) }
+
+// Waste tells that an admitted request, which was charged so much, has failed for want of room or of a leader.
+func (c *Controller) Waste(f Flow, charged time.Duration) {
+	c.pacerOf(f).wasted.Add(int64(requestCost + charged))
 }
 
 // Handshake waits for a permit to compute a TLS handshake, and returns once it has begun. A few
@@ -118,63 +108,37 @@ func (c *Controller) Handshake(from Client) {
 	time.AfterFunc(handshakeCost, func() { permit.End() })
 }
 
-// Leave ends what Enter began.
-func (c *Controller) Leave(f Flow) {
+// Observe takes the node's signal of overload, and sets every limit by it.
+func (c *Controller) Observe(s Sample) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.total--
-	if c.inside[f]--; c.inside[f] == 0 {
-		delete(c.inside, f)
-	}
-}
+	now := time.Now()
+	period := max(now.Sub(c.observedAt), timing.Beat)
+	c.observedAt = now
+	c.readLimit.observe(s, c.reads.drain(), period)
+	c.reads.limit(c.readLimit.limit)
+	c.writeLimit.observe(s, c.writes.drain(), period)
+	c.writes.limit(c.writeLimit.limit)
 
-// Observe takes the controller's one signal, ten times a second: how long a goroutine
-// had to wait to run. It halves the window of requests in progress while the node is
-// starved, and otherwise widens it until it is out of sight. Background work gives way first, and comes back last.
-//
-// The queue sees only what requests compute under their permits. Once logs lose their
-// leaders, most of the cost is outside those: each request goes from peer to peer for
-// seconds, over connections that time out and are dialled again. That keeps the logs
-// from being heard, and so the outage would last as long as clients keep coming.
-func (c *Controller) Observe(delay time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.starved++; delay < starvedWait {
+	if c.starved++; s.Delay < starvedDelay {
 		c.starved = 0
 	}
-	switch {
-	case c.starved >= starvedSamples && c.window == 0:
-		c.window, c.arrivals = max(c.total/2, leastWindow), Fair[struct{}]{}
-		for f, n := range c.inside { // as if their arrivals had been counted
-			c.arrivals.Charge(f.Client, int64(n)*(1+c.load(f))/2, math.MaxInt64)
-		}
-	case c.starved >= starvedSamples:
-		c.window = max(min(c.total, c.window)/2, leastWindow)
-	case c.starved > 0:
-	case c.window > 4*max(c.total, leastWindow):
-		c.window = 0
-	default:
-		c.window += c.window / 16
-	}
-	if c.starved > 0 {
+	overloaded := c.starved >= overloadSamples || c.readLimit.limit > 0 || c.writeLimit.limit > 0
+	c.overloaded.Store(overloaded)
+	if overloaded {
 		c.backgroundSlots = max(c.backgroundSlots/2, 1)
-	} else if c.window == 0 && c.backgroundSlots < c.cores/2 {
+	} else if c.backgroundSlots < c.cores/2 {
 		c.backgroundSlots++
 	}
 	c.Background.resize(c.backgroundSlots)
-	now := time.Now()
-	maps.DeleteFunc(c.debts, func(_ Flow, d debt) bool { return d.paidAt.Before(now) })
+	maps.DeleteFunc(c.debts, func(_ Flow, paidAt time.Time) bool { return paidAt.Before(now) })
 }
 
-// Starved reports whether the window is being narrowed. Work that can wait should then.
-func (c *Controller) Starved() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.starved >= starvedSamples
-}
+// Overloaded reports whether the node is starved of CPU, or is pacing requests so as not to be. Work that can wait should then.
+func (c *Controller) Overloaded() bool { return c.overloaded.Load() }
 
-// Waste is what a refused request has cost.
-type Waste struct {
+// Cost is what a refused request has cost.
+type Cost struct {
 	Arrived   time.Time
 	BodyBytes int
 	Computed  time.Duration // under its permits
@@ -184,20 +148,13 @@ type Waste struct {
 //
 // A few refusals leave at once. But a client that ignores Retry-After comes back as
 // soon as it is answered, and refusing it quickly would have the node do nothing else.
-// One that doesn't even wait for answers runs up more debt than holding can collect.
-// If its requests get as far as a log that refuses them, Enter then repeats that refusal.
-func (c *Controller) Refuse(f Flow, why *refusal.Error, w Waste, now time.Time) (hold time.Duration) {
+func (c *Controller) Refuse(f Flow, why *refusal.Error, w Cost, now time.Time) (hold time.Duration) {
 	c.Refusals.Count(f.Client, why.Resource, now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	d := c.debts[f]
-	owed, most := max(d.paidAt.Sub(now), 0), longestHold
-	if w.Computed > 0 && f.Priority == Write {
-		d.cause, most = why, longestHold+longestBan
-	}
+	owed := max(c.debts[f].Sub(now), 0)
 	cost := max(w.Computed, requestCost) + time.Duration(w.BodyBytes)*costPerByte
 	debtors := time.Duration(max(len(c.debts), 1))
-	d.paidAt = now.Add(max(owed, min(owed+cost*refusalShare*debtors/time.Duration(c.cores), most)))
-	c.debts[f] = d
+	c.debts[f] = now.Add(max(owed, min(owed+cost*refusalShare*debtors/time.Duration(c.cores), longestHold)))
 	return min(owed, longestHold-now.Sub(w.Arrived))
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"time"
@@ -13,7 +14,7 @@ import (
 type Priority int
 
 // The priorities. Resumed work goes first, and the others share by their weights,
-// since senders behind one address must not be shut out by a reader among them.
+// so that none is shut out by another behind the same address.
 const (
 	Resumed   Priority = iota // it was let in before, so it is never refused
 	Relayed                   // another node let it in, and refusing it wastes what it cost there
@@ -24,7 +25,7 @@ const (
 	priorities
 )
 
-var weights = [priorities]time.Duration{Resumed: 1, Relayed: 4, SmallRead: 4, Read: 2, Write: 1, Control: 1}
+var weights = [priorities]time.Duration{Resumed: 1, Relayed: 16, Write: 16, SmallRead: 8, Read: 1, Control: 1}
 
 const (
 	// timeSlice is how much work a slot does before it lets the rest of the node run.
@@ -71,10 +72,13 @@ type lane struct {
 	waiters []*waiter
 	since   time.Duration // Queue.clock when it was last empty
 	used    time.Duration // by weight, relative to the client's other lanes
+
+	overflowed bool // in a pacer: it has been full since it was last empty
 }
 
 type waiter struct {
 	since time.Time
+	ctx   context.Context    // only in a pacer
 	slot  chan time.Duration // closed to send the waiter away
 }
 
@@ -135,7 +139,7 @@ func (q *Queue) wait(c Client, p Priority) (Permit, time.Duration) {
 		q.mu.Unlock()
 		return q.begin(c, p, slice), 0
 	}
-	w := &waiter{time.Now(), make(chan time.Duration, 1)}
+	w := &waiter{since: time.Now(), slot: make(chan time.Duration, 1)}
 	b := &q.clients.Wait(c).Backlog
 	if q.shed(b, w.since); len(b[p].waiters) == 0 {
 		b[p].since = q.clock
@@ -181,14 +185,26 @@ func (l *lane) pop() *waiter {
 	return w
 }
 
+// take removes the oldest waiter, or the newest. A queue that stands serves its newest,
+// whose clients are still there, so that those are quick and only the excess waits.
+func (l *lane) take(newest bool) *waiter {
+	if !newest {
+		return l.pop()
+	}
+	last := len(l.waiters) - 1
+	w := l.waiters[last]
+	l.waiters[last], l.waiters = nil, l.waiters[:last]
+	return w
+}
+
 // next returns the lane that is due, or nil if all are empty.
-func (b *backlog) next() (next *lane) {
+func (b *backlog) next() (next *lane, priority Priority) {
 	if len(b[Resumed].waiters) > 0 {
-		return &b[Resumed]
+		return &b[Resumed], Resumed
 	}
 	for p := range b {
 		if len(b[p].waiters) > 0 && (next == nil || b[p].used < next.used) {
-			next = &b[p]
+			next, priority = &b[p], Priority(p)
 		}
 	}
 	if next != nil { // an idle lane saves nothing up
@@ -197,7 +213,7 @@ func (b *backlog) next() (next *lane) {
 			b[p].used = max(b[p].used-served, 0)
 		}
 	}
-	return next
+	return next, priority
 }
 
 // Held reports whether the permit has begun and not ended.
@@ -235,12 +251,12 @@ func (q *Queue) pass(slice time.Duration, now time.Time) {
 	}
 	for s := q.clients.Next(); s != nil; s = q.clients.Next() {
 		q.shed(&s.Backlog, now)
-		l := s.Backlog.next()
+		l, priority := s.Backlog.next()
 		if l == nil {
 			q.clients.Done(s)
 			continue
 		}
-		l.pop().slot <- slice
+		l.take(priority != Resumed && q.clock-l.since >= standingAfter).slot <- slice
 		return
 	}
 	q.free = append(q.free, slice)

@@ -120,12 +120,12 @@ func TestFloodersShareTimeAndNotRequests(t *testing.T) {
 	})
 }
 
-func TestAClientsOwnReadsComeBeforeItsWritesAndDoNotShutThemOut(t *testing.T) {
+func TestAClientsOwnWritesComeBeforeItsReadsAndDoNotShutThemOut(t *testing.T) {
 	inRig(t, 1, func(r *rig) {
 		reads, writes := r.offer(Flow{writer.Client, Read}, time.Millisecond, 3000, 5), r.offer(writer, time.Millisecond, 3000, 5)
 		smallReads := r.offer(Flow{writer.Client, SmallRead}, 100*time.Microsecond, 500, 5)
 		r.running.Wait()
-		if reads, writes := reads.served.Load(), writes.served.Load(); reads < writes*3/2 || writes < reads/3 {
+		if reads, writes := reads.served.Load(), writes.served.Load(); writes < 3*reads || reads < writes/20 {
 			t.Errorf("%d reads and %d writes were served", reads, writes)
 		}
 		if smallReads.refused.Load()+smallReads.slow.Load() > 0 {
@@ -142,9 +142,9 @@ func TestBackgroundWorkGivesWayWhileTheNodeStarves(t *testing.T) {
 		for _, step := range []struct {
 			delay time.Duration
 			want  int64
-		}{{0, 8}, {starvedWait, 1}, {0, 8}} {
+		}{{0, 8}, {starvedDelay, 1}, {0, 8}} {
 			for range 40 {
-				c.Observe(step.delay)
+				c.Observe(Sample{Delay: step.delay})
 				time.Sleep(100 * time.Millisecond)
 			}
 			if synctest.Wait(); r.working.Load() != step.want {

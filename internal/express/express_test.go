@@ -123,6 +123,28 @@ func TestASilentNodeHoldsFewCallsAndHearsThatTheyAreGivenUp(t *testing.T) {
 	}
 }
 
+func TestADeadlineEndsTheCallAtTheNodeAndKeepsTheConnection(t *testing.T) {
+	r := newRig(t, time.Minute)
+	await(t, "a connection is open", func() bool {
+		r.mu.Lock()
+		opened := r.open > 0
+		r.mu.Unlock()
+		if !opened {
+			r.take()
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return len(r.idle) == 1
+	})
+	first := r.idle[0]
+	ctx, cancel := context.WithTimeout(t.Context(), watchAfter)
+	defer cancel()
+	// Only the end of its context lets the node answer.
+	if err := r.Call(ctx, Send, wrapperspb.String("x"), new(wrapperspb.StringValue)); err != nil || r.take() != first {
+		t.Errorf("the connection was lost: %v", err)
+	}
+}
+
 func TestACallToAStoppedServerIsLeftToHTTP(t *testing.T) {
 	r := newRig(t, time.Minute)
 	if err := r.call(t.Context(), ReadCells, "x"); err != nil {
@@ -137,7 +159,7 @@ func TestACallToAStoppedServerIsLeftToHTTP(t *testing.T) {
 func TestASlowSenderIsDropped(t *testing.T) {
 	near, far := net.Pipe()
 	defer near.Close()
-	go near.Write(appendHead(nil, byte(ReadCells), 100))
+	go near.Write(append(appendHead(nil, byte(ReadCells), 100), 0, 0))
 	go io.Copy(io.Discard, near)
 	server, began := newRig(t, 50*time.Millisecond).server, time.Now()
 	server.serve(far, "", "")
@@ -162,8 +184,8 @@ func FuzzFrames(f *testing.F) {
 	var answer, refused, calls bytes.Buffer
 	writeMessage(&answer, answered, wrapperspb.String("x"))
 	writeRefusal(&refused, refusal.New(refusal.TooOld, "no"))
-	writeMessage(&calls, byte(GetCell), wrapperspb.String("x"))
-	writeMessage(&calls, byte(ReadCells), wrapperspb.String("x"))
+	writeRequest(&calls, GetCell, 0, wrapperspb.String("x"))
+	writeRequest(&calls, ReadCells, time.Second, wrapperspb.String("x"))
 	for _, seed := range [][]byte{answer.Bytes(), refused.Bytes(), calls.Bytes(), appendHead(nil, byte(ReadCells), 1<<31-1)} {
 		f.Add(seed)
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -25,6 +27,8 @@ const (
 	dialLimit = 3 * time.Second
 	// The least time from one dial to the next: after a success, a failure, and a refusal to upgrade.
 	dialGap, failedGap, declinedGap = 20 * time.Millisecond, 500 * time.Millisecond, time.Minute
+	// grace is how long a call that has been given up may still be answered, and so keep its connection.
+	grace = timing.Silence / 2
 	// A connection that goes unused from one sweep to the next is closed.
 	sweepEvery = 30 * time.Second
 )
@@ -50,9 +54,13 @@ type connection struct {
 	io.WriteCloser
 	in    *bufio.Reader
 	swept bool // it has been idle since the last sweep
+	// unanswered is the number of the call under way, until its answer has come or its grace is over; then zero.
+	unanswered atomic.Uint64
+	calls      uint64
 }
 
 // Call fills answer, or returns a *refusal.Error, ErrUseHTTP, or why there was no answer.
+// It returns up to grace after ctx has ended.
 func (p *Pool) Call(ctx context.Context, method Method, request, answer proto.Message) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -61,13 +69,26 @@ func (p *Pool) Call(ctx context.Context, method Method, request, answer proto.Me
 	if c == nil {
 		return ErrUseHTTP
 	}
-	stop := context.AfterFunc(ctx, func() { c.Close() })
-	err := writeMessage(c, byte(method), request)
+	c.calls++
+	call := c.calls
+	c.unanswered.Store(call)
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(grace, func() {
+			if c.unanswered.CompareAndSwap(call, 0) {
+				c.Close()
+			}
+		})
+	})()
+	var timeout time.Duration
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = max(time.Until(deadline), 1)
+	}
+	err := writeRequest(c, method, timeout, request)
 	if err == nil {
 		err = readAnswer(c.in, answer)
 	}
 	_, wasRefused := err.(*refusal.Error)
-	switch kept := stop(); {
+	switch kept := c.unanswered.CompareAndSwap(call, 0); {
 	case kept && (err == nil || wasRefused):
 		p.put(c)
 		return err

@@ -26,7 +26,7 @@ const (
 type Server struct {
 	// Life closes every connection when it ends.
 	Life context.Context
-	// Handle must end each call with Answer or Refuse. ctx ends once the caller has gone.
+	// Handle must end each call with Answer or Refuse. ctx ends once the caller has gone, or at its deadline.
 	Handle func(ctx context.Context, call *Call)
 	// Ended, unless nil, is given the request of each upgrade whose connection has been closed.
 	Ended func(*http.Request)
@@ -90,12 +90,25 @@ func (s *Server) serve(conn net.Conn, from admission.Client, authorization strin
 		if err != nil {
 			return
 		}
+		timeout, err := readTimeout(in)
+		if err != nil {
+			return
+		}
 		if body.left > int64(in.Buffered()) {
 			conn.SetReadDeadline(time.Now().Add(s.SlowLimit))
 		}
 		*call = Call{Method: Method(method), Size: body.left, Authorization: authorization, From: from, Server: s, conn: conn, body: body, watch: watch}
-		s.Handle(ctx, call)
+		s.handleWithin(ctx, timeout, call)
 	}
+}
+
+func (s *Server) handleWithin(ctx context.Context, timeout time.Duration, call *Call) {
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	s.Handle(ctx, call)
 }
 
 // Read implements io.Reader.
@@ -117,7 +130,7 @@ func (c *Call) Answer(m proto.Message) {
 	c.failed = writeMessage(c.conn, answered, m)
 }
 
-// Refuse ends a call. r.Wait is passed on in whole seconds. The caller writes
+// Refuse ends a call. The caller writes
 // all of its request before it reads, so what is left of that is read first.
 func (c *Call) Refuse(r *refusal.Error) {
 	io.CopyN(io.Discard, &c.body, c.MaxDiscard)

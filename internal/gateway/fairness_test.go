@@ -120,7 +120,7 @@ func TestOneClientsPastReadsDoNotHoldUpAnothers(t *testing.T) {
 				defer time.Sleep(recountPatience + time.Second) // until what was forwarded has given up
 				defer crowd(t, 40, func(ctx context.Context, _ int) { n.from(ctx, greedy, "/v1/cells:read", strings.NewReader(body)) })()
 				for range 10 {
-					n.Admission.Observe(time.Second) // the node starves
+					n.Admission.Observe(admission.Sample{Delay: time.Second, Cores: 1}) // the node starves
 					if w := n.from(t.Context(), greedy, "/v1/cells/"+testCell.String(), nil); w.Code != http.StatusOK {
 						t.Fatalf("the same client's live read: %d %s", w.Code, w.Body)
 					}

@@ -240,9 +240,13 @@ func (g *Gateway) askRead(ctx context.Context, to *peer, queries []query, live b
 			done(slices.Repeat([]reading{{refused: to.congested(refused)}}, len(queries)), nil)
 			return
 		}
+		limit := recountPatience
+		if deadline, ok := ctx.Deadline(); ok {
+			limit = min(limit, time.Until(deadline))
+		}
 		go func() {
 			defer to.calls.Give(client, 1)
-			done(to.read(client, queries, minWatermark, recountPatience))
+			done(to.read(client, queries, minWatermark, limit))
 		}()
 	}
 }

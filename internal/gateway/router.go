@@ -21,8 +21,10 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // router serves each method of the schema twice: through Connect, which speaks
@@ -101,7 +103,9 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 		}
 		if err != nil {
 			refused := public(v.refuse(err))
-			refused.Wait = retryAfter(refused)
+			if refused.Wait = retryAfter(refused); v.routed && v.refused.Resource == shard.Intake {
+				refused.Wait = timing.Poll // the Go client narrows its window too, and a second would leave the log idle
+			}
 			v.release()
 			call.Refuse(refused)
 			return

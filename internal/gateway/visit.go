@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -24,6 +25,8 @@ const (
 	smallReadBytes = 20 * fewCells
 	// envelopeBytes precede a message over gRPC.
 	envelopeBytes = 5
+	// A request's work is estimated by the memory that it takes, and by how often it waits for another node.
+	costPerKiB, costPerWait = 1500 * time.Nanosecond, 30 * time.Microsecond
 	// maxDiscardBytes is how much of a refused body is still read.
 	maxDiscardBytes = 4 * maxSendBytes
 )
@@ -45,8 +48,10 @@ type visit struct {
 	bodyBytes     int
 	permit        admission.Permit
 	computed      time.Duration  // in the permits that have ended
-	small         bool           // by its announced size
-	entered       bool           // the controller counts it as in progress
+	cost          time.Duration  // as estimated for the controller
+	small         bool           // by its announced size, or else by its body
+	routed        bool           // it is the Go client's, which chooses its nodes, hedges and backs off by itself
+	admitted      bool           // by the controller
 	queued        bool           // it has waited for its first permit
 	charged       bool           // for its refusal
 	refused       *refusal.Error // the outcome, for the metrics
@@ -74,6 +79,7 @@ func (d *door) admit(w http.ResponseWriter, r *http.Request) (*visit, *http.Requ
 // enter is admit for any protocol.
 func (d *door) enter(ctx context.Context, address admission.Client, authorization string, body io.ReadCloser, announced int64) (*visit, error) {
 	v := &visit{Context: ctx, ReadCloser: body, door: d, address: address, authorization: authorization, start: time.Now()}
+	_, v.routed = body.(*express.Call)
 	if err := v.authorize(); err != nil {
 		return v, err
 	}
@@ -88,13 +94,33 @@ func (d *door) enter(ctx context.Context, address admission.Client, authorizatio
 	if d.priority == admission.Read && d.gateway.Starting != nil && d.gateway.Starting() {
 		return v, errStarting
 	}
-	if !d.stream {
-		if refused := d.gateway.Admission.Enter(v.flow(), v.start); refused != nil {
-			return v, refused
-		}
-		v.entered = true
+	if err := v.hold(bytesPerVisit); err != nil || announced < 0 {
+		return v, err
 	}
-	return v, v.hold(bytesPerVisit)
+	return v, v.awaitAdmission()
+}
+
+// awaitAdmission comes before the body is read, unless that alone can tell the request's size.
+func (v *visit) awaitAdmission() error {
+	if v.priority == admission.Control || v.admitted {
+		return nil
+	}
+	if refused := v.gateway.Admission.Admit(v.Context, v.flow()); refused != nil {
+		return refused
+	}
+	v.admitted = true
+	v.charge(costOf(v.held - bytesPerVisit))
+	return nil
+}
+
+func costOf(bytes int) time.Duration { return time.Duration(bytes) * costPerKiB >> 10 }
+
+// charge counts work against the rate at which the node admits such requests in an overload.
+func (v *visit) charge(cost time.Duration) {
+	if v.admitted && cost > 0 {
+		v.cost += cost
+		v.gateway.Admission.Charge(v.flow(), cost)
+	}
 }
 
 func (v *visit) authorize() (err error) {
@@ -119,7 +145,7 @@ func clientOf(grant *security.Grant, address admission.Client) admission.Client 
 	return admission.Token(grant.Subject, grant.ID)
 }
 
-// flow keeps a client's small reads apart from its large ones, as far as their size is known beforehand.
+// flow keeps a client's small reads apart from its large ones.
 func (v *visit) flow() admission.Flow {
 	if v.priority == admission.Read && v.small {
 		return admission.Flow{Client: v.client, Priority: admission.SmallRead}
@@ -133,12 +159,12 @@ func (v *visit) awaitPermit() error {
 		return nil
 	}
 	v.queued = true
-	priority := v.priority
-	if priority == admission.Read && v.bodyBytes <= smallReadBytes {
-		priority = admission.SmallRead
+	v.small = v.bodyBytes <= smallReadBytes
+	if err := v.awaitAdmission(); err != nil {
+		return err
 	}
 	var refused *refusal.Error
-	if v.permit, refused = v.gateway.Admission.CPU.Join(v.client, priority); refused != nil {
+	if v.permit, refused = v.gateway.Admission.CPU.Join(v.client, v.flow().Priority); refused != nil {
 		return refused
 	}
 	return v.Err() // the client may have gone meanwhile
@@ -172,10 +198,18 @@ func (v *visit) resume(cells int) {
 // Those refusals that a client is likely to come straight back from are charged to it.
 func (v *visit) refuse(err error) *refusal.Error {
 	v.releasePermit()
-	if v.refused = refusalOf(err); v.refused != nil && (v.refused.Reason == refusal.Overloaded || v.refused == errLoading || v.refused == errStarting) && !v.charged {
-		v.charged = true
-		v.leave()
-		sleep(v, v.gateway.Admission.Refuse(v.flow(), v.refused, admission.Waste{Arrived: v.start, BodyBytes: v.bodyBytes, Computed: v.computed}, time.Now()))
+	if v.refused = refusalOf(err); v.refused == nil || v.charged {
+		return v.refused
+	}
+	v.charged = true
+	if v.admitted && resendable(v.refused.Reason) {
+		v.gateway.Admission.Waste(v.flow(), v.cost)
+	}
+	if v.refused.Reason == refusal.Overloaded || v.refused == errLoading || v.refused == errStarting {
+		hold := v.gateway.Admission.Refuse(v.flow(), v.refused, admission.Cost{Arrived: v.start, BodyBytes: v.bodyBytes, Computed: v.computed}, time.Now())
+		if hold > 0 && (!v.routed || v.refused.Reason != refusal.Overloaded) { // a held call would keep one of the Go client's few connections
+			sleep(v, hold)
+		}
 	}
 	return v.refused
 }
@@ -204,6 +238,7 @@ func (v *visit) hold(n int) error {
 		return refused
 	}
 	v.held += n
+	v.charge(costOf(n))
 	return nil
 }
 
@@ -265,15 +300,6 @@ func (v *visit) release() {
 	v.releasePermit()
 	v.gateway.Admission.Memory.Give(v.client, v.held)
 	v.held = 0
-	v.leave()
-}
-
-// leave comes before a refusal is held: those cost nothing meanwhile, and would keep the window shut by their own number.
-func (v *visit) leave() {
-	if v.entered {
-		v.entered = false
-		v.gateway.Admission.Leave(v.flow())
-	}
 }
 
 // discardBody reads what is left of a refused request, within reason. Simple

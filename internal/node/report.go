@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/cores"
@@ -39,10 +40,15 @@ func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.Range
 	return status, n.actors.ShardStatus(), n.actors.RangeStatus()
 }
 
-// busy counts a node as full whenever the admission control finds it starved, whatever its cores say.
+// observe passes the signal of overload to the admission control.
+func (n *node) observe(delay time.Duration, cores float64) {
+	n.gateway.Admission.Observe(admission.Sample{Delay: delay, Cores: cores, Lagging: n.actors.State.Lagging()})
+}
+
+// busy counts a node as full whenever the admission control finds it overloaded, whatever its cores say.
 func (n *node) busy(meter *cores.Meter) actor.Busy {
 	return func() float64 {
-		if n.gateway.Admission.Starved() {
+		if n.gateway.Admission.Overloaded() {
 			return 1
 		}
 		return meter.Busy()

@@ -28,6 +28,8 @@ type Search[N Node, Q, A any] struct {
 	// Restraint spaces the hedges of a question that is out at a node which still
 	// answers probes. Costly questions need it, or they would feed an overload.
 	Restraint time.Duration
+	// Budget, if set, limits those hedges too.
+	Budget *Budget
 	// Once asks no node the same question twice, for a caller that retries by itself.
 	Once bool
 
@@ -69,6 +71,7 @@ type attempt[N Node, Q, A any] struct {
 	answers   []A
 	err       error
 	overdue   bool
+	hedged    bool
 }
 
 // Run returns when every question is settled, Patience has run out, or ctx has ended.
@@ -76,6 +79,7 @@ func (s *Search[N, Q, A]) Run(ctx context.Context) {
 	s.progress, s.open = make([]progress[N], len(s.Questions)), len(s.Questions)
 	s.wake, s.timer = make(chan struct{}, 1), time.NewTimer(s.Patience)
 	defer s.timer.Stop()
+	s.Budget.earn()
 	start := time.Now()
 	hedged := start
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
@@ -136,7 +140,7 @@ func (s *Search[N, Q, A]) attemptAt(n N) int {
 func (s *Search[N, Q, A]) launch(restrained bool) bool {
 	for _, e := range s.busy {
 		e.to.Doubt() // it has outlived its wave
-		if (restrained || time.Since(e.left) < s.Restraint) && !e.to.Suspect() {
+		if !e.to.Suspect() && (restrained || time.Since(e.left) < s.Restraint || !s.mayHedge(e)) {
 			for _, i := range e.indexes {
 				s.progress[i].route = nil
 			}
@@ -171,6 +175,12 @@ func (s *Search[N, Q, A]) launch(restrained bool) bool {
 		})
 	}
 	return len(s.busy) > earlier
+}
+
+// mayHedge pays once for all hedges of a call.
+func (s *Search[N, Q, A]) mayHedge(e *attempt[N, Q, A]) bool {
+	e.hedged = e.hedged || s.Budget.spend()
+	return e.hedged
 }
 
 func (s *Search[N, Q, A]) awaitWave(ctx context.Context) {

@@ -91,6 +91,7 @@ type Host struct {
 	servedElsewhere []atomic.Bool // by range
 	superseded      []atomic.Bool // by range: a log that is being refilled has turned its last load away
 	starting        atomic.Bool
+	lagging         atomic.Bool
 
 	lastHead, lastHeadAt atomic.Int64 // see LogTime
 

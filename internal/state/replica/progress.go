@@ -16,6 +16,7 @@ type progress struct {
 	level   bool
 	since   time.Duration
 	head    event.Millis // the latest of the heads
+	behind  event.Millis // the most that it trails any of them
 
 	leaseHead event.Millis // that of the range's lease shard
 }
@@ -26,6 +27,7 @@ func (r *running) measure(heads []event.Millis, uptime time.Duration) {
 		behind = max(behind, heads[s]-at.Closed)
 		r.progress.head = max(r.progress.head, heads[s])
 	}
+	r.progress.behind = behind
 	r.progress.leaseHead = heads[r.id.LeaseShard(len(heads))]
 	switch p := &r.progress; {
 	case r.unheard != nil || r.paused || behind > timing.Backlog:

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -20,9 +22,12 @@ func (h *Host) keepTicking() {
 		return
 	}
 	h.ticking = true
-	h.env.After(actor.UntilBeat(h.env, timing.Poll)+afterPulls, func() {
+	wait := actor.UntilBeat(h.env, timing.Poll) + afterPulls
+	due := h.env.Uptime() + wait
+	h.env.After(wait, func() {
 		h.ticking = false
 		h.tick()
+		h.noteLagging(h.env.Uptime() - due)
 		h.keepTicking()
 	})
 }
@@ -41,6 +46,15 @@ func (h *Host) tick() {
 	h.noteStarting()
 	h.boundUnsaved()
 	h.warnIfBehind(now, uptime)
+}
+
+// Lagging reports whether the serving ranges are behind what the logs have offered them, or the actor is late by as much.
+// A log that has stopped is no cause of that. Any goroutine may call it.
+func (h *Host) Lagging() bool { return h.lagging.Load() }
+
+func (h *Host) noteLagging(late time.Duration) {
+	behind := func(r *running) bool { return r.serving && !r.paused && r.progress.behind > timing.Lagging }
+	h.lagging.Store(len(h.running) > 0 && event.Millis(late.Milliseconds()) > timing.Lagging || slices.ContainsFunc(h.running, behind))
 }
 
 // keepUp has the range served, moves its present on in case it is fed nothing, and notes its rate of events.

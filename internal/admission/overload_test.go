@@ -1,0 +1,151 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// machine is a node of one core in made-up time. Its delay is that of a queue, by how much of the core is asked for.
+type machine struct {
+	*Controller
+	other    atomic.Int64 // nanoseconds of each second that are not requests'
+	asked    atomic.Int64 // by the requests admitted since the last sample
+	noise    atomic.Int64 // a delay that nothing here causes
+	worst    atomic.Int64 // delay
+	requests sync.WaitGroup
+}
+
+func onMachine(t *testing.T, other float64, test func(*machine)) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &machine{Controller: New(1, 1<<20)}
+		m.other.Store(int64(other * 1e9))
+		ctx, stop := context.WithCancel(t.Context())
+		var sampling sync.WaitGroup
+		sampling.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(timing.Poll) {
+				used := float64(m.other.Load())/1e9 + time.Duration(m.asked.Swap(0)).Seconds()/timing.Poll.Seconds()
+				delay := time.Duration(float64(time.Millisecond)/2/max(1-used, 0.005)) + time.Duration(m.noise.Load())
+				m.worst.Store(max(m.worst.Load(), int64(delay)))
+				m.Observe(Sample{Delay: delay, Cores: min(used, 1)})
+			}
+		})
+		test(m)
+		m.requests.Wait()
+		stop()
+		sampling.Wait()
+	})
+}
+
+// ask offers requests that each cost so much beyond the least, and returns at once.
+func (m *machine) ask(f Flow, cost time.Duration, perSecond, seconds int, admitted func()) *outcome {
+	o := new(outcome)
+	m.requests.Go(func() {
+		for range perSecond * seconds {
+			m.requests.Go(func() {
+				start := time.Now()
+				refused := m.Admit(context.Background(), f)
+				if waited := time.Since(start); waited > pacedPatience+timing.Poll || refused == nil && waited > 2*slowWait {
+					o.slow.Add(1)
+				}
+				if refused != nil {
+					o.refused.Add(1)
+					return
+				}
+				m.Charge(f, cost)
+				m.asked.Add(int64(requestCost + cost))
+				if o.served.Add(1); admitted != nil {
+					admitted()
+				}
+			})
+			time.Sleep(time.Second / time.Duration(perSecond))
+		}
+	})
+	return o
+}
+
+var smallReader, largeReader = Flow{"reader", SmallRead}, Flow{"reader", Read}
+
+func TestTooManyReadsLeaveTheNodeOnTimeAndCostOnlyTheExcess(t *testing.T) {
+	const cost, capacity = 400 * time.Microsecond, 1000
+	for _, factor := range []int{3, 10} {
+		onMachine(t, 0.5, func(m *machine) {
+			m.ask(smallReader, cost, capacity/2, 3, nil)
+			m.requests.Wait()
+			reads := m.ask(smallReader, cost, factor*capacity, 10, nil)
+			writes := m.ask(Flow{smallReader.Client, Write}, 0, 100, 10, nil)
+			time.Sleep(2 * time.Second)
+			early := reads.served.Load()
+			m.worst.Store(0)
+			m.requests.Wait()
+			if served, worst := (reads.served.Load()-early)/8, time.Duration(m.worst.Load()); served < capacity*7/10 || worst > 2*strictDelay {
+				t.Errorf("times %d: served %d reads a second, with delays up to %v", factor, served, worst)
+			}
+			if late := reads.slow.Load(); late > reads.served.Load()/50 || writes.refused.Load()+writes.slow.Load() > 0 || !m.Overloaded() {
+				t.Errorf("times %d: %d reads were late; %d writes were refused, and %d late", factor, late, writes.refused.Load(), writes.slow.Load())
+			}
+			after := m.ask(smallReader, cost, capacity/2, 3, nil)
+			if m.requests.Wait(); after.refused.Load() > 0 || m.Overloaded() {
+				t.Errorf("times %d: afterwards %d reads were refused, and overloaded is %t", factor, after.refused.Load(), m.Overloaded())
+			}
+		})
+	}
+}
+
+func TestLargeReadsAndTheGreediestClientAreShedFirst(t *testing.T) {
+	onMachine(t, 0.5, func(m *machine) {
+		large := m.ask(largeReader, 5*time.Millisecond, 500, 10, nil)
+		time.Sleep(2 * time.Second)
+		small, modest := m.ask(smallReader, 0, 1000, 8, nil), m.ask(Flow{"modest", Read}, 5*time.Millisecond, 10, 8, nil)
+		if m.requests.Wait(); small.refused.Load() > 8000/50 || modest.refused.Load() > 0 || large.served.Load() < 300 || large.refused.Load() < 3000 {
+			t.Errorf("refused: %d small reads, %d of another client, %d large; %d large were served",
+				small.refused.Load(), modest.refused.Load(), large.refused.Load(), large.served.Load())
+		}
+	})
+}
+
+func TestReadsAreNotShedForADelayThatTheyDoNotCause(t *testing.T) {
+	for name, c := range map[string]struct {
+		other     float64
+		noise     time.Duration
+		perSecond int
+	}{
+		"a busy neighbour":               {0.2, starvedDelay / 2, 4000},
+		"a few reads on a starving node": {0.99, time.Second, 1000},
+	} {
+		onMachine(t, 0.2, func(m *machine) {
+			reads := m.ask(smallReader, 0, c.perSecond, 10, nil)
+			time.Sleep(3 * time.Second)
+			m.other.Store(int64(c.other * 1e9))
+			m.noise.Store(int64(c.noise))
+			if m.requests.Wait(); reads.refused.Load() > 0 {
+				t.Errorf("%s: %d reads were refused", name, reads.refused.Load())
+			}
+		})
+	}
+}
+
+func TestWritesThatTheLogsWouldRefuseAreRefusedUndecoded(t *testing.T) {
+	const cost, logTakes = 900 * time.Microsecond, 400
+	onMachine(t, 0.5, func(m *machine) {
+		var stored atomic.Int64
+		start := time.Now()
+		flood := m.ask(flooder, cost, 5*logTakes, 10, func() {
+			if float64(stored.Add(1)) > logTakes*time.Since(start).Seconds() {
+				stored.Add(-1)
+				m.Waste(flooder, cost)
+			}
+		})
+		time.Sleep(2 * time.Second)
+		early := flood.served.Load()
+		modest := m.ask(writer, 0, 50, 8, nil)
+		if m.requests.Wait(); flood.served.Load()-early > 8*logTakes*3/2 || stored.Load() < 10*logTakes*95/100 || modest.refused.Load() > 0 {
+			t.Errorf("%d were decoded, %d stored, and %d of another client refused", flood.served.Load()-early, stored.Load(), modest.refused.Load())
+		}
+	})
+}
