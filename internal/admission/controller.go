@@ -82,9 +82,10 @@ func (c *Controller) pacerOf(f Flow) *pacer {
 }
 
 // Admit lets a request start. Call it before anything is spent on the request. It waits only in an overload, and never for long.
-func (c *Controller) Admit(ctx context.Context, f Flow) *refusal.Error {
+// The cost is the CPU that the request is likely to take beyond what any does.
+func (c *Controller) Admit(ctx context.Context, f Flow, cost time.Duration) *refusal.Error {
 	switch {
-	case c.pacerOf(f).await(ctx, f):
+	case c.pacerOf(f).await(ctx, f, requestCost+cost):
 		return nil
 	case f.Priority == Write:
 		return errTooManyWrites
@@ -92,7 +93,7 @@ func (c *Controller) Admit(ctx context.Context, f Flow) *refusal.Error {
 	return errTooManyReads
 }
 
-// Charge tells of work that an admitted request is about to cause, beyond what any request does.
+// Charge tells of more work that an admitted request is about to cause.
 func (c *Controller) Charge(f Flow, cost time.Duration) { c.pacerOf(f).charge(f, cost) }
 
 // Waste tells that an admitted request, which was charged so much, has failed for want of room or of a leader.

@@ -49,7 +49,7 @@ func (m *machine) ask(f Flow, cost time.Duration, perSecond, seconds int, admitt
 		for range perSecond * seconds {
 			m.requests.Go(func() {
 				start := time.Now()
-				refused := m.Admit(context.Background(), f)
+				refused := m.Admit(context.Background(), f, cost)
 				if waited := time.Since(start); waited > pacedPatience+timing.Poll || refused == nil && waited > 2*slowWait {
 					o.slow.Add(1)
 				}
@@ -57,7 +57,6 @@ func (m *machine) ask(f Flow, cost time.Duration, perSecond, seconds int, admitt
 					o.refused.Add(1)
 					return
 				}
-				m.Charge(f, cost)
 				m.asked.Add(int64(requestCost + cost))
 				if o.served.Add(1); admitted != nil {
 					admitted()

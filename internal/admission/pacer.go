@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// A lane holds maxPaced requests. One more pushes the oldest out, and the lane is then served newest first.
-	maxPaced = 16
+	// A lane overflows when it holds over maxPaced requests and the oldest has waited for
+	// overflowAfter. That one is then turned away, and the lane is served newest first.
+	maxPaced, overflowAfter = 16, timing.Beat
 	// No request waits longer than pacedPatience for its turn.
 	pacedPatience = timing.Fresh / 4
 	// So much of the rate may be saved up, and so much of it counts as lately when clients are compared.
@@ -33,33 +34,33 @@ type pacer struct {
 	credit     time.Duration
 	earnedAt   time.Time
 	clients    Fair[backlog]
-	timed      bool // a timer will call release
-	admitted   int  // requests since the last call of drain, while there is a limit
-	turnedAway int
+	timed      bool          // a timer will call release
+	turnedAway time.Duration // the cost of what was, since the last call of drain
 }
 
 // usage is what a pacer has seen in one period.
 type usage struct {
 	spent, wasted time.Duration
-	wanted        time.Duration // spent, and the like for what was turned away
+	wanted        time.Duration // spent, and what was turned away
 	binding       bool          // the limit has held some request back
 }
 
 // await reports whether a request may start, once it is its turn.
-func (p *pacer) await(ctx context.Context, f Flow) bool {
+func (p *pacer) await(ctx context.Context, f Flow, cost time.Duration) bool {
 	if !p.limited.Load() {
-		p.spent.Add(int64(requestCost))
+		p.spent.Add(int64(cost))
 		return true
 	}
 	p.mu.Lock()
 	now := time.Now()
 	if p.earn(now); p.rate == 0 || p.credit > 0 && p.clients.Next() == nil {
-		p.admit(f)
+		p.admit(f, cost)
 		p.mu.Unlock()
 		return true
 	}
-	w, l := &waiter{since: now, ctx: ctx, slot: make(chan time.Duration, 1)}, &p.clients.Wait(f.Client).Backlog[f.Priority]
-	if l.overflowed = l.overflowed && len(l.waiters) > 0; len(l.waiters) == maxPaced {
+	w, l := &waiter{since: now, ctx: ctx, cost: cost, slot: make(chan time.Duration, 1)}, &p.clients.Wait(f.Client).Backlog[f.Priority]
+	l.overflowed = l.overflowed && len(l.waiters) > 0
+	for len(l.waiters) >= maxPaced && now.Sub(l.waiters[0].since) > overflowAfter {
 		l.overflowed = true
 		p.turnAway(l.pop())
 	}
@@ -70,14 +71,13 @@ func (p *pacer) await(ctx context.Context, f Flow) bool {
 	return admitted
 }
 
-func (p *pacer) admit(f Flow) {
-	p.admitted++
-	p.spent.Add(int64(requestCost))
-	p.debit(f, requestCost)
+func (p *pacer) admit(f Flow, cost time.Duration) {
+	p.spent.Add(int64(cost))
+	p.debit(f, cost)
 }
 
 func (p *pacer) turnAway(w *waiter) {
-	p.turnedAway++
+	p.turnedAway += w.cost
 	close(w.slot)
 }
 
@@ -129,7 +129,7 @@ func (p *pacer) release() {
 		} else if w := l.take(l.overflowed); w.ctx.Err() != nil || now.Sub(w.since) > pacedPatience {
 			p.turnAway(w)
 		} else {
-			p.admit(Flow{s.Client, priority})
+			p.admit(Flow{s.Client, priority}, w.cost)
 			w.slot <- 0
 		}
 	}
@@ -165,7 +165,7 @@ func (p *pacer) drain() usage {
 		}
 	}
 	u := usage{spent: time.Duration(p.spent.Swap(0)), wasted: time.Duration(p.wasted.Swap(0)), binding: waiting || p.turnedAway > 0}
-	u.wanted = u.spent + time.Duration(p.turnedAway)*max(u.spent/time.Duration(max(p.admitted, 1)), requestCost)
-	p.admitted, p.turnedAway = 0, 0
+	u.wanted = u.spent + p.turnedAway
+	p.turnedAway = 0
 	return u
 }

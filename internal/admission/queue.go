@@ -73,13 +73,16 @@ type lane struct {
 	since   time.Duration // Queue.clock when it was last empty
 	used    time.Duration // by weight, relative to the client's other lanes
 
-	overflowed bool // in a pacer: it has been full since it was last empty
+	overflowed bool // in a pacer: it has overflowed since it was last empty
 }
 
 type waiter struct {
 	since time.Time
-	ctx   context.Context    // only in a pacer
 	slot  chan time.Duration // closed to send the waiter away
+
+	// Only in a pacer.
+	ctx  context.Context
+	cost time.Duration
 }
 
 // NewQueue returns a queue whose refusals name resource.

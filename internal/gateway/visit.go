@@ -21,8 +21,8 @@ const (
 	answerCopies = 6
 	// From largeAnswerBytes, encoding it takes a permit.
 	largeAnswerBytes = 4 << 10
-	// smallReadBytes is about the size of a request for fewCells.
-	smallReadBytes = 20 * fewCells
+	// bytesPerName is about what a cell takes in a request, and smallReadBytes what fewCells do.
+	bytesPerName, smallReadBytes = 18, 20 * fewCells
 	// envelopeBytes precede a message over gRPC.
 	envelopeBytes = 5
 	// A request's work is estimated by the memory that it takes, and by how often it waits for another node.
@@ -48,7 +48,7 @@ type visit struct {
 	bodyBytes     int
 	permit        admission.Permit
 	computed      time.Duration  // in the permits that have ended
-	cost          time.Duration  // as estimated for the controller
+	cost, paid    time.Duration  // its work so far, as estimated, and what the controller has been told of
 	small         bool           // by its announced size, or else by its body
 	routed        bool           // it is the Go client's, which chooses its nodes, hedges and backs off by itself
 	admitted      bool           // by the controller
@@ -97,19 +97,23 @@ func (d *door) enter(ctx context.Context, address admission.Client, authorizatio
 	if err := v.hold(bytesPerVisit); err != nil || announced < 0 {
 		return v, err
 	}
-	return v, v.awaitAdmission()
+	return v, v.awaitAdmission(int(announced))
 }
 
 // awaitAdmission comes before the body is read, unless that alone can tell the request's size.
-func (v *visit) awaitAdmission() error {
+func (v *visit) awaitAdmission(bodyBytes int) error {
 	if v.priority == admission.Control || v.admitted {
 		return nil
 	}
-	if refused := v.gateway.Admission.Admit(v.Context, v.flow()); refused != nil {
+	likely := bodyBytes * bodyCopies
+	if v.priority == admission.Read {
+		likely = min(bodyBytes/bytesPerName, maxCells) * bytesPerQuote
+	}
+	if refused := v.gateway.Admission.Admit(v.Context, v.flow(), costOf(likely)); refused != nil {
 		return refused
 	}
 	v.admitted = true
-	v.charge(costOf(v.held - bytesPerVisit))
+	v.paid = costOf(likely)
 	return nil
 }
 
@@ -117,9 +121,9 @@ func costOf(bytes int) time.Duration { return time.Duration(bytes) * costPerKiB 
 
 // charge counts work against the rate at which the node admits such requests in an overload.
 func (v *visit) charge(cost time.Duration) {
-	if v.admitted && cost > 0 {
-		v.cost += cost
-		v.gateway.Admission.Charge(v.flow(), cost)
+	if v.cost += cost; v.admitted && v.cost > v.paid {
+		v.gateway.Admission.Charge(v.flow(), v.cost-v.paid)
+		v.paid = v.cost
 	}
 }
 
@@ -160,7 +164,7 @@ func (v *visit) awaitPermit() error {
 	}
 	v.queued = true
 	v.small = v.bodyBytes <= smallReadBytes
-	if err := v.awaitAdmission(); err != nil {
+	if err := v.awaitAdmission(v.bodyBytes); err != nil {
 		return err
 	}
 	var refused *refusal.Error
@@ -203,7 +207,7 @@ func (v *visit) refuse(err error) *refusal.Error {
 	}
 	v.charged = true
 	if v.admitted && resendable(v.refused.Reason) {
-		v.gateway.Admission.Waste(v.flow(), v.cost)
+		v.gateway.Admission.Waste(v.flow(), v.paid)
 	}
 	if v.refused.Reason == refusal.Overloaded || v.refused == errLoading || v.refused == errStarting {
 		hold := v.gateway.Admission.Refuse(v.flow(), v.refused, admission.Cost{Arrived: v.start, BodyBytes: v.bodyBytes, Computed: v.computed}, time.Now())
@@ -238,7 +242,7 @@ func (v *visit) hold(n int) error {
 		return refused
 	}
 	v.held += n
-	v.charge(costOf(n))
+	v.charge(costOf(min(n, v.held-bytesPerVisit)))
 	return nil
 }
 
