@@ -104,7 +104,7 @@ type writeLimit struct{ rates }
 
 func (w *writeLimit) observe(s Sample, u usage, period time.Duration) {
 	w.note(u, period)
-	if useful := max(w.spent-w.wasted, 0); u.wasted > 0 && w.spent > writeSlack*useful && s.Delay > strictDelay {
+	if useful := max(w.spent-w.wasted, 0); u.wasted > 0 && (w.limit > 0 || w.spent > writeSlack*useful) && s.Delay > strictDelay {
 		w.limit, w.slack = max(writeSlack*useful, leastRate), 0
 	} else {
 		w.relax(1)
