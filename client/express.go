@@ -45,7 +45,7 @@ func tryRead[Req, Res any](ctx context.Context, e expressClient, method express.
 		if why := errorFrom(e.node, err); why.Reason == Unavailable && why.RetryAfter > 0 {
 			e.node.rest.Store(&rest{time.Now().Add(why.RetryAfter), why})
 		} else if why.Reason == Overloaded {
-			throttle.refused(why)
+			throttle.refused(why, time.Now())
 		}
 	}
 	return res, err

@@ -12,7 +12,7 @@ const (
 	// fewCells is the most that a node takes for a small read.
 	fewCells = 32
 	// A node that refuses reads is sent askFactor times as many as it takes, and spareAsks more, in each throttleMemory.
-	askFactor, spareAsks, throttleMemory = 1.25, 5, 500 * time.Millisecond
+	askFactor, spareAsks, throttleMemory = 1.5, 5, 500 * time.Millisecond
 )
 
 // readThrottle repeats an overloaded node's refusal, for no packet, to the reads that it would
@@ -46,11 +46,11 @@ func (t *readThrottle) refusal(now time.Time) *Error {
 	return nil
 }
 
-func (t *readThrottle) refused(why *Error) {
+func (t *readThrottle) refused(why *Error, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.last.Swap(why) == nil {
-		t.at, t.wanted, t.taken = time.Now(), 1, 0
+		t.at, t.wanted, t.taken = now, 1, 0
 	}
 	t.taken = max(t.taken-1, 0)
 }

@@ -71,7 +71,7 @@ func (m *machine) ask(f Flow, cost time.Duration, perSecond, seconds int, admitt
 var smallReader, largeReader = Flow{"reader", SmallRead}, Flow{"reader", Read}
 
 func TestTooManyReadsLeaveTheNodeOnTimeAndCostOnlyTheExcess(t *testing.T) {
-	const cost, capacity = 400 * time.Microsecond, 1000
+	const cost, capacity = 1900 * time.Microsecond, 250
 	for _, factor := range []int{3, 10} {
 		onMachine(t, 0.5, func(m *machine) {
 			m.ask(smallReader, cost, capacity/2, 3, nil)
@@ -81,11 +81,14 @@ func TestTooManyReadsLeaveTheNodeOnTimeAndCostOnlyTheExcess(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			early := reads.served.Load()
 			m.worst.Store(0)
+			reads.slow.Store(0)
+			time.Sleep(7 * time.Second)
+			late := reads.slow.Load() // the last are late, as no newer ones push them out
 			m.requests.Wait()
 			if served, worst := (reads.served.Load()-early)/8, time.Duration(m.worst.Load()); served < capacity*7/10 || worst > 2*strictDelay {
 				t.Errorf("times %d: served %d reads a second, with delays up to %v", factor, served, worst)
 			}
-			if late := reads.slow.Load(); late > reads.served.Load()/50 || writes.refused.Load()+writes.slow.Load() > 0 || !m.Overloaded() {
+			if late > reads.served.Load()/50 || writes.refused.Load()+writes.slow.Load() > 0 || !m.Overloaded() {
 				t.Errorf("times %d: %d reads were late; %d writes were refused, and %d late", factor, late, writes.refused.Load(), writes.slow.Load())
 			}
 			after := m.ask(smallReader, cost, capacity/2, 3, nil)

@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // unloaded is the state of a node that has just started.
@@ -140,4 +141,66 @@ func TestAnOverloadedLogIsLeftAlone(t *testing.T) {
 			return err == nil
 		})
 	})
+}
+
+// countedState counts the cells that are read.
+type countedState struct {
+	State
+	reads *atomic.Int64
+}
+
+func (s countedState) Read(cell event.Cell, end event.Second, into *replica.Reading) error {
+	s.reads.Add(1)
+	return s.State.Read(cell, end, into)
+}
+
+// starve has a node find that reads are starving it, until the test ends.
+func starve(t *testing.T, n *node) {
+	var observing sync.WaitGroup
+	t.Cleanup(observing.Wait)
+	n.Admission.Charge(admission.Flow{Priority: admission.Read}, time.Second/10)
+	observing.Go(func() {
+		for sleep(t.Context(), timing.Poll) {
+			n.Admission.Observe(admission.Sample{Delay: time.Second})
+		}
+	})
+}
+
+func TestAnOverloadedNodeShedsReadsBeforeTheyCostAnythingAndTakesWrites(t *testing.T) {
+	cell := testCell.String()
+	for name, c := range map[string]struct {
+		asked int // the overloaded node is 1, which holds every range
+		path  string
+	}{"its own": {1, "/v1/cells/" + cell}, "forwarded": {0, "/v1/cells/" + cell + "/multiplier"}} {
+		inMadeUpTime(t, func(t *testing.T) {
+			reads := new(atomic.Int64)
+			w := newWorld(t, func(c *Config) { c.State = countedState{c.State, reads} })
+			starve(t, w.nodes[0][1])
+			var served, refused atomic.Int64
+			var asking sync.WaitGroup
+			for i := range 2000 {
+				asking.Go(func() {
+					start := time.Now()
+					res := w.nodes[0][c.asked].from(t.Context(), greedy, c.path, nil)
+					switch took := time.Since(start); {
+					case res.Code == http.StatusOK:
+						served.Add(1)
+					case res.Code == http.StatusTooManyRequests && res.Header().Get("Retry-After") != "" && took < time.Second:
+						refused.Add(1)
+					default:
+						t.Errorf("%s: after %v, %d %s", name, took, res.Code, res.Body)
+					}
+				})
+				if time.Sleep(2 * time.Millisecond); i%200 == 199 {
+					start := time.Now()
+					if _, err := w.nodes[0][1].send(packed("a", uint64(i), someEvents(1))); err != nil || time.Since(start) > timing.Beat {
+						t.Errorf("%s: a write took %v: %v", name, time.Since(start), err)
+					}
+				}
+			}
+			if asking.Wait(); served.Load() < 200 || refused.Load() < 20 || reads.Load() > served.Load() {
+				t.Errorf("%s: %d reads were served and %d refused, and %d cells looked up", name, served.Load(), refused.Load(), reads.Load())
+			}
+		})
+	}
 }

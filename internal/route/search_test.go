@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -108,4 +109,35 @@ func TestANodeThatAnswersCallsIsNotSuspectedForASlowProbe(t *testing.T) {
 			t.Error("it is trusted though it has fallen silent")
 		}
 	})
+}
+
+func TestHedgesAgainstASlowNodeAreATenthOfSearchesAndAgainstAFrozenOneFree(t *testing.T) {
+	const searches = 3000
+	for first, want := range map[string]int{"slow": savedHedges + searches/searchesPerHedge, "frozen": searches} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := []*node{{name: first}, {name: "good"}}
+			for _, n := range nodes {
+				n.Health = Health{Life: t.Context(), Ping: n.ping, Overdue: overdue, Limit: time.Second}
+			}
+			var budget Budget
+			var hedges atomic.Int64
+			var running sync.WaitGroup
+			for range searches {
+				s := Search[*node, int, bool]{Questions: []int{0}, Hedge: hedge, Patience: 3 * hedge, Budget: &budget,
+					Nodes:  func(int) []*node { return nodes },
+					Settle: func(int, *node, *bool) bool { return true },
+					Ask: func(to *node, _ []int, done func([]bool, error)) {
+						if to == nodes[1] {
+							hedges.Add(1)
+							done([]bool{true}, nil)
+						}
+					}}
+				running.Go(func() { s.Run(t.Context()) })
+				time.Sleep(hedge / 10)
+			}
+			if running.Wait(); int(hedges.Load()) > want+1 || int(hedges.Load()) < want*9/10 {
+				t.Errorf("beside a %s node, the other was asked %d times; want %d", first, hedges.Load(), want)
+			}
+		})
+	}
 }
