@@ -27,7 +27,8 @@ const (
 	// longestHold is how long after its arrival a refusal leaves at the latest. Only a flow with
 	// hundreds of refusals at once gets near it, and each of its connections then asks no more often than that.
 	// A client that gave up first, as many do after a second, would come back on a new connection.
-	longestHold = timing.Silence * 3 / 4
+	// So a flow that has hung up on a refusal is held for briefHold at most.
+	longestHold, briefHold = timing.Silence * 3 / 4, timing.Silence / 4
 )
 
 // Flow is one client's requests of one priority.
@@ -55,10 +56,17 @@ type Controller struct {
 	mu              sync.Mutex
 	readLimit       readLimit
 	writeLimit      writeLimit
+	delay           time.Duration // as last observed
 	observedAt      time.Time
 	backgroundSlots int
-	starved         int                // samples in a row
-	debts           map[Flow]time.Time // when each flow will have paid for its refusals
+	starved         int // samples in a row
+	debts           map[Flow]debt
+}
+
+// debt is what a flow owes for requests that were refused.
+type debt struct {
+	paidAt  time.Time
+	hangsUp bool
 }
 
 // New returns the controller of a node with so many cores, and bytes for its requests.
@@ -66,12 +74,12 @@ func New(cores int, bytes int64) *Controller {
 	// The spare slot keeps one permit that waits for a lock from stopping a small node.
 	return &Controller{Memory: NewBudget("request memory", bytes), CPU: NewQueue("CPU", cores+1),
 		Background: NewQueue("CPU for past windows", max(cores/2, 1)), backgroundSlots: max(cores/2, 1),
-		cores: cores, observedAt: time.Now(), debts: map[Flow]time.Time{}}
+		cores: cores, observedAt: time.Now(), debts: map[Flow]debt{}}
 }
 
 var (
 	errTooManyReads  = refusal.Exhausted("CPU", "this node has more reads than it has CPU for, and this client has had its share: wait a moment and ask again")
-	errTooManyWrites = refusal.Exhausted("CPU", "this node is short of CPU, and the logs are refusing events; this client has had its share: wait a moment and send them again")
+	errTooManyWrites = refusal.Exhausted("CPU", "this node has more writes than it has CPU for, and this client has had its share: wait a moment and send them again")
 )
 
 func (c *Controller) pacerOf(f Flow) *pacer {
@@ -116,6 +124,7 @@ func (c *Controller) Observe(s Sample) {
 	now := time.Now()
 	period := max(now.Sub(c.observedAt), timing.Beat)
 	c.observedAt = now
+	c.delay = s.Delay
 	c.readLimit.observe(s, c.reads.drain(), period)
 	c.reads.limit(c.readLimit.limit)
 	c.writeLimit.observe(s, c.writes.drain(), period)
@@ -132,7 +141,14 @@ func (c *Controller) Observe(s Sample) {
 		c.backgroundSlots++
 	}
 	c.Background.resize(c.backgroundSlots)
-	maps.DeleteFunc(c.debts, func(_ Flow, paidAt time.Time) bool { return paidAt.Before(now) })
+	maps.DeleteFunc(c.debts, func(_ Flow, d debt) bool { return now.Sub(d.paidAt) > settling })
+}
+
+// Limits returns the last delay observed, and the cores that reads and writes are held to by estimate, or zero for no limit.
+func (c *Controller) Limits() (delay time.Duration, reads, writes float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.delay, c.readLimit.limit, c.writeLimit.limit
 }
 
 // Overloaded reports whether the node is starved of CPU, or is pacing requests so as not to be. Work that can wait should then.
@@ -153,9 +169,24 @@ func (c *Controller) Refuse(f Flow, why *refusal.Error, w Cost, now time.Time) (
 	c.Refusals.Count(f.Client, why.Resource, now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	owed := max(c.debts[f].Sub(now), 0)
+	d, longest := c.debts[f], longestHold
+	if d.hangsUp {
+		longest = briefHold
+	}
+	owed := max(d.paidAt.Sub(now), 0)
 	cost := max(w.Computed, requestCost) + time.Duration(w.BodyBytes)*costPerByte
 	debtors := time.Duration(max(len(c.debts), 1))
-	c.debts[f] = now.Add(max(owed, min(owed+cost*refusalShare*debtors/time.Duration(c.cores), longestHold)))
-	return min(owed, longestHold-now.Sub(w.Arrived))
+	d.paidAt = now.Add(min(owed+cost*refusalShare*debtors/time.Duration(c.cores), longest))
+	c.debts[f] = d
+	return min(owed, longest-now.Sub(w.Arrived))
+}
+
+// HungUp tells that a client left while its refusal was being held.
+func (c *Controller) HungUp(f Flow) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if d, owes := c.debts[f]; owes {
+		d.hangsUp = true
+		c.debts[f] = d
+	}
 }

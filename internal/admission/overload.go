@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -11,12 +12,14 @@ const (
 	// A node is overloaded while a goroutine waits longer than starvedDelay to run, in overloadSamples in a row.
 	// One stall is not that. The limit is strictDelay while reads are likely to be the cause: see readLimit.
 	starvedDelay, strictDelay = 20 * time.Millisecond, 4 * time.Millisecond
-	overloadSamples           = 2
+	// Writes give way only at writeDelay, by when reads have.
+	writeDelay      = 2 * starvedDelay
+	overloadSamples = 2
 
 	// A limit moves by up to one part in gainDivisor in each sample, and down by up to deepestCut times as much.
 	gainDivisor, deepestCut = 10, 3
-	// Reads that take under readShare of the node's CPU time are not the cause of an overload. No limit is under leastRate cores.
-	readShare, leastRate = 0.15, 0.02
+	// Reads or writes that take under blamelessShare of the node's CPU time are not the cause of an overload. No limit is under leastRate cores.
+	blamelessShare, leastRate = 0.15, 0.02
 	// Reads have surged once they are surgeFactor times the most that the node has lately served without starving.
 	surgeFactor = 1.3
 	// Writes may be writeSlack times what the logs take of them, so that the logs' queues stay full.
@@ -40,6 +43,7 @@ type rates struct {
 	limit                 float64 // zero for none
 	spent, wasted, wanted float64
 	slack                 time.Duration // for how long the limit has held nothing back
+	late                  int           // samples in a row
 }
 
 func (r *rates) note(u usage, period time.Duration) {
@@ -53,12 +57,23 @@ func (r *rates) note(u usage, period time.Duration) {
 	}
 }
 
-// relax raises a limit that is in use by up to room parts in gainDivisor, and lifts one that isn't.
-func (r *rates) relax(room float64) {
-	if r.slack >= settling {
+// steer moves the limit so as to bring the delay to a target, given what was spent since the last sample.
+func (r *rates) steer(s Sample, target time.Duration, spent float64) {
+	room := max(1-s.Delay.Seconds()/target.Seconds(), -deepestCut)
+	gain, least, used := math.Exp(room/gainDivisor), max(blamelessShare*s.Cores, leastRate), max(spent, r.spent)
+	if r.late++; room >= 0 {
+		r.late = 0
+	}
+	switch limited := r.limit > 0 && r.slack < settling; {
+	case limited && room < 0:
+		r.limit = max(min(r.limit, used)*gain, min(least, r.limit/gain))
+	case limited && r.slack == 0: // a limit that isn't reached has proved nothing
+		r.limit *= gain
+	case limited:
+	case r.late >= overloadSamples && r.spent > least:
+		r.limit, r.slack = max(used*gain, least), 0
+	default:
 		r.limit = 0
-	} else if r.slack == 0 {
-		r.limit *= math.Exp(room / gainDivisor)
 	}
 }
 
@@ -69,7 +84,6 @@ func (r *rates) relax(room float64) {
 type readLimit struct {
 	rates
 	proven float64 // the most that has lately been served without starving
-	late   int     // samples in a row
 }
 
 func (r *readLimit) observe(s Sample, u usage, period time.Duration) {
@@ -81,32 +95,18 @@ func (r *readLimit) observe(s Sample, u usage, period time.Duration) {
 	if r.proven *= 1 - min(period.Seconds()/timing.Lately.Seconds(), 1); s.Delay < starvedDelay {
 		r.proven = max(r.proven, r.spent)
 	}
-	room := max(1-s.Delay.Seconds()/target.Seconds(), -deepestCut)
-	if r.late++; room >= 0 {
-		r.late = 0
-		r.relax(room)
-		return
-	}
-	least, spent := max(readShare*s.Cores, leastRate), u.spent.Seconds()/period.Seconds()
-	switch {
-	case r.limit > 0 && r.slack < settling:
-		r.limit = max(min(r.limit, max(spent, r.spent))*math.Exp(room/gainDivisor), least)
-	case r.late >= overloadSamples && r.spent > least:
-		r.limit, r.slack = max(max(spent, r.spent)*math.Exp(room/gainDivisor), least), 0
-	default:
-		r.limit = 0
-	}
+	r.steer(s, target, u.spent.Seconds()/period.Seconds())
 }
 
-// writeLimit keeps a node that is short of CPU from decoding events which the logs will only refuse.
-// How many events the region can take is for the logs to find.
+// writeLimit keeps a node from decoding events which the logs will only refuse, and from
+// starving on very many small writes. How many events the region can take is for the logs to find.
 type writeLimit struct{ rates }
 
 func (w *writeLimit) observe(s Sample, u usage, period time.Duration) {
 	w.note(u, period)
-	if useful := max(w.spent-w.wasted, 0); u.wasted > 0 && (w.limit > 0 || w.spent > writeSlack*useful) && s.Delay > strictDelay {
-		w.limit, w.slack = max(writeSlack*useful, leastRate), 0
-	} else {
-		w.relax(1)
+	useful := max(w.spent-w.wasted, 0)
+	wasting := u.wasted > 0 && (w.limit > 0 || w.spent > writeSlack*useful) && s.Delay > strictDelay
+	if w.steer(s, writeDelay, u.spent.Seconds()/period.Seconds()); wasting {
+		w.limit, w.slack = max(min(writeSlack*useful, cmp.Or(w.limit, math.Inf(1))), leastRate), 0
 	}
 }

@@ -23,6 +23,12 @@ func (g *Gateway) newMeters() meters {
 	}
 	gauge("twinsurge_requests_held_bytes", "Memory charged to requests in flight.", g.Admission.Memory.Used)
 	gauge("twinsurge_requests_limit_bytes", "The memory that requests may hold. One client may hold half of it.", g.Admission.Memory.Limit)
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_scheduling_delay_seconds", Help: "How long a goroutine waits to run: the node's signal of overload."},
+		func() float64 { delay, _, _ := g.Admission.Limits(); return delay.Seconds() })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_read_limit_cores", Help: "The CPU that reads are held to, by an estimate of their cost. 0 while there is no limit."},
+		func() float64 { _, reads, _ := g.Admission.Limits(); return reads })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_write_limit_cores", Help: "The same for writes, which are limited only after reads."},
+		func() float64 { _, _, writes := g.Admission.Limits(); return writes })
 	gauge("twinsurge_connections", "Open connections of the client port.", g.holdings.connections.Len)
 	gauge("twinsurge_connections_limit", "How many there may be. Beyond that, the client with the most loses its oldest.", func() int64 { return int64(g.maxConnections()) })
 	gauge("twinsurge_watch_subscribers", "Open streams of multipliers.", g.watches.Subscribers)

@@ -212,7 +212,9 @@ func (v *visit) refuse(err error) *refusal.Error {
 	if v.refused.Reason == refusal.Overloaded || v.refused == errLoading || v.refused == errStarting {
 		hold := v.gateway.Admission.Refuse(v.flow(), v.refused, admission.Cost{Arrived: v.start, BodyBytes: v.bodyBytes, Computed: v.computed}, time.Now())
 		if hold > 0 && (!v.routed || v.refused.Reason != refusal.Overloaded) { // a held call would keep one of the Go client's few connections
-			sleep(v, hold)
+			if !sleep(v, hold) {
+				v.gateway.Admission.HungUp(v.flow())
+			}
 		}
 	}
 	return v.refused
