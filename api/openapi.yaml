@@ -841,6 +841,11 @@ components:
                     type: string
                 through_ms:
                     type: string
+                open_ended:
+                    type: boolean
+                    description: |-
+                        The disks that were given up may have run ahead of the clocks, and nothing is left to say how far. So the gap also holds
+                         every ack with a later commit_ms that you had received when you first saw this through_ms.
             description: |-
                 Commit times that a region has given up, in "region abandon", a rebuild or a restore. What it acknowledged
                  with a commit_ms in (after_ms, through_ms] may be missing, whatever the watermarks say. Send that again.
@@ -1218,7 +1223,11 @@ components:
                         $ref: '#/components/schemas/Refused'
         RebuildTwinRequest:
             type: object
-            properties: {}
+            properties:
+                after_term:
+                    type: integer
+                    description: 'For a restore: a term that the epochs must pass, if an earlier restore went by clocks that were ahead. See ShardStatus.top_term.'
+                    format: uint32
         RebuildTwinResponse:
             type: object
             properties: {}
@@ -1641,6 +1650,10 @@ components:
                 leap_unconfirmed:
                     type: boolean
                     description: The clocks are clocks_ahead_ms past the log, in a leap that nothing has confirmed yet.
+                top_term:
+                    type: integer
+                    description: 'The highest term of any zone that the log knows of: the upper 32 bits of an epoch.'
+                    format: uint32
                 detour_to:
                     type: string
                     description: The other region's leader, if this one can reach it only by way of other replicas. From the leader only.

@@ -922,6 +922,8 @@ type ShardStatus struct {
 	EventsAhead bool `protobuf:"varint,93,opt,name=events_ahead,json=eventsAhead,proto3" json:"events_ahead,omitempty"`
 	// The clocks are clocks_ahead_ms past the log, in a leap that nothing has confirmed yet.
 	LeapUnconfirmed bool `protobuf:"varint,190,opt,name=leap_unconfirmed,json=leapUnconfirmed,proto3" json:"leap_unconfirmed,omitempty"`
+	// The highest term of any zone that the log knows of: the upper 32 bits of an epoch.
+	TopTerm uint32 `protobuf:"varint,191,opt,name=top_term,json=topTerm,proto3" json:"top_term,omitempty"`
 	// The other region's leader, if this one can reach it only by way of other replicas. From the leader only.
 	DetourTo string `protobuf:"bytes,130,opt,name=detour_to,json=detourTo,proto3" json:"detour_to,omitempty"`
 	// At most so many acknowledged events are in this log alone, and too old for the other region to take. The log's files are set aside.
@@ -1323,6 +1325,13 @@ func (x *ShardStatus) GetLeapUnconfirmed() bool {
 		return x.LeapUnconfirmed
 	}
 	return false
+}
+
+func (x *ShardStatus) GetTopTerm() uint32 {
+	if x != nil {
+		return x.TopTerm
+	}
+	return 0
 }
 
 func (x *ShardStatus) GetDetourTo() string {
@@ -2109,7 +2118,9 @@ func (*StartOverResponse) Descriptor() ([]byte, []int) {
 }
 
 type RebuildTwinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a restore: a term that the epochs must pass, if an earlier restore went by clocks that were ahead. See ShardStatus.top_term.
+	AfterTerm     uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2142,6 +2153,13 @@ func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RebuildTwinRequest.ProtoReflect.Descriptor instead.
 func (*RebuildTwinRequest) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RebuildTwinRequest) GetAfterTerm() uint32 {
+	if x != nil {
+		return x.AfterTerm
+	}
+	return 0
 }
 
 type RebuildTwinResponse struct {
@@ -2527,7 +2545,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x87\x10\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xa3\x10\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2587,7 +2605,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\rtime_ahead_ms\x18[ \x01(\x03R\vtimeAheadMs\x12\"\n" +
 	"\rtwin_ahead_ms\x18\\ \x01(\x03R\vtwinAheadMs\x12!\n" +
 	"\fevents_ahead\x18] \x01(\bR\veventsAhead\x12*\n" +
-	"\x10leap_unconfirmed\x18\xbe\x01 \x01(\bR\x0fleapUnconfirmed\x12\x1c\n" +
+	"\x10leap_unconfirmed\x18\xbe\x01 \x01(\bR\x0fleapUnconfirmed\x12\x1a\n" +
+	"\btop_term\x18\xbf\x01 \x01(\rR\atopTerm\x12\x1c\n" +
 	"\tdetour_to\x18\x82\x01 \x01(\tR\bdetourTo\x12'\n" +
 	"\x0fevents_left_out\x18\xb4\x01 \x01(\x04R\reventsLeftOut\x12\x13\n" +
 	"\x04life\x18\xe6\x01 \x01(\tR\x04life\x12\x19\n" +
@@ -2646,8 +2665,10 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\flatest_disks\x18\x01 \x01(\bR\vlatestDisks\"\x17\n" +
 	"\x15ResumePricingResponse\"\x12\n" +
 	"\x10StartOverRequest\"\x13\n" +
-	"\x11StartOverResponse\"\x14\n" +
-	"\x12RebuildTwinRequest\"\x15\n" +
+	"\x11StartOverResponse\"3\n" +
+	"\x12RebuildTwinRequest\x12\x1d\n" +
+	"\n" +
+	"after_term\x18\x01 \x01(\rR\tafterTerm\"\x15\n" +
 	"\x13RebuildTwinResponse\"c\n" +
 	"\x16AbandonReplicasRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12!\n" +

@@ -971,10 +971,13 @@ func (x *Lives) GetWest() uint32 {
 // Commit times that a region has given up, in "region abandon", a rebuild or a restore. What it acknowledged
 // with a commit_ms in (after_ms, through_ms] may be missing, whatever the watermarks say. Send that again.
 type Gap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	AfterMs       int64                  `protobuf:"varint,2,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
-	ThroughMs     int64                  `protobuf:"varint,3,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Region    string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	AfterMs   int64                  `protobuf:"varint,2,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	ThroughMs int64                  `protobuf:"varint,3,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
+	// The disks that were given up may have run ahead of the clocks, and nothing is left to say how far. So the gap also holds
+	// every ack with a later commit_ms that you had received when you first saw this through_ms.
+	OpenEnded     bool `protobuf:"varint,4,opt,name=open_ended,json=openEnded,proto3" json:"open_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1031,13 @@ func (x *Gap) GetThroughMs() int64 {
 		return x.ThroughMs
 	}
 	return 0
+}
+
+func (x *Gap) GetOpenEnded() bool {
+	if x != nil {
+		return x.OpenEnded
+	}
+	return false
 }
 
 // Totals by the region that first took each event in: totals = east + west - both.
@@ -3026,12 +3036,14 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x04west\x18\x02 \x01(\x03R\x04west\"/\n" +
 	"\x05Lives\x12\x12\n" +
 	"\x04east\x18\x01 \x01(\rR\x04east\x12\x12\n" +
-	"\x04west\x18\x02 \x01(\rR\x04west\"W\n" +
+	"\x04west\x18\x02 \x01(\rR\x04west\"v\n" +
 	"\x03Gap\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x19\n" +
 	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1d\n" +
 	"\n" +
-	"through_ms\x18\x03 \x01(\x03R\tthroughMs\"\x86\x01\n" +
+	"through_ms\x18\x03 \x01(\x03R\tthroughMs\x12\x1d\n" +
+	"\n" +
+	"open_ended\x18\x04 \x01(\bR\topenEnded\"\x86\x01\n" +
 	"\x06Shards\x12(\n" +
 	"\x04east\x18\x01 \x01(\v2\x14.twinsurge.v1.CountsR\x04east\x12(\n" +
 	"\x04west\x18\x02 \x01(\v2\x14.twinsurge.v1.CountsR\x04west\x12(\n" +

@@ -139,6 +139,7 @@ That takes at least 30 s. A twin that is dormant, as after a restore, is opened 
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: regionNames,
 	}
+	after := cmd.Flags().Uint32("after", 0, "in a restore after wrong clocks, the `term` that status gave, so that no epoch goes back")
 	return operate(cmd, 6*time.Hour, func(ctx context.Context, cluster operator.Cluster, args []string) error {
 		lost, err := event.ParseRegion(args[0])
 		if err != nil {
@@ -150,7 +151,7 @@ That takes at least 30 s. A twin that is dormant, as after a restore, is opened 
 			}
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), rebuildCaution)
-		return confirmed(cmd, cluster.Rebuild(ctx, lost, progressTo(cmd)),
+		return confirmed(cmd, cluster.Rebuild(ctx, lost, *after, progressTo(cmd)),
 			"%s has caught up with %s. 'twinsurge compare' checks every cell.", lost, lost.Twin())
 	})
 }

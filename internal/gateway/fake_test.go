@@ -408,4 +408,4 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-var testScope = replica.Scope{Lives: [2]uint32{7, 8}, Gaps: gaps.Union(gaps.Of(event.East, 1, 2), gaps.Of(event.West, 3, 4))}
+var testScope = replica.Scope{Lives: [2]uint32{7, 8}, Gaps: gaps.Union(gaps.Of(event.East, 1, 2), gaps.Lost(event.West, 3, 4))}

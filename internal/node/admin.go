@@ -89,9 +89,12 @@ func (a admin) StartOver(ctx context.Context, _ *connect.Request[apiv1.StartOver
 	return respond(&apiv1.StartOverResponse{}, err)
 }
 
-func (a admin) RebuildTwin(ctx context.Context, _ *connect.Request[apiv1.RebuildTwinRequest]) (*connect.Response[apiv1.RebuildTwinResponse], error) {
+func (a admin) RebuildTwin(ctx context.Context, r *connect.Request[apiv1.RebuildTwinRequest]) (*connect.Response[apiv1.RebuildTwinResponse], error) {
+	if zone.Term(r.Msg.AfterTerm) > zone.MaxCarried {
+		return nil, refusal.New(refusal.Invalid, "after_term must be a term that status gave")
+	}
 	a.node.coordinator.PrepareRefill(ctx)
-	return respond(&apiv1.RebuildTwinResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}))
+	return respond(&apiv1.RebuildTwinResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}, AfterTerm: &r.Msg.AfterTerm}))
 }
 
 func (a admin) AbandonReplicas(ctx context.Context, r *connect.Request[apiv1.AbandonReplicasRequest]) (*connect.Response[apiv1.AbandonReplicasResponse], error) {

@@ -87,8 +87,8 @@ func WaitingFor(status *apiv1.Status, nodes []string, lostEntries bool) (shards 
 }
 
 // Rebuild refills a region from its twin, if its status asks for that, and returns
-// once it has caught up. One that still has data starts over first.
-func (c Cluster) Rebuild(ctx context.Context, lost event.Region, progress Progress) error {
+// once it has caught up. One that still has data starts over first. Zone terms then lie beyond after.
+func (c Cluster) Rebuild(ctx context.Context, lost event.Region, after uint32, progress Progress) error {
 	return Poll(ctx, progress, func() (string, error) {
 		status, err := c[lost].Status(ctx)
 		if err != nil {
@@ -100,7 +100,7 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, progress Progre
 			overridden, differ = max(overridden, s.OverriddenMs), differ || len(s.Forgetful) > 0 || slices.Contains(s.LackingPrices, lost.Twin().String())
 		}
 		if status.NeedsRebuild && Emptied(status) {
-			_, err = ask(ctx, c[lost.Twin()], node.RebuildTwin, &apiv1.RebuildTwinRequest{})
+			_, err = ask(ctx, c[lost.Twin()], node.RebuildTwin, &apiv1.RebuildTwinRequest{AfterTerm: after})
 		} else if status.NeedsRebuild {
 			_, err = ask(ctx, c[lost], node.StartOver, &apiv1.StartOverRequest{})
 		}

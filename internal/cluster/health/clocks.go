@@ -26,6 +26,11 @@ func (a *assessment) checkClocks() {
 		if unshared, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.EventsAhead || s.ClocksAheadMs > 0 || !led(s) }); unshared != nil {
 			cure = fmt.Sprintf("a rebuild would end it sooner, but may lose events that %s has not merged", twin)
 		}
+		var term uint32
+		for _, s := range a.status.Shards {
+			term = max(term, s.TopTerm)
+		}
+		cure += fmt.Sprintf("; if you restore a backup instead, give its rebuild --after %d", term)
 		a.add(unavailable, fmt.Sprintf("%s: the log's time is %v ahead of the clocks, so events, reads and multipliers are refused", named, seconds(ahead[0].TimeAheadMs)),
 			fmt.Sprintf("if the clocks are behind, put them right; else use %s, and wait that long; %s; %s", twin, cure, runbook))
 	}

@@ -58,7 +58,7 @@ func (g *region) restoreAfter(d time.Duration) map[*server]diskCopy {
 	later := g.copyEveryDisk()
 	g.twin().wipe()
 	forget(r.Elapsed())
-	r.prices = r.prices.Restored(zone.TermAt(r.Now()))
+	r.prices = r.prices.Restored(zone.RestoreTermAt(r.Now()))
 	g.plan, g.plans, g.seat, g.twinPrices = plans[len(plans)-1], slices.Clip(plans), nil, nil
 	g.incarnation, g.restored, g.copied, g.lostAt = g.incarnation+1, true, 0, r.Now()
 	for _, n := range nodes {

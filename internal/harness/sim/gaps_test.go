@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -47,4 +48,26 @@ func (g *region) scanFrom(cursor history.Cursor, cell event.Cell) (records []his
 		records = append(records, page.Records...)
 	}
 	return slices.DeleteFunc(records, func(r history.Record) bool { return r.Cell != cell }), page.Next
+}
+
+// The twin never hears how far ahead the region ran. The ledger judges the reads whose watermarks pass the lost acks.
+func TestAGapHoldsTheAcksOfALostRegionThatRanAheadUnheard(t *testing.T) {
+	const by = 2 * time.Minute
+	withASurge(t, 1, func(r *run, g *region) {
+		heal := cutRegions(g, 0)
+		g.restartWithClocksMoved(by)
+		r.pass(8 * time.Second)
+		g.resume(resumeOrder)
+		lost := r.crowdOf(10, g, crowded, event.DriverAvailable, r.Now())[0]
+		r.pass(time.Second)
+		g.loseWithClocksMoved(-by, heal)
+		gaps := g.twin().shards()[0].Gaps
+		if len(gaps) != 1 || !gaps[0].OpenEnded || int64(lost.Commit()) <= gaps[0].ThroughMs {
+			r.fail(fmt.Errorf("an ack at %d was lost, and the gaps are %v", lost.Commit(), gaps))
+		}
+		r.pass(by)
+		if mark := g.ownWatermark(); mark < lost.Commit() {
+			r.fail(fmt.Errorf("the watermark %d has not passed the ack at %d", mark, lost.Commit()))
+		}
+	})
 }

@@ -412,9 +412,6 @@ func loseRegion(g *region, d time.Duration) func() {
 
 // wipe stops the region's nodes, and empties their disks.
 func (g *region) wipe() {
-	if r := g.run; g.ranAhead {
-		r.ledger.LoseFutureAcks(g.id, r.Now())
-	}
 	if r := g.run; r.shape.wildClocks && g.twin().ranAhead { // see journal/bugs/ROW-5-watermarks-of-a-lost-region.md
 		r.ledger.LoseFutureWatermarks(g.id, r.Elapsed(), r.Now())
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // expectTermDemanded wants the region to refuse every takeover that names no term, and to say why once its ranges run.
@@ -187,4 +188,35 @@ func TestTheTwinPutsTwoOverridesInOrder(t *testing.T) {
 			r.fail(fmt.Errorf("old epoch: %#x after %#x", got.Epoch, last.Epoch))
 		}
 	})
+}
+
+// Both regions start ahead after the backup, and admit each other. The restore is under right clocks.
+func TestARestoreClearsTheEpochsOfClocksThatWereAhead(t *testing.T) {
+	for _, by := range []time.Duration{2 * time.Hour, 50 * 365 * 24 * time.Hour} {
+		withASurge(t, 1, func(r *run, g *region) {
+			var ahead zone.Term
+			r.After(time.Second, func() {
+				for _, g := range r.regions {
+					for _, n := range g.nodes {
+						n.Reboot()
+					}
+					g.restartWithClocksMoved(by)
+				}
+			})
+			r.After(20*time.Second-ms, func() {
+				ahead = zone.Term(g.shards()[0].TopTerm)
+				for _, g := range r.regions {
+					g.restartWithClocksMoved(-by)
+				}
+			})
+			if g.restoreAfter(20*time.Second) == nil || ahead <= zone.TermAt(r.Now()+3600_000) {
+				r.fail(fmt.Errorf("there was no restore, or the clocks took the terms only to %d", ahead))
+			}
+			r.pass(timing.Stuck)
+			r.await(r.unhealthy)
+			if got := g.awaitPrice(crowded); zone.Term(got.Epoch>>32) <= ahead {
+				r.fail(fmt.Errorf("the term was %d, and the restored region gives %+v", ahead, got))
+			}
+		})
+	}
 }

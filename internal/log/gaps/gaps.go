@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
+	"strconv"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -25,6 +26,14 @@ func Of(region event.Region, after, through event.Millis) List {
 		return nil
 	}
 	return List{{Region: region.String(), AfterMs: int64(after), ThroughMs: int64(through)}}
+}
+
+// Lost returns the list for disks that were given up, whose commit times lay after one time. They ended before now
+// only if their clocks were right, so the gap is open-ended. It is never empty, as its through_ms is what tells of the loss.
+func Lost(region event.Region, after, now event.Millis) List {
+	list := Of(region, after, max(now, after+1))
+	list[0].OpenEnded = true
+	return list
 }
 
 // Union returns a list that covers both.
@@ -56,7 +65,8 @@ func Union(a, b List) List {
 }
 
 func covering(earlier, later *apiv1.Gap) *apiv1.Gap {
-	return &apiv1.Gap{Region: earlier.Region, AfterMs: earlier.AfterMs, ThroughMs: max(earlier.ThroughMs, later.ThroughMs)}
+	return &apiv1.Gap{Region: earlier.Region, AfterMs: earlier.AfterMs, ThroughMs: max(earlier.ThroughMs, later.ThroughMs),
+		OpenEnded: earlier.OpenEnded || later.OpenEnded}
 }
 
 // Since returns the gaps that end at or after a time.
@@ -72,7 +82,8 @@ func Since(list List, t event.Millis) (recent List) {
 // Digest is the same for equal lists, and zero for an empty one.
 func Digest(list List) (sum uint32) {
 	for _, gap := range list {
-		sum = crc32.Update(sum, crc32.IEEETable, binary.AppendVarint(binary.AppendVarint([]byte(gap.Region), gap.AfterMs), gap.ThroughMs))
+		span := binary.AppendVarint(binary.AppendVarint([]byte(gap.Region), gap.AfterMs), gap.ThroughMs)
+		sum = crc32.Update(sum, crc32.IEEETable, strconv.AppendBool(span, gap.OpenEnded))
 	}
 	return sum
 }

@@ -41,3 +41,13 @@ func TestTwinsComeToOneListThatHidesNoGap(t *testing.T) {
 		}
 	}
 }
+
+func TestALossIsDeclaredWhateverTheClocksReadAndStaysOpenEnded(t *testing.T) {
+	lost, closed := Lost(event.East, 10, 5), Of(event.East, 10, 11)
+	if len(lost) != 1 || Digest(lost) == Digest(closed) {
+		t.Fatalf("%v can't be told from %v", lost, closed)
+	}
+	if merged := Union(closed, lost); Digest(merged) != Digest(lost) || Digest(Union(lost, closed)) != Digest(lost) {
+		t.Errorf("the union is %v", merged)
+	}
+}

@@ -87,7 +87,7 @@ func (l *Life) open(f Facts, terms Terms) {
 	}
 	lostDisks := f.Refilling && f.Closed == 0 && !l.state.Drained
 	if l.state.Stage == Dormant && (l.state.Overridden || lostDisks) {
-		l.Declare(gaps.Of(l.region, event.Millis(l.twin.Position), max(f.Closed, event.Millis(l.twin.NowMs))))
+		l.Declare(gaps.Lost(l.region, event.Millis(l.twin.Position), max(f.Closed, event.Millis(l.twin.NowMs))))
 	}
 	l.change(func(s *recoverypb.State) {
 		s.Stage = Admitted

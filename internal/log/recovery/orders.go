@@ -69,7 +69,7 @@ func (l *Life) Outlive(f Facts, pricesKeptFor time.Duration) {
 
 // giveUpUnconfirmed is for a life that opens with no twin to say what its log has lost.
 func (l *Life) giveUpUnconfirmed(f Facts) {
-	l.Declare(gaps.Of(l.region, f.Confirmed, max(f.Closed, f.Now)))
+	l.Declare(gaps.Lost(l.region, f.Confirmed, max(f.Closed, f.Now)))
 }
 
 // Survive admits this life as an operator has the twin rebuilt from it. Its history is now the only one, though it may be a backup's.

@@ -146,7 +146,7 @@ func (l *leader) carryOut(p *proposal) {
 			l.life.Resume(l.lifeFacts(), o.LatestDisks)
 		case *shardpb.Order_RebuildTwin:
 			if l.twinStartedOver() {
-				l.adopt(p)
+				l.adopt(p, o.Order)
 			}
 		}
 	}

@@ -167,7 +167,7 @@ func (l *leader) twinStartedOver() bool {
 }
 
 // adopt records, in an entry, a twin that has started again from nothing.
-func (l *leader) adopt(p *proposal) {
+func (l *leader) adopt(p *proposal, order *shardpb.Order) {
 	p.Pairing = proto.CloneOf(l.tip.pairing)
 	p.Pairing.TwinIncarnation, p.Pairing.TwinRebuiltAt = l.theirs.Incarnation, p.Closed
 	if p.Pairing.Forgot != shardpb.Loss_LOSS_NONE {
@@ -178,7 +178,7 @@ func (l *leader) adopt(p *proposal) {
 	p.Pairing.SalvagedThrough = 0
 	l.lostPrices = false
 	p.Verdict, l.judge = new(digestpb.Verdict), l.newJudge(nil)
-	l.renewForRebuild(p)
+	l.renewForRebuild(p, order)
 	l.life.Survive(l.lifeFacts())
 	p.byOperator = true // until the twin opens, neither it nor the witness can give support, and it can take nothing over
 	l.reconciler.forget()

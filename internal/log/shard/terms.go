@@ -10,6 +10,7 @@ import (
 
 // This file decides when a log's terms rise; ownership/lease/terms.go has by how much. Counters alone keep epochs in order.
 // Where no log has run throughout, the disks may be a backup of any age, so a new term is also no lower than the time of day.
+// A restore clears every such term but another restore's: see zone.RestoreTermAt.
 
 // NeedsAfter is why a region that has been down refuses a takeover that names no term.
 const NeedsAfter = "this region has been down since it last heard the other, which may have taken over meanwhile; " +
@@ -145,22 +146,21 @@ func (l *leader) takeoverObjection(order *shardpb.Order) string {
 func (l *leader) takeOver(p *proposal, order *shardpb.Order) {
 	change := l.change()
 	change.TakeOver = true
-	change.After = max(change.After, order.GetAfterTerm(), uint32(l.restoreFloor(p)))
+	change.After = max(change.After, order.GetAfterTerm())
+	if l.afterOutage() {
+		change.After = max(change.After, uint32(zone.TermAt(event.Millis(p.Closed))))
+	}
 	l.resume(p)
 }
 
 // renewForRebuild raises every zone past the terms of the twin that is replaced.
-func (l *leader) renewForRebuild(p *proposal) {
+func (l *leader) renewForRebuild(p *proposal, order *shardpb.Order) {
+	after := min(zone.Term(order.GetAfterTerm()), zone.MaxCarried)
+	if l.afterOutage() {
+		after = max(after, zone.RestoreTermAt(event.Millis(p.Closed)))
+	}
 	change := l.change()
 	change.TwinRebuilt = true
-	change.Life = uint32(l.nextFloor(l.restoreFloor(p)))
+	change.Life = uint32(l.nextFloor(after))
 	change.Renew = true
-}
-
-// restoreFloor returns the term of the time of day if this log may be a restored backup, and otherwise zero.
-func (l *leader) restoreFloor(p *proposal) zone.Term {
-	if !l.afterOutage() {
-		return 0
-	}
-	return zone.TermAt(event.Millis(p.Closed))
 }

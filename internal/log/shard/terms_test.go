@@ -58,3 +58,18 @@ func TestATakeoverOutranksOneThatTheTwinMadeAMomentBefore(t *testing.T) {
 		}
 	}
 }
+
+// An earlier restore went by clocks that were a day ahead, and its disks have been put away.
+func TestARestorePassesTheTermThatItIsGiven(t *testing.T) {
+	w := newTwins(t, 1)
+	after := zone.RestoreTermAt(w.Now()) + 24*3600
+	w.eachNode(east, w.kill)
+	w.wipe(west)
+	w.eachNode(east, w.start)
+	w.Run(5 * time.Second)
+	w.reportCheckpoints(east)
+	order := &shardpb.Order{Id: 1, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}, AfterTerm: new(uint32(after))}
+	if !w.insist(east, order, func() bool { return w.leader(east).ledger.ownership.TopZoneTerm() > after }) {
+		t.Fatalf("the term is %d, and must pass %d", w.leader(east).ledger.ownership.TopZoneTerm(), after)
+	}
+}

@@ -221,6 +221,7 @@ func (s *Shard) describeTime(status *apiv1.ShardStatus) {
 	status.TimeAheadMs = int64(s.aheadBy())
 	status.ClocksAheadMs = int64(beyondDoubt(s.ownTime() - s.now()))
 	status.LeapUnconfirmed = s.leapUnconfirmed()
+	status.TopTerm = uint32(s.ledger.ownership.Top())
 	if l := s.leader; l != nil {
 		status.TwinAheadMs = int64(beyondDoubt(l.received - max(l.tip.closed, s.now())))
 		status.EventsAhead = status.TimeAheadMs > 0 && l.history.volumeAfter(max(l.acked, l.ledger.twinSaw)).weight > 0

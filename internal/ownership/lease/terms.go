@@ -123,7 +123,7 @@ func (t *Table) applyTakeover(c *leasepb.Change) {
 
 // applyDatedRaise replays an entry of format 3 or earlier, whose terms were the time of day.
 func (t *Table) applyDatedRaise(c *leasepb.Change) {
-	now := zone.TermAt(event.Millis(c.NowMs))
+	now := zone.SecondsAt(event.Millis(c.NowMs))
 	if c.TakeOver || c.Borrow {
 		t.seize(max(now, t.Top()))
 	}

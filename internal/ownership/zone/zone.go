@@ -93,8 +93,8 @@ func (t Table) Seize(r event.Region, from Term) Table {
 	return t.Merge(Table{AllOf(event.East): term, AllOf(event.West): term})
 }
 
-// MaxCarried is the highest term that an operator may give a takeover. It is beyond any that a clock gives, and leaves room for those after it.
-const MaxCarried Term = 3 << 30
+// MaxCarried is the highest term that an operator may give a takeover or a rebuild. It is beyond any that a clock gives, and leaves room for those after it.
+const MaxCarried Term = 7 << 29
 
 // Top returns the highest term of any zone.
 func (t Table) Top() Term {
@@ -137,8 +137,21 @@ func (t Table) Claim(r event.Region, home func(event.Cell) event.Region) Table {
 // TermEvery is how long it takes until TermAt gives a higher term.
 const TermEvery = time.Second
 
-// TermAt returns the term of a time of day, which is the seconds since 2026. Only a clock can say how old a backup is.
-func TermAt(now event.Millis) Term {
+// Only a clock can say how old a copy of the disks is, so some terms are no lower than the seconds since 2026.
+// Those of a restore lie in a band above all the others, whatever the clocks read at either.
+const (
+	maxTermAt   Term = 1 << 29
+	restoreBand Term = 1 << 30
+)
+
+// TermAt returns the least term, at a time of day, for an admission or a takeover by disks that may be old.
+func TermAt(now event.Millis) Term { return min(SecondsAt(now), maxTermAt) }
+
+// RestoreTermAt returns the least term, at a time of day, for a rebuild from disks that may be a backup.
+func RestoreTermAt(now event.Millis) Term { return restoreBand + SecondsAt(now) }
+
+// SecondsAt returns the seconds since 2026, as a term.
+func SecondsAt(now event.Millis) Term {
 	const year2026 = 1767225600
 	return Term(min(max(now.Second()-year2026, 2), 1<<31))
 }

@@ -122,7 +122,8 @@ func appendCellJSON(b []byte, c *apiv1.Cell) []byte {
 		b = append(append(b, `{"region":"`...), gap.Region...)
 		b = strconv.AppendInt(append(b, `","after_ms":"`...), gap.AfterMs, 10)
 		b = strconv.AppendInt(append(b, `","through_ms":"`...), gap.ThroughMs, 10)
-		b = append(b, `"}`...)
+		b = strconv.AppendBool(append(b, `","open_ended":`...), gap.OpenEnded)
+		b = append(b, '}')
 	}
 	return append(b, "]}"...)
 }

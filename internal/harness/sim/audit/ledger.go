@@ -22,6 +22,13 @@ type Ledger struct {
 	reads  []Read
 	// shown is the highest watermark for each region that its twin has given out.
 	shown [2]event.Millis
+	// firstSeen is when a read first listed a gap with that end.
+	firstSeen map[gapEnd]time.Duration
+}
+
+type gapEnd struct {
+	region  string
+	through int64
 }
 
 // Fact is one event, however often it is sent.
@@ -70,7 +77,9 @@ type loss struct {
 }
 
 // NewLedger returns an empty ledger.
-func NewLedger() *Ledger { return &Ledger{byCell: map[event.Cell][]*Fact{}} }
+func NewLedger() *Ledger {
+	return &Ledger{byCell: map[event.Cell][]*Fact{}, firstSeen: map[gapEnd]time.Duration{}}
+}
 
 // Add records an event that is yet to be sent.
 func (l *Ledger) Add(e event.Event) *Fact {
@@ -112,12 +121,6 @@ func (l *Ledger) LoseAfter(r event.Region, kept event.Millis, at time.Duration) 
 func (l *Ledger) PutBack(r event.Region, at time.Duration) {
 	l.LoseRegion(r, at)
 	l.eachSend(func(s *Send) { s.unnoticed = s.unnoticed || s.region == r && s.voidAt == at })
-}
-
-// LoseFutureAcks follows LoseRegion for one whose clocks ran ahead. Its gap ends
-// at the present time, and no disk is left to say that it had acknowledged beyond that.
-func (l *Ledger) LoseFutureAcks(r event.Region, now event.Millis) {
-	l.eachSend(func(s *Send) { s.unnoticed = s.unnoticed || s.region == r && s.commit > now })
 }
 
 // BackUp notes what a backup of a region is bound to hold, if taken now. The function that
@@ -171,6 +174,11 @@ func (l *Ledger) eachSend(visit func(*Send)) {
 func (l *Ledger) Saw(r Read) {
 	twin := r.Region.Twin()
 	l.reads, l.shown[twin] = append(l.reads, r), max(l.shown[twin], r.Watermarks[twin])
+	for _, gap := range r.Gaps {
+		if end := (gapEnd{gap.Region, gap.ThroughMs}); l.firstSeen[end] == 0 {
+			l.firstSeen[end] = r.At
+		}
+	}
 }
 
 // Check judges every read, and returns how many of them had only one right
@@ -209,7 +217,7 @@ func (l *Ledger) bounds(r *Read) (least, most *recount) {
 		var offered [2]bool
 		for _, s := range f.sends {
 			offered[s.region] = offered[s.region] || s.at <= r.At && !s.refused
-			owed = owed || s.commit != 0 && s.commit <= r.Watermarks[s.region] && !r.excuses(s) && !r.unknownTo(s)
+			owed = owed || s.commit != 0 && s.commit <= r.Watermarks[s.region] && !l.excuses(r, s) && !r.unknownTo(s)
 		}
 		both := offered[event.East] && offered[event.West]
 		if owed {
@@ -223,9 +231,10 @@ func (l *Ledger) bounds(r *Read) (least, most *recount) {
 }
 
 // excuses reports whether s had been given up by the time of r, and r says so.
-func (r *Read) excuses(s *Send) bool {
+func (l *Ledger) excuses(r *Read, s *Send) bool {
 	return r.At >= s.voidAt && (s.unnoticed || slices.ContainsFunc(r.Gaps, func(gap *apiv1.Gap) bool {
-		return gap.Region == s.region.String() && gap.AfterMs < int64(s.commit) && int64(s.commit) <= gap.ThroughMs
+		beforeEnd := int64(s.commit) <= gap.ThroughMs || gap.OpenEnded && s.voidAt <= l.firstSeen[gapEnd{gap.Region, gap.ThroughMs}]
+		return gap.Region == s.region.String() && gap.AfterMs < int64(s.commit) && beforeEnd
 	}))
 }
 
