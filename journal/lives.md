@@ -32,6 +32,14 @@ A life that opens after an override, a refill on empty disks, and a dormant surv
 The list is a set that only grows, and rides in greetings until the digests agree, so the entry that moves a watermark past a gap already has it.
 A gap says that events *may* be missing. Most overrides lose nothing, and no survivor can know that.
 
+Such a gap first ended at the present. `boots_ahead_in_cut` then lost acks outside it, as the lost region had dated them ten minutes ahead. It is now `open_ended`, and holds any later commit time that was acknowledged before it appeared.
+
+| instead | why not |
+|---|---|
+| End it at the last time that the twin heard of | Mends only a region that was heard again. A gap that ends next year also doubts every sound ack until then, and hides a second loss. |
+| No end at all | The same, for good. |
+| Have each ack say how far its time is unvouched | Misses regions that both ran ahead (ROW-5), and changes every path of an ack. |
+
 We did not declare a gap at every restart. A whole log that is put back to a copy, while the twin has heard nothing later, sends and receives exactly what it would after a power cut on that copy's disks.
 A gap for that case would be a gap for every power cut, and nobody would heed them.
 

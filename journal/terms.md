@@ -29,6 +29,21 @@ Otherwise range terms pass over the downtime. A restart of one region then also 
 **The clock stays as a lower bound where no log has run throughout.** A restored backup is any number of strides behind, and before this change a takeover from one was in order.
 Counters still order everything that the disks or the operator know of, whatever the clocks read.
 
+## A band for restores
+
+That lower bound let a wrong clock into every restart of both regions. In `both_boot_ahead` they started two hours ahead and admitted each other, and the runbook's restore then took epochs back for two hours.
+49e901c7 passed, as a restart raised no zone there. It had the same fault after a takeover.
+
+| option | outcome |
+|---|---|
+| No clock at an admission or a takeover | Two restarts of both regions, and then snapshots of both put back, take epochs back under right clocks. |
+| The restore refuses without `--after` | Breaks the released procedure, and after a real disaster nobody has the number. |
+| A fixed margin at a restore | Any margin is some clock's error. |
+| **Two bands** | An admission or a takeover counts at most 2^29 seconds, and a restore begins at 2^30. So a restore clears them under any clocks. |
+
+What is left is one restore against another. Both can start from the same bytes, so only the clock or the operator can order them, and `region rebuild --after` is for when the clock was wrong.
+The cost: once a cluster has been restored, its admissions and takeovers go by counters alone, as in the first option. The lower band fills in 2043, with the same effect.
+
 ## What no rule can do
 
 Take one copy S of a region's disks, and these three runs. A, T and R are the terms that an admission, a takeover and a resume pick from S.
@@ -38,7 +53,9 @@ Take one copy S of a region's disks, and these three runs. A, T and R are the te
 3. Both start and admit each other. The region is put back to S, and is resumed in a cut. So R ≥ A.
 
 Both regions see the same admission in 1 and 3, and the region sees the same resume in 2 and 3, so one run must fail. It is 3, the only one in which an operator opens disks that are old.
-Its epochs are lower until the twin is heard, and no `(epoch, version)` has two values. Likewise two openings of S are told apart only by the time, so a region on old disks needs a right clock: the twin's if it is admitted, its own if it is resumed.
+Right clocks don't help: run 2 has no old disk, so T must pass whatever a clock can make R. 49e901c7 raised no zone at a restart, and so failed run 1 and passed run 3.
+We keep the trade, since in run 1 the epochs stay lower for good, and the client libraries drop every price of a healthy cluster.
+In run 3 they are lower until the twin is heard, and no `(epoch, version)` has two values. Likewise two openings of S are told apart only by the time, so a region on old disks needs a right clock: the twin's if it is admitted, its own if it is resumed.
 
 Each log counts by itself, and `--after` is one number, so it can lift a log more than a stride above what its twin knows. If that takeover is then lost with its disks before the regions meet, only the clock clears it.
 A list of terms, one for each log, would close that, and was judged too much to ask of an operator in a double outage.

@@ -12,6 +12,6 @@ If it was down for longer than the lead, it sees nothing at all, only a shorter 
 
 **The simulator** used to excuse any watermark from the future of a region that was then lost (6652b7b). It now does so only if the twin's logs have been ahead too.
 
-**What is left.** The gap that the rebuild declares ends at the twin's time. What the lost region acknowledged by its wrong time lies beyond that, by the same argument, so senders must resend everything after the gap's start.
+**Its acks.** By the same argument no `through_ms` covers what the lost region acknowledged by its wrong time. So the gap is [open-ended](../lives.md#gaps).
 
 **Test.** `TestAWatermarkThatARebuildGoesBehindIsOfAnotherLife` in internal/harness/sim.
