@@ -26,6 +26,12 @@ It costs availability in double faults. A region that loses power in a cut takes
 | When does a refused log hand its events over? | At once | At the rebuild | They were acknowledged, and the operator may empty those disks. If the twin lacked any, every life of that region is refused until the rebuild, even one that was serving. |
 | Which earlier lives are remembered? | Those that asked to be recorded, and 32 before the last admitted one | All | Restarts in a cut then don't lengthen the list. |
 
+## A step of the clocks
+
+A pause of a machine can stop its uptime, so 30 s on the time of day also ended a life. A step of +90 s in one region then cost 5.6 s of acks in `clock_steps`, which 49e901c7 had passed.
+A replica now stands still for up to a second, and goes on if most of the twin's replicas, asked afterwards, tell the time of its last entry. In a cut, or if the twin's clocks stepped too, the time may have passed.
+The twin's record of the life would not do as evidence, since it can change a moment after the answer. Nor would its uptime: it may have been paused too, and have woken first.
+
 ## Gaps
 
 A life that opens after an override, a refill on empty disks, and a dormant survivor of a rebuild each declare the commit times from the twin's position to the present. The twin declares those of salvage that was too old to take.

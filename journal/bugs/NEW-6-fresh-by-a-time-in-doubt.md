@@ -11,4 +11,7 @@ The time before a correction is left out, though an event of that time is still 
 
 **Cost.** A node whose machine is 2 s or more ahead gives partial answers until that is put right, and so does a region whose twin's clocks are. To let peers outvote the machine would not do: after a pause, their last readings are as old as the node's own time.
 
-**Tests.** `TestAnswersArePartialUntilAStepOfTheClocksIsFollowed` on real processes, `TestANodeThatDoubtsItsClockCallsEveryKindOfAnswerPartialByTheLaterTime` in the gateway, and `TestLatestGoesByAStepThatHasYetToBeFollowed` in platform/clock.
+**A step that the senders refute is not followed.** When both regions stepped 20 s ahead, the nodes followed after 5 s. The leap was then in doubt, so a price above a new cap was refused, and once the step was undone nothing was served for 18 s.
+Now they keep their time while events bear it and none bears the new, for up to 10 minutes. Answers are partial meanwhile, as above.
+
+**Tests.** `TestAStepForwardIsFollowedUnlessTheSendersKeepTheOldTime` in platform/clock, `TestAnswersArePartialUntilAStepOfTheClocksIsFollowed` on real processes, `TestANodeThatDoubtsItsClockCallsEveryKindOfAnswerPartialByTheLaterTime` in the gateway, and `TestLatestGoesByAStepThatHasYetToBeFollowed` in platform/clock.

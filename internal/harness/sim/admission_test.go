@@ -453,3 +453,26 @@ func TestAGapCoversWhatWasLostWhileTheTwinWasDown(t *testing.T) {
 		startWest()
 	})
 }
+
+// To the region's own machines the two are alike, and only the twin's clocks tell them apart.
+func TestAStepOfARegionsClocksEndsNoLifeButAPauseAsLongDoes(t *testing.T) {
+	const long = 90 * time.Second
+	for _, paused := range []bool{false, true} {
+		scenario(t, 2, withWildClocks, func(r *run, east, _ *region) {
+			before := east.leader().shards()[0].Life
+			if paused {
+				for _, n := range east.nodes {
+					n.Suspend(long)
+				}
+				r.pass(long)
+			} else {
+				east.moveClocks(long)
+				defer east.moveClocks(-long)
+			}
+			r.pass(timing.Gone)
+			if after := east.leader().shards()[0].Life; (after != before) != paused {
+				r.fail(fmt.Errorf("paused is %t, and life %s was followed by %s", paused, before, after))
+			}
+		})
+	}
+}

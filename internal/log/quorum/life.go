@@ -58,19 +58,49 @@ func (g *Group) noteContact() {
 // inTouch reports whether this replica was a voter of a working log within timing.Lapse, and has forgotten nothing since.
 func (g *Group) inTouch() bool { return g.proof.contact != contact{} }
 
+// jump is a step of the machine's clock that would be a lapse if it were time that had passed, as in a pause. The zero value is none.
+type jump struct {
+	seenAt time.Duration
+	by     event.Millis
+}
+
+// ClockJumped returns the Uptime since which the replica has stood still, waiting for DismissJump.
+func (g *Group) ClockJumped() (since time.Duration, jumped bool) {
+	return g.jump.seenAt, g.jump.by != 0
+}
+
+// DismissJump is for an owner that has evidence, from after the jump, that the time has not passed.
+func (g *Group) DismissJump() {
+	if g.inTouch() {
+		g.proof.contact.Wall += g.jump.by
+	}
+	g.jump = jump{}
+}
+
 // checkLapse ends the vote of a replica that has been out of touch for long enough that an operator may have replaced its log.
 // It comes before every message and tick. The new ID also voids the messages that queued up while the process was frozen.
-func (g *Group) checkLapse() {
-	if !g.inTouch() {
-		return
-	}
+//
+// If only the time of day says so, the replica first stands still for timing.Silence, and takes no message or tick.
+func (g *Group) checkLapse() (standsStill bool) {
 	now, then := g.contactNow(), g.proof.contact
-	if now.SinceBoot-then.SinceBoot < timing.Lapse && int64(now.Wall-then.Wall) < timing.Lapse.Milliseconds() {
-		return
+	ran, passed := now.SinceBoot-then.SinceBoot, now.Wall-then.Wall
+	if !g.inTouch() || ran < timing.Lapse && int64(passed) < timing.Lapse.Milliseconds() {
+		g.jump = jump{}
+		return false
 	}
+	if ran < timing.Lapse {
+		if g.jump.by == 0 {
+			g.jump = jump{seenAt: g.env.Uptime(), by: passed - event.Millis(ran.Milliseconds())}
+		}
+		if g.env.Uptime()-g.jump.seenAt < timing.Silence {
+			return true
+		}
+	}
+	g.jump = jump{}
 	g.env.Logger().Warn("this replica has heard from no quorum for too long, or its clock has jumped; it must be admitted again", "limit", timing.Lapse)
 	g.proof = proof{formerIDs: slices.Insert(g.proof.formerIDs, 0, g.id)}
 	g.becomeStranger(raft.None)
+	return false
 }
 
 // lifeAfter returns the life that a campaign begins, or the zero Life if the log's present one goes on.

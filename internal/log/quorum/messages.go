@@ -15,10 +15,9 @@ import (
 
 // Receive takes a message from the replica on another node.
 func (g *Group) Receive(from string, e *quorumpb.Envelope) {
-	if g.stopped() {
+	if g.stopped() || g.checkLapse() {
 		return
 	}
-	g.checkLapse()
 	if !g.sameLineage(from, e) || !g.sameAncestry(from, e) {
 		return
 	}

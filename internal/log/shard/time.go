@@ -177,6 +177,11 @@ func (s *Shard) watchTwinTime() {
 	} else if now < c.congestedUntil {
 		every = timing.Report // more questions would only make the answers slower
 	}
+	if jumpedAt, jumped := s.group.ClockJumped(); jumped && s.twinSawNoPause(jumpedAt) {
+		s.group.DismissJump()
+	} else if jumped {
+		every = timing.Beat
+	}
 	if c.askedAt != 0 && now-c.askedAt < every {
 		return
 	}
@@ -187,6 +192,18 @@ func (s *Shard) watchTwinTime() {
 		c.askedAt = now
 		s.env.Send(s.twinAt(node), &shardpb.Knock{AskedAt: int64(now), AskedMs: int64(own)})
 	}
+}
+
+// twinSawNoPause reports whether most of the twin's replicas, asked after an Uptime, tell about the time of this log's last entry.
+// A jump of this machine's clock was then only a step. A clock that is wrong would have to be so by just the length of the pause.
+func (s *Shard) twinSawNoPause(since time.Duration) bool {
+	agreeing := 0
+	for _, r := range s.twinClock.readings {
+		if off := r.offset + millis(r.at) - s.ledger.closed; r.askedAt > since && max(off, -off) < millis(timing.Stuck) {
+			agreeing++
+		}
+	}
+	return 2*agreeing > len(s.twinReplicas())
 }
 
 // tellTime puts this node's time in the answer to a knock that asks for it. A clock that is behind

@@ -1,6 +1,6 @@
 // Package clock gives a node a time of day that ignores a jump of its own
 // clock, unless most nodes around it agree with the new time: soon if the other
-// region does too, or if it looks like a correction, and otherwise only after a long wait.
+// region does too and no sender refutes it, or if it looks like a correction, and otherwise only after a long wait.
 package clock
 
 import (
@@ -134,6 +134,7 @@ func (c *Steady) Adjust() {
 		c.inStep, steady, c.leapt = now, median, c.leapt+step
 	case step > 0 && c.unopposed(median, wall) && c.mayReturn(now) && agree(median, c.left.offset):
 		c.inStep, steady, c.leapt, c.left = now, median, c.leapt+step, reading{}
+	case step > 0 && c.refutes(steady, median, now):
 	// A time that was never seconded may be one that the region's machines started with, and have since put right.
 	case (!c.seconded || step > 0 && stood > max(remembered, step/confirmedShare)) && c.confirmed(median, wall):
 		c.inStep, steady, c.vouchUntil = now, median, now+vouchFor

@@ -15,6 +15,7 @@ type evidence struct {
 	// The time of the youngest event in this period and the last, so that no late one stands alone at the turn.
 	senders [2]reading
 	period  time.Duration // when this one began
+	keptAt  time.Duration // when an event last bore the node's own time; zero if never
 	left    reading       // the time before the last correction, which may have been none; zero if we are back at it
 }
 
@@ -30,6 +31,9 @@ func (c *Steady) Stamped(t event.Millis) {
 	now := reading{offset: c.offsetOf(time.UnixMilli(int64(t))), at: c.uptime()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if agree(now.offset, time.Duration(c.offset.Load())) {
+		c.keptAt = now.at
+	}
 	if now.at-c.period > remembered {
 		c.senders, c.period = [2]reading{now, c.senders[0]}, now.at
 	} else if now.offset > c.senders[0].offset {
@@ -57,6 +61,12 @@ func (e *evidence) corrects(from, to, now time.Duration) bool {
 		return true
 	}
 	return e.leapt > 0 && from-to < e.leapt+agreement
+}
+
+// refutes reports whether senders go on bearing the very time that a step forward would leave, and none bears the new one.
+// After a true pause their backlog passes through that time only once.
+func (e *evidence) refutes(from, to, now time.Duration) bool {
+	return e.keptAt != 0 && now-e.keptAt < remembered && e.youngest(now) < from+(to-from)/2
 }
 
 // mayReturn reports whether we would still keep the time that we have left, but for the evidence, which can mislead.

@@ -138,3 +138,32 @@ func TestLateEventsDoNotHideSendersThatKeepTheOldTime(t *testing.T) {
 		}
 	}
 }
+
+// Every machine steps 20 s ahead. Logs that followed it would serve nothing for that long once it is undone.
+func TestAStepForwardIsFollowedUnlessTheSendersKeepTheOldTime(t *testing.T) {
+	const step = 20 * time.Second
+	for name, c := range map[string]struct {
+		stamp func(i int) time.Duration // how far the ith event is past the old time
+		want  time.Duration
+	}{
+		"all keep the old time":   {func(int) time.Duration { return 0 }, 0},
+		"one has the new":         {func(i int) time.Duration { return time.Duration(i%7/6) * step }, step},
+		"they replay old events":  {func(int) time.Duration { return -time.Minute }, step},
+		"they drain their queues": {func(i int) time.Duration { return min(time.Duration(i)*timing.Heartbeat, step) }, step},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench([6]time.Duration{})
+			b.remotes = 2
+			b.expect(t, time.Minute, 0)
+			b.wrong = [6]time.Duration{step, step, step, step, step, step}
+			for i := range int(timing.Gone / timing.Heartbeat) {
+				b.Stamped(event.Millis(b.machine(0).Add(c.stamp(i) - step).UnixMilli()))
+				b.run(timing.Heartbeat)
+			}
+			if got := b.offBy(); got != c.want || b.Latest() != event.Millis(b.machine(0).UnixMilli()) {
+				t.Errorf("the clock is off by %v, not %v, or answers aren't judged by the later time", got, c.want)
+			}
+			b.expect(t, timing.Gone, step) // the senders have stopped
+		})
+	}
+}
