@@ -24,24 +24,22 @@ type shownTime struct {
 
 // Timekeeper is the node's clock, which judges a step back by what the logs have seen.
 type Timekeeper interface {
-	Leapt(by event.Millis)
+	Logged(t event.Millis)
 	Stamped(t event.Millis)
 }
 
 // sightings is what a ledger has seen since it last told the Timekeeper. It is not replicated.
 type sightings struct {
-	leapt    event.Millis // the longest step between two entries
 	youngest event.Millis // the latest time of an event
 }
 
-// testify also tells of a leap that is being held, so that it ends once the clocks are put right.
 func (s *Shard) testify() {
 	seen := s.ledger.sightings
 	if s.ledger.sightings = (sightings{}); s.Timekeeper == nil {
 		return
 	}
-	if leapt := max(seen.leapt, s.clocksTime()-s.now()); leapt > timing.Partial {
-		s.Timekeeper.Leapt(leapt)
+	if s.ledger.closed != 0 {
+		s.Timekeeper.Logged(s.ledger.closed)
 	}
 	if seen.youngest != 0 {
 		s.Timekeeper.Stamped(seen.youngest)

@@ -158,9 +158,6 @@ func (l *ledger) add(key dedupe.Key, s *event.Span, accepted event.Region, stamp
 // enter applies all of an entry but its spans' identities, and returns the
 // lease sessions that should hear of it.
 func (l *ledger) enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, err error) {
-	if l.closed != 0 {
-		l.leapt = max(l.leapt, event.Millis(e.Closed)-l.closed)
-	}
 	if e.Register != nil { // one with no commit time goes with the next
 		l.lastAmended = max(event.Millis(e.Closed), l.closed+1)
 	}
