@@ -12,7 +12,6 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
@@ -498,10 +497,32 @@ func (g *region) withARangeDown(cells []event.Cell) (beside, apart event.Cell, m
 	panic(errFailed)
 }
 
+// withARangeDownInBothRegions is withARangeDown, but the twin too loses the replicas of the ranges that are left without a holder.
+func (g *region) withARangeDownInBothRegions(cells []event.Cell) (beside, apart event.Cell, mend func()) {
+	beside, apart, mendHere := g.withARangeDown(cells)
+	runs := func(name string) bool { return g.find(name).Running() }
+	var killed []*server
+	for id, placed := range g.plan.Ranges {
+		for _, name := range g.twin().plan.Ranges[id].Replicas {
+			if n := g.twin().find(name); !slices.ContainsFunc(placed.Replicas, runs) && n.Running() {
+				n.Kill()
+				killed = append(killed, n)
+			}
+		}
+	}
+	g.run.pass(5 * time.Second)
+	return beside, apart, func() {
+		mendHere()
+		for _, n := range killed {
+			n.start()
+		}
+	}
+}
+
 func TestALoweredMaxDoesNotWaitForSmoothing(t *testing.T) {
 	for _, climbed := range []time.Duration{0, 15 * time.Second} {
 		steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
-			cell, _, mend := east.withARangeDown(cells)
+			cell, _, mend := east.withARangeDownInBothRegions(cells)
 			defer mend()
 			r.crowd(east, cell, event.RideRequest)
 			r.pass(climbed)
@@ -520,7 +541,7 @@ func TestACapBringsDownAPriceThatHasNoRuleToGoBy(t *testing.T) {
 	for name, policies := range map[string]uint64{"the earlier rule is recalled": 1, "it is too long ago for that": 70} {
 		t.Run(name, func(t *testing.T) {
 			steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
-				cell, _, mend := east.withARangeDown(cells)
+				cell, _, mend := east.withARangeDownInBothRegions(cells)
 				defer mend()
 				r.crowd(east, cell, event.RideRequest)
 				r.pass(12 * time.Second)
@@ -570,9 +591,8 @@ func TestADropToACapAfterARebuildHasTheNeighboursTargets(t *testing.T) {
 	})
 }
 
-// The price is right. But it names a policy that smooths, and lacks one of that policy's inputs.
+// The cell's earlier rule has left the register, so only the twin's targets can explain the drop.
 func TestADropToACapHasEveryInputOfItsPolicy(t *testing.T) {
-	bug := known.Bug(t, "PRICE-21")
 	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
 		cell, _, mend := east.withARangeDown(cells)
 		defer mend()
@@ -589,10 +609,8 @@ func TestADropToACapHasEveryInputOfItsPolicy(t *testing.T) {
 		began := r.Now()
 		east.acknowledge(capOrder(1.5))
 		r.pass(timing.Fresh)
-		for _, made := range east.published(cell, began) {
-			if inputs := made.Receipt.Values(); made.Policy != 0 && inputs["neighbours_target"] == 0 {
-				bug.Errorf("the drop's inputs are %v", inputs)
-			}
+		if made := east.published(cell, began); len(made) != 1 || made[0].Value != 15 || made[0].Receipt.Values()["neighbours_target"] != 1 {
+			r.fail(fmt.Errorf("streams got %+v, and not a drop with its neighbours' target", made))
 		}
 	})
 }

@@ -15,7 +15,6 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -564,7 +563,7 @@ func TestARangeThatIsDownHoldsBackOnlyItsSmoothedNeighbours(t *testing.T) {
 // Nobody has the windows of one of its neighbours, so nobody can obey the policy, and the watermark must say so.
 func TestACellBesideARangeThatIsDownKeepsItsRuleAndSaysSo(t *testing.T) {
 	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
-		cell, _, mend := east.withARangeDown(cells)
+		cell, _, mend := east.withARangeDownInBothRegions(cells)
 		east.acknowledge(policyOrder(1, &apiv1.Rule{Smoothing: new(0.5)}))
 		commit := east.holderOf(cell).policyCommit()
 		if r.Now() < commit {
@@ -587,7 +586,7 @@ func TestACellBesideARangeThatIsDownKeepsItsRuleAndSaysSo(t *testing.T) {
 // That holder used to refuse it. The rule is neither the default nor that of the policy just before.
 func TestACellBesideARangeThatIsDownKeepsItsRuleAtAHolderThatHasJustStarted(t *testing.T) {
 	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
-		cell, _, mend := east.withARangeDown(cells)
+		cell, _, mend := east.withARangeDownInBothRegions(cells)
 		east.acknowledge(policyOrder(1, &apiv1.Rule{Target: new("4.0")}))
 		east.acknowledge(policyOrder(2, &apiv1.Rule{Smoothing: new(0.4)}))
 		commit := east.holderOf(cell).policyCommit()
@@ -611,7 +610,6 @@ func TestACellBesideARangeThatIsDownKeepsItsRuleAtAHolderThatHasJustStarted(t *t
 func TestACellBesideARangeThatIsDownStaysFreshAsSmoothingBegins(t *testing.T) {
 	for name, restarted := range map[string]bool{"at its holder": false, "at a new holder": true} {
 		t.Run(name, func(t *testing.T) {
-			bug := known.Bug(t, "PRICE-18")
 			steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
 				cell, _, mend := east.withARangeDown(cells)
 				defer mend()
@@ -622,11 +620,46 @@ func TestACellBesideARangeThatIsDownStaysFreshAsSmoothingBegins(t *testing.T) {
 				}
 				r.pass(20 * time.Second)
 				if oldest := east.oldestPrice(cell, 4*time.Second); oldest >= timing.Partial {
-					bug.Errorf("a price was %d ms old, or refused for as long", oldest)
+					r.fail(fmt.Errorf("a price was %d ms old, or refused for as long", oldest))
 				}
 			})
 		})
 	}
+}
+
+// The crowd comes while its range is down, so only the twin can tell of it.
+func TestACellIsSmoothedByTheTwinsTargetsWhileItsNeighboursRangeIsDown(t *testing.T) {
+	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
+		cell, _, mend := east.withARangeDown(cells)
+		runs := func(name string) bool { return east.find(name).Running() }
+		ring := around(cell, 1)
+		crowded := ring[slices.IndexFunc(ring, func(c event.Cell) bool { return !slices.ContainsFunc(east.replicasOf(c), runs) })]
+		r.crowd(east, crowded, event.RideRequest)
+		r.pass(3 * time.Second)
+		east.acknowledge(policyOrder(1, &apiv1.Rule{Smoothing: new(0.5)}))
+		if oldest := east.oldestPrice(cell, 5*time.Second); oldest >= timing.Partial {
+			r.fail(fmt.Errorf("a price was %d ms old, or refused for as long", oldest))
+		}
+		east.expectPrice(cell, 13)
+
+		r.pass(2 * timing.Checkpoint)
+		for _, name := range east.replicasOf(cell) {
+			east.find(name).Kill()
+			east.find(name).start()
+		}
+		r.pass(10 * time.Second)
+		east.expectPrice(cell, 13)
+
+		east.acknowledge(policyOrder(2, &apiv1.Rule{Smoothing: new(0.5), Max: new(2.5)}))
+		r.pass(5 * time.Second)
+		east.expectPrice(cell, 11)
+		began := r.Now()
+		mend()
+		r.pass(30 * time.Second)
+		if made := east.publications(cell, began); len(made) > 0 {
+			r.fail(fmt.Errorf("the range's return moved the price: %+v", made))
+		}
+	})
 }
 
 // policyCommit returns the commit_ms of the latest policy that a node has heard of.

@@ -156,13 +156,40 @@ func TestARangeThatIsBehindGetsToAskEveryReplica(t *testing.T) {
 			return to.Node == down
 		}
 		s.Run(time.Second)
-		for s.follower.shards[0].replica() != down || s.follower.shards[0].lanes[0].pull != nil {
+		for src := &s.follower.shards[0]; src.replica(&src.lanes[0]) != down || src.lanes[0].pull != nil; {
 			s.Run(time.Millisecond)
 		}
 		s.at[0] = Position{}
 		s.follower.Follow(0, make([]Position, 1))
 		if s.Run(timing.Failover); s.at[0].Closed != s.stopped {
 			t.Errorf("with %s down and %s empty, the range is at %d, not %d", down, empty, s.at[0].Closed, s.stopped)
+		}
+	}
+}
+
+// The log has stopped, a is down, and c has nothing to give. Delays that never vary keep the two lanes in step.
+func TestARangeThatIsBehindIsFedWhateverTheDelays(t *testing.T) {
+	delays := map[string]time.Duration{"b": 85 * time.Millisecond, "c": 150 * time.Millisecond}
+	for begins := time.Second; begins < 4*time.Second; begins += 50 * time.Millisecond {
+		s := newStage(1)
+		s.Run(3 * time.Second)
+		s.stopped, s.follower.pace = s.Extent().Head.Closed, 2
+		s.Lose = func(from, to actor.Addr, msg proto.Message) bool {
+			answer, ok := msg.(*feedpb.PullResponse)
+			if !ok {
+				return to.Node == "a"
+			}
+			if from.Node != "b" {
+				answer = &feedpb.PullResponse{Id: answer.Id}
+			}
+			s.After(delays[from.Node], func() { s.follower.Receive(from, answer) })
+			return true
+		}
+		s.Run(begins)
+		s.at[0] = Position{}
+		s.follower.Follow(0, make([]Position, 1))
+		if s.Run(10 * time.Second); s.at[0].Closed != s.stopped {
+			t.Fatalf("a range that began after %v is at %d ten seconds later, not %d", begins, s.at[0].Closed, s.stopped)
 		}
 	}
 }

@@ -51,21 +51,26 @@ func (r *followed) reads(s event.Shard) bool { return r.only == nil || r.only[s]
 
 // source is the dealings with one shard's replicas.
 type source struct {
-	replicas []string // the preferred first
-	choice   int
-	chosen   time.Duration
+	replicas []string     // the preferred first
 	awaited  event.Millis // unless zero, pulls don't wait for their round until they are this far
 	lanes    [2]lane      // for the ranges that are level, and for those behind
 }
 
-// lane has at most one pull open.
+// lane has at most one pull open. Each lane goes round the replicas by itself, so that neither can make the other skip one.
 type lane struct {
+	choice
 	pull  *feedpb.Pull
 	node  string // that was last sent it
 	tries int
 	sent  time.Duration
 	// resting means that a timer will start the next pull.
 	resting bool
+}
+
+// choice is the replica that a lane asks.
+type choice struct {
+	passed int // how many it has passed over
+	since  time.Duration
 }
 
 // NewFollower returns a Follower of no ranges yet. While it has any, it keeps rules at least as far along as they are.
@@ -131,7 +136,10 @@ func (f *Follower) setPlan(p *plan.Plan) {
 	for s := range f.shards {
 		nodes := rankReplicas(p, event.Shard(s), f.env.Self().Node, f.pace)
 		if src := &f.shards[s]; !slices.Equal(src.replicas, nodes) {
-			src.replicas, src.choice = nodes, 0
+			src.replicas = nodes
+			for i := range src.lanes {
+				src.lanes[i].choice = choice{}
+			}
 		}
 	}
 }
@@ -144,15 +152,16 @@ func (f *Follower) onBeat() {
 	f.room = f.sink.Room()
 	for s := range f.shards {
 		shard, src := event.Shard(s), &f.shards[s]
-		if src.choice != 0 && f.env.Uptime()-src.chosen > timing.Stuck {
-			src.choice = 0 // the preferred replica gets another chance
-		}
 		for i := range src.lanes {
-			switch l := &src.lanes[i]; {
+			l := &src.lanes[i]
+			if f.env.Uptime()-l.since > timing.Stuck {
+				l.passed = 0 // the preferred replica gets another chance
+			}
+			switch {
 			case l.pull == nil && !l.resting && (f.beats%f.pace == 0 || i == 0 && src.awaited != 0):
 				f.startPull(shard, i)
 			case l.pull != nil && f.env.Uptime()-l.sent > f.hedgeAfter()*time.Duration(min(l.tries, 4)):
-				f.passOver(src, l.node)
+				f.passOver(src, l, l.node)
 				f.sendPull(shard, l)
 			}
 		}
@@ -162,19 +171,18 @@ func (f *Follower) onBeat() {
 	}
 }
 
-// passOver turns to the next replica, unless the other lane has done so already.
-// If both did, one of them might never ask the replica in between.
-func (f *Follower) passOver(src *source, node string) {
-	if node == src.replica() {
-		src.choice, src.chosen = src.choice+1, f.env.Uptime()
+// passOver turns a lane to the next replica, unless it has left that node already.
+func (f *Follower) passOver(src *source, l *lane, node string) {
+	if node == src.replica(l) {
+		l.choice = choice{l.passed + 1, f.env.Uptime()}
 	}
 }
 
-func (src *source) replica() string {
+func (src *source) replica(l *lane) string {
 	if len(src.replicas) == 0 {
 		return ""
 	}
-	return src.replicas[src.choice%len(src.replicas)]
+	return src.replicas[l.passed%len(src.replicas)]
 }
 
 func (f *Follower) startPull(s event.Shard, laneIndex int) {
@@ -190,20 +198,22 @@ func (f *Follower) startPull(s event.Shard, laneIndex int) {
 			r.pull[s] = f.pulls + 1
 		}
 	}
-	if list != nil {
-		f.pulls++
-		l := &f.shards[s].lanes[laneIndex]
-		*l = lane{pull: &feedpb.Pull{Id: f.pulls, Cursors: list}}
-		if s == register.Shard {
-			l.pull.Register = f.rules.Have()
-		}
-		f.sendPull(s, l)
+	l := &f.shards[s].lanes[laneIndex]
+	if list == nil { // an idle lane learns from the other which replicas are down
+		l.choice = f.shards[s].lanes[1-laneIndex].choice
+		return
 	}
+	f.pulls++
+	*l = lane{choice: l.choice, pull: &feedpb.Pull{Id: f.pulls, Cursors: list}}
+	if s == register.Shard {
+		l.pull.Register = f.rules.Have()
+	}
+	f.sendPull(s, l)
 }
 
 func (f *Follower) sendPull(s event.Shard, l *lane) {
 	l.sent, l.tries = f.env.Uptime(), l.tries+1
-	if l.node = f.shards[s].replica(); l.node != "" {
+	if l.node = f.shards[s].replica(l); l.node != "" {
 		f.env.Send(f.env.Self().Sibling(actor.Feed, s).At(l.node), l.pull)
 	}
 }
@@ -272,7 +282,7 @@ func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer 
 	s, src, now := from.Shard, &f.shards[from.Shard], f.env.Now()
 	f.last[s].leader = answer.leader
 	if answer.head < now-timing.Late {
-		f.passOver(src, from.Node)
+		f.passOver(src, &src.lanes[laneIndex], from.Node)
 	}
 	if moved && answer.through.Closed < answer.head-event.Millis(timing.Poll.Milliseconds()) {
 		f.pullAgain(s, laneIndex, f.restAfter(asked, answer))

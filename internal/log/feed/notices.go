@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/event/grid"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 )
 
 // Notice is a word about a cell, for its neighbours. A step has it once, under the cell's own name. The feed
@@ -22,7 +23,11 @@ const noticeBytes = 11
 const (
 	completeSide = grid.Sides + 1 + iota // its Cell is a policy's version
 	retractSide
+	summarySide // its Cell is a policy's version
 )
+
+// borrowedSide is added to the Side of a word that comes from the other region's Summary.
+const borrowedSide grid.Side = 1 << 7
 
 // Complete is the Notice by which a range tells all others that it has said everything that a policy calls for.
 // With the policy zero, it takes that back.
@@ -41,6 +46,22 @@ func Retract(r event.Range) Notice { return Notice{Side: retractSide, Word: uint
 // Retracts returns the argument of Retract, if that made n.
 func (n Notice) Retracts() (r event.Range, ok bool) {
 	return event.Range(n.Word), n.Side == retractSide
+}
+
+// Summary is the Notice that begins a step's summary: all the words that a range has said under a policy, repeated for the other region.
+// With the policy zero, it takes the last summary back.
+func Summary(r event.Range, policy uint64) Notice {
+	return Notice{event.Cell(policy), summarySide, uint16(r)}
+}
+
+// Summarizes returns the arguments of Summary, if that made n.
+func (n Notice) Summarizes() (r event.Range, policy uint64, ok bool) {
+	return event.Range(n.Word), uint64(n.Cell), n.Side == summarySide
+}
+
+// Borrowed returns the side of a word that belongs to the last Summary before it.
+func (n Notice) Borrowed() (_ grid.Side, ok bool) {
+	return n.Side &^ borrowedSide, n.Side&borrowedSide != 0
 }
 
 // Append packs n.
@@ -66,11 +87,20 @@ func (ns Notices) All(yield func(Notice) bool) {
 	}
 }
 
+// noticesIn returns what a step has to tell this region's ranges, and what is added to the sides of its words.
+func (s *Server) noticesIn(step *leasepb.Step) (Notices, grid.Side) {
+	if event.Region(step.Region) == s.env.Self().Region {
+		return step.Notices, 0
+	}
+	return step.Summary, borrowedSide
+}
+
 // address gives each range the notices of an entry that concern it. Unless only is nil, it leaves out the ranges that are not marked there.
 func (s *Server) address(entry *split, only []bool) {
 	bytes := 0
 	for _, step := range entry.steps {
-		bytes += len(step.Notices)
+		notices, _ := s.noticesIn(step)
+		bytes += len(notices)
 	}
 	if bytes == 0 {
 		return
@@ -86,10 +116,8 @@ func (s *Server) address(entry *split, only []bool) {
 		}
 	}
 	for _, step := range entry.steps {
-		if event.Region(step.Region) != s.env.Self().Region {
-			continue
-		}
-		for n := range Notices(step.Notices).All {
+		notices, origin := s.noticesIn(step)
+		for n := range notices.All {
 			if n.Side > grid.Sides {
 				for r := range event.Range(s.cluster.Ranges) {
 					give(r, n)
@@ -97,7 +125,7 @@ func (s *Server) address(entry *split, only []bool) {
 				continue
 			}
 			for neighbour, side := range grid.Neighbours(n.Cell) {
-				give(neighbour.Range(s.cluster.Ranges), Notice{neighbour, side, n.Word})
+				give(neighbour.Range(s.cluster.Ranges), Notice{neighbour, side | origin, n.Word})
 			}
 		}
 	}

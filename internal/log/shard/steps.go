@@ -70,7 +70,7 @@ func (f *fence) acceptSteps(p *proposal, paused bool) {
 		for _, s := range o.Steps {
 			if f.leases.Accepts(s, o.ZonesSeen) && f.leases.Timely(o.Proposal, event.Millis(p.Closed)) {
 				f.leases.Advance(s)
-				p.Steps = append(p.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: f.dated(s.Body, event.Millis(p.Closed)), Notices: s.Notices,
+				p.Steps = append(p.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: f.dated(s.Body, event.Millis(p.Closed)), Notices: s.Notices, Summary: s.Summary,
 					Region: uint32(f.ledger.region), CommitMs: p.Closed})
 			}
 		}
@@ -118,7 +118,7 @@ func (f *fence) twinSteps(theirs *shardpb.Shipped, saw event.Millis) []*leasepb.
 	}
 	steps := make([]*leasepb.Step, len(theirs.Steps))
 	for i, s := range theirs.Steps {
-		steps[i] = &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body, Returned: s.Returned,
+		steps[i] = &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body, Returned: s.Returned, Summary: s.Summary,
 			Region: uint32(f.ledger.region.Twin()), CommitMs: theirs.Closed, Overruled: overruled}
 	}
 	return steps
@@ -128,7 +128,9 @@ func (f *fence) twinSteps(theirs *shardpb.Shipped, saw event.Millis) []*leasepb.
 func stepsToShip(e *shardpb.Entry) []*leasepb.Step {
 	steps := make([]*leasepb.Step, len(e.Steps))
 	for i, s := range e.Steps {
-		steps[i] = lease.WithoutNotices(s)
+		if steps[i] = lease.WithoutNotices(s); len(s.Summary) > 0 {
+			steps[i].Summary = s.Summary
+		}
 	}
 	return steps
 }
@@ -136,7 +138,7 @@ func stepsToShip(e *shardpb.Entry) []*leasepb.Step {
 func weighSteps(steps []*leasepb.Step) (bytes int) {
 	const stepOverhead = 32
 	for _, s := range steps {
-		bytes += stepOverhead + len(s.Body) + len(s.Notices) + len(s.Returned)
+		bytes += stepOverhead + len(s.Body) + len(s.Notices) + len(s.Summary) + len(s.Returned)
 	}
 	return bytes
 }

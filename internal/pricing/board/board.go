@@ -191,5 +191,5 @@ func (b *Board) compactBases() {
 
 // MemoryBytes returns about how much memory it takes.
 func (b *Board) MemoryBytes() int64 {
-	return b.table.memoryBytes() + int64(cap(b.receipts)) + b.Rings.memoryBytes()
+	return b.table.memoryBytes() + int64(cap(b.receipts)) + b.Rings.allMemoryBytes()
 }

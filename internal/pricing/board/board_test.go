@@ -26,6 +26,31 @@ func termsOf(step, ceiling rule.Tenths) rule.Terms {
 	return rule.Terms{Rule: &rule.Rule{Max: 50, Step: step}, Ceiling: ceiling}
 }
 
+func TestBorrowedTargetsStandOnlyUntilTheRangeHasAnnouncedItsOwn(t *testing.T) {
+	b := New(cluster)
+	mean := func() rule.Mean { return b.Rings.Around(stadium, b.Rings.Of(stadium)) }
+	b.Rings.Set(stadium, 1, 20)
+	b.Rings.Complete(0, 1, 5)
+	own := mean()
+	if b.Rings.Borrow(0, 1, 5) != nil {
+		t.Fatal("it borrows what it has")
+	}
+	b.Rings.Borrow(0, 1, 7).Set(stadium, 2, 50)
+	b.Rings.Borrow(0, 1, 7).Set(stadium, 3, 40) // replaces the last summary
+	saved := b.Snapshot()()
+	b = New(cluster)
+	if err := b.Restore(saved); err != nil {
+		t.Fatal(err)
+	}
+	b.Rings.Complete(0, 1, 6)
+	if want := rule.MeanOf(5*rule.Par+40, 6); mean() != want || b.Rings.CompleteForAll() != 7 || b.Rings.CompleteFor(0) != 6 {
+		t.Fatalf("the mean is %v, not %v, of %+v", mean(), want, b.Rings)
+	}
+	if b.Rings.Complete(0, 1, 7); mean() != own || b.Rings.borrowed != nil {
+		t.Fatalf("the mean is %v, not %v, of %+v", mean(), own, b.Rings)
+	}
+}
+
 func TestAClimbSpreadsEachSecondsStepOverItsTicks(t *testing.T) {
 	for step, want := range map[rule.Tenths][]rule.Tenths{
 		5:  {12, 13, 14, 15, 17, 18, 19, 20},

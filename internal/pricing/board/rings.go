@@ -21,8 +21,12 @@ type Rings struct {
 	region event.Region
 	table[ringEntry]
 	policies []uint64 // by range: the version of the highest under which it has announced all its targets
-	least    uint64   // of policies
+	known    []uint64 // by range: the higher of that and the version of its borrowed targets
+	least    uint64   // of known
 	heard    []bool   // by range: it has been Complete since the neighbours' targets last aged
+
+	borrowed *Rings // see Borrow. It is nil unless some range's are under a higher policy than its own
+	sources  int    // counts the changes of borrowed
 
 	inherited uint64 // the policy that the other region's were complete for, when KeepFor emptied them
 	former    *Rings // those, until these are complete. They never change, and may be nil
@@ -78,8 +82,7 @@ func (t *Rings) Inherited(cell event.Cell, policy uint64) rule.Mean {
 	if t.former == nil || t.former.least < policy {
 		return rule.Unheard
 	}
-	ring := t.former.Of(cell)
-	return ring.Neighbours(cell)
+	return t.former.Around(cell, t.former.Of(cell))
 }
 
 // Disinherit frees what Inherited goes by.
@@ -100,9 +103,14 @@ func (t *Rings) Of(cell event.Cell) Ring {
 	return Ring{}
 }
 
-// Cells yields those that have a Ring.
+// Cells yields those that have a Ring, or a borrowed target beside them. One may come twice.
 func (t *Rings) Cells(yield func(event.Cell) bool) {
-	for i := 0; i < len(t.entries) && yield(t.entries[i].cell); i++ {
+	for rings := t; rings != nil; rings = rings.borrowed {
+		for i := range rings.entries {
+			if !yield(rings.entries[i].cell) {
+				return
+			}
+		}
 	}
 }
 
@@ -143,14 +151,31 @@ func (t *Rings) Retract(match func(neighbour event.Cell) bool) (stirred []event.
 // Complete notes that one of so many ranges has announced all its targets under a policy.
 // A new holder that is late to hear of one takes nothing back. The policy zero does: the range has stopped announcing.
 func (t *Rings) Complete(r event.Range, ranges int, policy uint64) {
-	t.policies = append(t.policies, make([]uint64, max(ranges-len(t.policies), 0))...)
-	t.heard = append(t.heard, make([]bool, max(ranges-len(t.heard), 0))...)
-	if int(r) >= ranges {
+	if t.extend(ranges); int(r) >= ranges {
 		return
 	}
 	if t.heard[r] = policy != 0; policy == 0 || t.policies[r] < policy {
 		t.policies[r] = policy
-		t.least = slices.Min(t.policies)
+		t.repay(r, policy)
+		t.reckon()
+	}
+}
+
+func (t *Rings) extend(ranges int) {
+	t.policies = append(t.policies, make([]uint64, max(ranges-len(t.policies), 0))...)
+	t.heard = append(t.heard, make([]bool, max(ranges-len(t.heard), 0))...)
+}
+
+// reckon brings known and least up to date.
+func (t *Rings) reckon() {
+	t.known = append(t.known[:0], t.policies...)
+	if t.borrowed != nil {
+		for r, policy := range t.borrowed.policies {
+			t.known[r] = max(t.known[r], policy)
+		}
+	}
+	if len(t.known) > 0 {
+		t.least = slices.Min(t.known)
 	}
 	if t.least != 0 {
 		t.Disinherit()
@@ -165,10 +190,11 @@ func (t *Rings) CompleteFor(r event.Range) uint64 {
 	return t.policies[r]
 }
 
-// CompleteByRange returns every CompleteFor, or nothing if none has been noted. Complete changes it in place.
-func (t *Rings) CompleteByRange() []uint64 { return t.policies }
+// CompleteByRange returns the policy under which each range's targets are known, borrowed or not, or nothing if none has been noted.
+// Complete and Borrow change the result in place.
+func (t *Rings) CompleteByRange() []uint64 { return t.known }
 
-// CompleteForAll returns the lowest CompleteFor.
+// CompleteForAll returns the lowest of CompleteByRange.
 func (t *Rings) CompleteForAll() uint64 { return t.least }
 
 // Age returns the cells whose own targets are now due, or for which a neighbour's has lapsed.
@@ -221,7 +247,7 @@ func (t *Rings) encode() *boardpb.Rings {
 			rows = binary.AppendUvarint(rows, uint64(a<<2|a/oneAge))
 		}
 	}
-	return &boardpb.Rings{Region: uint32(t.region), Rows: rows, Policies: slices.Clone(t.policies), Inherited: t.inherited, Former: t.former.encode()}
+	return &boardpb.Rings{Region: uint32(t.region), Rows: rows, Policies: slices.Clone(t.policies), Inherited: t.inherited, Former: t.former.encode(), Borrowed: t.borrowed.encode()}
 }
 
 // offPar has a bit for each side with an announcement. Which those are is too random for a branch.
@@ -234,9 +260,13 @@ func (r *Ring) offPar() (sides uint8) {
 
 func (t *Rings) restore(pb *boardpb.Rings) error {
 	*t = Rings{region: event.Region(pb.GetRegion()), policies: pb.GetPolicies(), inherited: pb.GetInherited()}
-	if len(t.policies) > 0 {
-		t.least = slices.Min(t.policies)
+	if pb.GetBorrowed() != nil {
+		t.borrowed = new(Rings)
+		if err := t.borrowed.restore(pb.Borrowed); err != nil || len(t.borrowed.policies) != len(t.policies) {
+			return errMalformed
+		}
 	}
+	t.reckon()
 	if pb.GetFormer() != nil {
 		t.former = new(Rings)
 		if err := t.former.restore(pb.Former); err != nil {

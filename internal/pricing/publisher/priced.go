@@ -47,6 +47,9 @@ type holding struct {
 	checked  look // the last that found nothing to change, or whose step was committed
 	drafted  look // the first that was made into the step in flight
 	declared bool // it has proposed a feed.Complete since the rings last aged
+
+	summarized  uint64 // the policy of its last summary
+	summaryAged bool   // the rings have aged since
 	// resuming is set for a range's first step after version 1, which stored no prices. They
 	// start at their targets, where it had brought them or was bringing them, as they did when it restarted.
 	resuming bool
@@ -95,6 +98,7 @@ type premises struct {
 	unready bool
 	zones   uint64
 	claims  int
+	sources int // of the rings
 }
 
 // inFlight reports whether a step that was made from this Board may yet be committed.
@@ -134,6 +138,7 @@ func (r *priced) Apply(step *leasepb.Step) {
 		}
 		if r.checkedAt = parsed.Watermark; step.Term == r.term {
 			r.applied, r.checked = step.Seq, r.drafted
+			r.noteSummary(step.Summary)
 		}
 	}
 	parsed.Restated, parsed.Carried = nil, nil

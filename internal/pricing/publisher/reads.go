@@ -71,10 +71,10 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	if r.inFlight() && r.schedule.mayHaveMoved(cell, now) {
 		out.UnlessStep = r.proposed
 	}
-	c, ring := &window.Change{Cell: cell}, r.Rings.Of(cell)
+	c := &window.Change{Cell: cell}
 	c.Distinct, c.Slot = locked.Windows().Distinct(cell)
 	in := inputs(terms.Rule, locked.Windows(), c)
-	own, neighbours := terms.Own(&in), ring.Neighbours(cell)
+	own, neighbours := terms.Own(&in), r.Rings.Around(cell, r.Rings.Of(cell))
 	target, heldBy := terms.Target(own, neighbours)
 	if out.Published == 0 {
 		out.Demand, out.Supply, out.Policy = terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers), edition.Version

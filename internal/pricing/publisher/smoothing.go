@@ -6,20 +6,30 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A cell's neighbours lie in other ranges. So a step also announces the own targets that have changed, as
 // notices, and the feed brings them to those ranges' board.Rings. Each region announces every cell for itself,
-// whoever owns its zone. So smoothing needs nothing from the link but events, and a zone that changes
-// hands finds its rings ready. journal/smoothing.md has the other ways.
+// whoever owns its zone. So a zone that changes hands finds its rings ready. Only a summary crosses
+// the link, for a range that has no holder on the other side. journal/smoothing.md has the other ways.
 
 // Hear implements replica.Prices.
 func (r *priced) Hear(notices feed.Notices) {
 	r.Rings.Prefetch(notices.Len(), func(i int) event.Cell { return notices.At(i).Cell })
 	retractedAt := r.retract(notices)
+	var borrowed *board.Rings // for the words of the last summary
 	for i := range notices.Len() {
 		n := notices.At(i)
-		if from, policy, ok := n.Completes(); ok {
+		if from, policy, ok := n.Summarizes(); ok {
+			borrowed = r.Rings.Borrow(from, r.ranges, policy)
+			continue
+		} else if side, ok := n.Borrowed(); ok {
+			if borrowed != nil {
+				borrowed.Set(n.Cell, side, rule.Tenths(n.Word))
+			}
+			continue
+		} else if from, policy, ok := n.Completes(); ok {
 			r.Rings.Complete(from, r.ranges, policy)
 			continue
 		} else if n.Side > grid.Sides || len(retractedAt) > 0 && i < retractedAt[grid.Around(n.Cell)[n.Side].Range(r.ranges)] {
@@ -32,8 +42,8 @@ func (r *priced) Hear(notices feed.Notices) {
 		// If the cell's own target is not the one announced, it is unsettled already.
 		terms := r.premises.book.For(n.Cell)
 		own, _ := is.Own()
-		before, _ := terms.Target(own, was.Neighbours(n.Cell))
-		if after, _ := terms.Target(own, is.Neighbours(n.Cell)); after != before && r.claimed(n.Cell) {
+		before, _ := terms.Target(own, r.Rings.Around(n.Cell, was))
+		if after, _ := terms.Target(own, r.Rings.Around(n.Cell, is)); after != before && r.claimed(n.Cell) {
 			r.stirred = append(r.stirred, n.Cell)
 		}
 	}
@@ -66,12 +76,16 @@ func (r *priced) stir(cells []event.Cell) {
 // announceAfresh begins a step's notices after an override. That may have lost any announcement, for some
 // ranges and not for others, and a target that this range no longer has is one that it would never speak of again.
 func (p *Publisher) announceAfresh(id event.Range, r *priced) {
-	p.notices = feed.Retract(id).Append(p.notices)
+	p.notices = r.appendAnnounced(feed.Retract(id).Append(p.notices))
+}
+
+func (r *priced) appendAnnounced(notices []byte) []byte {
 	for cell := range r.Rings.Announced {
 		ring := r.Rings.Of(cell)
 		said, _ := ring.Own()
-		p.notices = feed.Notice{Cell: cell, Word: uint16(said)}.Append(p.notices)
+		notices = feed.Notice{Cell: cell, Word: uint16(said)}.Append(notices)
 	}
+	return notices
 }
 
 // claimed reports whether a cell's zone is this region's. The step that makes it so looks at every cell.
@@ -81,6 +95,7 @@ func (r *priced) claimed(cell event.Cell) bool { return r.ZoneTerm(cell.Zone()).
 func (r *priced) ageRings(book *rule.Book) {
 	r.stir(r.Rings.Age())
 	r.declared = false
+	r.summaryAged = true
 	if book != nil && !book.Smooths && book.Version > r.Rings.Reached() { // they will never be complete
 		r.Rings.Disinherit()
 	}
@@ -118,6 +133,28 @@ func (r *priced) mustDeclare(id event.Range) (policy uint64, must bool) {
 		return 0, said != 0
 	}
 	return book.Version, !r.declared || said < book.Version
+}
+
+// summary returns all that the range has announced, if the other region should be told: after each new policy, and each Age.
+// Windows that lack the other region's latest events would mislead it, so the summary waits for the end of a cut.
+func (r *priced) summary(id event.Range, lag event.Millis) []byte {
+	policy := r.Rings.CompleteFor(id)
+	if due := policy != r.summarized || policy != 0 && r.summaryAged; !due || lag >= timing.Overloaded {
+		return nil
+	}
+	summary := feed.Summary(id, policy).Append(nil)
+	if policy != 0 {
+		summary = r.appendAnnounced(summary)
+	}
+	return summary
+}
+
+// noteSummary takes the summary of the holder's own step, once that is committed.
+func (r *priced) noteSummary(summary feed.Notices) {
+	if summary.Len() > 0 {
+		_, r.summarized, _ = summary.At(0).Summarizes()
+		r.summaryAged = false
+	}
 }
 
 func concernsSmoothing(book *rule.Book, a *aim) bool {

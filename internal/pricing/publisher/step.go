@@ -46,7 +46,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if own := tenure.Zones.OwnedBy(p.region); s.Afresh || own.Above(r.Zones()) != nil {
 		s.Claim = tenure.Zones.Claim(p.region, p.Cluster.Home)
 	}
-	if now := (premises{books.Book, len(books.earlier), books.unready, tenure.Digest, r.Claims()}); now != r.premises || s.Claims() {
+	if now := (premises{books.Book, len(books.earlier), books.unready, tenure.Digest, r.Claims(), r.Rings.Sources()}); now != r.premises || s.Claims() {
 		r.premises = now
 		r.unsettleAll(locked.Windows())
 		locked.Windows().WatchRides(books.Reads&rule.Rides != 0)
@@ -67,7 +67,8 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		p.reaffirm(s, r, tenure)
 	}
 	forgotten := r.Zones().Above(tenure.Zones)
-	if len(s.Published)+len(s.Reaffirmed)+len(p.notices) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil && !r.resuming {
+	summary := r.summary(id, p.now()-locked.Watermark())
+	if len(s.Published)+len(s.Reaffirmed)+len(p.notices)+len(summary) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil && !r.resuming {
 		r.checked, r.checkedAt = looked, s.Watermark
 		return
 	}
@@ -90,7 +91,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		d.Claimed = lease.MergeZones(d.Claimed, lease.EncodeZones(forgotten))
 	}
 	if r.proposed = r.applied + 1; d.ZonesSeen == tenure.Digest { // else a grant came in mid-tick, and the next tick tries again
-		d.Steps = append(d.Steps, &leasepb.Step{Range: uint32(id), Term: tenure.Term, Seq: r.proposed, Body: s.Body(), Notices: bytes.Clone(p.notices)})
+		d.Steps = append(d.Steps, &leasepb.Step{Range: uint32(id), Term: tenure.Term, Seq: r.proposed, Body: s.Body(), Notices: bytes.Clone(p.notices), Summary: summary})
 	}
 }
 
@@ -188,7 +189,7 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 				off = true
 				approachUnsmoothed(s, r, windows, a, books, now)
 			} else if a.owned {
-				off = approach(s, r, windows, a, ring.Neighbours(a.Cell), a.terms.Ceiling, now) || off
+				off = approach(s, r, windows, a, r.Rings.Around(a.Cell, ring), a.terms.Ceiling, now) || off
 			}
 			if off || r.settled[a.Slot] == unsettled && r.inFlight() { // the step in flight may yet move it
 				r.repeat(windows, a.Change)

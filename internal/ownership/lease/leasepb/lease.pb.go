@@ -1279,7 +1279,9 @@ type Step struct {
 	Notices []byte `protobuf:"bytes,8,opt,name=notices,proto3" json:"notices,omitempty"`
 	// Unless empty, this is no step of a holder's, but a page of the twin's own history that the twin
 	// has lost: see shard/handback.go. It has no term and no body. From cluster version 3.
-	Returned      []byte `protobuf:"bytes,9,opt,name=returned,proto3" json:"returned,omitempty"`
+	Returned []byte `protobuf:"bytes,9,opt,name=returned,proto3" json:"returned,omitempty"`
+	// Every target that the range has announced, for the other region, whose own holder may be down: see feed.Summary.
+	Summary       []byte `protobuf:"bytes,10,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1373,6 +1375,13 @@ func (x *Step) GetNotices() []byte {
 func (x *Step) GetReturned() []byte {
 	if x != nil {
 		return x.Returned
+	}
+	return nil
+}
+
+func (x *Step) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
 	}
 	return nil
 }
@@ -1983,7 +1992,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"twinStance\x12\x1a\n" +
 	"\bborrowed\x18\t \x01(\bR\bborrowed\x12(\n" +
 	"\x10from_version_one\x18\f \x01(\bR\x0efromVersionOne\x125\n" +
-	"\bcounters\x18\r \x01(\v2\x19.twinsurge.lease.CountersR\bcounters\"\xf7\x01\n" +
+	"\bcounters\x18\r \x01(\v2\x19.twinsurge.lease.CountersR\bcounters\"\x91\x02\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -1993,7 +2002,9 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\tcommit_ms\x18\x06 \x01(\x03R\bcommitMs\x124\n" +
 	"\toverruled\x18\a \x01(\v2\x16.twinsurge.lease.ZonesR\toverruled\x12\x18\n" +
 	"\anotices\x18\b \x01(\fR\anotices\x12\x1a\n" +
-	"\breturned\x18\t \x01(\fR\breturned\"\x83\x01\n" +
+	"\breturned\x18\t \x01(\fR\breturned\x12\x18\n" +
+	"\asummary\x18\n" +
+	" \x01(\fR\asummary\"\x83\x01\n" +
 	"\x06Recall\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x19\n" +
 	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1d\n" +

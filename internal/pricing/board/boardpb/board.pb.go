@@ -358,7 +358,9 @@ type Rings struct {
 	// The least of those in the other region's rings, when a rebuild emptied them.
 	Inherited uint64 `protobuf:"varint,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// Those rings, until these are complete.
-	Former        *Rings `protobuf:"bytes,5,opt,name=former,proto3" json:"former,omitempty"`
+	Former *Rings `protobuf:"bytes,5,opt,name=former,proto3" json:"former,omitempty"`
+	// The other region's summaries of the ranges that have yet to announce their targets in this one.
+	Borrowed      *Rings `protobuf:"bytes,6,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +426,13 @@ func (x *Rings) GetInherited() uint64 {
 func (x *Rings) GetFormer() *Rings {
 	if x != nil {
 		return x.Former
+	}
+	return nil
+}
+
+func (x *Rings) GetBorrowed() *Rings {
+	if x != nil {
+		return x.Borrowed
 	}
 	return nil
 }
@@ -529,13 +538,14 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x04Last\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
-	"\akept_ms\x18\x03 \x03(\x03R\x06keptMs\"\x9d\x01\n" +
+	"\akept_ms\x18\x03 \x03(\x03R\x06keptMs\"\xd1\x01\n" +
 	"\x05Rings\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x1a\n" +
 	"\bpolicies\x18\x03 \x03(\x04R\bpolicies\x12\x1c\n" +
 	"\tinherited\x18\x04 \x01(\x04R\tinherited\x12.\n" +
-	"\x06former\x18\x05 \x01(\v2\x16.twinsurge.board.RingsR\x06formerB?Z=github.com/twinsurge/twinsurge/internal/pricing/board/boardpbb\x06proto3"
+	"\x06former\x18\x05 \x01(\v2\x16.twinsurge.board.RingsR\x06former\x122\n" +
+	"\bborrowed\x18\x06 \x01(\v2\x16.twinsurge.board.RingsR\bborrowedB?Z=github.com/twinsurge/twinsurge/internal/pricing/board/boardpbb\x06proto3"
 
 var (
 	file_twinsurge_board_board_proto_rawDescOnce sync.Once
@@ -570,11 +580,12 @@ var file_twinsurge_board_board_proto_depIdxs = []int32{
 	3,  // 8: twinsurge.board.Board.rings:type_name -> twinsurge.board.Rings
 	1,  // 9: twinsurge.board.Board.overruled:type_name -> twinsurge.board.Quotes
 	3,  // 10: twinsurge.board.Rings.former:type_name -> twinsurge.board.Rings
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 11: twinsurge.board.Rings.borrowed:type_name -> twinsurge.board.Rings
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_board_board_proto_init() }
