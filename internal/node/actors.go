@@ -37,6 +37,7 @@ type Core struct {
 	ReplaceAfter    time.Duration
 	HistoryShare    float64 // of the disk; zero for no limit
 	Loaders         int     // ranges loaded at once
+	Cores           int
 	Background      actor.Background
 	Busy            actor.Busy
 	Memory          func() budget.Memory // nil sets no limits
@@ -109,7 +110,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	}
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
 		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, share, env.Logger()),
-			Rules: rules, Memory: c.Memory, FreeDisk: c.freeDisk, Busy: c.Busy, Loaders: c.Loaders, Background: c.Background})
+			Rules: rules, Memory: c.Memory, FreeDisk: c.freeDisk, Busy: c.Busy, Loaders: c.Loaders, Cores: c.Cores, Background: c.Background})
 		return a.State
 	})
 	spawn(c.Addr(actor.Prices, 0), func(env actor.Env) actor.Actor {

@@ -1,13 +1,13 @@
 # PRICE-18: Smoothing that begins beside a range that is down leaves cells partial
 
-**Open.** It is what the fix of [PRICE-7](PRICE-7-smoothing-makes-prices-partial.md) left. No answer is wrong: the watermark says how late it is.
+**Fixed.** It is what the fix of [PRICE-7](PRICE-7-smoothing-makes-prices-partial.md) left. No answer was wrong: the watermark said how late it was.
 
 **How it shows.** A range has no holder for over 3 s just as a policy first smooths the cells beside its own, as when both its replicas are down. Those cells keep their old rule and are partial until it has one, though their own range is sound.
 A holder that had started since used to refuse them, which ended with [PRICE-17](PRICE-17-no-drop-without-a-rule.md).
 
 **Cause.** A smoothed price needs the neighbours' targets, and a range announces those only once a policy asks for them.
 
-**Why it can't be closed for nothing.** Take two runs with no smoothing. In one a cell's neighbour has a crowd and in the other it has none, and the logs have been trimmed since.
+**Why it stays for a range that is down in both regions.** Take two runs with no smoothing. In one a cell's neighbour has a crowd and in the other it has none, and the logs have been trimmed since.
 Then every node with a copy of the neighbour's range goes down, in both regions, and a policy smooths the cell. Its price must be 1.3 in one run and 1.0 in the other, by the time that its watermark reaches the policy's commit time.
 The nodes that are left can tell the runs apart only if they were told of the crowd beforehand. So either the watermark waits, or a cluster that doesn't smooth pays for smoothing, which it is promised not to.
 
@@ -24,7 +24,18 @@ The nodes that are left can tell the runs apart only if they were told of the cr
 
   That is 28% more memory for every cluster, to spare some a partial answer while two nodes are down. It would also put steps in the log of a region that owns no zone, and an override that lost those would count as a loss of prices.
 
-**To try.** Ship the steps that declare a range's targets to the twin, whose log would take their notices only for a range that has no holder there, and only if they are fresh.
-That costs nothing without smoothing, and would leave only the runs above, with the range down in both regions.
+**Fix.** The same range in the other region counts the same events. Once it has announced under a new policy, and every 64 s, its holder puts a summary of its targets in a step, and that is shipped.
+A range that hears one keeps it beside its own rings, and uses it only while the region's own range has not announced under that policy (`board/borrowed.go`). A holder whose windows lag by a second sends none, so a cut's view is never lent.
 
-**Test.** `TestACellBesideARangeThatIsDownStaysFreshAsSmoothingBegins` in the simulator.
+| not chosen | why |
+|---|---|
+| The log's leader takes a summary only for a range with no lease | A holder that has just died still has its lease, and the next summary is a minute away |
+| Put the twin's targets in the region's own rings | The returning holder announces only what differs from its own last word, so it would have to retract everything, which each range pays for with a search. A holder also reads its own steps early, out of the log's order |
+| Ship the declaring step's notices | They race the region's own on a healthy cluster, and leave out targets that a node which is late to hear of the policy still needs. A summary comes a round of the feed later, and has all |
+| Ship every notice | The link would carry each change of a target, to spare a rare case a minute's delay |
+
+**Cost.** Nothing without smoothing. With it, 11 bytes of the link for each cell above 1.0 in each 64 s, and the feed hands those to the ranges, which nearly always pass over them.
+
+**What is left** is the case above, or a range that is down in a cut. It is among the limits of the design.
+
+**Tests.** `TestACellBesideARangeThatIsDownStaysFreshAsSmoothingBegins` and `TestACellIsSmoothedByTheTwinsTargetsWhileItsNeighboursRangeIsDown` in the simulator. The four tests of a cell that waits now take the range down in both regions.

@@ -29,6 +29,8 @@ const (
 	parallelEvents = 16 << 10
 	// A frame that is younger than this gets two cores at most, however large.
 	keepingUp event.Millis = 150
+	// A read of a past window takes one part in recountsShare of a core's share of the memory. At most half of the cores run those.
+	recountsShare = 8
 
 	endOfTime = event.Millis(math.MaxInt64)
 )
@@ -48,6 +50,8 @@ type Config struct {
 	Busy     actor.Busy
 	// Loaders is the most ranges that may be loading at once; 1 if zero. See Host.loaders.
 	Loaders int
+	// Cores is how many the node has; 1 if zero.
+	Cores int
 	// Background is for loading a range that others serve meanwhile.
 	Background actor.Background
 }

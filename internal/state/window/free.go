@@ -276,22 +276,3 @@ func (f *fleet) bytes() int64 {
 	}
 	return total
 }
-
-// lastPings recounts a cell's free drivers: it has each one's latest ping in a span.
-type lastPings map[uint64]piece.Moment
-
-func (c *recount) ping(p piece.Ping) {
-	if at := p.Second(); c.end-c.pingLife <= at && at < c.end {
-		if c.pings == nil {
-			c.pings = lastPings{}
-		}
-		c.pings[p.Actor] = max(c.pings[p.Actor], p.Moment)
-	}
-}
-
-func (l lastPings) free() (n uint64) {
-	for _, m := range l {
-		n += oneIf[uint64](!m.Busy())
-	}
-	return n
-}

@@ -42,7 +42,8 @@ type Range struct {
 	cuts    uint32 // the number of the next Cut
 	partial []Slot // cells whose totals lack those in the base
 
-	loaded digest.Sum
+	loaded       digest.Sum
+	recountBytes int64
 
 	swept    event.Second // the closed time when idle cells were last evicted
 	mayEvict func(Slot) bool
@@ -55,7 +56,7 @@ type Spans struct {
 }
 
 func newRange(disk Disk, spans Spans) *Range {
-	r := &Range{live: new(live), disk: disk, history: spans.History, cuts: 1}
+	r := &Range{live: new(live), disk: disk, history: spans.History, cuts: 1, recountBytes: 32 << 20}
 	if spans.PingLife > 0 {
 		r.live.fleet = &fleet{life: spans.PingLife, origin: -near - spans.PingLife}
 	}

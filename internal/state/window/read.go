@@ -48,12 +48,16 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 	}
 	if !inMemory {
 		rest.past, rest.pieces, rest.unsaved = true, r.pieces, r.unsaved.excerpt()
+		rest.recountBytes = r.recountBytes
 		if r.live.fleet != nil {
 			rest.pingLife = r.live.fleet.life
 		}
 	}
 	return rest.finish
 }
+
+// LimitRecounts sets the most memory that the actors of one past window may take as they are counted.
+func (r *Range) LimitRecounts(bytes int64) { r.recountBytes = bytes }
 
 func (s *sums) window() Window {
 	return Window{Counts: countsOf((*piece.Counts)(s[:])), Drivers: s[actorsField+drivers], Riders: s[actorsField+riders]}
@@ -82,6 +86,8 @@ type diskRead struct {
 	pieces   []stored
 	unsaved  excerpt
 	pingLife event.Second
+
+	recountBytes int64
 }
 
 func (d *diskRead) finish() error {
@@ -101,120 +107,8 @@ func (d *diskRead) finish() error {
 		return nil
 	}
 	count := &recount{end: d.end, pingLife: d.pingLife}
-	count.addLog(d.unsaved.chunks, d.slot)
-	err := count.addPieces(d.disk, d.pieces, d.cell)
-	d.into.Windows, d.into.FreeDrivers = count.windows(), count.pings.free()
-	return err
-}
-
-// recountParts splits a crowd by hash into sets that fit in the cache.
-const recountParts = 64
-
-// recount works out one cell's windows from the record.
-type recount struct {
-	end    event.Second
-	counts [len(Lengths)]piece.Counts
-	// actors holds each sighting under the shortest window that it is in.
-	actors [piece.Roles][recountParts][len(Lengths)][]uint64
-
-	pingLife event.Second
-	pings    lastPings
-}
-
-// window returns the shortest window that holds a second.
-func (c *recount) window(at event.Second) (w int, ok bool) {
-	for w, length := range Lengths {
-		if at >= c.end-length {
-			return w, at < c.end
-		}
-	}
-	return 0, false
-}
-
-func (c *recount) see(role int, actor uint64, w int) {
-	list := &c.actors[role][spread(actor)>>32%recountParts][w]
-	*list = append(*list, actor)
-}
-
-func (c *recount) addLog(chunks [][]logEntry, slot Slot) {
-	for _, chunk := range chunks {
-		for i := range chunk {
-			e := &chunk[i]
-			if e.slot() != slot || e.origin().Echo() {
-				continue
-			}
-			if e.field() == momentField {
-				c.ping(piece.Ping{Actor: chunk[i-1].value, Moment: piece.Moment(e.value)})
-			} else if w, ok := c.window(event.Second(e.at)); ok {
-				field, amount := e.adds()
-				c.counts[w][field] += amount
-				if role, ok := e.role(); ok {
-					c.see(role, e.value, w)
-				}
-			}
-		}
-	}
-}
-
-func (c *recount) addPieces(disk Disk, pieces []stored, cell event.Cell) error {
-	var record piece.Record
-	for i := range pieces {
-		if !pieces[i].meta.Overlaps(c.end-longest, c.end) {
-			continue
-		}
-		reader := pieces[i].open(disk)
-		if reader.Pick(cell) && reader.Decode(&record) {
-			c.addRecord(&record)
-		}
-		if reader.Err() != nil {
-			return reader.Err()
-		}
-	}
-	return nil
-}
-
-func (c *recount) addRecord(record *piece.Record) {
-	for i := range record.Seconds {
-		if w, ok := c.window(record.Seconds[i].At); ok {
-			c.counts[w].Add(&record.Seconds[i].Counts)
-		}
-	}
-	for _, p := range record.Pings {
-		c.ping(p)
-	}
-	for role, runs := range record.Runs {
-		for _, run := range runs {
-			at := run.Last
-			if at >= c.end {
-				at = run.First
-			}
-			if w, ok := c.window(at); ok {
-				c.see(role, run.Actor, w)
-			}
-		}
-	}
-}
-
-func (c *recount) windows() (windows [len(Lengths)]Window) {
-	var counts piece.Counts
-	driverCounts, riderCounts := c.distinct(drivers), c.distinct(riders)
-	for w := range windows {
-		counts.Add(&c.counts[w])
-		windows[w] = Window{Counts: countsOf(&counts), Drivers: driverCounts[w], Riders: riderCounts[w]}
-	}
-	return windows
-}
-
-func (c *recount) distinct(role int) (counts [len(Lengths)]uint64) {
-	seen := map[uint64]struct{}{}
-	for _, part := range &c.actors[role] {
-		clear(seen)
-		for w, actors := range part {
-			for _, actor := range actors {
-				seen[actor] = struct{}{}
-			}
-			counts[w] += uint64(len(seen))
-		}
-	}
-	return counts
+	return count.run(d.recountBytes, d.into, func() error {
+		count.addLog(d.unsaved.chunks, d.slot)
+		return count.addPieces(d.disk, d.pieces, d.cell)
+	})
 }

@@ -144,10 +144,10 @@ func (r *bitReader) counts(c *Counts) {
 	}
 }
 
-// length reads the number of things that follow, each of at least one bit.
-func (r *bitReader) length() int {
+// length reads the number of things that follow, each of at least one bit. So many more bytes follow those that r has.
+func (r *bitReader) length(unread int64) int {
 	n := r.number()
-	if r.bad = r.bad || n > min(8*uint64(len(r.bytes)), MaxEntries); r.bad {
+	if r.bad = r.bad || n > min(8*(uint64(len(r.bytes))+uint64(unread)), MaxEntries); r.bad {
 		return 0
 	}
 	return int(n)

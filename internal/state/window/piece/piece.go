@@ -79,7 +79,12 @@ type Record struct {
 
 // Reset empties the Record, and keeps its memory.
 func (r *Record) Reset(cell event.Cell) {
-	r.Cell, r.Totals, r.Seconds, r.Pings = cell, Totals{}, r.Seconds[:0], r.Pings[:0]
+	r.Cell, r.Totals, r.Seconds = cell, Totals{}, r.Seconds[:0]
+	r.dropSightings()
+}
+
+func (r *Record) dropSightings() {
+	r.Pings = r.Pings[:0]
 	for role := range r.Runs {
 		r.Runs[role] = r.Runs[role][:0]
 	}

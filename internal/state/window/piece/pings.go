@@ -52,7 +52,8 @@ func (w *Writer) writePings(r *Record) {
 
 func (r *Reader) readPings(bits *bitReader, into *Record) {
 	start, width := Start(into.Seconds[0].At), pingWidth(into.Seconds)
-	for range bits.length() {
+	for range bits.length(r.unread) {
+		r.topUp(bits, into)
 		p := Ping{r.packing.LeastPinger + bits.take(r.packing.PingerBits), start + Moment(bits.take(width))}
 		if bits.bad = bits.bad || p.Second() > into.Seconds[len(into.Seconds)-1].At; bits.bad {
 			return

@@ -14,6 +14,9 @@ import (
 // maxReadAhead bounds what a Reader that is walking a piece asks for at once.
 const maxReadAhead = 256 << 10
 
+// Of a picked record, sliceBytes are held at a time. The next are read once fewer than itemBytes are left, which hold any one item and the lengths after it.
+const sliceBytes, itemBytes = 64 << 10, 256
+
 // block is an entry of the index.
 type block struct {
 	first      event.Cell
@@ -36,6 +39,10 @@ type Reader struct {
 	cell     event.Cell
 	body     []byte // of the current record; nil before the first and after the last
 	entries  uint64 // the fewest that can have made what is decoded so far; see MaxEntries
+
+	bodyAt int64         // where body starts in the piece, if it was picked
+	unread int64         // bytes of the picked record that follow body
+	spill  func(*Record) // see DecodeInParts
 }
 
 // Open reads the index of a piece of that size. The cursor is before the first record.
@@ -174,7 +181,9 @@ func (r *Reader) Pick(cell event.Cell) bool {
 			return r.fail(ErrMalformed)
 		}
 		if at, r.cell = body+int64(size), r.cell+step; r.cell == cell {
-			r.body = r.part(b, body, at)
+			end := min(at, body+sliceBytes)
+			r.bodyAt, r.unread = body, at-end
+			r.body = r.part(b, body, end)
 			return r.err == nil
 		}
 	}
@@ -229,9 +238,40 @@ func (r *Reader) Decode(into *Record) bool {
 	return bits.ok() && r.entries <= MaxEntries || r.fail(ErrMalformed)
 }
 
+// DecodeInParts is Decode for a picked record that may be too large to hold. It calls each with some of the Runs and Pings
+// at a time. The Seconds are left in the Record.
+func (r *Reader) DecodeInParts(into *Record, each func(*Record)) bool {
+	r.spill = each
+	if !r.Decode(into) {
+		return false
+	}
+	each(into)
+	return true
+}
+
+// topUp makes sure that the next item is in memory.
+func (r *Reader) topUp(bits *bitReader, into *Record) {
+	if r.unread > 0 && bits.at/8+itemBytes > uint(len(bits.bytes)) {
+		r.nextSlice(bits, into)
+	}
+}
+
+func (r *Reader) nextSlice(bits *bitReader, into *Record) {
+	if r.spill != nil {
+		r.spill(into)
+		into.dropSightings()
+	}
+	start, last := r.bodyAt+int64(bits.at/8), r.bodyAt+int64(len(bits.bytes))+r.unread
+	end := min(last, start+sliceBytes)
+	r.bodyAt, r.unread = start, last-end
+	bits.bad = !r.fill(start, end) || bits.bad
+	bits.bytes, bits.at = r.buffer, bits.at%8
+}
+
 func (r *Reader) readSeconds(bits *bitReader, into *Record) {
 	var s Second
-	for i := range bits.length() {
+	for i := range bits.length(r.unread) {
+		r.topUp(bits, into)
 		if step := bits.number(); i == 0 {
 			s.At = r.meta.Closed + (event.Second(step>>1) ^ -event.Second(step&1))
 		} else {
@@ -251,7 +291,8 @@ func (r *Reader) readSeconds(bits *bitReader, into *Record) {
 func (r *Reader) readRuns(bits *bitReader, role int, into *Record) {
 	earliest, latest := into.Seconds[0].At, into.Seconds[len(into.Seconds)-1].At
 	lastBits, lengthBits := runWidths(earliest, latest)
-	for range bits.length() {
+	for range bits.length(r.unread) {
+		r.topUp(bits, into)
 		run := Run{Actor: r.packing.LeastActor[role] + bits.take(r.packing.ActorBits[role])}
 		word := bits.take(lastBits + 1)
 		run.Last = earliest + event.Second(word&(1<<lastBits-1))

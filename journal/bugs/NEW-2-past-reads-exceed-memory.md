@@ -1,0 +1,22 @@
+# NEW-2: Three reads of a crowd's past window took a node over its memory
+
+**Fixed.** No answer was wrong.
+
+**How it showed.** With 14 million riders in one cell, three past reads took a node of 1,024 MiB from 864 to 1,372. A concert of 750,000 riders, whose windows are 21 MiB, took about 570 MiB for each read.
+
+**Cause.** A recount listed every sighting, and decoded each of the cell's records whole. Nothing bounded that, and half as many run at once as there are cores.
+
+**Fix.** A recount's memory no longer depends on the cell. It keeps each actor once, in a table that may take an eighth of a core's share of the memory (`window/ranking.go`).
+If that overflows, it counts half of the hashes at a time, or a quarter, and reads the record once for each part. A record is decoded 64 KiB at a time. The stored format is unchanged.
+
+| not chosen | why |
+|---|---|
+| Charge a budget, and refuse | A crowd that fits in the windows could never be read |
+| One large table for the node, taken in turn | One client's crowd would hold every other's |
+| Spill sorted runs to disk | Reads would fail on a full disk |
+
+**Cost.** A crowd that doesn't fit is decoded several times. The windows' budget and the table both follow the memory, so the number of parts depends only on the cores.
+
+RESULTS
+
+**Test.** `TestAPastWindowOfACrowdIsCountedExactlyInItsShareOfMemory` in internal/state/window.
