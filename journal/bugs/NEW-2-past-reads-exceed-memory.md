@@ -17,6 +17,4 @@ If that overflows, it counts half of the hashes at a time, or a quarter, and rea
 
 **Cost.** A crowd that doesn't fit is decoded several times. The windows' budget and the table both follow the memory, so the number of parts depends only on the cores.
 
-RESULTS
-
 **Test.** `TestAPastWindowOfACrowdIsCountedExactlyInItsShareOfMemory` in internal/state/window.
