@@ -79,7 +79,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a deadband is ignored", "settings/rule/target.go",
 		"< t.Deadband", "< 0*t.Deadband", "price_step"}, "kill"},
 	{Bug{"a cell takes one neighbour's target for another's", "log/feed/notices.go",
-		"Notice{neighbour, side, n.Word}", "Notice{neighbour, min(side, 3), n.Word}", "price_inputs"}, ""},
+		"Notice{neighbour, side | origin, n.Word}", "Notice{neighbour, min(side, 3) | origin, n.Word}", "price_inputs"}, ""},
 	{Bug{"the history drops a publication's inputs", "pricing/history/segment.go",
 		"fn(&r)", `r.Receipt = ""; fn(&r)`, "history_lacks"}, "kill"},
 	{Bug{"a target is ignored", "settings/register/terms.go",
