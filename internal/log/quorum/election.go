@@ -215,6 +215,7 @@ func (g *Group) sign(answer *quorumpb.Pledge) *quorumpb.Pledge {
 	answer.Id = g.id
 	answer.FormerIds = slices.Clone(g.proof.formerIDs)
 	answer.InTouch = g.inTouch()
+	answer.LostTerm, answer.LostIndex = g.proof.lost.Term, g.proof.lost.Index
 	return answer
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -22,6 +23,8 @@ type Life struct {
 	// Minorities counts the overrides, up to the one that began this life, that gave up entries known to be
 	// committed, or in which most voters took no part with a log. It is a count so that no later life hides one.
 	Minorities uint64
+	// Rollbacks likewise counts the elections that needed no override, though a mark named an entry that no disk had any more.
+	Rollbacks uint64
 }
 
 // Life returns the log's life, by the entries applied. It never changes between Machine.Lead and Machine.Follow.
@@ -31,10 +34,12 @@ func (l Life) encode() *quorumpb.Life {
 	if l == (Life{}) {
 		return nil
 	}
-	return &quorumpb.Life{Id: l.ID, Cause: l.Cause, Minorities: l.Minorities}
+	return &quorumpb.Life{Id: l.ID, Cause: l.Cause, Minorities: l.Minorities, Rollbacks: l.Rollbacks}
 }
 
-func decodeLife(pb *quorumpb.Life) Life { return Life{pb.GetId(), pb.GetCause(), pb.GetMinorities()} }
+func decodeLife(pb *quorumpb.Life) Life {
+	return Life{pb.GetId(), pb.GetCause(), pb.GetMinorities(), pb.GetRollbacks()}
+}
 
 // contact is when a replica last heard from a quorum as one of its voters. The zero value is never.
 // It has two clocks, since a paused machine's uptime may stand still, and its time of day may be set back.
@@ -52,6 +57,7 @@ func (g *Group) contactNow() contact {
 func (g *Group) noteContact() {
 	if g.logRoster.votes(g.id) {
 		g.proof.contact = g.contactNow()
+		g.proof.lost = wal.ID{}
 	}
 }
 
@@ -78,7 +84,7 @@ func (g *Group) lifeAfter(c *campaign) Life {
 	electors := g.respondents(c)
 	inTouch := func(m member) bool { return electors[m.node].GetInTouch() }
 	hasLog := func(m member) bool { return electors[m.node] != nil && !electors[m.node].Empty }
-	next := Life{ID: g.freshID(), Minorities: g.life.Minorities}
+	next := Life{ID: g.freshID(), Minorities: g.life.Minorities, Rollbacks: g.life.Rollbacks}
 	switch {
 	case c.override():
 		next.Cause = quorumpb.Cause_CAUSE_OVERRIDDEN
@@ -93,6 +99,9 @@ func (g *Group) lifeAfter(c *campaign) Life {
 		next.Cause = quorumpb.Cause_CAUSE_LAPSED
 	default:
 		next.Cause = quorumpb.Cause_CAUSE_RESTARTED
+		if electors.haveLostAfter(c.last) {
+			next.Rollbacks++
+		}
 	}
 	return next
 }

@@ -19,6 +19,9 @@ import (
 // MarkBytes is the room for one replica's mark.
 const MarkBytes = 256
 
+// appendTimeOffset locates a time that changes between two marks, and so lies outside the checksum.
+const appendTimeOffset = MarkBytes - 8
+
 // Host is what a replica needs of its machine, beyond the actor's Env.
 type Host struct {
 	// Mark is MarkBytes of memory that outlives a crash of the process. It must be zero again after
@@ -36,51 +39,67 @@ type mark struct {
 	Last    wal.ID
 	State   wal.State // without Commit, which is only a hint
 	Contact contact
+	Lost    wal.ID // see proof.lost
 }
 
-// proof is what a replica can vouch for from before its present Raft ID. Both fields
+// proof is what a replica can vouch for from before its present Raft ID. The first two fields
 // hold only while the log has lost nothing since, but for what a leader has overwritten.
 type proof struct {
 	// formerIDs ended in a crash or a lapse, latest first. An ID that ended in a pledge is never among
 	// them: the election may have replaced its roster, and no quorum of that roster may meet again.
 	formerIDs []uint64
 	contact   contact
+	// lost is the last entry of a mark that the disk has failed, until the replica votes again.
+	lost wal.ID
 }
 
 func (g *Group) currentMark() mark {
-	m := mark{IDs: [4]uint64{g.id}, Last: g.log.Last(), State: g.log.State(), Contact: g.proof.contact}
+	m := mark{IDs: [4]uint64{g.id}, Last: g.log.Last(), State: g.log.State(), Contact: g.proof.contact, Lost: g.proof.lost}
 	m.State.Commit = 0
 	copy(m.IDs[1:], g.proof.formerIDs)
 	return m
 }
+
+// OpenedSeen returns an Uptime by which the entries that Start found on the disk existed.
+// If a mark proved the disk, the time is from before the crash, and so may be negative.
+func (g *Group) OpenedSeen() time.Duration { return g.openedSeen }
 
 // writeMark makes no system call, and can't fail. A crash in the middle leaves a wrong checksum.
 func (h Host) writeMark(m mark) {
 	if h.Mark == nil {
 		return
 	}
-	body := h.Mark[crc32.Size:MarkBytes]
+	body := h.Mark[crc32.Size:appendTimeOffset]
 	if _, err := binary.Encode(body, binary.LittleEndian, &m); err != nil {
 		panic("quorum: a mark is longer than MarkBytes")
 	}
 	binary.LittleEndian.PutUint32(h.Mark, crc32.ChecksumIEEE(body))
 }
 
-// takeMark returns the stored mark, if there is one, and erases it.
-func (h Host) takeMark() (m mark, found bool) {
+// writeAppendTime stores an Uptime by which every entry on the disk existed. It precedes each write of entries.
+func (h Host) writeAppendTime(uptime time.Duration) {
+	if h.Mark != nil {
+		binary.LittleEndian.PutUint64(h.Mark[appendTimeOffset:], uint64(h.BootedFor+uptime))
+	}
+}
+
+// takeMark returns the stored mark, if there is one, with its append time, and erases both.
+func (h Host) takeMark() (m mark, appended time.Duration, found bool) {
 	if h.Mark == nil {
-		return mark{}, false
+		return mark{}, 0, false
 	}
 	defer clear(h.Mark)
-	body := h.Mark[crc32.Size:MarkBytes]
+	body := h.Mark[crc32.Size:appendTimeOffset]
 	_, err := binary.Decode(body, binary.LittleEndian, &m)
-	return m, err == nil && binary.LittleEndian.Uint32(h.Mark) == crc32.ChecksumIEEE(body)
+	appended = time.Duration(binary.LittleEndian.Uint64(h.Mark[appendTimeOffset:])) - h.BootedFor
+	return m, appended, err == nil && binary.LittleEndian.Uint32(h.Mark) == crc32.ChecksumIEEE(body)
 }
 
 // proveDisk returns what the last process's mark proves of this disk. A mark that the disk fails is gone for
 // good: the node is about to act on this disk, so the one that the mark describes will no longer be the latest.
 func (g *Group) proveDisk() proof {
-	m, found := g.host.takeMark()
+	g.openedSeen = g.env.Uptime()
+	m, appended, found := g.host.takeMark()
 	if !found {
 		return proof{}
 	}
@@ -89,12 +108,17 @@ func (g *Group) proveDisk() proof {
 	header, held := g.log.Header(m.Last.Index)
 	if !held || header.Term != m.Last.Term || g.currentMark().State != m.State || g.log.Damaged() {
 		g.env.Logger().Warn("this disk lacks some of what the replica last saved; it counts as an old copy", "saved", m.Last, "found", g.log.Last())
-		return proof{}
+		if m.Lost.Before(m.Last) {
+			return proof{lost: m.Last}
+		}
+		return proof{lost: m.Lost}
 	}
+	g.openedSeen = min(g.openedSeen, appended)
 	members := slices.Concat(g.recentRosters()...)
 	return proof{
 		formerIDs: slices.DeleteFunc(m.IDs[:], func(id uint64) bool { return members.find(id) == nil }),
 		contact:   m.Contact,
+		lost:      m.Lost,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
 )
 
 // A unanimous election may go ahead without a silent node if the voters that have forgotten nothing
@@ -26,6 +27,16 @@ func (g *Group) respondents(c *campaign) respondents {
 // speakFor reports whether a member's node has answered, and has all that the member ever acknowledged.
 func (s respondents) speakFor(m member) bool {
 	return s[m.node].GetId() == m.id || slices.Contains(s[m.node].GetFormerIds(), m.id)
+}
+
+// haveLostAfter reports whether a respondent's mark names an entry after last, which the respondent's disk lacks.
+func (s respondents) haveLostAfter(last wal.ID) bool {
+	for _, answer := range s {
+		if last.Before(wal.ID{Term: answer.GetLostTerm(), Index: answer.GetLostIndex()}) {
+			return true
+		}
+	}
+	return false
 }
 
 // census is what a survey has found of one roster's voters.

@@ -53,6 +53,10 @@ func (l *Life) Hear(g *recoverypb.Greeting, log Log, now time.Duration) {
 		l.Refuse(refusal)
 		l.declarePassedOver(event.Millis(g.Position), log)
 	}
+	// The entries that the twin has beyond this log may all be empty, but the ones that never crossed need not have been.
+	if l.state.Stage != Admitted && l.lacks(g.Position, g, log) {
+		l.change(func(s *recoverypb.State) { s.RolledBack = true })
+	}
 }
 
 // declarePassedOver is for a log that was resumed on old disks under slow clocks, and so committed behind the twin's position.
@@ -68,17 +72,22 @@ func (l *Life) declarePassedOver(position event.Millis, log Log) {
 // The twin's position need not be an entry of this log. The entries in between were then empty, and
 // so are ours, since a life asks to be recorded only once it has committed past that position.
 func (l *Life) test(g *recoverypb.Greeting, log Log) *recoverypb.Refusal {
-	end, descends := l.endOf(g.Record.GetLife())
-	lacks := func(commit int64) bool { return commit > end || log.Lacks(event.Millis(commit)) }
+	_, descends := l.endOf(g.Record.GetLife())
 	refusal := &recoverypb.Refusal{
-		LacksOwnEvents: lacks(g.LastEvents) || g.Record.GetOutdated(),
+		LacksOwnEvents: l.lacks(g.LastEvents, g, log) || g.Record.GetOutdated(),
 		LacksTrimmed:   log.NeedsOfTwin(event.Millis(g.Trimmed)),
 	}
 	passedOver := l.state.Stage != Admitted && log.Owes(event.Millis(max(g.LastEvents, g.LastSteps)), event.Millis(g.Position))
-	if !descends || passedOver || lacks(g.LastSteps) || refusal.LacksOwnEvents || refusal.LacksTrimmed {
+	if !descends || passedOver || l.lacks(g.LastSteps, g, log) || refusal.LacksOwnEvents || refusal.LacksTrimmed {
 		return refusal
 	}
 	return nil
+}
+
+// lacks reports whether the log is without the entry that the twin took at a commit time.
+func (l *Life) lacks(commit int64, g *recoverypb.Greeting, log Log) bool {
+	end, _ := l.endOf(g.Record.GetLife())
+	return commit > end || log.Lacks(event.Millis(commit))
 }
 
 // endOf reports whether a life is this one or an ancestor, and returns a commit time after which no entry of this log is that life's.

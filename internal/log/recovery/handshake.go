@@ -85,9 +85,8 @@ func (l *Life) open(f Facts, terms Terms) {
 	} else if l.state.Request == nil {
 		return
 	}
-	lostDisks := f.Refilling && f.Closed == 0 && !l.state.Drained
-	if l.state.Stage == Dormant && (l.state.Overridden || lostDisks) {
-		l.Declare(gaps.Of(l.region, event.Millis(l.twin.Position), max(f.Closed, event.Millis(l.twin.NowMs))))
+	if l.state.Stage != Admitted {
+		l.Declare(l.lost(f))
 	}
 	l.change(func(s *recoverypb.State) {
 		s.Stage = Admitted
@@ -95,10 +94,35 @@ func (l *Life) open(f Facts, terms Terms) {
 		s.Request = nil
 		s.Overridden = false
 		s.Minority = false
+		s.RolledBack = false
 		s.ResumedMs = 0
 		s.LatestDisks = false
 		s.Outlived = false
 	})
+}
+
+// lost returns the commit times of the acks that earlier lives may have given, and that this log doesn't honour.
+func (l *Life) lost(f Facts) gaps.List {
+	drained := l.state.DrainedThroughMs != 0 && l.twin.Position >= l.state.DrainedThroughMs
+	replaced := l.state.Overridden || f.Refilling && f.Closed == 0 && !drained
+	rolledBack := l.state.RolledBack && f.OwnsTime
+	if !replaced && !rolledBack {
+		return nil
+	}
+	after := event.Millis(l.twin.Position)
+	if rolledBack { // an entry that crossed empty may have acknowledged duplicates, whose originals the log has lost too
+		after = min(after, f.Confirmed)
+	}
+	// The twin's time dates the end, as this log's clocks may be slow. A resumed log's own acks are not in doubt.
+	began := event.Millis(l.twin.NowMs - f.Age.Milliseconds())
+	through := max(f.Closed, event.Millis(l.twin.NowMs))
+	if l.state.Stage == Resumed {
+		through = max(event.Millis(l.state.ResumedMs), began)
+	}
+	if replaced { // the other disks could go on, or follow a step of their clocks, for that long
+		through = max(through, began+event.Millis(timing.Lapse.Milliseconds()))
+	}
+	return gaps.Of(l.region, after, through)
 }
 
 // Awaits returns the first thing that keeps the twin from admitting this life, as one of the apiv1.Dormant values.

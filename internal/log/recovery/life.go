@@ -62,8 +62,10 @@ type Election struct {
 	Overridden bool
 	// Minorities counts the log's overrides from which most voters were missing.
 	Minorities uint64
-	Closed     event.Millis // the last commit time
-	Uptime     time.Duration
+	// Rollbacks counts the log's elections at which a mark named an entry that no disk had.
+	Rollbacks uint64
+	Closed    event.Millis // the last commit time
+	Uptime    time.Duration
 }
 
 // Lead returns the Life of a new leader. stored is nil if the log has had no life yet.
@@ -89,7 +91,10 @@ func successor(last *recoverypb.State, e Election) *recoverypb.State {
 		Refusal:    last.GetRefusal(),
 		Record:     last.GetRecord(),
 		Gaps:       last.GetGaps(),
-		Drained:    last.GetDrained(),
+		RolledBack: last.GetRolledBack() || e.Rollbacks != last.GetRollbacks(),
+		Rollbacks:  e.Rollbacks,
+
+		DrainedThroughMs: last.GetDrainedThroughMs(),
 	}
 	if next.Refusal != nil {
 		next.Stage = Refused
@@ -142,8 +147,8 @@ func (l *Life) change(edit func(*recoverypb.State)) {
 		panic("recovery: a life went back a stage")
 	case (next.Stage == Refused) != (next.Refusal != nil):
 		panic("recovery: a refusal and its stage disagree")
-	case next.Stage == Admitted && (next.Overridden || next.Minority || next.ResumedMs != 0):
-		panic("recovery: an admitted life still counts as overridden or resumed")
+	case next.Stage == Admitted && (next.Overridden || next.Minority || next.RolledBack || next.ResumedMs != 0):
+		panic("recovery: an admitted life still counts as overridden, rolled back or resumed")
 	case next.Stage != Resumed && (next.LatestDisks || next.Outlived):
 		panic("recovery: an operator's word has outlasted the resumed stage")
 	}

@@ -312,7 +312,7 @@ func TestARefusedLogAdmitsNobodyAndStopsNobody(t *testing.T) {
 	w.run(time.Minute)
 	w.wantWait(w.east, apiv1.DormantTwinRefused)
 
-	w.west.StartOver(false)
+	w.west.StartOver(0)
 	w.west.disks = disks{}
 	w.east.Survive(w.facts(w.east))
 	w.east.lastSeen = 0

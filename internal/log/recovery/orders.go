@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -50,7 +51,7 @@ func (l *Life) Resume(f Facts, latestDisks bool) {
 	if l.state.Minority {
 		panic("recovery: a minority was resumed")
 	}
-	if l.state.Stage == Dormant && l.state.Overridden {
+	if l.state.Stage == Dormant && (l.state.Overridden || l.state.RolledBack) {
 		l.giveUpUnconfirmed(f)
 	}
 	l.change(func(s *recoverypb.State) {
@@ -74,18 +75,20 @@ func (l *Life) giveUpUnconfirmed(f Facts) {
 
 // Survive admits this life as an operator has the twin rebuilt from it. Its history is now the only one, though it may be a backup's.
 func (l *Life) Survive(f Facts) {
-	if l.state.Stage != Admitted && !l.state.LatestDisks {
+	if l.state.Stage != Admitted && (!l.state.LatestDisks || l.state.RolledBack) {
 		l.giveUpUnconfirmed(f)
 	}
-	l.state = &recoverypb.State{Life: l.state.Life, Stage: Admitted, Minorities: l.state.Minorities, Gaps: l.state.Gaps}
+	l.state = &recoverypb.State{Life: l.state.Life, Stage: Admitted, Minorities: l.state.Minorities, Rollbacks: l.state.Rollbacks, Gaps: l.state.Gaps}
 	l.twin = nil
 }
 
 // EndsRefill reports whether a log that is level with its twin may open. The log that it replaces can go on by itself for timing.Lapse.
 func (l *Life) EndsRefill(f Facts) bool { return l.state.Stage == Admitted && f.Age >= timing.Lapse }
 
-// StartOver forgets both histories, as the log is emptied to be rebuilt from its twin. drained says that the twin has merged all of it.
-func (l *Life) StartOver(drained bool) {
-	l.state = &recoverypb.State{Life: l.state.Life, Minorities: l.state.Minorities, Gaps: l.state.Gaps, Drained: drained}
+// StartOver forgets both histories, as the log is emptied to be rebuilt from its twin.
+// drainedThrough is how far the twin has merged the log, if that includes all of its events, and otherwise zero.
+func (l *Life) StartOver(drainedThrough event.Millis) {
+	l.state = &recoverypb.State{Life: l.state.Life, Minorities: l.state.Minorities, Rollbacks: l.state.Rollbacks, Gaps: l.state.Gaps,
+		DrainedThroughMs: int64(drainedThrough)}
 	l.twin = nil
 }

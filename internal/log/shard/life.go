@@ -18,7 +18,7 @@ import (
 func (l *leader) newLife() *recovery.Life {
 	life := l.group.Life()
 	return recovery.Lead(l.tip.recovery, recovery.Election{Region: l.ledger.region, Life: life.ID, Overridden: l.newlyOverridden(), Minorities: life.Minorities,
-		Closed: l.tip.closed, Uptime: l.env.Uptime()})
+		Rollbacks: life.Rollbacks, Closed: l.tip.closed, Uptime: l.env.Uptime()})
 }
 
 // dormant reports whether the next entry may hold nothing that a client is promised. A refused log is dormant too.

@@ -102,11 +102,15 @@ func (l *leader) prepareRebuild(msg *shardpb.Order) (done bool, refused string) 
 func (l *leader) startOver() {
 	l.env.Logger().Warn("starting the log over, to be rebuilt from the other region")
 	next := &shardpb.Pairing{Incarnation: l.env.Rand().Uint64() | 1, TwinIncarnation: l.tip.pairing.TwinIncarnation, OverrideEra: l.tip.pairing.OverrideEra, AwaitsRefill: true}
+	var drainedThrough event.Millis
+	if l.exchanging() {
+		drainedThrough = l.acked
+	}
 	l.inbox, l.outbox, l.drain = inbox{}, outbox{reading: l.reading}, drain{}
 	l.fence.offers, l.salvage, l.handback = nil, salvage{}, handback{}
 	l.reconciler.forget()
 	l.theirs, l.lostPrices, l.trimmable, l.judge = nil, false, 0, l.newJudge(nil)
-	l.life.StartOver(l.exchanging())
+	l.life.StartOver(drainedThrough)
 	l.propose(&proposal{Entry: &shardpb.Entry{Pairing: next}})
 }
 

@@ -19,7 +19,7 @@ func (f *frontier) vouched() event.Millis { return f.closed - f.unvouched }
 
 // vouchedLessUptime is where a new leader takes over from the last.
 func (s *Shard) vouchedLessUptime() event.Millis {
-	return s.ledger.vouched() - millis(max(s.lastSeen, s.since))
+	return s.ledger.vouched() - millis(s.lastSeen)
 }
 
 // vouch notes in an entry how far it is past that.

@@ -928,7 +928,10 @@ type Pledge struct {
 	// Earlier Raft IDs of the sender, of which it has forgotten nothing: see quorum/mark.go.
 	FormerIds []uint64 `protobuf:"varint,9,rep,packed,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
 	// It has lately heard from a quorum as a voter, and has forgotten nothing since: see quorum/life.go.
-	InTouch       bool `protobuf:"varint,10,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
+	InTouch bool `protobuf:"varint,10,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
+	// The last entry that the sender had saved, by a mark that its disk has failed.
+	LostTerm      uint64 `protobuf:"varint,11,opt,name=lost_term,json=lostTerm,proto3" json:"lost_term,omitempty"`
+	LostIndex     uint64 `protobuf:"varint,12,opt,name=lost_index,json=lostIndex,proto3" json:"lost_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,6 +1036,20 @@ func (x *Pledge) GetInTouch() bool {
 	return false
 }
 
+func (x *Pledge) GetLostTerm() uint64 {
+	if x != nil {
+		return x.LostTerm
+	}
+	return 0
+}
+
+func (x *Pledge) GetLostIndex() uint64 {
+	if x != nil {
+		return x.LostIndex
+	}
+	return 0
+}
+
 type Roster struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
@@ -1110,6 +1127,7 @@ type Life struct {
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Cause         Cause                  `protobuf:"varint,2,opt,name=cause,proto3,enum=twinsurge.quorum.Cause" json:"cause,omitempty"`
 	Minorities    uint64                 `protobuf:"varint,3,opt,name=minorities,proto3" json:"minorities,omitempty"`
+	Rollbacks     uint64                 `protobuf:"varint,4,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,6 +1179,13 @@ func (x *Life) GetCause() Cause {
 func (x *Life) GetMinorities() uint64 {
 	if x != nil {
 		return x.Minorities
+	}
+	return 0
+}
+
+func (x *Life) GetRollbacks() uint64 {
+	if x != nil {
+		return x.Rollbacks
 	}
 	return 0
 }
@@ -1288,7 +1313,7 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\fcandidate_id\x18\x05 \x01(\x04R\vcandidateId\x12\x1d\n" +
 	"\n" +
 	"elector_id\x18\x06 \x01(\x04R\telectorId\x12\x19\n" +
-	"\bgives_up\x18\a \x01(\bR\agivesUp\"\xff\x01\n" +
+	"\bgives_up\x18\a \x01(\bR\agivesUp\"\xbb\x02\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x12\n" +
@@ -1302,18 +1327,22 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
 	"former_ids\x18\t \x03(\x04R\tformerIds\x12\x19\n" +
 	"\bin_touch\x18\n" +
-	" \x01(\bR\ainTouch\"\xcd\x01\n" +
+	" \x01(\bR\ainTouch\x12\x1b\n" +
+	"\tlost_term\x18\v \x01(\x04R\blostTerm\x12\x1d\n" +
+	"\n" +
+	"lost_index\x18\f \x01(\x04R\tlostIndex\"\xcd\x01\n" +
 	"\x06Roster\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.twinsurge.quorum.MemberR\amembers\x123\n" +
 	"\x06starts\x18\x02 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\x12*\n" +
 	"\x04life\x18\x03 \x01(\v2\x16.twinsurge.quorum.LifeR\x04life\x12.\n" +
-	"\x05prior\x18\x04 \x03(\v2\x18.twinsurge.quorum.MemberR\x05prior\"e\n" +
+	"\x05prior\x18\x04 \x03(\v2\x18.twinsurge.quorum.MemberR\x05prior\"\x83\x01\n" +
 	"\x04Life\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x17.twinsurge.quorum.CauseR\x05cause\x12\x1e\n" +
 	"\n" +
 	"minorities\x18\x03 \x01(\x04R\n" +
-	"minorities\"B\n" +
+	"minorities\x12\x1c\n" +
+	"\trollbacks\x18\x04 \x01(\x04R\trollbacks\"B\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +

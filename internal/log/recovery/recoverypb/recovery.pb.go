@@ -103,8 +103,13 @@ type State struct {
 	Record *Record `protobuf:"bytes,10,opt,name=record,proto3" json:"record,omitempty"`
 	// The commit times that this log and its twin have given up.
 	Gaps []*v1.Gap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	// The log has started over after shipping all that it had, so its rebuild leaves no gap.
-	Drained       bool `protobuf:"varint,13,opt,name=drained,proto3" json:"drained,omitempty"`
+	// If the log has started over after shipping all that it had: the commit time up to which the twin had merged it.
+	// The rebuild leaves no gap if the twin still has that much.
+	DrainedThroughMs int64 `protobuf:"varint,13,opt,name=drained_through_ms,json=drainedThroughMs,proto3" json:"drained_through_ms,omitempty"`
+	// Since the last admitted life, a mark or the twin has shown that the log lacks entries which it had saved.
+	RolledBack bool `protobuf:"varint,14,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	// How many times marks had shown that when this life began.
+	Rollbacks     uint64 `protobuf:"varint,15,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,11 +235,25 @@ func (x *State) GetGaps() []*v1.Gap {
 	return nil
 }
 
-func (x *State) GetDrained() bool {
+func (x *State) GetDrainedThroughMs() int64 {
 	if x != nil {
-		return x.Drained
+		return x.DrainedThroughMs
+	}
+	return 0
+}
+
+func (x *State) GetRolledBack() bool {
+	if x != nil {
+		return x.RolledBack
 	}
 	return false
+}
+
+func (x *State) GetRollbacks() uint64 {
+	if x != nil {
+		return x.Rollbacks
+	}
+	return 0
 }
 
 type Ancestor struct {
@@ -614,7 +633,7 @@ var File_twinsurge_recovery_recovery_proto protoreflect.FileDescriptor
 
 const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\n" +
-	"!twinsurge/recovery/recovery.proto\x12\x12twinsurge.recovery\x1a\x18twinsurge/v1/surge.proto\"\xa5\x04\n" +
+	"!twinsurge/recovery/recovery.proto\x12\x12twinsurge.recovery\x1a\x18twinsurge/v1/surge.proto\"\xf8\x04\n" +
 	"\x05State\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12/\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x19.twinsurge.recovery.StageR\x05stage\x12:\n" +
@@ -634,8 +653,11 @@ const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\arequest\x18\t \x01(\v2\x1b.twinsurge.recovery.RequestR\arequest\x122\n" +
 	"\x06record\x18\n" +
 	" \x01(\v2\x1a.twinsurge.recovery.RecordR\x06record\x12%\n" +
-	"\x04gaps\x18\f \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12\x18\n" +
-	"\adrained\x18\r \x01(\bR\adrained\"5\n" +
+	"\x04gaps\x18\f \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12,\n" +
+	"\x12drained_through_ms\x18\r \x01(\x03R\x10drainedThroughMs\x12\x1f\n" +
+	"\vrolled_back\x18\x0e \x01(\bR\n" +
+	"rolledBack\x12\x1c\n" +
+	"\trollbacks\x18\x0f \x01(\x04R\trollbacks\"5\n" +
 	"\bAncestor\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"X\n" +

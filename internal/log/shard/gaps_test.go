@@ -1,0 +1,179 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// acknowledged sends a span to the east, and returns the commit time in its ack.
+func (w *twins) acknowledged(s event.Span) (commit event.Millis) {
+	w.t.Helper()
+	w.Tell(w.leader(east).env.Self(), &Append{Spans: []event.Span{s}, Done: func(ack Ack, err error) {
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		commit = ack.Commit
+	}})
+	w.await("the ack", timing.Stuck, func() bool { return commit != 0 })
+	return commit
+}
+
+// wantGapAt checks that the east declares a commit time as it is admitted, and that the west does too.
+func (w *twins) wantGapAt(lost event.Millis) {
+	w.t.Helper()
+	if l := w.admitted(east); !declares(l, lost) {
+		w.t.Fatalf("the east has lost what it acknowledged at %d, and declares %v", lost, l.ledger.recovery.Gaps)
+	}
+	if w.settle(); !declares(w.leader(west), lost) {
+		w.t.Errorf("the west's watermark has passed %d, and it declares %v", lost, w.leader(west).ledger.recovery.Gaps)
+	}
+}
+
+// The entries that the twin has beyond the copy are empty, so the log is admitted. They still show that it has gone back.
+func TestOldDisksDeclareAGapIfTheTwinHeardAnythingLater(t *testing.T) {
+	t.Parallel()
+	for _, resumed := range []bool{false, true} {
+		w := newTwins(t, 1)
+		old := w.backUp(east)
+		w.Run(time.Second)
+		w.cut = true
+		lost := w.acknowledged(span("s", 0, 5))
+		w.putBack(east, old)
+		if resumed {
+			w.resume(east)
+		}
+		w.cut = false
+		w.wantGapAt(lost)
+	}
+}
+
+// The twin has heard nothing later than the copy. The processes also crash once more before they have a leader.
+func TestOldDisksDeclareAGapIfAMarkNamesALaterEntry(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	w.cut = true
+	w.Run(time.Second)
+	old := w.backUp(east)
+	lost := w.acknowledged(span("s", 0, 5))
+	for i, n := range w.nodes[east] {
+		w.crash(n)
+		n.disk = old[i]
+	}
+	for _, n := range w.nodes[east] {
+		w.start(n)
+		w.Run(timing.Heartbeat)
+		w.crash(n)
+	}
+	w.startAll(east)
+	w.cut = false
+	w.wantGapAt(lost)
+}
+
+func TestOneOldDiskInAPowerCutLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	old := w.backUp(east)
+	w.send(east, []event.Span{span("s", 0, 5)})
+	leader := w.leader(east).env.Self()
+	for i, n := range w.nodes[east] {
+		if n.addr == leader || old == nil {
+			w.kill(n)
+			continue
+		}
+		w.crash(n)
+		n.disk = old[i]
+		old = nil
+	}
+	w.startAll(east)
+	if declared := w.admitted(east).ledger.recovery.Gaps; len(declared) > 0 {
+		t.Errorf("nothing was lost, and the east declares %v", declared)
+	}
+}
+
+// The ack of a duplicate rides in an empty entry, which the twin has. The event is missing here until the twin has shipped it again.
+func TestAGapCoversALostAckOfTheTwinsEvent(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	var lost event.Millis
+	w.goOnFromBehind(0, func() {
+		w.send(west, []event.Span{span("s", 0, 5)})
+		w.settle()
+		lost = w.acknowledged(span("s", 0, 5))
+		w.settle()
+	})
+	w.cut = false
+	w.wantGapAt(lost)
+}
+
+// The gap that the resume declares ends at the log's own time, which is before the lost ack.
+func TestTheTwinsTimeEndsTheGapOfAnOverrideThatWasResumedWithSlowClocks(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	var lost event.Millis
+	w.goOnFromBehind(50*time.Second, func() {
+		w.cut = true
+		w.Run(time.Minute)
+		lost = w.acknowledged(span("s", 0, 5))
+	})
+	w.resume(east)
+	w.Skew = 0
+	w.cut = false
+	w.wantGapAt(lost)
+}
+
+// A longer step of the clocks would have left the log dormant.
+func TestAGapCoversWhatALostRegionAcknowledgedAheadOfTheTime(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	w.cut = true
+	for _, n := range w.nodes[west] { // or it would share the step
+		w.kill(n)
+	}
+	w.Skew = timing.Lapse - timing.Failover
+	w.Run(time.Minute)
+	lost := w.acknowledged(span("s", 0, 5))
+	if lost-w.TrueTime() < millis(w.Skew)-timing.Partial {
+		t.Fatal("the log has not followed its clocks")
+	}
+	w.Skew = 0
+	w.wipe(east)
+	w.startAll(west)
+	w.cut = false
+	w.refill(east)
+	w.wantGapAt(lost)
+}
+
+func TestADrainedLogDeclaresAGapIfItsTwinThenGoesBack(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	old := w.backUp(west)
+	lost := w.acknowledged(span("s", 0, 5))
+	if w.settle(); !w.startsOver(east) {
+		t.Fatal("the log doesn't start over")
+	}
+	w.putBack(west, old)
+	w.refill(east)
+	w.wantGapAt(lost)
+}
+
+func TestAfterCrashesInACutARegionsOwnWatermarkKeepsUp(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	w.Run(time.Second)
+	w.cut = true
+	for round := range 2 {
+		for _, n := range w.nodes[east] {
+			w.crash(n)
+		}
+		w.Run(20 * time.Second)
+		w.startAll(east)
+		w.send(east, []event.Span{span("s", round, round+1)})
+		acked := w.leader(east).ledger.closed
+		if w.Run(time.Second); w.leader(east).ledger.vouched() < acked {
+			t.Fatalf("the watermark is %d ms before an event that the east has acknowledged", acked-w.leader(east).ledger.vouched())
+		}
+	}
+}
