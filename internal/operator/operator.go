@@ -96,6 +96,13 @@ func (r Region) ways() []string {
 	return slices.Concat(r.tunnels, r.URLs[:first], r.detours, r.URLs[first:])
 }
 
+// rotated returns a way to the same nodes that asks the first of them last.
+func (r Region) rotated() Region {
+	first := min(1, len(r.URLs))
+	r.URLs = slices.Concat(r.URLs[first:], r.URLs[:first])
+	return r
+}
+
 // at returns a way to those URLs and no others.
 func (r Region) at(urls ...string) Region { return Region{URLs: urls, HTTP: r.HTTP} }
 

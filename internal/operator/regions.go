@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // MoveZone hands a zone to a region, and returns once that region prices it.
@@ -37,10 +39,17 @@ func (r Region) ResumePricing(ctx context.Context, latestDisks bool, progress Pr
 
 // Abandon lets the logs that wait for these nodes or entries go on without them,
 // and returns once the abandoned nodes can no longer go on by themselves.
+//
+// Their marks let them do so for timing.Lapse after they stopped, whatever has become of the survivors.
+// So the wait is timed here: a survivor that the twin refuses, or that an operator resumes, shows none.
 func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest, progress Progress) error {
+	var ordered time.Time
 	return Poll(ctx, progress, func() (string, error) {
 		if _, err := ask(ctx, r, node.AbandonReplicas, what); err != nil {
 			return r.unfinishedAbandon(ctx, err)
+		}
+		if ordered.IsZero() {
+			ordered = time.Now()
 		}
 		status, err := r.Status(ctx)
 		if err != nil {
@@ -49,7 +58,8 @@ func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest,
 		if shards := WaitingFor(status, what.Nodes, what.LostEntries); len(shards) > 0 {
 			return fmt.Sprintf("log shards %v are still waiting", shards), nil
 		}
-		if slices.ContainsFunc(status.Shards, func(s *apiv1.ShardStatus) bool { return s.Role != "leader" || s.Dormant == apiv1.DormantSettling }) {
+		unsettled := func(s *apiv1.ShardStatus) bool { return s.Role != "leader" || s.Dormant == apiv1.DormantSettling }
+		if time.Since(ordered) < timing.Lapse || slices.ContainsFunc(status.Shards, unsettled) {
 			return "keep the abandoned nodes down for 30 s, after which they can no longer go on by themselves", nil
 		}
 		return "", nil
@@ -98,6 +108,9 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, progress Progre
 		for _, s := range status.Shards {
 			pairing[s.Pairing]++
 			overridden, differ = max(overridden, s.OverriddenMs), differ || len(s.Forgetful) > 0 || slices.Contains(s.LackingPrices, lost.Twin().String())
+		}
+		if !status.NeedsRebuild && pairing["rebuilding"] == 0 && status.Partial { // the node may be cut off from the rest, as an abandoned one is
+			c[lost] = c[lost].rotated()
 		}
 		if status.NeedsRebuild && Emptied(status) {
 			_, err = ask(ctx, c[lost.Twin()], node.RebuildTwin, &apiv1.RebuildTwinRequest{})

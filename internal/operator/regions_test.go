@@ -7,11 +7,15 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // survivor leads log shard 0, and has no replica of shard 1, so no order is ever finished.
@@ -38,4 +42,61 @@ func TestAnAbandonThatCannotFinishNamesTheLogsThatHaveNoLeader(t *testing.T) {
 	if !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "log shards [1] have no leader") {
 		t.Fatalf("got %v", err)
 	}
+}
+
+// nodesByHost answers calls without a socket, so that a test can run in simulated time.
+type nodesByHost map[string]apiv1connect.AdminHandler
+
+func (nodes nodesByHost) RoundTrip(r *http.Request) (*http.Response, error) {
+	_, handler := apiv1connect.NewAdminHandler(nodes[r.URL.Host])
+	answer := httptest.NewRecorder()
+	handler.ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+// obedient takes every order. It is in good health from a StartOver on.
+type obedient struct {
+	apiv1connect.UnimplementedAdminHandler
+	status *apiv1.Status
+}
+
+func (o *obedient) GetStatus(context.Context, *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.Status], error) {
+	return connect.NewResponse(o.status), nil
+}
+
+func (o *obedient) AbandonReplicas(context.Context, *connect.Request[apiv1.AbandonReplicasRequest]) (*connect.Response[apiv1.AbandonReplicasResponse], error) {
+	return connect.NewResponse(&apiv1.AbandonReplicasResponse{}), nil
+}
+
+func (o *obedient) StartOver(context.Context, *connect.Request[apiv1.StartOverRequest]) (*connect.Response[apiv1.StartOverResponse], error) {
+	o.status = &apiv1.Status{Shards: []*apiv1.ShardStatus{{Role: "leader", Pairing: "paired"}}}
+	return connect.NewResponse(&apiv1.StartOverResponse{}), nil
+}
+
+func dormantNode(awaited string) *obedient {
+	return &obedient{status: &apiv1.Status{Partial: true, NeedsRebuild: awaited == apiv1.DormantRefused,
+		Shards: []*apiv1.ShardStatus{{Role: "leader", Pairing: "paired", Dormant: awaited}}}}
+}
+
+func TestAnAbandonOutlastsTheMarksThoughTheSurvivorIsRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		region := Region{URLs: []string{"http://survivor"}, HTTP: &http.Client{Transport: nodesByHost{"survivor": dormantNode(apiv1.DormantRefused)}}}
+		began := time.Now()
+		err := region.Abandon(t.Context(), &apiv1.AbandonReplicasRequest{Nodes: []string{"east-2", "east-3"}}, nil)
+		if took := time.Since(began); err != nil || took < timing.Lapse || took > timing.Lapse+time.Second {
+			t.Fatalf("it ended after %v, with %v", took, err)
+		}
+	})
+}
+
+func TestARebuildGoesPastAnAbandonedNodeThatIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := nodesByHost{"abandoned": dormantNode(apiv1.DormantTwin), "survivor": dormantNode(apiv1.DormantRefused)}
+		cluster := Cluster{{URLs: []string{"http://abandoned", "http://survivor"}, HTTP: &http.Client{Transport: nodes}}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := cluster.Rebuild(ctx, event.East, nil); err != nil {
+			t.Fatal(err)
+		}
+	})
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/link"
-	"github.com/twinsurge/twinsurge/internal/node"
 	"github.com/twinsurge/twinsurge/internal/operator"
 )
 
@@ -273,14 +272,13 @@ func (c *Cluster) shutDown() {
 	c.mu.Lock()
 	c.stopping = true
 	for _, m := range c.layout.everyone() {
-		process, marks := m.process, node.MarksPath(node.DefaultRunDir, c.layout.Cluster, m.Name)
-		nodes.Go(func() {
-			process.terminate()
-			os.Remove(marks) // a node that was killed has left them
-		})
+		nodes.Go(m.process.terminate)
 	}
 	c.mu.Unlock()
 	nodes.Wait()
+	c.mu.Lock()
+	c.layout.removeMarks(c.layout.Members...)
+	c.mu.Unlock()
 	for _, l := range c.links() {
 		l.Close()
 	}

@@ -82,6 +82,27 @@ func TestNodeKilledFromOutsideCanBeStartedAtOnce(t *testing.T) {
 	}
 }
 
+func TestKilledNodesLeaveNoMarksBehind(t *testing.T) {
+	dir := t.TempDir()
+	c := up(t, Config{Dir: dir, Nodes: 2})
+	for _, step := range []struct {
+		what, node string
+		do         func() error
+	}{
+		{"its removal", "east-2", func() error { return c.drop("east-2") }},
+		{"the supervisor's end", "east-1", func() error { c.Down(); return nil }},
+		{"'cluster down' with no supervisor", "west-1", func() error { return Remote(dir).Down(t.Context()) }},
+	} {
+		marks := node.MarksPath(node.DefaultRunDir, c.layout.Cluster, step.node)
+		if err := os.WriteFile(marks, nil, 0o600); err != nil {
+			t.Skip("this system keeps no marks:", err)
+		}
+		if check(t, step.do()); os.Remove(marks) == nil {
+			t.Errorf("a node's marks outlasted %s", step.what)
+		}
+	}
+}
+
 func TestFailedStartQuotesTheLogAndFreesTheDirectory(t *testing.T) {
 	dir := t.TempDir()
 	if _, err := Up(t.Context(), Config{Dir: dir, Nodes: 1, NodeFlags: []string{"--no-such-flag"}}); err == nil || !strings.Contains(err.Error(), "unknown flag") {

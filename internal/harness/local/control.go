@@ -172,7 +172,12 @@ func (r Remote) Down(ctx context.Context) error {
 		} else if err != nil {
 			return "", err
 		}
-		return "", lock.Close()
+		defer lock.Close()
+		l, err := loadLayout(string(r))
+		if err == nil { // the supervisor may have been killed, and its nodes with it
+			l.removeMarks(l.Members...)
+		}
+		return "", err
 	})
 }
 

@@ -219,3 +219,11 @@ func claimFreeBlock() (b portBlock, wan net.Listener, err error) {
 	}
 	return 0, nil, fmt.Errorf("found no free ports: %w", err)
 }
+
+// removeMarks deletes what nodes that were killed have left in memory. They must not be running.
+func (l *layout) removeMarks(members ...*member) {
+	l.learnName()
+	for _, m := range members {
+		os.Remove(node.MarksPath(node.DefaultRunDir, l.Cluster, m.Name))
+	}
+}

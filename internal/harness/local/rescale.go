@@ -163,6 +163,7 @@ func (c *Cluster) drop(name string) error {
 	}
 	return c.withMember(name, func(m *member) error {
 		m.process.kill() // in case it was started again meanwhile
+		c.layout.removeMarks(m)
 		c.layout.Members = slices.DeleteFunc(c.layout.Members, func(other *member) bool { return other == m })
 		if err := c.layout.save(); err != nil {
 			return err
