@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/node"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -222,7 +223,6 @@ func claimFreeBlock() (b portBlock, wan net.Listener, err error) {
 
 // removeMarks deletes what nodes that were killed have left in memory. They must not be running.
 func (l *layout) removeMarks(members ...*member) {
-	l.learnName()
 	for _, m := range members {
 		os.Remove(node.MarksPath(node.DefaultRunDir, l.Cluster, m.Name))
 	}

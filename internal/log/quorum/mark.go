@@ -19,7 +19,7 @@ import (
 // MarkBytes is the room for one replica's mark.
 const MarkBytes = 256
 
-// appendTimeOffset locates a time that changes between two marks, and so lies outside the checksum.
+// appendTimeOffset locates the one field that changes between two marks: see writeAppendTime.
 const appendTimeOffset = MarkBytes - 8
 
 // Host is what a replica needs of its machine, beyond the actor's Env.
@@ -73,13 +73,24 @@ func (h Host) writeMark(m mark) {
 	if _, err := binary.Encode(body, binary.LittleEndian, &m); err != nil {
 		panic("quorum: a mark is longer than MarkBytes")
 	}
-	binary.LittleEndian.PutUint32(h.Mark, crc32.ChecksumIEEE(body))
+	binary.LittleEndian.PutUint32(h.Mark, h.checksum())
+}
+
+func (h Host) checksum() uint32 { return crc32.ChecksumIEEE(h.Mark[crc32.Size:MarkBytes]) }
+
+func (h Host) hasMark() bool {
+	return h.Mark != nil && binary.LittleEndian.Uint32(h.Mark) == h.checksum()
 }
 
 // writeAppendTime stores an Uptime by which every entry on the disk existed. It precedes each write of entries.
 func (h Host) writeAppendTime(uptime time.Duration) {
-	if h.Mark != nil {
-		binary.LittleEndian.PutUint64(h.Mark[appendTimeOffset:], uint64(h.BootedFor+uptime))
+	if h.Mark == nil {
+		return
+	}
+	marked := h.hasMark()
+	binary.LittleEndian.PutUint64(h.Mark[appendTimeOffset:], uint64(h.BootedFor+uptime))
+	if marked {
+		binary.LittleEndian.PutUint32(h.Mark, h.checksum())
 	}
 }
 
@@ -92,7 +103,7 @@ func (h Host) takeMark() (m mark, appended time.Duration, found bool) {
 	body := h.Mark[crc32.Size:appendTimeOffset]
 	_, err := binary.Decode(body, binary.LittleEndian, &m)
 	appended = time.Duration(binary.LittleEndian.Uint64(h.Mark[appendTimeOffset:])) - h.BootedFor
-	return m, appended, err == nil && binary.LittleEndian.Uint32(h.Mark) == crc32.ChecksumIEEE(body)
+	return m, appended, err == nil && h.hasMark()
 }
 
 // proveDisk returns what the last process's mark proves of this disk. A mark that the disk fails is gone for
