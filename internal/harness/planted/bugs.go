@@ -120,7 +120,7 @@ var Bugs = []Bug{
 	{"a resumed log vouches for its disks", "log/shard/integrity.go",
 		"i.Attested = life.LatestDisks", "i.Attested = recovery.Open(life)", "(lost|history lacks):"},
 	{"a region that was lost declares no gap", "log/recovery/handshake.go",
-		"(l.state.Overridden || lostDisks)", "l.state.Overridden && lostDisks", "lost:"},
+		"l.state.Overridden || f.Refilling", "l.state.Overridden && f.Refilling", "lost:"},
 
 	{"a lease outlasts the region's support", "log/shard/leader.go",
 		"l.shorten(grant)", "", "went back:"},
