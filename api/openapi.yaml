@@ -1669,6 +1669,9 @@ components:
                     items:
                         $ref: '#/components/schemas/Gap'
                     description: As in Status, for this log and its twin.
+                leap_in_doubt_ms:
+                    type: string
+                    description: The log's time has leapt by so much, as after an outage of both regions, and multipliers are partial until events bear the new time.
                 twin_refused:
                     type: boolean
                     description: The other region's log is refused, so neither ships to the other. From the leader only.

@@ -60,14 +60,14 @@ Both fixes rest on `State.resumed_ms`, and all three tests fail without it. To d
 | its operator | It empties one of two histories after an override with a damaged disk too, and may pick a second node for that, if status names it. After a loss, it gives up an order that is refused for good. |
 | planted bugs | Three accept further symptoms. An ack before fsync and a majority of pledges are now left to scripts, where seeds used to catch them. |
 
-Two excuses are narrower than before, but wider than the documented assumption: a read need declare no gap after every disk is put back, even if the twin refused the log (`TestDisksThatArePutBackAndRefusedLeaveAGap` covers that), or for future commit times of a region that ever ran ahead.
+Two excuses were wider than the documented assumption: a read needed no gap after every disk was put back, even if the twin had later entries, or for future commit times of a region that ever ran ahead. [Both have been narrowed](undeclared-losses.md).
 
 ## Weaker than before
 
 | test | what it no longer asks |
 |---|---|
-| `NoWatermarkOfTheTwinMovesOverWhatItHasPassedOver` | The watermark stands still, and doesn't go back. After a backup in between, no gap is asked for either. |
-| `PricesResumedAfterAnOverrideWithASlowClockStayInTheHistory` | A cursor gets those prices only by scanning the gap again. **The Kafka sink doesn't.** The survivors' disks are from after the last admission, since older ones give a lower epoch. |
+| `NoWatermarkOfTheTwinMovesOverWhatItHasPassedOver` | The watermark stands still, and doesn't go back. Every variant asks for a gap if the watermark had passed the events. |
+| `PricesResumedAfterAnOverrideWithASlowClockStayInTheHistory` | A cursor gets those prices only by scanning the gap again. The Kafka sink doesn't, but [reports the gap](undeclared-losses.md). The survivors' disks are from after the last admission, since older ones give a lower epoch. |
 | `PricesOutlastAnyNumberOfRestartsInOneCut` | 40 restarts for 130, and no override after them. The script above has 8 and an override. No list grows with restarts in a cut now. |
 | `ADiskThatReturnsAfterARebuildRejoinsAndStrandsNoRange` | Events that the override gave up are in a gap, and used to count. |
 | `TheTwinAdmitsOnlyOneOfTwoLogs` | The survivor may join the abandoned log. It has acknowledged nothing. |
@@ -75,8 +75,8 @@ Two excuses are narrower than before, but wider than the documented assumption: 
 | `TwoLogsOfOneRegionBecomeOne` | The two become one only after the heal. |
 | `ATakeoverIsObeyedAfterTheLeaderWasPaused`, `…ByALogThatItsTwinHoldsBack` | The term rises by a stride, and not to the time of day. |
 | `OnlyARegionThatProvesItsDisksResumesOnTheWitnesssWord`, `…StaysRefusedWhileItsTwinIsSilent` | Prices after a power cut in a cut, or with the twin silent. |
-| `WhatTheTwinHoldsComesBackAfterAnOverride`, on real processes | The metric of differing ranges, which no test now reads, and uncrossed events that the rebuild must wait for. |
+| `WhatTheTwinHoldsComesBackAfterAnOverride`, on real processes | The metric of differing ranges, now in `TestRangesThatDifferAreCounted`, and uncrossed events that the rebuild must wait for, which a refused log can't take. The log's tests have those by a resume. |
 | `OperatorCanGiveUpEntriesThatNoDiskHolds` | Before the rebuild it goes by status, and not by a recount. |
 | the marked tests of EDGE-14 and PROM-12 | Both still happen: a file that two releases send to the two sides of a cut counts twice, and a raw stream can trail a read. They are now assumptions. |
 
-No test of those packages reaches `mostLackApplied` (STATE-18), which only a replica that the plan has dropped goes by.
+No test reached `mostLackApplied` (STATE-18). `TestAReplicaThatThePlanHasDroppedWaitsForItsReadersOnlyIfItIsAheadAlone` now does.

@@ -1,8 +1,10 @@
 package test
 
 import (
+	"cmp"
 	"io"
 	"net/http"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -59,6 +61,23 @@ func TestWhatTheTwinHoldsComesBackAfterAnOverride(t *testing.T) {
 	c.send(l, east, everyday())
 	c.verify(l)
 	c.waitUntilHealthy()
+	c.readersOfTheHistoryAreToldOfAGap()
+}
+
+func (c *cluster) readersOfTheHistoryAreToldOfAGap() {
+	c.t.Helper()
+	exported := execute("", "history", "export", filepath.Join(c.t.TempDir(), "prices.parquet"), "--dir", c.dir)
+	must(c.t, exported.err)
+	contains(c.t, exported.stderr, "may lack publications of east", "declared gap")
+
+	broker, _ := fakeBroker(c.t)
+	broker.create(1, "prices")
+	metrics := freeAddress(c.t)
+	daemon(c.t, binary, "kafka", "sink", "prices", "--dir", c.dir, "--brokers", broker.address, "--metrics-listen", metrics)
+	eventually(c.t, "the sink shows the gap", func() error {
+		_, text, err := knock(nil, "http://"+metrics+"/metrics", "", "")
+		return cmp.Or(err, unless(regexp.MustCompile(`(?m)^twinsurge_kafka_sink_declared_gap_end_seconds\S* [1-9]`).MatchString(text), "it says:\n%s", text))
+	})
 }
 
 func TestAnOverrideThatLosesNothingNeedsNoRebuild(t *testing.T) {

@@ -939,6 +939,8 @@ type ShardStatus struct {
 	Resumed bool `protobuf:"varint,234,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// As in Status, for this log and its twin.
 	Gaps []*Gap `protobuf:"bytes,235,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The log's time has leapt by so much, as after an outage of both regions, and multipliers are partial until events bear the new time.
+	LeapInDoubtMs int64 `protobuf:"varint,236,opt,name=leap_in_doubt_ms,json=leapInDoubtMs,proto3" json:"leap_in_doubt_ms,omitempty"`
 	// The other region's log is refused, so neither ships to the other. From the leader only.
 	TwinRefused   bool `protobuf:"varint,240,opt,name=twin_refused,json=twinRefused,proto3" json:"twin_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1379,6 +1381,13 @@ func (x *ShardStatus) GetGaps() []*Gap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetLeapInDoubtMs() int64 {
+	if x != nil {
+		return x.LeapInDoubtMs
+	}
+	return 0
 }
 
 func (x *ShardStatus) GetTwinRefused() bool {
@@ -2527,7 +2536,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x87\x10\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xb1\x10\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2595,7 +2604,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fdormant_left_ms\x18\xe8\x01 \x01(\x03R\rdormantLeftMs\x12\x1d\n" +
 	"\tresumable\x18\xe9\x01 \x01(\bR\tresumable\x12\x19\n" +
 	"\aresumed\x18\xea\x01 \x01(\bR\aresumed\x12&\n" +
-	"\x04gaps\x18\xeb\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12\"\n" +
+	"\x04gaps\x18\xeb\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12(\n" +
+	"\x10leap_in_doubt_ms\x18\xec\x01 \x01(\x03R\rleapInDoubtMs\x12\"\n" +
 	"\ftwin_refused\x18\xf0\x01 \x01(\bR\vtwinRefused\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +

@@ -147,6 +147,9 @@ It refuses a span that has not ended.`,
 		case done.Partial:
 			err = errors.New("the regions are not level, so the file may lack the latest publications; see 'twinsurge status'")
 		}
+		for _, gap := range done.Gaps {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The file may lack publications of %s from %s to %s, which is a declared gap.\n", gap.Region, dateAndTime(gap.AfterMs), dateAndTime(gap.ThroughMs))
+		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s publications to %s.\n", humanize.Comma(done.Rows), args[0])
 		return err
 	}

@@ -131,6 +131,7 @@ func TestProblems(t *testing.T) {
 		{"degraded", "range 0: no node holds the lease", "wait", func(f *Facts) {
 			f.Reports["a"].Ranges[0].OnStandby, f.Reports["b"].Ranges[0].OnStandby = true, true
 		}},
+		{"degraded", "multipliers are partial, as no running clock saw the last leap of 1m0s", "send events", func(f *Facts) { leader(f).LeapInDoubtMs = 60_000 }},
 		{"degraded", "range 0: no standby", "", func(f *Facts) { f.Reports["b"].Ranges[0].State = "loading" }},
 		{"degraded", "a checkpoint is over a minute old", "disk", func(f *Facts) { f.Reports["c"].Ranges[0].CheckpointMs -= 60_000 }},
 		{"degraded", "low on disk: b", "free", func(f *Facts) { f.Reports["b"].Node.DiskFreeBytes = 1 << 20 }},

@@ -52,6 +52,7 @@ func (a *assessment) findProblems() {
 		a.checkLostRanges()
 		a.checkPairing()
 		a.checkConfirmed()
+		a.checkLeapInDoubt()
 		a.checkAgreement()
 		a.checkWitness()
 		a.checkRanges()
@@ -207,6 +208,14 @@ func (a *assessment) checkConfirmed() {
 		a.add(degraded, fmt.Sprintf("%s: scans of the history wait, and so does the Kafka sink, as only %s can tell whether this region came back with all its prices", named, a.Region.Twin()),
 			fmt.Sprintf("that ends once %s is heard or rebuilt; if every node restarted on its latest disk and none was abandoned, `twinsurge region resume %s --latest-disks` ends it now, "+
 				"or else it lasts for --price-history; reads and streams have the prices meanwhile", a.Region.Twin(), a.Region))
+	}
+}
+
+// checkLeapInDoubt explains multipliers that are partial while counts are whole.
+func (a *assessment) checkLeapInDoubt() {
+	if leapt, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.LeapInDoubtMs > 0 && !dormant(s) }); leapt != nil {
+		a.add(degraded, fmt.Sprintf("%s: multipliers are partial, as no running clock saw the last leap of %v pass, and most events don't bear the new time yet", named, seconds(leapt[0].LeapInDoubtMs)),
+			"after an outage of both regions, this ends once senders send events of the present time; if they already do, the clocks are ahead: "+runbook)
 	}
 }
 

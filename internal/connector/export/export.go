@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/log/gaps"
 )
 
 const (
@@ -72,6 +73,8 @@ type Progress struct {
 	Expired client.Millis
 	// Partial says that the cluster may still be missing some of the span, as in a cut.
 	Partial bool
+	// Gaps are the declared gaps that overlap the span. Publications that were committed in them may be missing.
+	Gaps gaps.List
 }
 
 // Write writes one Parquet file. Its rows are in no order.
@@ -128,6 +131,11 @@ func (e *Export) add(page *apiv1.ScanHistoryResponse, done, complete bool) error
 	}
 	if e.From != 0 && int64(e.From) < page.FromMs {
 		p.Expired = max(p.Expired, client.Millis(page.FromMs))
+	}
+	for _, gap := range gaps.Since(page.Gaps, e.From) {
+		if gap.AfterMs < int64(e.To)+commitMs {
+			p.Gaps = gaps.Union(p.Gaps, gaps.List{gap})
+		}
 	}
 	e.OnProgress(*p)
 	return err

@@ -50,9 +50,9 @@ func (m *sourceMeters) count(outcome client.Reason, records int) {
 }
 
 type sinkMeters struct {
-	written, gaps prometheus.Counter
-	cells         prometheus.Gauge
-	delay         prometheus.Histogram
+	written, gaps   prometheus.Counter
+	cells, declared prometheus.Gauge
+	delay           prometheus.Histogram
 }
 
 func newSinkMeters(registry prometheus.Registerer) sinkMeters {
@@ -61,6 +61,8 @@ func newSinkMeters(registry prometheus.Registerer) sinkMeters {
 		with.NewCounter(prometheus.CounterOpts{Name: "twinsurge_kafka_sink_records_total", Help: "Publications that Kafka has acknowledged."}),
 		with.NewCounter(prometheus.CounterOpts{Name: "twinsurge_kafka_sink_gaps_total", Help: "Times that a range's history had expired past where the sink had stopped."}),
 		with.NewGauge(prometheus.GaugeOpts{Name: "twinsurge_kafka_sink_cells", Help: "Cells that have a record in the topic."}),
+		with.NewGauge(prometheus.GaugeOpts{Name: "twinsurge_kafka_sink_declared_gap_end_seconds",
+			Help: "Unix time at which the last gap ends that the cluster has declared in its history, or zero. The topic may lack a gap's publications."}),
 		with.NewHistogram(prometheus.HistogramOpts{Name: "twinsurge_kafka_sink_delay_seconds",
 			Help: "Time from a publication to Kafka's acknowledgement of it.", Buckets: []float64{.1, .25, .5, 1, 2, 5, 15, 60, 300}}),
 	}

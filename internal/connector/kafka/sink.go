@@ -35,6 +35,7 @@ type Sink struct {
 	writer *writer
 	meters sinkMeters
 	ranges []position
+	gaps   gapReporter
 }
 
 // position is how far one range has been written.
@@ -52,6 +53,7 @@ type stamp struct {
 // Run returns when ctx ends, or on a failure that needs an operator.
 func (s *Sink) Run(ctx context.Context) error {
 	s.meters = newSinkMeters(s.Metrics)
+	s.gaps = gapReporter{logger: s.Logger, lastEnd: s.meters.declared}
 	return startingOver(ctx, s.Logger, s.fill)
 }
 
@@ -144,6 +146,7 @@ func (s *Sink) follow(ctx context.Context, r int) error {
 		if err != nil {
 			return err
 		}
+		s.gaps.report(page.Gaps)
 		if page.Skipped && !skipping {
 			s.meters.gaps.Inc()
 			s.Logger.Warn("publications expired before they were written; going on from the prices that were in force then", "range", r, "until_ms", page.FromMs)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -97,11 +98,12 @@ func resumeOldDisks(g *region, d time.Duration) func() {
 		return nil
 	}
 	copies, plan := g.copyEveryDisk(), g.plan
+	goBack := g.noteCopy()
 	if r.pass(r.Between(0, 3*time.Second)); !g.mayResume() || g.plan != plan {
 		return nil
 	}
 	heal := cutRegions(g, 0)
-	r.ledger.PutBack(g.id, r.Elapsed())
+	goBack()
 	g.forfeit()
 	r.prices.Unordered = true // the copies may lack a move of a zone
 	r.prices.Abandon(r.Elapsed(), r.Elapsed()+abandonLasts)
@@ -111,6 +113,24 @@ func resumeOldDisks(g *region, d time.Duration) func() {
 		n.start()
 	}
 	return g.resumeUntil(heal, resumeOrder, d)
+}
+
+// noteCopy goes with a copy of every disk. It returns a function that tells the judge that the copies are put back.
+// The loss needs a gap if each of the twin's logs has merged an entry that is later than the copies.
+func (g *region) noteCopy() (goBack func()) {
+	r := g.run
+	copied := max(g.closed(), r.Now()) + event.Millis(2*timing.Skew.Milliseconds()) // past any entry that was not yet applied
+	return func() {
+		merged := make([]event.Millis, len(g.plan.Shards))
+		for _, s := range g.twin().shards() {
+			merged[s.Shard] = max(merged[s.Shard], event.Millis(s.TwinClosedMs))
+		}
+		if slices.Min(merged) > copied {
+			r.ledger.LoseRegion(g.id, r.Elapsed())
+		} else {
+			r.ledger.PutBack(g.id, r.Elapsed())
+		}
+	}
 }
 
 // mayResume reports whether the twin is known to have taken nothing over, and no witness will let it.

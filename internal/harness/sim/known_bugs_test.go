@@ -59,6 +59,7 @@ func (r *run) askEveryNode(cell event.Cell, d time.Duration) {
 // copyDisks stops a region, copies its disks and starts it again. It returns a function that starts the region on those copies.
 func (g *region) copyDisks() (putBack func()) {
 	var copies []diskCopy
+	goBack := g.noteCopy()
 	for _, n := range g.nodes {
 		n.Reboot()
 		copies = append(copies, diskCopy{n.Disk.Copy(), n.view})
@@ -67,7 +68,7 @@ func (g *region) copyDisks() (putBack func()) {
 		n.start()
 	}
 	return func() {
-		g.run.ledger.PutBack(g.id, g.run.Elapsed())
+		goBack()
 		g.forfeited = true
 		for i, c := range copies {
 			g.nodes[i].restore(c)

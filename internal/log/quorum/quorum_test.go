@@ -457,6 +457,30 @@ func TestAReplicaThatIsAheadAloneWaitsForItsReadersOrAnOperator(t *testing.T) {
 	}
 }
 
+// The ranges report only to the plan's replicas. One that the plan has dropped may never hear them, so it waits only if it is ahead of most.
+func TestAReplicaThatThePlanHasDroppedWaitsForItsReadersOnlyIfItIsAheadAlone(t *testing.T) {
+	for _, ahead := range []bool{false, true} {
+		w := newTrio(t, 1)
+		w.a.strands, w.b.strands, w.c.strands = true, true, true
+		w.Run(time.Second)
+		oldB, oldC := w.b.synced(), w.c.synced()
+		w.write("acknowledged")
+		w.write("last") // its disk then says that the one before is committed
+		w.Run(time.Second)
+		w.cutPower(w.a, w.b, w.c)
+		if ahead {
+			w.b.disk, w.c.disk = oldB, oldC
+		}
+		w.start(w.a, w.b, w.c)
+		for _, d := range w.running() {
+			d.SetWish(plan.Shard{Nodes: []string{"b", "c", "d"}})
+		}
+		if led := w.RunUntil(30*time.Second, func() bool { return w.leader() != nil }); led == ahead || w.a.Status().AheadAlone != ahead {
+			t.Errorf("ahead: %t, has a leader: %t, and %+v", ahead, led, w.a.Status())
+		}
+	}
+}
+
 // All three may have been left on their later disks in a restore.
 func TestReplicasThatAreLevelWaitForTheirReadersToo(t *testing.T) {
 	w := newTrio(t, 1)

@@ -14,8 +14,9 @@ import (
 type Log interface {
 	// Lacks reports whether there is no entry at a commit time, and it is not for having been trimmed.
 	Lacks(commit event.Millis) bool
-	// Owes reports whether entries in (after, through] have events or prices of this region that the twin has not confirmed.
-	Owes(after, through event.Millis) bool
+	// Owed narrows (after, through] to the entries with events or prices of this region that the twin has not confirmed.
+	// If there are none, it returns equal times.
+	Owed(after, through event.Millis) (event.Millis, event.Millis)
 	// NeedsOfTwin reports whether the log has yet to receive some of the twin's entries up to that commit time.
 	NeedsOfTwin(through event.Millis) bool
 }
@@ -51,7 +52,7 @@ func (l *Life) Hear(g *recoverypb.Greeting, log Log, now time.Duration) {
 	credible := g.Life == recorded || g.Request != nil && g.Request.Succeeds == recorded
 	if refusal := l.test(g, log); refusal != nil && (credible || l.state.Stage != Admitted) {
 		l.Refuse(refusal)
-		l.declarePassedOver(event.Millis(g.Position), log)
+		l.DeclarePassedOver(g, log)
 	}
 	// The entries that the twin has beyond this log may all be empty, but the ones that never crossed need not have been.
 	if l.state.Stage != Admitted && l.lacks(g.Position, g, log) {
@@ -59,12 +60,18 @@ func (l *Life) Hear(g *recoverypb.Greeting, log Log, now time.Duration) {
 	}
 }
 
-// declarePassedOver is for a log that was resumed on old disks under slow clocks, and so committed behind the twin's position.
-// The twin's watermarks and its readers' cursors are past those events and prices, and only a gap tells them to look again.
-func (l *Life) declarePassedOver(position event.Millis, log Log) {
-	if resumed := event.Millis(l.state.ResumedMs); resumed != 0 && resumed < position && log.Owes(resumed, position) {
-		l.Declare(gaps.Of(l.region, resumed, position))
+// DeclarePassedOver is for a refused log whose entries may lie behind the twin's position without having crossed: it was resumed
+// on old disks under slow clocks, or other disks went on in its place. The twin's watermarks and its readers' cursors are past
+// those events and prices, and only a gap tells them to look again.
+func (l *Life) DeclarePassedOver(g *recoverypb.Greeting, log Log) {
+	after := event.Millis(l.state.ResumedMs)
+	if _, descends := l.endOf(g.GetRecord().GetLife()); !descends {
+		after = 0
+	} else if after == 0 {
+		return
 	}
+	after, through := log.Owed(after, event.Millis(g.GetPosition()))
+	l.Declare(gaps.Of(l.region, after, through))
 }
 
 // test returns nil if the log holds exactly the events and prices that the twin has of it, and can go on merging the twin's.
@@ -77,7 +84,8 @@ func (l *Life) test(g *recoverypb.Greeting, log Log) *recoverypb.Refusal {
 		LacksOwnEvents: l.lacks(g.LastEvents, g, log) || g.Record.GetOutdated(),
 		LacksTrimmed:   log.NeedsOfTwin(event.Millis(g.Trimmed)),
 	}
-	passedOver := l.state.Stage != Admitted && log.Owes(event.Millis(max(g.LastEvents, g.LastSteps)), event.Millis(g.Position))
+	owedAfter, owedThrough := log.Owed(event.Millis(max(g.LastEvents, g.LastSteps)), event.Millis(g.Position))
+	passedOver := l.state.Stage != Admitted && owedAfter < owedThrough
 	if !descends || passedOver || l.lacks(g.LastSteps, g, log) || refusal.LacksOwnEvents || refusal.LacksTrimmed {
 		return refusal
 	}

@@ -27,8 +27,12 @@ func (d *disks) Lacks(commit event.Millis) bool {
 	return commit > d.trimmed && !slices.Contains(d.entries, commit)
 }
 
-func (d *disks) Owes(after, through event.Millis) bool {
-	return slices.ContainsFunc(d.events, func(t event.Millis) bool { return after < t && t <= through })
+func (d *disks) Owed(after, through event.Millis) (event.Millis, event.Millis) {
+	owed := slices.DeleteFunc(slices.Clone(d.events), func(t event.Millis) bool { return t <= after || t > through })
+	if len(owed) == 0 {
+		return 0, 0
+	}
+	return slices.Min(owed) - 1, slices.Max(owed)
 }
 
 func (d *disks) NeedsOfTwin(through event.Millis) bool { return through > d.merged }

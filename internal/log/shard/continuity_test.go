@@ -416,7 +416,7 @@ func TestNoWatermarkOfTheTwinMovesOverWhatItHasPassedOver(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newTwins(t, 1)
 			passOver(w)
-			acked := w.leader(east).ledger.closed
+			_, acked := w.leader(east).history.acceptedWithin(0, w.leader(east).ledger.closed)
 			w.Run(20 * time.Second)
 			ofTheCut := w.leader(west).ledger.twinClosed
 			w.cut = false
@@ -424,7 +424,7 @@ func TestNoWatermarkOfTheTwinMovesOverWhatItHasPassedOver(t *testing.T) {
 			if moved := w.leader(west).ledger.twinClosed - ofTheCut; moved != 0 {
 				t.Errorf("the west's watermark moved by %d ms while it lacked acknowledged events", moved)
 			}
-			if w.Run(time.Second); name == "a slow clock" && !declares(w.leader(west), acked) {
+			if w.Run(time.Second); acked == 0 || acked <= ofTheCut && !declares(w.leader(west), acked) || name == "a slow clock" && acked > ofTheCut {
 				t.Errorf("the west's watermark was past events of %d, and it declares %v", acked, w.leader(west).ledger.recovery.Gaps)
 			}
 			w.wantKeptThroughRebuild(10)

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -175,5 +177,44 @@ func TestAfterCrashesInACutARegionsOwnWatermarkKeepsUp(t *testing.T) {
 		if w.Run(time.Second); w.leader(east).ledger.vouched() < acked {
 			t.Fatalf("the watermark is %d ms before an event that the east has acknowledged", acked-w.leader(east).ledger.vouched())
 		}
+	}
+}
+
+func TestStatusShowsALeapForAsLongAsItIsInDoubt(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	for _, n := range slices.Concat(w.nodes[east], w.nodes[west]) {
+		w.kill(n)
+	}
+	w.Run(time.Minute)
+	w.startAll(east)
+	w.startAll(west)
+	w.admitted(east)
+	if w.Run(5 * time.Second); w.leader(east).Status().LeapInDoubtMs < time.Minute.Milliseconds() {
+		t.Fatalf("status says %v", w.leader(east).Status())
+	}
+	w.send(east, []event.Span{event.NewSpan("s", 0, []event.Event{{Time: w.TrueTime(), Cell: 0x892a100d2c3ffff}})})
+	if w.Run(5 * time.Second); w.leader(east).Status().LeapInDoubtMs != 0 {
+		t.Errorf("after an event of the present time, status says %v", w.leader(east).Status())
+	}
+}
+
+// The copy looked like a power cut, and was admitted. The twin's watermark and its readers' cursors have since passed what the later disks hold.
+func TestLaterDisksThatReturnDeclareWhatTheTwinHasPassedOver(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	w.cut = true
+	w.Run(time.Second)
+	old := w.backUp(east)
+	lost := w.acknowledged(span("s", 0, 5))
+	later := w.putBack(east, old)
+	w.cut = false
+	w.admitted(east)
+	w.Run(time.Minute)
+	w.putBack(east, later)
+	w.wantDormant(east, apiv1.DormantRefused)
+	w.wantSalvaged(west, 5)
+	if twin := w.leader(west); !declares(twin, lost) || declares(twin, lost+timing.Partial) {
+		t.Errorf("the west had passed over an entry at %d, and declares %v", lost, twin.ledger.recovery.Gaps)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -157,6 +158,19 @@ func (h *History) closedAt(index uint64) event.Millis {
 
 // acceptedAfter returns the size of what this region accepted after t.
 func (h *History) acceptedAfter(t event.Millis) int64 { return h.volumeAfter(t).bytes }
+
+// acceptedWithin narrows (after, through] to the entries with events or steps of this region. If there are none, it returns zeros.
+func (h *History) acceptedWithin(after, through event.Millis) (event.Millis, event.Millis) {
+	rest := h.acceptedAfter(through)
+	all := h.acceptedAfter(after)
+	if all <= rest {
+		return 0, 0
+	}
+	firstWithAtMost := func(bytes int64) event.Millis {
+		return after + event.Millis(sort.Search(int(through-after), func(i int) bool { return h.acceptedAfter(after+event.Millis(i)) <= bytes }))
+	}
+	return firstWithAtMost(all-1) - 1, firstWithAtMost(rest)
+}
 
 func (h *History) volumeAfter(t event.Millis) volume {
 	h.mu.Lock()

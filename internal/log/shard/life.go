@@ -103,9 +103,9 @@ type testedLog struct{ *leader }
 
 func (l testedLog) Lacks(commit event.Millis) bool { return l.history.lacks(commit) }
 
-func (l testedLog) Owes(after, through event.Millis) bool {
+func (l testedLog) Owed(after, through event.Millis) (event.Millis, event.Millis) {
 	after = max(after, l.ledger.twinSaw, event.Millis(l.ledger.pairing.GetTwinRebuiltAt())) // a rebuilt twin has the earlier entries from our checkpoints
-	return l.history.acceptedAfter(after) > l.history.acceptedAfter(through)
+	return l.history.acceptedWithin(after, through)
 }
 
 func (l testedLog) NeedsOfTwin(through event.Millis) bool {

@@ -85,6 +85,7 @@ func (l *leader) greeted(node string, g *shardpb.Greeting) bool {
 	l.noteHeir(node, g)
 	if l.superseded = supersedes(theirs, ours); l.superseded {
 		l.life.Refuse(&recoverypb.Refusal{LacksOwnEvents: true})
+		l.life.DeclarePassedOver(g.Recovery, testedLog{l})
 	}
 	known := theirs.Incarnation == ours.TwinIncarnation
 	switch {

@@ -42,6 +42,7 @@ func (s *Shard) publishStatus() {
 	l.describeFindings(status)
 	s.describeTime(status)
 	status.Life = fmt.Sprintf("%016x", l.recovery.GetLife())
+	status.LeapInDoubtMs = l.leap.GetByMs()
 	status.Gaps = l.recovery.GetGaps()
 	status.Resumed = l.recovery.GetStage() == recovery.Resumed
 	status.Pairing = phaseNames[l.pairing.GetPhase()]

@@ -41,3 +41,18 @@ twinsurge_watermark_age_seconds{node="west-1",origin="west",region="west"} 0.5
 		t.Error(problems, err)
 	}
 }
+
+func TestRangesThatDifferAreCounted(t *testing.T) {
+	registry := NewRegistry(Node{Region: event.West, Name: "west-1", Ranges: 8, Clock: stillClock{},
+		Report: func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy) {
+			return nil, []*apiv1.ShardStatus{{Role: "leader", ClosedMs: 1, DifferingRanges: []uint32{0, 4}}}, nil
+		}})
+	const want = `
+# HELP twinsurge_shard_differing_ranges Ranges, of those whose leases the log keeps, in which the regions' totals differ.
+# TYPE twinsurge_shard_differing_ranges gauge
+twinsurge_shard_differing_ranges{node="west-1",region="west",shard="0"} 2
+`
+	if err := testutil.GatherAndCompare(registry, strings.NewReader(want), "twinsurge_shard_differing_ranges"); err != nil {
+		t.Error(err)
+	}
+}
