@@ -271,6 +271,25 @@ func TestAnEarlierReleaseIsUpgradedARegionAtATime(t *testing.T) {
 	}
 }
 
+// An upgraded region's time leaps by its downtime, and its prices stand still until events confirm that. Version 1's must not start again from 1.0.
+func TestThePricesOfVersion1OutlastALeapThatIsInDoubt(t *testing.T) {
+	long(t)
+	t.Parallel()
+	u := unpack(t, "1-cut")
+	u.StoppedMs += 3000
+	u.setClocksBack()
+	u.answerAsVersion3(east)
+	u.start(u.names(west)...)
+	u.watchPrices(west)
+	eventually(t, "the west resumes", func() error {
+		return execute("", "region", "resume", west, "--latest-disks", "--yes", "--dir", u.dir).err
+	})
+	time.Sleep(2 * lease) // for every range to have a holder
+	contains(t, execute("", "status", "--region", west, "--dir", u.dir).stdout, "no running clock saw the last leap")
+	u.sendMore(west)
+	u.checkPrices(west)
+}
+
 // The directories were written with clocks 100 days back. The backlog still merges, and what both regions took counts once.
 func TestAnEarlierReleasesDataOpensMonthsLater(t *testing.T) {
 	long(t)

@@ -30,7 +30,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		return
 	}
 	r.resuming = tenure.FromVersionOne && r.Commit(p.region) == 0
-	if p.clockAhead(tenure) || r.resuming && locked.At().Least() < tenure.Since {
+	if p.clockAhead(tenure) || r.resuming && (locked.At().Least() < tenure.Since || p.standsStill(r, tenure)) {
 		return
 	}
 	s := &p.step
