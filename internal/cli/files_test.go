@@ -114,3 +114,13 @@ func TestAListMayHaveSpaces(t *testing.T) {
 		}
 	}
 }
+
+func TestAPolicyFileWithoutRulesIsRefused(t *testing.T) {
+	for file, refused := range map[string]bool{
+		`null`: true, `{}`: true, `{"rules": null}`: true, `{"version": "3"}`: true, `{"rules": [`: true, `{"rules": []}`: false,
+	} {
+		if _, _, err := readPolicy(commandNamed(t, "policy put"), saved(t, file)); (err != nil) != refused {
+			t.Errorf("%s: got %v", file, err)
+		}
+	}
+}

@@ -172,12 +172,15 @@ func readPolicy(cmd *cobra.Command, name string) (policy *apiv1.Policy, versione
 		return nil, false, fmt.Errorf(`%s: the file is empty; a policy with no rules is {"rules": []}`, name)
 	}
 	policy = new(apiv1.Policy)
-	var has struct{ Version any }
+	var has struct{ Version, Rules any }
 	if err := cmp.Or(protojson.Unmarshal(data, policy), json.Unmarshal(data, &has)); err != nil {
 		return nil, false, fmt.Errorf("%s: %w%s", name, err, either(json.Valid(data), "", "; a policy is strict JSON, with no comments or trailing commas"))
 	}
 	if policy.GetAbridged() {
 		return nil, false, fmt.Errorf("%s: its rules were left out of a listing; get them with 'twinsurge policy show --json --version N'", name)
+	}
+	if has.Rules == nil {
+		return nil, false, fmt.Errorf(`%s: its rules are missing or null; a policy with no rules is {"rules": []}`, name)
 	}
 	return policy, has.Version != nil, nil
 }

@@ -91,7 +91,7 @@ func (d decoder) proto(data []byte, m proto.Message) error {
 	if refused := schema.KnownFields(m.ProtoReflect()); refused != nil {
 		return refused
 	}
-	return nil
+	return checkErasure(nil, m)
 }
 
 func oversizedProto(request []byte) bool {
@@ -174,7 +174,7 @@ func (d decoder) json(data []byte, m proto.Message) error {
 	}
 	err = protojson.Unmarshal(data, m)
 	if err == nil {
-		return nil
+		return checkErasure(data, m)
 	}
 	if !json.Valid(data) {
 		return invalid("body", "it is not JSON: %s", complaint(err, true))

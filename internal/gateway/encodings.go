@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/json"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -62,4 +63,20 @@ func jsonText(body []byte, m proto.Message) ([]byte, error) {
 		return nil, nil
 	}
 	return nil, invalid("body", "it is empty; send a JSON object")
+}
+
+// checkErasure refuses a request that would remove every rule of the policy, if it looks like what a failed step leaves:
+// an empty message, or null for the rules. text is the request's JSON, or nil.
+// Protobuf leaves an empty list out, in JSON too, so a request that has another field may lack the rules.
+func checkErasure(text []byte, m proto.Message) error {
+	req, isPut := m.(*apiv1.PutPolicyRequest)
+	if !isPut || len(req.Rules) > 0 {
+		return nil
+	}
+	var given struct{ Rules json.RawMessage }
+	json.Unmarshal(text, &given)
+	if string(given.Rules) == "null" || given.Rules == nil && proto.Size(req) == 0 {
+		return invalid("rules", `they are missing or null; to remove them all, send {"rules": []}, or in protobuf give if_version or request_id`)
+	}
+	return nil
 }

@@ -68,3 +68,24 @@ func TestACompressedRequestIsRefusedInItsOwnProtocol(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatAFailedStepLeavesDoesNotEraseThePolicy(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		n := newWorld(t).nodes[0][0]
+		const rpc = "/twinsurge.v1.Pricing/PutPolicy"
+		for method, path := range map[string]string{"PUT": "/v1/policy", "POST": rpc} {
+			for body, refused := range map[string]bool{
+				`null`: true, `{}`: true, `[]`: true, `""`: true, `{"rules": null}`: true, `{"if_version": "0", "rules": null}`: true,
+				`{"if_version": null}`: true, `{"rules": [null]}`: true, `{"rules": [{"max": 2}`: true, `{"error": "not found"}`: true,
+				`{"rules": []}`: false, `{"if_version": "0"}`: false, `{"requestId": "7"}`: false, // protobuf's JSON leaves out an empty list
+			} {
+				if res := n.handle(method, path, body, "Content-Type", "application/json"); (res.Code == http.StatusBadRequest) != refused {
+					t.Errorf("%s with %s: %d %s", path, body, res.Code, res.Body)
+				}
+			}
+		}
+		if res := n.handle("POST", rpc, "", "Content-Type", "application/proto"); res.Code != http.StatusBadRequest {
+			t.Errorf("an empty body of protobuf: %d %s", res.Code, res.Body)
+		}
+	})
+}
