@@ -22,6 +22,17 @@ paths:
                   description: The seqs from 65,536 times this, and before the next multiple.
                   schema:
                     type: string
+                - name: skip
+                  in: query
+                  description: 'If count is given: only the batches that overlap so many of the page''s seqs, after its first `skip`.'
+                  schema:
+                    type: integer
+                    format: uint32
+                - name: count
+                  in: query
+                  schema:
+                    type: integer
+                    format: uint32
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'

@@ -15,8 +15,17 @@ const pagesPerRequest = 1024
 // ListBatches returns what a region remembers of one page of a source's seqs.
 // It fails with Conflict while the other region has yet to be upgraded from cluster version 1 or 2.
 func (c *Client) ListBatches(ctx context.Context, source string, page uint64) (*apiv1.ListBatchesResponse, error) {
-	req := &apiv1.ListBatchesRequest{Source: source, Page: page}
-	shard := event.ShardOf(source, page<<event.PageBits, len(c.table.Load().own.shards))
+	return c.listBatches(ctx, &apiv1.ListBatchesRequest{Source: source, Page: page})
+}
+
+// ListBatchesAt is ListBatches for those that overlap count seqs from firstSeq, which must all be in one page.
+func (c *Client) ListBatchesAt(ctx context.Context, source string, firstSeq uint64, count int) (*apiv1.ListBatchesResponse, error) {
+	return c.listBatches(ctx, &apiv1.ListBatchesRequest{
+		Source: source, Page: firstSeq >> event.PageBits, Skip: uint32(firstSeq % (1 << event.PageBits)), Count: uint32(count)})
+}
+
+func (c *Client) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
+	shard := event.ShardOf(req.Source, req.Page<<event.PageBits, len(c.table.Load().own.shards))
 	return ask(ctx, c, shardRoute(int(shard)), 0, func(ctx context.Context, n *node) (*apiv1.ListBatchesResponse, error) {
 		return message(n.api().ListBatches(ctx, connect.NewRequest(req)))
 	})

@@ -424,7 +424,10 @@ type ListBatchesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	// The seqs from 65,536 times this, and before the next multiple.
-	Page          uint64 `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"`
+	Page uint64 `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"`
+	// If count is given: only the batches that overlap so many of the page's seqs, after its first `skip`.
+	Skip          uint32 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
+	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +472,20 @@ func (x *ListBatchesRequest) GetSource() string {
 func (x *ListBatchesRequest) GetPage() uint64 {
 	if x != nil {
 		return x.Page
+	}
+	return 0
+}
+
+func (x *ListBatchesRequest) GetSkip() uint32 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
+}
+
+func (x *ListBatchesRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
 	}
 	return 0
 }
@@ -2981,10 +2998,12 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\aByBatch\x12\x1e\n" +
 	"\n" +
 	"duplicates\x18\x01 \x03(\rR\n" +
-	"duplicates\"@\n" +
+	"duplicates\"j\n" +
 	"\x12ListBatchesRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\x04R\x04page\"\xe8\x01\n" +
+	"\x04page\x18\x02 \x01(\x04R\x04page\x12\x12\n" +
+	"\x04skip\x18\x03 \x01(\rR\x04skip\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\xe8\x01\n" +
 	"\x13ListBatchesResponse\x12B\n" +
 	"\abatches\x18\x01 \x03(\v2(.twinsurge.v1.ListBatchesResponse.StoredR\abatches\x128\n" +
 	"\n" +

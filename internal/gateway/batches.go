@@ -38,7 +38,7 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 		return nil, refused
 	case !v.grant.MayWriteAs(req.Source):
 		return nil, refusal.New(refusal.Forbidden, "source: this token may write only as sources that begin with %q", v.grant.SourcePrefix)
-	case g.twinMayHideBatches():
+	case req.Count == 0 && g.twinMayHideBatches(): // a count is given only for seqs that this region is known to have
 		return nil, errTwinTooOld
 	}
 	type answer = *relaypb.ListBatchesResponse
@@ -65,6 +65,9 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 func (g *Gateway) shardOfPage(req *apiv1.ListBatchesRequest) (event.Shard, *refusal.Error) {
 	if req.GetPage() > math.MaxUint64>>event.PageBits {
 		return 0, invalid("page", "its seqs don't fit in 64 bits")
+	}
+	if uint64(req.GetSkip())+uint64(req.GetCount()) > 1<<event.PageBits || req.GetSkip() > 0 && req.GetCount() == 0 {
+		return 0, invalid("count", "it must go with skip, and the two may add up to %d at most", 1<<event.PageBits)
 	}
 	return event.ShardOf(req.GetSource(), req.GetPage()<<event.PageBits, g.Cluster.Shards), checkSource(req.GetSource())
 }
@@ -95,7 +98,8 @@ func (g *Gateway) batchesHere(client admission.Client, req *apiv1.ListBatchesReq
 	defer permit.End()
 	var found shard.Batches
 	first, answered := req.Page<<event.PageBits, make(chan error, 1)
-	g.Log.Batches(log, req.Source, first, func(b shard.Batches, err error) { found = b; answered <- err })
+	count := cmp.Or(int(req.Count), 1<<event.PageBits)
+	g.Log.Batches(log, req.Source, first+uint64(req.Skip), count, func(b shard.Batches, err error) { found = b; answered <- err })
 	if err := <-answered; err != nil {
 		return nil, refusalOf(err)
 	}

@@ -7,11 +7,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 )
 
-// ListBatches is the message that asks a shard's leader what it remembers of the page
-// that holds (Source, Seq). Done is called once, as the shard's actor.
+// ListBatches is the message that asks a shard's leader what it remembers of Count seqs
+// from (Source, Seq), all in one page. Done is called once, as the shard's actor.
 type ListBatches struct {
 	Source string
 	Seq    uint64
+	Count  int
 	Done   func(Batches, error)
 }
 
@@ -21,7 +22,7 @@ type Batches struct {
 	Through [2]event.Millis // by region, the commit time up to which none is missing
 }
 
-func (s *Shard) batches(source string, seq uint64) (b Batches, _ error) {
+func (s *Shard) batches(source string, seq uint64, count int) (b Batches, _ error) {
 	if s.replica == nil || s.leader == nil {
 		return b, s.notLeading()
 	}
@@ -30,8 +31,8 @@ func (s *Shard) batches(source string, seq uint64) (b Batches, _ error) {
 		return b, l.refusing()
 	}
 	b.Through[region], b.Through[region.Twin()] = l.tip.closed, l.tip.twinClosed
-	page := event.Span{Summary: event.Summary{Count: 1 << event.PageBits}}
-	b.Records = slices.DeleteFunc(l.ledger.dedupe.Overlaps(dedupe.KeyOf(source, seq), &page), func(r dedupe.Record) bool {
+	asked := event.Span{FirstSeq: seq, Summary: event.Summary{Count: count}}
+	b.Records = slices.DeleteFunc(l.ledger.dedupe.Overlaps(dedupe.KeyOf(source, seq), &asked), func(r dedupe.Record) bool {
 		return r.Latest < l.tip.closed-millis(l.Cluster.MaxAge)-ageSlack
 	})
 	return b, nil
