@@ -18,7 +18,7 @@ import (
 func (l *leader) newLife() *recovery.Life {
 	life := l.group.Life()
 	return recovery.Lead(l.tip.recovery, recovery.Election{Region: l.ledger.region, Life: life.ID, Overridden: l.newlyOverridden(), Minorities: life.Minorities,
-		Closed: l.tip.closed, Uptime: l.env.Uptime()})
+		Rollbacks: life.Rollbacks, Closed: l.tip.closed, Uptime: l.env.Uptime()})
 }
 
 // dormant reports whether the next entry may hold nothing that a client is promised. A refused log is dormant too.
@@ -103,9 +103,9 @@ type testedLog struct{ *leader }
 
 func (l testedLog) Lacks(commit event.Millis) bool { return l.history.lacks(commit) }
 
-func (l testedLog) Owes(after, through event.Millis) bool {
+func (l testedLog) Owed(after, through event.Millis) (event.Millis, event.Millis) {
 	after = max(after, l.ledger.twinSaw, event.Millis(l.ledger.pairing.GetTwinRebuiltAt())) // a rebuilt twin has the earlier entries from our checkpoints
-	return l.history.acceptedAfter(after) > l.history.acceptedAfter(through)
+	return l.history.acceptedWithin(after, through)
 }
 
 func (l testedLog) NeedsOfTwin(through event.Millis) bool {
