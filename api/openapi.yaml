@@ -105,6 +105,7 @@ paths:
             parameters:
                 - name: cell
                   in: path
+                  description: An H3 index in hex or, here and in every other read, LAT,LNG for the cell around that point.
                   required: true
                   schema:
                     type: string
@@ -259,6 +260,85 @@ paths:
                         application/json:
                             schema:
                                 $ref: '#/components/schemas/SendResponse'
+    /v1/multipliers:
+        get:
+            tags:
+                - Surge
+            description: Lists the cells of an area that are priced above 1.0, or the highest of them.
+            operationId: Surge_ReadArea
+            parameters:
+                - name: area
+                  in: query
+                  description: |-
+                    Each is an H3 cell of the cluster's resolution or a coarser one, LAT,LNG for one cell, or a circle
+                     such as 40.75,-73.99,5km. At most 1,000. Left out: everywhere.
+                  schema:
+                    type: array
+                    items:
+                        type: string
+                - name: above
+                  in: query
+                  description: 'Only the cells that are priced above this. Left out, and at least: 1.0.'
+                  schema:
+                    type: number
+                    format: double
+                - name: top
+                  in: query
+                  description: Only so many of the highest. At most 10,000.
+                  schema:
+                    type: integer
+                    format: uint32
+                - name: product
+                  in: query
+                  schema:
+                    type: string
+                - name: after
+                  in: query
+                  description: The last page's next.
+                  schema:
+                    type: string
+                - name: patience_ms
+                  in: query
+                  description: 'Refuses the zones that aren''t whole by then. Left out: about 3 s.'
+                  schema:
+                    type: integer
+                    format: uint32
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ReadAreaResponse'
+    /v1/multipliers:mirror:
+        get:
+            tags:
+                - Surge
+            description: A watch with a snapshot, in the packed form that the client libraries' mirrors read.
+            operationId: Surge_MirrorMultipliers
+            parameters:
+                - name: area
+                  in: query
+                  description: As in ReadAreaRequest.
+                  schema:
+                    type: array
+                    items:
+                        type: string
+                - name: product
+                  in: query
+                  schema:
+                    type: string
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/MirrorUpdate'
     /v1/multipliers:read:
         post:
             tags:
@@ -288,13 +368,25 @@ paths:
             parameters:
                 - name: zone
                   in: query
-                  description: 'An H3 cell of resolution 3. Left out: every zone.'
+                  description: 'An H3 cell of resolution 3, or LAT,LNG in one. Left out: every zone.'
                   schema:
                     type: string
                 - name: product
                   in: query
                   schema:
                     type: string
+                - name: area
+                  in: query
+                  description: 'In place of zone: as in ReadAreaRequest.'
+                  schema:
+                    type: array
+                    items:
+                        type: string
+                - name: snapshot
+                  in: query
+                  description: Begins with every cell above 1.0 and snapshot_done, skips no publication after that, and tells its watermark at least twice a second.
+                  schema:
+                    type: boolean
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'
@@ -925,6 +1017,48 @@ components:
                     type: integer
                     format: uint32
             description: Names the present life of each region's logs. When a region's number changes, discard the watermarks that you have kept for it.
+        MirrorUpdate:
+            type: object
+            properties:
+                area:
+                    type: array
+                    items:
+                        type: string
+                    description: 'Only in the first update: the H3 cells that make up the area. None stands for everywhere.'
+                steps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/MirrorUpdate_Step'
+                snapshot_done:
+                    type: boolean
+                    description: The snapshot ends with these steps.
+                watermark_ms:
+                    type: string
+                    description: When it rises, it holds for every price given so far. It is zero until one is known.
+                age_ms:
+                    type: string
+                    description: How old that was when it was sent, by the node's clock.
+        MirrorUpdate_Step:
+            type: object
+            properties:
+                owner_region:
+                    type: string
+                owner_node:
+                    type: string
+                range_term:
+                    type: integer
+                    description: The low 32 bits of their epochs.
+                    format: uint32
+                watermark_ms:
+                    type: string
+                date_ms:
+                    type: string
+                    description: The latest published_ms.
+                rows:
+                    type: string
+                    description: See docs/formats/mirror.md.
+                    format: bytes
+            description: Publications of one owner.
         MoveZoneRequest:
             type: object
             properties:
@@ -995,6 +1129,11 @@ components:
                     description: |-
                         A time at which it was in force, by the cluster's own clocks. Asking at_ms for this time gives the same
                          publication, whatever any clock reads, unless a takeover has overruled it. Keep it with a fare.
+                snapshot_done:
+                    type: boolean
+                    description: |-
+                        Only in a watch with a snapshot, in the message that ends the snapshot. That message has no cell.
+                         Nor have those that give only watermark_ms and partial: when that watermark rises, it holds for every price given before.
         NodeStatus:
             type: object
             properties:
@@ -1157,6 +1296,27 @@ components:
                     type: array
                     items:
                         $ref: '#/components/schemas/RangeCopy'
+        ReadAreaResponse:
+            type: object
+            properties:
+                multipliers:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Multiplier'
+                    description: The highest first. Pages divide the cells by their indexes, so that none is missed or repeated while prices move.
+                refused:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Refused'
+                    description: The zones of which cells may be missing. Past 1,000 zones, their parents of resolution 0 stand for them.
+                watermark_ms:
+                    type: string
+                    description: The least of all the area's cells, listed or not. It is zero if anything is refused.
+                partial:
+                    type: boolean
+                next:
+                    type: string
+                    description: Empty on the last page. A page has up to 10,000 cells.
         ReadCellsRequest:
             type: object
             properties:

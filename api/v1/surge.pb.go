@@ -529,7 +529,8 @@ func (x *ListBatchesResponse) GetWatermarks() *Watermarks {
 
 type GetCellRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// An H3 index in hex or, here and in every other read, LAT,LNG for the cell around that point.
+	Cell string `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// A whole second. Left out: the end of the second now open.
 	WindowEndMs int64 `protobuf:"varint,2,opt,name=window_end_ms,json=windowEndMs,proto3" json:"window_end_ms,omitempty"`
 	// Waits up to 2 s for watermark_ms to get here.
@@ -1750,6 +1751,176 @@ func (x *ReadMultipliersResponse) GetRefused() []*Refused {
 	return nil
 }
 
+type ReadAreaRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is an H3 cell of the cluster's resolution or a coarser one, LAT,LNG for one cell, or a circle
+	// such as 40.75,-73.99,5km. At most 1,000. Left out: everywhere.
+	Area []string `protobuf:"bytes,1,rep,name=area,proto3" json:"area,omitempty"`
+	// Only the cells that are priced above this. Left out, and at least: 1.0.
+	Above *float64 `protobuf:"fixed64,2,opt,name=above,proto3,oneof" json:"above,omitempty"`
+	// Only so many of the highest. At most 10,000.
+	Top     uint32 `protobuf:"varint,3,opt,name=top,proto3" json:"top,omitempty"`
+	Product string `protobuf:"bytes,4,opt,name=product,proto3" json:"product,omitempty"`
+	// The last page's next.
+	After string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	// Refuses the zones that aren't whole by then. Left out: about 3 s.
+	PatienceMs    uint32 `protobuf:"varint,6,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadAreaRequest) Reset() {
+	*x = ReadAreaRequest{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadAreaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadAreaRequest) ProtoMessage() {}
+
+func (x *ReadAreaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadAreaRequest.ProtoReflect.Descriptor instead.
+func (*ReadAreaRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReadAreaRequest) GetArea() []string {
+	if x != nil {
+		return x.Area
+	}
+	return nil
+}
+
+func (x *ReadAreaRequest) GetAbove() float64 {
+	if x != nil && x.Above != nil {
+		return *x.Above
+	}
+	return 0
+}
+
+func (x *ReadAreaRequest) GetTop() uint32 {
+	if x != nil {
+		return x.Top
+	}
+	return 0
+}
+
+func (x *ReadAreaRequest) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
+}
+
+func (x *ReadAreaRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ReadAreaRequest) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
+	}
+	return 0
+}
+
+type ReadAreaResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest first. Pages divide the cells by their indexes, so that none is missed or repeated while prices move.
+	Multipliers []*Multiplier `protobuf:"bytes,1,rep,name=multipliers,proto3" json:"multipliers,omitempty"`
+	// The zones of which cells may be missing. Past 1,000 zones, their parents of resolution 0 stand for them.
+	Refused []*Refused `protobuf:"bytes,2,rep,name=refused,proto3" json:"refused,omitempty"`
+	// The least of all the area's cells, listed or not. It is zero if anything is refused.
+	WatermarkMs int64 `protobuf:"varint,3,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
+	Partial     bool  `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Empty on the last page. A page has up to 10,000 cells.
+	Next          string `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadAreaResponse) Reset() {
+	*x = ReadAreaResponse{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadAreaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadAreaResponse) ProtoMessage() {}
+
+func (x *ReadAreaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadAreaResponse.ProtoReflect.Descriptor instead.
+func (*ReadAreaResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ReadAreaResponse) GetMultipliers() []*Multiplier {
+	if x != nil {
+		return x.Multipliers
+	}
+	return nil
+}
+
+func (x *ReadAreaResponse) GetRefused() []*Refused {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+func (x *ReadAreaResponse) GetWatermarkMs() int64 {
+	if x != nil {
+		return x.WatermarkMs
+	}
+	return 0
+}
+
+func (x *ReadAreaResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *ReadAreaResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
 type Refused struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -1762,7 +1933,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1945,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1958,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Refused) GetCell() string {
@@ -1848,14 +2019,17 @@ type Multiplier struct {
 	ReaffirmedMs *int64 `protobuf:"varint,17,opt,name=reaffirmed_ms,json=reaffirmedMs,proto3,oneof" json:"reaffirmed_ms,omitempty"`
 	// A time at which it was in force, by the cluster's own clocks. Asking at_ms for this time gives the same
 	// publication, whatever any clock reads, unless a takeover has overruled it. Keep it with a fare.
-	AsOfMs        int64 `protobuf:"varint,18,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
+	AsOfMs int64 `protobuf:"varint,18,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
+	// Only in a watch with a snapshot, in the message that ends the snapshot. That message has no cell.
+	// Nor have those that give only watermark_ms and partial: when that watermark rises, it holds for every price given before.
+	SnapshotDone  *bool `protobuf:"varint,19,opt,name=snapshot_done,json=snapshotDone,proto3,oneof" json:"snapshot_done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Multiplier) Reset() {
 	*x = Multiplier{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2041,7 @@ func (x *Multiplier) String() string {
 func (*Multiplier) ProtoMessage() {}
 
 func (x *Multiplier) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2054,7 @@ func (x *Multiplier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Multiplier.ProtoReflect.Descriptor instead.
 func (*Multiplier) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Multiplier) GetCell() string {
@@ -2009,6 +2183,13 @@ func (x *Multiplier) GetAsOfMs() int64 {
 	return 0
 }
 
+func (x *Multiplier) GetSnapshotDone() bool {
+	if x != nil && x.SnapshotDone != nil {
+		return *x.SnapshotDone
+	}
+	return false
+}
+
 type SendStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Comes back in the answer.
@@ -2020,7 +2201,7 @@ type SendStreamRequest struct {
 
 func (x *SendStreamRequest) Reset() {
 	*x = SendStreamRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2213,7 @@ func (x *SendStreamRequest) String() string {
 func (*SendStreamRequest) ProtoMessage() {}
 
 func (x *SendStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2226,7 @@ func (x *SendStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendStreamRequest.ProtoReflect.Descriptor instead.
 func (*SendStreamRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{26}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SendStreamRequest) GetId() uint64 {
@@ -2076,7 +2257,7 @@ type SendStreamResponse struct {
 
 func (x *SendStreamResponse) Reset() {
 	*x = SendStreamResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2269,7 @@ func (x *SendStreamResponse) String() string {
 func (*SendStreamResponse) ProtoMessage() {}
 
 func (x *SendStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2282,7 @@ func (x *SendStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendStreamResponse.ProtoReflect.Descriptor instead.
 func (*SendStreamResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{27}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SendStreamResponse) GetId() uint64 {
@@ -2169,7 +2350,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2362,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2375,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{28}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadStreamRequest) GetId() uint64 {
@@ -2292,7 +2473,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2485,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2498,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadStreamResponse) GetId() uint64 {
@@ -2427,7 +2608,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2620,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2633,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{30}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Refusal) GetReason() string {
@@ -2478,16 +2659,20 @@ func (x *Refusal) GetRetryAfterSeconds() uint32 {
 
 type WatchMultipliersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An H3 cell of resolution 3. Left out: every zone.
-	Zone          string `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
-	Product       string `protobuf:"bytes,2,opt,name=product,proto3" json:"product,omitempty"`
+	// An H3 cell of resolution 3, or LAT,LNG in one. Left out: every zone.
+	Zone    string `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	Product string `protobuf:"bytes,2,opt,name=product,proto3" json:"product,omitempty"`
+	// In place of zone: as in ReadAreaRequest.
+	Area []string `protobuf:"bytes,3,rep,name=area,proto3" json:"area,omitempty"`
+	// Begins with every cell above 1.0 and snapshot_done, skips no publication after that, and tells its watermark at least twice a second.
+	Snapshot      bool `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchMultipliersRequest) Reset() {
 	*x = WatchMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2684,7 @@ func (x *WatchMultipliersRequest) String() string {
 func (*WatchMultipliersRequest) ProtoMessage() {}
 
 func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2697,7 @@ func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*WatchMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchMultipliersRequest) GetZone() string {
@@ -2529,6 +2714,153 @@ func (x *WatchMultipliersRequest) GetProduct() string {
 	return ""
 }
 
+func (x *WatchMultipliersRequest) GetArea() []string {
+	if x != nil {
+		return x.Area
+	}
+	return nil
+}
+
+func (x *WatchMultipliersRequest) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
+	}
+	return false
+}
+
+type MirrorMultipliersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ReadAreaRequest.
+	Area          []string `protobuf:"bytes,1,rep,name=area,proto3" json:"area,omitempty"`
+	Product       string   `protobuf:"bytes,2,opt,name=product,proto3" json:"product,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorMultipliersRequest) Reset() {
+	*x = MirrorMultipliersRequest{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorMultipliersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorMultipliersRequest) ProtoMessage() {}
+
+func (x *MirrorMultipliersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorMultipliersRequest.ProtoReflect.Descriptor instead.
+func (*MirrorMultipliersRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *MirrorMultipliersRequest) GetArea() []string {
+	if x != nil {
+		return x.Area
+	}
+	return nil
+}
+
+func (x *MirrorMultipliersRequest) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
+}
+
+type MirrorUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only in the first update: the H3 cells that make up the area. None stands for everywhere.
+	Area  []uint64             `protobuf:"fixed64,1,rep,packed,name=area,proto3" json:"area,omitempty"`
+	Steps []*MirrorUpdate_Step `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The snapshot ends with these steps.
+	SnapshotDone bool `protobuf:"varint,3,opt,name=snapshot_done,json=snapshotDone,proto3" json:"snapshot_done,omitempty"`
+	// When it rises, it holds for every price given so far. It is zero until one is known.
+	WatermarkMs int64 `protobuf:"varint,4,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
+	// How old that was when it was sent, by the node's clock.
+	AgeMs         int64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorUpdate) Reset() {
+	*x = MirrorUpdate{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorUpdate) ProtoMessage() {}
+
+func (x *MirrorUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorUpdate.ProtoReflect.Descriptor instead.
+func (*MirrorUpdate) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *MirrorUpdate) GetArea() []uint64 {
+	if x != nil {
+		return x.Area
+	}
+	return nil
+}
+
+func (x *MirrorUpdate) GetSteps() []*MirrorUpdate_Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *MirrorUpdate) GetSnapshotDone() bool {
+	if x != nil {
+		return x.SnapshotDone
+	}
+	return false
+}
+
+func (x *MirrorUpdate) GetWatermarkMs() int64 {
+	if x != nil {
+		return x.WatermarkMs
+	}
+	return 0
+}
+
+func (x *MirrorUpdate) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type GetRoutesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2537,7 +2869,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2881,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2894,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{32}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{36}
 }
 
 // Routes are hints: a request sent to the wrong node is forwarded.
@@ -2582,7 +2914,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2926,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2939,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Routes) GetRegions() []*Routes_Region {
@@ -2651,7 +2983,7 @@ type ListBatchesResponse_Stored struct {
 
 func (x *ListBatchesResponse_Stored) Reset() {
 	*x = ListBatchesResponse_Stored{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2995,7 @@ func (x *ListBatchesResponse_Stored) String() string {
 func (*ListBatchesResponse_Stored) ProtoMessage() {}
 
 func (x *ListBatchesResponse_Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +3045,7 @@ type ScanHistoryResponse_Record struct {
 
 func (x *ScanHistoryResponse_Record) Reset() {
 	*x = ScanHistoryResponse_Record{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +3057,7 @@ func (x *ScanHistoryResponse_Record) String() string {
 func (*ScanHistoryResponse_Record) ProtoMessage() {}
 
 func (x *ScanHistoryResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,6 +3094,94 @@ func (x *ScanHistoryResponse_Record) GetRestated() bool {
 	return false
 }
 
+// Publications of one owner.
+type MirrorUpdate_Step struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OwnerRegion string                 `protobuf:"bytes,1,opt,name=owner_region,json=ownerRegion,proto3" json:"owner_region,omitempty"`
+	OwnerNode   string                 `protobuf:"bytes,2,opt,name=owner_node,json=ownerNode,proto3" json:"owner_node,omitempty"`
+	// The low 32 bits of their epochs.
+	RangeTerm   uint32 `protobuf:"varint,3,opt,name=range_term,json=rangeTerm,proto3" json:"range_term,omitempty"`
+	WatermarkMs int64  `protobuf:"varint,4,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
+	// The latest published_ms.
+	DateMs int64 `protobuf:"varint,5,opt,name=date_ms,json=dateMs,proto3" json:"date_ms,omitempty"`
+	// See docs/formats/mirror.md.
+	Rows          []byte `protobuf:"bytes,6,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorUpdate_Step) Reset() {
+	*x = MirrorUpdate_Step{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorUpdate_Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorUpdate_Step) ProtoMessage() {}
+
+func (x *MirrorUpdate_Step) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorUpdate_Step.ProtoReflect.Descriptor instead.
+func (*MirrorUpdate_Step) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{35, 0}
+}
+
+func (x *MirrorUpdate_Step) GetOwnerRegion() string {
+	if x != nil {
+		return x.OwnerRegion
+	}
+	return ""
+}
+
+func (x *MirrorUpdate_Step) GetOwnerNode() string {
+	if x != nil {
+		return x.OwnerNode
+	}
+	return ""
+}
+
+func (x *MirrorUpdate_Step) GetRangeTerm() uint32 {
+	if x != nil {
+		return x.RangeTerm
+	}
+	return 0
+}
+
+func (x *MirrorUpdate_Step) GetWatermarkMs() int64 {
+	if x != nil {
+		return x.WatermarkMs
+	}
+	return 0
+}
+
+func (x *MirrorUpdate_Step) GetDateMs() int64 {
+	if x != nil {
+		return x.DateMs
+	}
+	return 0
+}
+
+func (x *MirrorUpdate_Step) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type Routes_Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2773,7 +3193,7 @@ type Routes_Node struct {
 
 func (x *Routes_Node) Reset() {
 	*x = Routes_Node{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +3205,7 @@ func (x *Routes_Node) String() string {
 func (*Routes_Node) ProtoMessage() {}
 
 func (x *Routes_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +3218,7 @@ func (x *Routes_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Node.ProtoReflect.Descriptor instead.
 func (*Routes_Node) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *Routes_Node) GetName() string {
@@ -2832,7 +3252,7 @@ type Routes_Choice struct {
 
 func (x *Routes_Choice) Reset() {
 	*x = Routes_Choice{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +3264,7 @@ func (x *Routes_Choice) String() string {
 func (*Routes_Choice) ProtoMessage() {}
 
 func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +3277,7 @@ func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Choice.ProtoReflect.Descriptor instead.
 func (*Routes_Choice) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33, 1}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37, 1}
 }
 
 func (x *Routes_Choice) GetNodes() []uint32 {
@@ -2880,7 +3300,7 @@ type Routes_Region struct {
 
 func (x *Routes_Region) Reset() {
 	*x = Routes_Region{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3312,7 @@ func (x *Routes_Region) String() string {
 func (*Routes_Region) ProtoMessage() {}
 
 func (x *Routes_Region) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3325,7 @@ func (x *Routes_Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Region.ProtoReflect.Descriptor instead.
 func (*Routes_Region) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33, 2}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37, 2}
 }
 
 func (x *Routes_Region) GetName() string {
@@ -3097,12 +3517,27 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\bproducts\x18\x05 \x03(\tR\bproducts\"\x86\x01\n" +
 	"\x17ReadMultipliersResponse\x12:\n" +
 	"\vmultipliers\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\vmultipliers\x12/\n" +
-	"\arefused\x18\x02 \x03(\v2\x15.twinsurge.v1.RefusedR\arefused\"r\n" +
+	"\arefused\x18\x02 \x03(\v2\x15.twinsurge.v1.RefusedR\arefused\"\xad\x01\n" +
+	"\x0fReadAreaRequest\x12\x12\n" +
+	"\x04area\x18\x01 \x03(\tR\x04area\x12\x19\n" +
+	"\x05above\x18\x02 \x01(\x01H\x00R\x05above\x88\x01\x01\x12\x10\n" +
+	"\x03top\x18\x03 \x01(\rR\x03top\x12\x18\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\tR\x05after\x12\x1f\n" +
+	"\vpatience_ms\x18\x06 \x01(\rR\n" +
+	"patienceMsB\b\n" +
+	"\x06_above\"\xd0\x01\n" +
+	"\x10ReadAreaResponse\x12:\n" +
+	"\vmultipliers\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\vmultipliers\x12/\n" +
+	"\arefused\x18\x02 \x03(\v2\x15.twinsurge.v1.RefusedR\arefused\x12!\n" +
+	"\fwatermark_ms\x18\x03 \x01(\x03R\vwatermarkMs\x12\x18\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\x12\x12\n" +
+	"\x04next\x18\x05 \x01(\tR\x04next\"r\n" +
 	"\aRefused\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
 	"\fowner_region\x18\x03 \x01(\tR\vownerRegion\x12\x18\n" +
-	"\aproduct\x18\x04 \x01(\tR\aproduct\"\x80\x05\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xbc\x05\n" +
 	"\n" +
 	"Multiplier\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1e\n" +
@@ -3126,11 +3561,13 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\aproduct\x18\x0f \x01(\tR\aproduct\x12<\n" +
 	"\x06inputs\x18\x10 \x03(\v2$.twinsurge.v1.Multiplier.InputsEntryR\x06inputs\x12(\n" +
 	"\rreaffirmed_ms\x18\x11 \x01(\x03H\x00R\freaffirmedMs\x88\x01\x01\x12\x18\n" +
-	"\bas_of_ms\x18\x12 \x01(\x03R\x06asOfMs\x1a9\n" +
+	"\bas_of_ms\x18\x12 \x01(\x03R\x06asOfMs\x12(\n" +
+	"\rsnapshot_done\x18\x13 \x01(\bH\x01R\fsnapshotDone\x88\x01\x01\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x10\n" +
-	"\x0e_reaffirmed_ms\"R\n" +
+	"\x0e_reaffirmed_msB\x10\n" +
+	"\x0e_snapshot_done\"R\n" +
 	"\x11SendStreamRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x04send\x18\x02 \x01(\v2\x19.twinsurge.v1.SendRequestR\x04send\"\x91\x01\n" +
@@ -3161,10 +3598,30 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12.\n" +
-	"\x13retry_after_seconds\x18\x03 \x01(\rR\x11retryAfterSeconds\"G\n" +
+	"\x13retry_after_seconds\x18\x03 \x01(\rR\x11retryAfterSeconds\"w\n" +
 	"\x17WatchMultipliersRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x18\n" +
-	"\aproduct\x18\x02 \x01(\tR\aproduct\"\x12\n" +
+	"\aproduct\x18\x02 \x01(\tR\aproduct\x12\x12\n" +
+	"\x04area\x18\x03 \x03(\tR\x04area\x12\x1a\n" +
+	"\bsnapshot\x18\x04 \x01(\bR\bsnapshot\"H\n" +
+	"\x18MirrorMultipliersRequest\x12\x12\n" +
+	"\x04area\x18\x01 \x03(\tR\x04area\x12\x18\n" +
+	"\aproduct\x18\x02 \x01(\tR\aproduct\"\xf2\x02\n" +
+	"\fMirrorUpdate\x12\x12\n" +
+	"\x04area\x18\x01 \x03(\x06R\x04area\x125\n" +
+	"\x05steps\x18\x02 \x03(\v2\x1f.twinsurge.v1.MirrorUpdate.StepR\x05steps\x12#\n" +
+	"\rsnapshot_done\x18\x03 \x01(\bR\fsnapshotDone\x12!\n" +
+	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\x12\x15\n" +
+	"\x06age_ms\x18\x05 \x01(\x03R\x05ageMs\x1a\xb7\x01\n" +
+	"\x04Step\x12!\n" +
+	"\fowner_region\x18\x01 \x01(\tR\vownerRegion\x12\x1d\n" +
+	"\n" +
+	"owner_node\x18\x02 \x01(\tR\townerNode\x12\x1d\n" +
+	"\n" +
+	"range_term\x18\x03 \x01(\rR\trangeTerm\x12!\n" +
+	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\x12\x17\n" +
+	"\adate_ms\x18\x05 \x01(\x03R\x06dateMs\x12\x12\n" +
+	"\x04rows\x18\x06 \x01(\fR\x04rows\"\x12\n" +
 	"\x10GetRoutesRequest\"\xcb\x03\n" +
 	"\x06Routes\x125\n" +
 	"\aregions\x18\x01 \x03(\v2\x1b.twinsurge.v1.Routes.RegionR\aregions\x12\x1e\n" +
@@ -3190,7 +3647,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x10DRIVER_AVAILABLE\x10\x01\x12\x0f\n" +
 	"\vDRIVER_BUSY\x10\x02\x12\x10\n" +
 	"\fRIDE_REQUEST\x10\x03\x12\x12\n" +
-	"\x0eTRIP_COMPLETED\x10\x042\xf5\t\n" +
+	"\x0eTRIP_COMPLETED\x10\x042\xd4\v\n" +
 	"\x05Surge\x12T\n" +
 	"\x04Send\x12\x19.twinsurge.v1.SendRequest\x1a\x1a.twinsurge.v1.SendResponse\"\x15\x82\xd3\xe4\x93\x02\x0f:\x01*\"\n" +
 	"/v1/events\x12g\n" +
@@ -3198,14 +3655,16 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\aGetCell\x12\x1c.twinsurge.v1.GetCellRequest\x1a\x12.twinsurge.v1.Cell\"\x18\x82\xd3\xe4\x93\x02\x12\x12\x10/v1/cells/{cell}\x12g\n" +
 	"\tReadCells\x12\x1e.twinsurge.v1.ReadCellsRequest\x1a\x1f.twinsurge.v1.ReadCellsResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/cells:read\x12r\n" +
 	"\rGetMultiplier\x12\".twinsurge.v1.GetMultiplierRequest\x1a\x18.twinsurge.v1.Multiplier\"#\x82\xd3\xe4\x93\x02\x1d\x12\x1b/v1/cells/{cell}/multiplier\x12\x7f\n" +
-	"\x0fReadMultipliers\x12$.twinsurge.v1.ReadMultipliersRequest\x1a%.twinsurge.v1.ReadMultipliersResponse\"\x1f\x82\xd3\xe4\x93\x02\x19:\x01*\"\x14/v1/multipliers:read\x12\x84\x01\n" +
+	"\x0fReadMultipliers\x12$.twinsurge.v1.ReadMultipliersRequest\x1a%.twinsurge.v1.ReadMultipliersResponse\"\x1f\x82\xd3\xe4\x93\x02\x19:\x01*\"\x14/v1/multipliers:read\x12b\n" +
+	"\bReadArea\x12\x1d.twinsurge.v1.ReadAreaRequest\x1a\x1e.twinsurge.v1.ReadAreaResponse\"\x17\x82\xd3\xe4\x93\x02\x11\x12\x0f/v1/multipliers\x12\x84\x01\n" +
 	"\x0fListMultipliers\x12$.twinsurge.v1.ListMultipliersRequest\x1a%.twinsurge.v1.ListMultipliersResponse\"$\x82\xd3\xe4\x93\x02\x1e\x12\x1c/v1/cells/{cell}/multipliers\x12z\n" +
 	"\vScanHistory\x12 .twinsurge.v1.ScanHistoryRequest\x1a!.twinsurge.v1.ScanHistoryResponse\"&\x82\xd3\xe4\x93\x02 \x12\x1e/v1/ranges/{range}/multipliers\x12S\n" +
 	"\n" +
 	"SendStream\x12\x1f.twinsurge.v1.SendStreamRequest\x1a .twinsurge.v1.SendStreamResponse(\x010\x01\x12S\n" +
 	"\n" +
 	"ReadStream\x12\x1f.twinsurge.v1.ReadStreamRequest\x1a .twinsurge.v1.ReadStreamResponse(\x010\x01\x12t\n" +
-	"\x10WatchMultipliers\x12%.twinsurge.v1.WatchMultipliersRequest\x1a\x18.twinsurge.v1.Multiplier\"\x1d\x82\xd3\xe4\x93\x02\x17\x12\x15/v1/multipliers:watch0\x01\x12U\n" +
+	"\x10WatchMultipliers\x12%.twinsurge.v1.WatchMultipliersRequest\x1a\x18.twinsurge.v1.Multiplier\"\x1d\x82\xd3\xe4\x93\x02\x17\x12\x15/v1/multipliers:watch0\x01\x12y\n" +
+	"\x11MirrorMultipliers\x12&.twinsurge.v1.MirrorMultipliersRequest\x1a\x1a.twinsurge.v1.MirrorUpdate\"\x1e\x82\xd3\xe4\x93\x02\x18\x12\x16/v1/multipliers:mirror0\x01\x12U\n" +
 	"\tGetRoutes\x12\x1e.twinsurge.v1.GetRoutesRequest\x1a\x14.twinsurge.v1.Routes\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/routesB-Z+github.com/twinsurge/twinsurge/api/v1;apiv1b\x06proto3"
 
@@ -3222,7 +3681,7 @@ func file_twinsurge_v1_surge_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_v1_surge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(Kind)(0),                          // 0: twinsurge.v1.Kind
 	(*Event)(nil),                      // 1: twinsurge.v1.Event
@@ -3249,29 +3708,34 @@ var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(*ScanHistoryResponse)(nil),        // 22: twinsurge.v1.ScanHistoryResponse
 	(*ReadMultipliersRequest)(nil),     // 23: twinsurge.v1.ReadMultipliersRequest
 	(*ReadMultipliersResponse)(nil),    // 24: twinsurge.v1.ReadMultipliersResponse
-	(*Refused)(nil),                    // 25: twinsurge.v1.Refused
-	(*Multiplier)(nil),                 // 26: twinsurge.v1.Multiplier
-	(*SendStreamRequest)(nil),          // 27: twinsurge.v1.SendStreamRequest
-	(*SendStreamResponse)(nil),         // 28: twinsurge.v1.SendStreamResponse
-	(*ReadStreamRequest)(nil),          // 29: twinsurge.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),         // 30: twinsurge.v1.ReadStreamResponse
-	(*Refusal)(nil),                    // 31: twinsurge.v1.Refusal
-	(*WatchMultipliersRequest)(nil),    // 32: twinsurge.v1.WatchMultipliersRequest
-	(*GetRoutesRequest)(nil),           // 33: twinsurge.v1.GetRoutesRequest
-	(*Routes)(nil),                     // 34: twinsurge.v1.Routes
-	(*ListBatchesResponse_Stored)(nil), // 35: twinsurge.v1.ListBatchesResponse.Stored
-	(*ScanHistoryResponse_Record)(nil), // 36: twinsurge.v1.ScanHistoryResponse.Record
-	nil,                                // 37: twinsurge.v1.Multiplier.InputsEntry
-	(*Routes_Node)(nil),                // 38: twinsurge.v1.Routes.Node
-	(*Routes_Choice)(nil),              // 39: twinsurge.v1.Routes.Choice
-	(*Routes_Region)(nil),              // 40: twinsurge.v1.Routes.Region
+	(*ReadAreaRequest)(nil),            // 25: twinsurge.v1.ReadAreaRequest
+	(*ReadAreaResponse)(nil),           // 26: twinsurge.v1.ReadAreaResponse
+	(*Refused)(nil),                    // 27: twinsurge.v1.Refused
+	(*Multiplier)(nil),                 // 28: twinsurge.v1.Multiplier
+	(*SendStreamRequest)(nil),          // 29: twinsurge.v1.SendStreamRequest
+	(*SendStreamResponse)(nil),         // 30: twinsurge.v1.SendStreamResponse
+	(*ReadStreamRequest)(nil),          // 31: twinsurge.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),         // 32: twinsurge.v1.ReadStreamResponse
+	(*Refusal)(nil),                    // 33: twinsurge.v1.Refusal
+	(*WatchMultipliersRequest)(nil),    // 34: twinsurge.v1.WatchMultipliersRequest
+	(*MirrorMultipliersRequest)(nil),   // 35: twinsurge.v1.MirrorMultipliersRequest
+	(*MirrorUpdate)(nil),               // 36: twinsurge.v1.MirrorUpdate
+	(*GetRoutesRequest)(nil),           // 37: twinsurge.v1.GetRoutesRequest
+	(*Routes)(nil),                     // 38: twinsurge.v1.Routes
+	(*ListBatchesResponse_Stored)(nil), // 39: twinsurge.v1.ListBatchesResponse.Stored
+	(*ScanHistoryResponse_Record)(nil), // 40: twinsurge.v1.ScanHistoryResponse.Record
+	nil,                                // 41: twinsurge.v1.Multiplier.InputsEntry
+	(*MirrorUpdate_Step)(nil),          // 42: twinsurge.v1.MirrorUpdate.Step
+	(*Routes_Node)(nil),                // 43: twinsurge.v1.Routes.Node
+	(*Routes_Choice)(nil),              // 44: twinsurge.v1.Routes.Choice
+	(*Routes_Region)(nil),              // 45: twinsurge.v1.Routes.Region
 }
 var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.v1.Event.kind:type_name -> twinsurge.v1.Kind
 	1,  // 1: twinsurge.v1.Batch.events:type_name -> twinsurge.v1.Event
 	2,  // 2: twinsurge.v1.SendRequest.batches:type_name -> twinsurge.v1.Batch
 	5,  // 3: twinsurge.v1.SendResponse.by_batch:type_name -> twinsurge.v1.ByBatch
-	35, // 4: twinsurge.v1.ListBatchesResponse.batches:type_name -> twinsurge.v1.ListBatchesResponse.Stored
+	39, // 4: twinsurge.v1.ListBatchesResponse.batches:type_name -> twinsurge.v1.ListBatchesResponse.Stored
 	13, // 5: twinsurge.v1.ListBatchesResponse.watermarks:type_name -> twinsurge.v1.Watermarks
 	17, // 6: twinsurge.v1.ReadCellsResponse.cells:type_name -> twinsurge.v1.Cell
 	11, // 7: twinsurge.v1.Window.counts:type_name -> twinsurge.v1.Counts
@@ -3284,59 +3748,66 @@ var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	16, // 14: twinsurge.v1.Cell.shards:type_name -> twinsurge.v1.Shards
 	14, // 15: twinsurge.v1.Cell.lives:type_name -> twinsurge.v1.Lives
 	15, // 16: twinsurge.v1.Cell.gaps:type_name -> twinsurge.v1.Gap
-	26, // 17: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
-	36, // 18: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
+	28, // 17: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
+	40, // 18: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
 	14, // 19: twinsurge.v1.ScanHistoryResponse.lives:type_name -> twinsurge.v1.Lives
 	15, // 20: twinsurge.v1.ScanHistoryResponse.gaps:type_name -> twinsurge.v1.Gap
-	26, // 21: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
-	25, // 22: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
-	37, // 23: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
-	3,  // 24: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
-	31, // 25: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	4,  // 26: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
-	8,  // 27: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
-	9,  // 28: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
-	18, // 29: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
-	23, // 30: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
-	31, // 31: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	17, // 32: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
-	10, // 33: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
-	26, // 34: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
-	24, // 35: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
-	40, // 36: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
-	26, // 37: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
-	38, // 38: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
-	39, // 39: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
-	39, // 40: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
-	3,  // 41: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
-	6,  // 42: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
-	8,  // 43: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
-	9,  // 44: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
-	18, // 45: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
-	23, // 46: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
-	19, // 47: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
-	21, // 48: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
-	27, // 49: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
-	29, // 50: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
-	32, // 51: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
-	33, // 52: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
-	4,  // 53: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
-	7,  // 54: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
-	17, // 55: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
-	10, // 56: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
-	26, // 57: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
-	24, // 58: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
-	20, // 59: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
-	22, // 60: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
-	28, // 61: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
-	30, // 62: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
-	26, // 63: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
-	34, // 64: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
-	53, // [53:65] is the sub-list for method output_type
-	41, // [41:53] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	28, // 21: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
+	27, // 22: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
+	28, // 23: twinsurge.v1.ReadAreaResponse.multipliers:type_name -> twinsurge.v1.Multiplier
+	27, // 24: twinsurge.v1.ReadAreaResponse.refused:type_name -> twinsurge.v1.Refused
+	41, // 25: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
+	3,  // 26: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
+	33, // 27: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	4,  // 28: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
+	8,  // 29: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
+	9,  // 30: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
+	18, // 31: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
+	23, // 32: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
+	33, // 33: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	17, // 34: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
+	10, // 35: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
+	28, // 36: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
+	24, // 37: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
+	42, // 38: twinsurge.v1.MirrorUpdate.steps:type_name -> twinsurge.v1.MirrorUpdate.Step
+	45, // 39: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
+	28, // 40: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
+	43, // 41: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
+	44, // 42: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
+	44, // 43: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
+	3,  // 44: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
+	6,  // 45: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
+	8,  // 46: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
+	9,  // 47: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
+	18, // 48: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
+	23, // 49: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
+	25, // 50: twinsurge.v1.Surge.ReadArea:input_type -> twinsurge.v1.ReadAreaRequest
+	19, // 51: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
+	21, // 52: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
+	29, // 53: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
+	31, // 54: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
+	34, // 55: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
+	35, // 56: twinsurge.v1.Surge.MirrorMultipliers:input_type -> twinsurge.v1.MirrorMultipliersRequest
+	37, // 57: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
+	4,  // 58: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
+	7,  // 59: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
+	17, // 60: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
+	10, // 61: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
+	28, // 62: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
+	24, // 63: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
+	26, // 64: twinsurge.v1.Surge.ReadArea:output_type -> twinsurge.v1.ReadAreaResponse
+	20, // 65: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
+	22, // 66: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
+	30, // 67: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
+	32, // 68: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
+	28, // 69: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
+	36, // 70: twinsurge.v1.Surge.MirrorMultipliers:output_type -> twinsurge.v1.MirrorUpdate
+	38, // 71: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
+	58, // [58:72] is the sub-list for method output_type
+	44, // [44:58] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_surge_proto_init() }
@@ -3348,18 +3819,19 @@ func file_twinsurge_v1_surge_proto_init() {
 	file_twinsurge_v1_surge_proto_msgTypes[1].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[3].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[16].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[25].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[27].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[24].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[27].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[29].OneofWrappers = []any{
 		(*SendStreamResponse_Refusal)(nil),
 		(*SendStreamResponse_Ack)(nil),
 	}
-	file_twinsurge_v1_surge_proto_msgTypes[28].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[30].OneofWrappers = []any{
 		(*ReadStreamRequest_Cell)(nil),
 		(*ReadStreamRequest_Cells)(nil),
 		(*ReadStreamRequest_Multiplier)(nil),
 		(*ReadStreamRequest_Multipliers)(nil),
 	}
-	file_twinsurge_v1_surge_proto_msgTypes[29].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[31].OneofWrappers = []any{
 		(*ReadStreamResponse_Refusal)(nil),
 		(*ReadStreamResponse_Cell)(nil),
 		(*ReadStreamResponse_Cells)(nil),
@@ -3372,7 +3844,7 @@ func file_twinsurge_v1_surge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_surge_proto_rawDesc), len(file_twinsurge_v1_surge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

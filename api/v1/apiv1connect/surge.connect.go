@@ -45,6 +45,8 @@ const (
 	SurgeGetMultiplierProcedure = "/twinsurge.v1.Surge/GetMultiplier"
 	// SurgeReadMultipliersProcedure is the fully-qualified name of the Surge's ReadMultipliers RPC.
 	SurgeReadMultipliersProcedure = "/twinsurge.v1.Surge/ReadMultipliers"
+	// SurgeReadAreaProcedure is the fully-qualified name of the Surge's ReadArea RPC.
+	SurgeReadAreaProcedure = "/twinsurge.v1.Surge/ReadArea"
 	// SurgeListMultipliersProcedure is the fully-qualified name of the Surge's ListMultipliers RPC.
 	SurgeListMultipliersProcedure = "/twinsurge.v1.Surge/ListMultipliers"
 	// SurgeScanHistoryProcedure is the fully-qualified name of the Surge's ScanHistory RPC.
@@ -55,6 +57,8 @@ const (
 	SurgeReadStreamProcedure = "/twinsurge.v1.Surge/ReadStream"
 	// SurgeWatchMultipliersProcedure is the fully-qualified name of the Surge's WatchMultipliers RPC.
 	SurgeWatchMultipliersProcedure = "/twinsurge.v1.Surge/WatchMultipliers"
+	// SurgeMirrorMultipliersProcedure is the fully-qualified name of the Surge's MirrorMultipliers RPC.
+	SurgeMirrorMultipliersProcedure = "/twinsurge.v1.Surge/MirrorMultipliers"
 	// SurgeGetRoutesProcedure is the fully-qualified name of the Surge's GetRoutes RPC.
 	SurgeGetRoutesProcedure = "/twinsurge.v1.Surge/GetRoutes"
 )
@@ -69,6 +73,8 @@ type SurgeClient interface {
 	ReadCells(context.Context, *connect.Request[v1.ReadCellsRequest]) (*connect.Response[v1.ReadCellsResponse], error)
 	GetMultiplier(context.Context, *connect.Request[v1.GetMultiplierRequest]) (*connect.Response[v1.Multiplier], error)
 	ReadMultipliers(context.Context, *connect.Request[v1.ReadMultipliersRequest]) (*connect.Response[v1.ReadMultipliersResponse], error)
+	// Lists the cells of an area that are priced above 1.0, or the highest of them.
+	ReadArea(context.Context, *connect.Request[v1.ReadAreaRequest]) (*connect.Response[v1.ReadAreaResponse], error)
 	// Lists a cell's publications, from the history. Either region has those of both.
 	ListMultipliers(context.Context, *connect.Request[v1.ListMultipliersRequest]) (*connect.Response[v1.ListMultipliersResponse], error)
 	// Pages through the publications of every cell and product of one range, and goes on as more are made.
@@ -81,6 +87,8 @@ type SurgeClient interface {
 	ReadStream(context.Context) *connect.BidiStreamForClient[v1.ReadStreamRequest, v1.ReadStreamResponse]
 	// Streams publications as they happen. Over REST: one JSON object a line.
 	WatchMultipliers(context.Context, *connect.Request[v1.WatchMultipliersRequest]) (*connect.ServerStreamForClient[v1.Multiplier], error)
+	// A watch with a snapshot, in the packed form that the client libraries' mirrors read.
+	MirrorMultipliers(context.Context, *connect.Request[v1.MirrorMultipliersRequest]) (*connect.ServerStreamForClient[v1.MirrorUpdate], error)
 	// Tells a client where things live, so that it can skip a hop.
 	GetRoutes(context.Context, *connect.Request[v1.GetRoutesRequest]) (*connect.Response[v1.Routes], error)
 }
@@ -132,6 +140,12 @@ func NewSurgeClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(surgeMethods.ByName("ReadMultipliers")),
 			connect.WithClientOptions(opts...),
 		),
+		readArea: connect.NewClient[v1.ReadAreaRequest, v1.ReadAreaResponse](
+			httpClient,
+			baseURL+SurgeReadAreaProcedure,
+			connect.WithSchema(surgeMethods.ByName("ReadArea")),
+			connect.WithClientOptions(opts...),
+		),
 		listMultipliers: connect.NewClient[v1.ListMultipliersRequest, v1.ListMultipliersResponse](
 			httpClient,
 			baseURL+SurgeListMultipliersProcedure,
@@ -162,6 +176,12 @@ func NewSurgeClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(surgeMethods.ByName("WatchMultipliers")),
 			connect.WithClientOptions(opts...),
 		),
+		mirrorMultipliers: connect.NewClient[v1.MirrorMultipliersRequest, v1.MirrorUpdate](
+			httpClient,
+			baseURL+SurgeMirrorMultipliersProcedure,
+			connect.WithSchema(surgeMethods.ByName("MirrorMultipliers")),
+			connect.WithClientOptions(opts...),
+		),
 		getRoutes: connect.NewClient[v1.GetRoutesRequest, v1.Routes](
 			httpClient,
 			baseURL+SurgeGetRoutesProcedure,
@@ -173,18 +193,20 @@ func NewSurgeClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 
 // surgeClient implements SurgeClient.
 type surgeClient struct {
-	send             *connect.Client[v1.SendRequest, v1.SendResponse]
-	listBatches      *connect.Client[v1.ListBatchesRequest, v1.ListBatchesResponse]
-	getCell          *connect.Client[v1.GetCellRequest, v1.Cell]
-	readCells        *connect.Client[v1.ReadCellsRequest, v1.ReadCellsResponse]
-	getMultiplier    *connect.Client[v1.GetMultiplierRequest, v1.Multiplier]
-	readMultipliers  *connect.Client[v1.ReadMultipliersRequest, v1.ReadMultipliersResponse]
-	listMultipliers  *connect.Client[v1.ListMultipliersRequest, v1.ListMultipliersResponse]
-	scanHistory      *connect.Client[v1.ScanHistoryRequest, v1.ScanHistoryResponse]
-	sendStream       *connect.Client[v1.SendStreamRequest, v1.SendStreamResponse]
-	readStream       *connect.Client[v1.ReadStreamRequest, v1.ReadStreamResponse]
-	watchMultipliers *connect.Client[v1.WatchMultipliersRequest, v1.Multiplier]
-	getRoutes        *connect.Client[v1.GetRoutesRequest, v1.Routes]
+	send              *connect.Client[v1.SendRequest, v1.SendResponse]
+	listBatches       *connect.Client[v1.ListBatchesRequest, v1.ListBatchesResponse]
+	getCell           *connect.Client[v1.GetCellRequest, v1.Cell]
+	readCells         *connect.Client[v1.ReadCellsRequest, v1.ReadCellsResponse]
+	getMultiplier     *connect.Client[v1.GetMultiplierRequest, v1.Multiplier]
+	readMultipliers   *connect.Client[v1.ReadMultipliersRequest, v1.ReadMultipliersResponse]
+	readArea          *connect.Client[v1.ReadAreaRequest, v1.ReadAreaResponse]
+	listMultipliers   *connect.Client[v1.ListMultipliersRequest, v1.ListMultipliersResponse]
+	scanHistory       *connect.Client[v1.ScanHistoryRequest, v1.ScanHistoryResponse]
+	sendStream        *connect.Client[v1.SendStreamRequest, v1.SendStreamResponse]
+	readStream        *connect.Client[v1.ReadStreamRequest, v1.ReadStreamResponse]
+	watchMultipliers  *connect.Client[v1.WatchMultipliersRequest, v1.Multiplier]
+	mirrorMultipliers *connect.Client[v1.MirrorMultipliersRequest, v1.MirrorUpdate]
+	getRoutes         *connect.Client[v1.GetRoutesRequest, v1.Routes]
 }
 
 // Send calls twinsurge.v1.Surge.Send.
@@ -217,6 +239,11 @@ func (c *surgeClient) ReadMultipliers(ctx context.Context, req *connect.Request[
 	return c.readMultipliers.CallUnary(ctx, req)
 }
 
+// ReadArea calls twinsurge.v1.Surge.ReadArea.
+func (c *surgeClient) ReadArea(ctx context.Context, req *connect.Request[v1.ReadAreaRequest]) (*connect.Response[v1.ReadAreaResponse], error) {
+	return c.readArea.CallUnary(ctx, req)
+}
+
 // ListMultipliers calls twinsurge.v1.Surge.ListMultipliers.
 func (c *surgeClient) ListMultipliers(ctx context.Context, req *connect.Request[v1.ListMultipliersRequest]) (*connect.Response[v1.ListMultipliersResponse], error) {
 	return c.listMultipliers.CallUnary(ctx, req)
@@ -242,6 +269,11 @@ func (c *surgeClient) WatchMultipliers(ctx context.Context, req *connect.Request
 	return c.watchMultipliers.CallServerStream(ctx, req)
 }
 
+// MirrorMultipliers calls twinsurge.v1.Surge.MirrorMultipliers.
+func (c *surgeClient) MirrorMultipliers(ctx context.Context, req *connect.Request[v1.MirrorMultipliersRequest]) (*connect.ServerStreamForClient[v1.MirrorUpdate], error) {
+	return c.mirrorMultipliers.CallServerStream(ctx, req)
+}
+
 // GetRoutes calls twinsurge.v1.Surge.GetRoutes.
 func (c *surgeClient) GetRoutes(ctx context.Context, req *connect.Request[v1.GetRoutesRequest]) (*connect.Response[v1.Routes], error) {
 	return c.getRoutes.CallUnary(ctx, req)
@@ -257,6 +289,8 @@ type SurgeHandler interface {
 	ReadCells(context.Context, *connect.Request[v1.ReadCellsRequest]) (*connect.Response[v1.ReadCellsResponse], error)
 	GetMultiplier(context.Context, *connect.Request[v1.GetMultiplierRequest]) (*connect.Response[v1.Multiplier], error)
 	ReadMultipliers(context.Context, *connect.Request[v1.ReadMultipliersRequest]) (*connect.Response[v1.ReadMultipliersResponse], error)
+	// Lists the cells of an area that are priced above 1.0, or the highest of them.
+	ReadArea(context.Context, *connect.Request[v1.ReadAreaRequest]) (*connect.Response[v1.ReadAreaResponse], error)
 	// Lists a cell's publications, from the history. Either region has those of both.
 	ListMultipliers(context.Context, *connect.Request[v1.ListMultipliersRequest]) (*connect.Response[v1.ListMultipliersResponse], error)
 	// Pages through the publications of every cell and product of one range, and goes on as more are made.
@@ -269,6 +303,8 @@ type SurgeHandler interface {
 	ReadStream(context.Context, *connect.BidiStream[v1.ReadStreamRequest, v1.ReadStreamResponse]) error
 	// Streams publications as they happen. Over REST: one JSON object a line.
 	WatchMultipliers(context.Context, *connect.Request[v1.WatchMultipliersRequest], *connect.ServerStream[v1.Multiplier]) error
+	// A watch with a snapshot, in the packed form that the client libraries' mirrors read.
+	MirrorMultipliers(context.Context, *connect.Request[v1.MirrorMultipliersRequest], *connect.ServerStream[v1.MirrorUpdate]) error
 	// Tells a client where things live, so that it can skip a hop.
 	GetRoutes(context.Context, *connect.Request[v1.GetRoutesRequest]) (*connect.Response[v1.Routes], error)
 }
@@ -316,6 +352,12 @@ func NewSurgeHandler(svc SurgeHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(surgeMethods.ByName("ReadMultipliers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	surgeReadAreaHandler := connect.NewUnaryHandler(
+		SurgeReadAreaProcedure,
+		svc.ReadArea,
+		connect.WithSchema(surgeMethods.ByName("ReadArea")),
+		connect.WithHandlerOptions(opts...),
+	)
 	surgeListMultipliersHandler := connect.NewUnaryHandler(
 		SurgeListMultipliersProcedure,
 		svc.ListMultipliers,
@@ -346,6 +388,12 @@ func NewSurgeHandler(svc SurgeHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(surgeMethods.ByName("WatchMultipliers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	surgeMirrorMultipliersHandler := connect.NewServerStreamHandler(
+		SurgeMirrorMultipliersProcedure,
+		svc.MirrorMultipliers,
+		connect.WithSchema(surgeMethods.ByName("MirrorMultipliers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	surgeGetRoutesHandler := connect.NewUnaryHandler(
 		SurgeGetRoutesProcedure,
 		svc.GetRoutes,
@@ -366,6 +414,8 @@ func NewSurgeHandler(svc SurgeHandler, opts ...connect.HandlerOption) (string, h
 			surgeGetMultiplierHandler.ServeHTTP(w, r)
 		case SurgeReadMultipliersProcedure:
 			surgeReadMultipliersHandler.ServeHTTP(w, r)
+		case SurgeReadAreaProcedure:
+			surgeReadAreaHandler.ServeHTTP(w, r)
 		case SurgeListMultipliersProcedure:
 			surgeListMultipliersHandler.ServeHTTP(w, r)
 		case SurgeScanHistoryProcedure:
@@ -376,6 +426,8 @@ func NewSurgeHandler(svc SurgeHandler, opts ...connect.HandlerOption) (string, h
 			surgeReadStreamHandler.ServeHTTP(w, r)
 		case SurgeWatchMultipliersProcedure:
 			surgeWatchMultipliersHandler.ServeHTTP(w, r)
+		case SurgeMirrorMultipliersProcedure:
+			surgeMirrorMultipliersHandler.ServeHTTP(w, r)
 		case SurgeGetRoutesProcedure:
 			surgeGetRoutesHandler.ServeHTTP(w, r)
 		default:
@@ -411,6 +463,10 @@ func (UnimplementedSurgeHandler) ReadMultipliers(context.Context, *connect.Reque
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.ReadMultipliers is not implemented"))
 }
 
+func (UnimplementedSurgeHandler) ReadArea(context.Context, *connect.Request[v1.ReadAreaRequest]) (*connect.Response[v1.ReadAreaResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.ReadArea is not implemented"))
+}
+
 func (UnimplementedSurgeHandler) ListMultipliers(context.Context, *connect.Request[v1.ListMultipliersRequest]) (*connect.Response[v1.ListMultipliersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.ListMultipliers is not implemented"))
 }
@@ -429,6 +485,10 @@ func (UnimplementedSurgeHandler) ReadStream(context.Context, *connect.BidiStream
 
 func (UnimplementedSurgeHandler) WatchMultipliers(context.Context, *connect.Request[v1.WatchMultipliersRequest], *connect.ServerStream[v1.Multiplier]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.WatchMultipliers is not implemented"))
+}
+
+func (UnimplementedSurgeHandler) MirrorMultipliers(context.Context, *connect.Request[v1.MirrorMultipliersRequest], *connect.ServerStream[v1.MirrorUpdate]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.MirrorMultipliers is not implemented"))
 }
 
 func (UnimplementedSurgeHandler) GetRoutes(context.Context, *connect.Request[v1.GetRoutesRequest]) (*connect.Response[v1.Routes], error) {
