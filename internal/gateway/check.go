@@ -192,7 +192,7 @@ func (g *Gateway) parseCells(req manyCells) ([]event.Cell, error) {
 	cells := make([]event.Cell, len(hexes))
 	for i, hex := range hexes {
 		var err *refusal.Error
-		if cells[i], err = schema.Cell("", hex, g.grid.Resolution); err != nil {
+		if cells[i], err = schema.Location("", hex, g.grid.Resolution); err != nil {
 			return nil, refusal.New(err.Reason, "cells[%d]%v", i, err)
 		}
 		if len(products) > 0 {

@@ -97,7 +97,7 @@ type Question interface {
 
 // Subject returns the cell that a question is about.
 func Subject(q Question, grid event.Grid) (event.Cell, *refusal.Error) {
-	cell, refused := Cell("cell", q.GetCell(), grid.Resolution)
+	cell, refused := Location("cell", q.GetCell(), grid.Resolution)
 	if refused != nil {
 		return 0, refused
 	}

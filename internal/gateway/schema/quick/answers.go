@@ -20,8 +20,15 @@ func AppendJSON(b []byte, m proto.Message) ([]byte, bool) {
 	case *apiv1.ReadCellsResponse:
 		return appendCellsJSON(slices.Grow(b, len(m.Cells)*cellJSONBytes), m.Cells), true
 	case *apiv1.Multiplier:
-		if needsNoEscape(m.Cell) && needsNoEscape(m.OwnerRegion) && needsNoEscape(m.OwnerNode) && needsNoEscape(m.Cap) && needsNoEscape(m.Product) {
+		if isPlain(m) {
 			return appendMultiplierJSON(b, m), true
+		}
+	case *apiv1.ReadAreaResponse:
+		if allPlain(m.Multipliers) && len(m.Refused) == 0 && needsNoEscape(m.Next) {
+			b = appendMultipliersJSON(append(b, `{"multipliers":`...), m.Multipliers)
+			b = strconv.AppendInt(append(b, `,"refused":[],"watermark_ms":"`...), m.WatermarkMs, 10)
+			b = strconv.AppendBool(append(b, `","partial":`...), m.Partial)
+			return append(append(append(b, `,"next":"`...), m.Next...), `"}`...), true
 		}
 	case *apiv1.SendResponse:
 		if m.ByBatch == nil {
@@ -36,6 +43,29 @@ func AppendJSON(b []byte, m proto.Message) ([]byte, bool) {
 
 func needsNoEscape(s string) bool {
 	return !strings.ContainsFunc(s, func(c rune) bool { return c < ' ' || c > '~' || c == '"' || c == '\\' })
+}
+
+// isPlain reports whether none of a multiplier's strings needs an escape.
+func isPlain(m *apiv1.Multiplier) bool {
+	return needsNoEscape(m.Cell) && needsNoEscape(m.OwnerRegion) && needsNoEscape(m.OwnerNode) && needsNoEscape(m.Cap) && needsNoEscape(m.Product)
+}
+
+func allPlain(list []*apiv1.Multiplier) bool {
+	return !slices.ContainsFunc(list, func(m *apiv1.Multiplier) bool { return !isPlain(m) })
+}
+
+// multiplierJSONBytes is about the size of a multiplier's JSON.
+const multiplierJSONBytes = 360
+
+func appendMultipliersJSON(b []byte, list []*apiv1.Multiplier) []byte {
+	b = append(slices.Grow(b, len(list)*multiplierJSONBytes), '[')
+	for i, m := range list {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = appendMultiplierJSON(b, m)
+	}
+	return append(b, ']')
 }
 
 func appendMultiplierJSON(b []byte, m *apiv1.Multiplier) []byte {
@@ -58,8 +88,11 @@ func appendMultiplierJSON(b []byte, m *apiv1.Multiplier) []byte {
 	if m.ReaffirmedMs != nil {
 		b = append(strconv.AppendInt(append(b, `,"reaffirmed_ms":"`...), *m.ReaffirmedMs, 10), '"')
 	}
-	b = strconv.AppendInt(append(b, `,"as_of_ms":"`...), m.AsOfMs, 10)
-	return append(b, `"}`...)
+	b = append(strconv.AppendInt(append(b, `,"as_of_ms":"`...), m.AsOfMs, 10), '"')
+	if m.SnapshotDone != nil {
+		b = strconv.AppendBool(append(b, `,"snapshot_done":`...), *m.SnapshotDone)
+	}
+	return append(b, '}')
 }
 
 // appendInputsJSON takes names that need no escapes, and finite numbers.

@@ -140,7 +140,10 @@ func TestAnswersAreWrittenAsProtojsonWould(t *testing.T) {
 	for _, m := range filled {
 		fill(m.ProtoReflect(), new(int))
 	}
-	for _, m := range append(filled, new(apiv1.ReadCellsResponse), new(apiv1.Multiplier), new(apiv1.SendResponse)) {
+	area := new(apiv1.ReadAreaResponse)
+	fill(area.ProtoReflect(), new(int))
+	area.Refused = nil
+	for _, m := range append(filled, area, new(apiv1.ReadAreaResponse), new(apiv1.ReadCellsResponse), new(apiv1.Multiplier), new(apiv1.SendResponse)) {
 		var want bytes.Buffer
 		spaced, _ := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(m)
 		json.Compact(&want, spaced)
