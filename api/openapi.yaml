@@ -1024,7 +1024,7 @@ components:
                     type: array
                     items:
                         type: string
-                    description: 'Only in the first update: the H3 cells that make up the area. None stands for everywhere.'
+                    description: 'Only in the first update: the H3 cells that make up the area.'
                 steps:
                     type: array
                     items:

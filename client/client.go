@@ -101,10 +101,11 @@ type Client struct {
 	life    context.Context
 	end     context.CancelFunc
 
-	table atomic.Pointer[table]
-	stale chan struct{} // signalled when the table has led somewhere wrong
-	room  *semaphore.Weighted
-	seen  *versions
+	table   atomic.Pointer[table]
+	stale   chan struct{} // signalled when the table has led somewhere wrong
+	room    *semaphore.Weighted
+	seen    *versions
+	mirrors mirrors
 
 	fallbacks   [64]fallback // by shard
 	setback     atomic.Pointer[setback]

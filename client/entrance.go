@@ -54,7 +54,7 @@ func (c *Client) streamLines(ctx context.Context, n *node, req *apiv1.WatchMulti
 	defer cancel()
 	silence := time.AfterFunc(timing.Stuck, cancel)
 	defer silence.Stop()
-	query := url.Values{"zone": {req.Zone}, "product": {req.Product}}
+	query := url.Values{"zone": {req.Zone}, "area": req.Area, "product": {req.Product}}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/v1/multipliers:watch?"+query.Encode(), nil)
 	if err != nil {
 		return false, err

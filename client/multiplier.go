@@ -108,5 +108,5 @@ func (c *Client) mend(ctx context.Context, cells []Cell, prices []Price) error {
 
 // admit records a multiplier that a read returned, unless a higher one has been seen.
 func (c *Client) admit(cell Cell, m *apiv1.Multiplier) bool {
-	return c.seen.admit(cell, len(c.table.Load().own.ranges), stamp{m.Epoch, m.Version}, fromRead) == admitted
+	return c.record(cell, m, fromRead) == admitted
 }

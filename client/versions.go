@@ -81,6 +81,28 @@ func (v *versions) admit(cell Cell, ranges int, next stamp, via channel) verdict
 	return admitted
 }
 
+// all yields the cells that are remembered. One may come twice.
+func (v *versions) all(yield func(Cell, stamp) bool) {
+	for i := range v.stripes {
+		if !v.stripes[i].all(yield) {
+			return
+		}
+	}
+}
+
+func (s *stripe) all(yield func(Cell, stamp) bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, generation := range [...]map[Cell]stamp{s.older, s.recent} {
+		for cell, last := range generation {
+			if !yield(cell, last) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 func (s *stripe) forgetOlder(ranges int) {
 	for cell, last := range s.older {
 		if _, kept := s.recent[cell]; !kept {

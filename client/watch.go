@@ -31,6 +31,19 @@ func (c *Client) Watch(ctx context.Context, zone Cell) iter.Seq2[*apiv1.Multipli
 
 // WatchProduct is Watch for any one product.
 func (c *Client) WatchProduct(ctx context.Context, zone Cell, product Product) iter.Seq2[*apiv1.Multiplier, error] {
+	req := &apiv1.WatchMultipliersRequest{Product: c.Grid().Products.Name(product)}
+	if zone != 0 {
+		req.Zone = zone.String()
+	}
+	return c.watch(ctx, req)
+}
+
+// WatchArea is WatchProduct for some areas. To know all of their prices, use a [Mirror].
+func (c *Client) WatchArea(ctx context.Context, areas []Area, product Product) iter.Seq2[*apiv1.Multiplier, error] {
+	return c.watch(ctx, &apiv1.WatchMultipliersRequest{Area: slices.Clone(areas), Product: c.Grid().Products.Name(product)})
+}
+
+func (c *Client) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest) iter.Seq2[*apiv1.Multiplier, error] {
 	return func(yield func(*apiv1.Multiplier, error) bool) {
 		ctx, cancel := c.bound(ctx)
 		defer cancel()
@@ -38,7 +51,7 @@ func (c *Client) WatchProduct(ctx context.Context, zone Cell, product Product) i
 		var failure error
 		go func() {
 			defer close(received)
-			failure = c.subscribe(ctx, zone, product, received)
+			failure = c.subscribe(ctx, req, received)
 		}()
 		if c.relay(ctx, received, yield) {
 			yield(nil, failure)
@@ -112,15 +125,11 @@ func (c *Client) admitStreamed(cell Cell, m *apiv1.Multiplier) verdict {
 	if m.Multiplier > 1 && time.Since(time.UnixMilli(m.PublishedMs)) > surgeLasts {
 		return unsure
 	}
-	return c.seen.admit(cell, len(c.table.Load().own.ranges), stamp{m.Epoch, m.Version}, fromStream)
+	return c.record(cell, m, fromStream)
 }
 
 // subscribe keeps a stream open, at one node after another.
-func (c *Client) subscribe(ctx context.Context, zone Cell, product Product, into chan<- *apiv1.Multiplier) error {
-	req := &apiv1.WatchMultipliersRequest{Product: c.Grid().Products.Name(product)}
-	if zone != 0 {
-		req.Zone = zone.String()
-	}
+func (c *Client) subscribe(ctx context.Context, req *apiv1.WatchMultipliersRequest, into chan<- *apiv1.Multiplier) error {
 	for b := newBackoff(); ; {
 		n := c.plan(anyRoute, b.failing())[0].node
 		heard, err := c.stream(ctx, n, req, into)

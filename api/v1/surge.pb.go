@@ -2783,7 +2783,7 @@ func (x *MirrorMultipliersRequest) GetProduct() string {
 
 type MirrorUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only in the first update: the H3 cells that make up the area. None stands for everywhere.
+	// Only in the first update: the H3 cells that make up the area.
 	Area  []uint64             `protobuf:"fixed64,1,rep,packed,name=area,proto3" json:"area,omitempty"`
 	Steps []*MirrorUpdate_Step `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The snapshot ends with these steps.

@@ -49,7 +49,7 @@ func Root() *cobra.Command {
 	})
 
 	addGroup(root, "Try it on this machine:", newDemoCommand(), newClusterCommand())
-	addGroup(root, "Send and read:", newSendCommand(), newGetCommand(), newWatchCommand(), newHistoryCommand(), newExportCommand(), newKafkaCommand())
+	addGroup(root, "Send and read:", newSendCommand(), newGetCommand(), newSurgesCommand(), newWatchCommand(), newHistoryCommand(), newExportCommand(), newKafkaCommand())
 	addGroup(root, "Steer the prices:", newCapCommand(), newPolicyCommand())
 	addGroup(root, "Deploy:", newNodeCommand(), newInitCommand(), newWitnessCommand(), newCertsCommand(), newTokenCommand())
 	addGroup(root, "Operate:", newStatusCommand(), newCompareCommand(), newZoneCommand(), newRegionCommand())

@@ -1,14 +1,15 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/client"
 )
 
 func newWatchCommand() *cobra.Command {
@@ -16,18 +17,22 @@ func newWatchCommand() *cobra.Command {
 		Use:   "watch [ZONE]",
 		Short: "Print multipliers as they are published",
 		Long: `Prints multipliers as they change, until Ctrl-C. ZONE is an H3 cell of
-resolution 3, or any cell or LAT,LNG in one; left out, it is every zone.`,
+resolution 3, or any cell or LAT,LNG in one; left out, it is every zone.
+With --area it prints only those of some cells or circles.`,
 		Example: `  twinsurge watch 40.7505,-73.9934 --dir /tmp/surge
+  twinsurge watch --area 40.7505,-73.9934,5km --dir /tmp/surge
   twinsurge watch --json --dir /tmp/surge | jq 'select(.multiplier >= 3)'`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	connection, asJSON := connectionFlags(cmd), jsonFlag(cmd)
 	region := regionFlag(cmd, "region", "ask only this region")
-	name := productFlag(cmd)
+	name, areas := productFlag(cmd), areaFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		zone, err := parseZone(strings.Join(args, ""))
 		if err != nil {
 			return err
+		} else if zone != 0 && len(*areas) > 0 {
+			return errors.New("give either a ZONE or --area, not both")
 		}
 		c, err := connection.dial(cmd.Context(), *region)
 		if err != nil {
@@ -38,19 +43,22 @@ resolution 3, or any cell or LAT,LNG in one; left out, it is every zone.`,
 		if err != nil {
 			return err
 		}
-		return watch(cmd, c, zone, product, *asJSON)
+		if len(*areas) > 0 {
+			return watch(cmd, c.WatchArea(cmd.Context(), *areas, product), *asJSON)
+		}
+		return watch(cmd, c.WatchProduct(cmd.Context(), zone, product), *asJSON)
 	}
 	return cmd
 }
 
 const publicationColumns = "%-10v%-18v%-14v%-9v%-9v%-12v%v\n"
 
-func watch(cmd *cobra.Command, c *client.Client, zone client.Cell, product client.Product, asJSON bool) error {
+func watch(cmd *cobra.Command, publications iter.Seq2[*apiv1.Multiplier, error], asJSON bool) error {
 	out := cmd.OutOrStdout()
 	if !asJSON {
-		fmt.Fprintf(out, publicationColumns, "TIME", "CELL", "MULTIPLIER", "DEMAND", "SUPPLY", "OWNER", "EPOCH/VERSION")
+		printPublicationHeading(out)
 	}
-	for m, err := range c.WatchProduct(cmd.Context(), zone, product) {
+	for m, err := range publications {
 		switch {
 		case cmd.Context().Err() != nil:
 			return nil
@@ -64,6 +72,10 @@ func watch(cmd *cobra.Command, c *client.Client, zone client.Cell, product clien
 		}
 	}
 	return nil
+}
+
+func printPublicationHeading(out io.Writer) {
+	fmt.Fprintf(out, publicationColumns, "TIME", "CELL", "MULTIPLIER", "DEMAND", "SUPPLY", "OWNER", "EPOCH/VERSION")
 }
 
 func printPublication(out io.Writer, m *apiv1.Multiplier) error {

@@ -180,7 +180,7 @@ func (g *Gateway) parseScan(req *apiv1.ScanHistoryRequest, q *recollection) *ref
 	if q.After, q.Trail, ok = history.ParseCursor(req.GetCursor()); !ok {
 		return invalid("cursor", "give that of an earlier page, or none")
 	}
-	zone, err := parseZone(req.GetZone())
+	zone, err := g.parseZone(req.GetZone())
 	q.Zone = zone
 	return refusalOf(err)
 }

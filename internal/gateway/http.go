@@ -105,6 +105,7 @@ func (g *Gateway) newHandler() http.Handler {
 	serve(r, surgeMethods.ByName("ListBatches"), security.Write, admission.Read, g.listBatches)
 	serve(r, surgeMethods.ByName("ListMultipliers"), security.Read, admission.Read, g.listMultipliers)
 	serve(r, surgeMethods.ByName("ScanHistory"), security.Read, admission.Read, g.scanHistory)
+	serve(r, surgeMethods.ByName("ReadArea"), security.Read, admission.Read, g.readArea)
 	serve(r, surgeMethods.ByName("GetRoutes"), security.AnyScope, admission.Control, g.getRoutes)
 	serve(r, surgeMethods.ByName("Send"), security.Write, admission.Write, g.send)
 	serve(r, surgeMethods.ByName("GetCell"), security.Read, admission.Read, g.getCell)
@@ -114,6 +115,7 @@ func (g *Gateway) newHandler() http.Handler {
 	r.serveStream(surgeMethods.ByName("SendStream"), security.Write)
 	r.serveStream(surgeMethods.ByName("ReadStream"), security.Read)
 	r.serveWatch(surgeMethods.ByName("WatchMultipliers"))
+	r.serveMirror(surgeMethods.ByName("MirrorMultipliers"))
 
 	r.mountExpress()
 	g.mountExtras(r.mux)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -28,21 +29,28 @@ const bytesPerTaken = int(unsafe.Sizeof(watch.Publication{}))
 
 var errStopping = refusal.New(refusal.Unavailable, "this node is stopping: go to another")
 
-// watch streams a zone's publications through send, calling it first with none.
+func limitUnsent(ctx context.Context) {
+	if conn, ok := connectionOf(ctx); ok {
+		socket.LimitUnsent(conn.Conn, maxUnsentBytes)
+	}
+}
+
+// watch streams an area's publications through send, calling it first with none.
 // After each timing.Report of silence it sends none again, so that the receiver can tell quiet from dead.
 func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest, send func(iter.Seq[*apiv1.Multiplier]) error) error {
-	zone, err := parseZone(req.Zone)
-	if err != nil {
-		return err
+	area, refused := g.parseWatched(req)
+	if refused != nil {
+		return refused
 	}
 	product, refused := schema.Product("product", req.Product, g.grid)
 	if refused != nil {
 		return refused
 	}
-	if conn, ok := connectionOf(ctx); ok {
-		socket.LimitUnsent(conn.Conn, maxUnsentBytes)
+	if req.Snapshot {
+		return g.watchWithSnapshot(ctx, area, product, send)
 	}
-	s := g.watches.Join(zone, product, visitOf(ctx).client)
+	limitUnsent(ctx)
+	s := g.watches.Join(area, product, visitOf(ctx).client)
 	defer g.watches.Leave(s)
 	quiet := time.NewTimer(timing.Silence) // the headers are held back until the hub wakes s, so that a client that has them misses nothing
 	defer quiet.Stop()
@@ -104,9 +112,28 @@ func (g *Gateway) tailHere(req *relaypb.TailRequest) *relaypb.TailResponse {
 	return watch.Answer(g.Log.History(event.Shard(req.Shard)), g.Cluster, req)
 }
 
-func parseZone(hex string) (event.Cell, error) {
+func (g *Gateway) parseWatched(req *apiv1.WatchMultipliersRequest) (*event.Area, *refusal.Error) {
+	if req.Zone == "" {
+		return schema.Area("area", req.Area, g.grid.Resolution)
+	} else if len(req.Area) > 0 {
+		return nil, invalid("zone", "give either zone or area, not both")
+	}
+	zone, err := g.parseZone(req.Zone)
+	if err != nil {
+		return nil, refusalOf(err)
+	}
+	return event.NewArea([]event.Cell{zone.Parent(min(zone.Resolution(), g.grid.Resolution))}, g.grid.Resolution), nil
+}
+
+func (g *Gateway) parseZone(hex string) (event.Cell, error) {
 	if hex == "" {
 		return 0, nil
+	} else if strings.Contains(hex, ",") {
+		cell, refused := schema.Location("zone", hex, g.grid.Resolution)
+		if refused != nil {
+			return 0, refused
+		}
+		return cell.Zone(), nil
 	}
 	zone, err := event.ParseCell(hex)
 	if err != nil {

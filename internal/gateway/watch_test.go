@@ -229,7 +229,7 @@ func TestLittleOfAStreamWaitsInTheKernel(t *testing.T) {
 	cells := cellsAround(20_000)
 	n.publish(publications(cells, 1)...)
 	time.Sleep(time.Second) // for the buffers to fill
-	prompt := n.watches.Join(0, 0, "prompt")
+	prompt := n.watches.Join(event.NewArea(nil, 9), 0, "prompt")
 	defer n.watches.Leave(prompt)
 	<-prompt.Ready()
 	n.publish(publications(cells, 2)...)

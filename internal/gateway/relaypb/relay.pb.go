@@ -614,6 +614,382 @@ func (x *Quotes) GetNode() string {
 	return ""
 }
 
+// See board.Query.
+type SurveyRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Ranges      []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	Area        []uint64               `protobuf:"fixed64,2,rep,packed,name=area,proto3" json:"area,omitempty"`
+	Product     uint32                 `protobuf:"varint,3,opt,name=product,proto3" json:"product,omitempty"`
+	AboveTenths uint32                 `protobuf:"varint,4,opt,name=above_tenths,json=aboveTenths,proto3" json:"above_tenths,omitempty"`
+	After       uint64                 `protobuf:"fixed64,5,opt,name=after,proto3" json:"after,omitempty"`
+	Highest     bool                   `protobuf:"varint,6,opt,name=highest,proto3" json:"highest,omitempty"`
+	Limit       uint32                 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Who is reading: an admission.Client.
+	Client        string `protobuf:"bytes,8,opt,name=client,proto3" json:"client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyRequest) Reset() {
+	*x = SurveyRequest{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyRequest) ProtoMessage() {}
+
+func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
+func (*SurveyRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SurveyRequest) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *SurveyRequest) GetArea() []uint64 {
+	if x != nil {
+		return x.Area
+	}
+	return nil
+}
+
+func (x *SurveyRequest) GetProduct() uint32 {
+	if x != nil {
+		return x.Product
+	}
+	return 0
+}
+
+func (x *SurveyRequest) GetAboveTenths() uint32 {
+	if x != nil {
+		return x.AboveTenths
+	}
+	return 0
+}
+
+func (x *SurveyRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *SurveyRequest) GetHighest() bool {
+	if x != nil {
+		return x.Highest
+	}
+	return false
+}
+
+func (x *SurveyRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *SurveyRequest) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+// See board.Survey.
+type Surveys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Surveys       []*Surveys_Survey      `protobuf:"bytes,1,rep,name=surveys,proto3" json:"surveys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Surveys) Reset() {
+	*x = Surveys{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Surveys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Surveys) ProtoMessage() {}
+
+func (x *Surveys) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Surveys.ProtoReflect.Descriptor instead.
+func (*Surveys) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Surveys) GetSurveys() []*Surveys_Survey {
+	if x != nil {
+		return x.Surveys
+	}
+	return nil
+}
+
+type SnapshotRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ranges  []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	Area    []uint64               `protobuf:"fixed64,2,rep,packed,name=area,proto3" json:"area,omitempty"`
+	Product uint32                 `protobuf:"varint,3,opt,name=product,proto3" json:"product,omitempty"`
+	// By shard: a replica that has not read the log so far refuses.
+	FromMs []int64 `protobuf:"varint,4,rep,packed,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	// It waits up to wait_ms for each range's watermark to get here.
+	MinWatermarkMs int64  `protobuf:"varint,5,opt,name=min_watermark_ms,json=minWatermarkMs,proto3" json:"min_watermark_ms,omitempty"`
+	WaitMs         uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Who is reading: an admission.Client.
+	Client        string `protobuf:"bytes,7,opt,name=client,proto3" json:"client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRequest) Reset() {
+	*x = SnapshotRequest{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRequest) ProtoMessage() {}
+
+func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SnapshotRequest) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *SnapshotRequest) GetArea() []uint64 {
+	if x != nil {
+		return x.Area
+	}
+	return nil
+}
+
+func (x *SnapshotRequest) GetProduct() uint32 {
+	if x != nil {
+		return x.Product
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetFromMs() []int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return nil
+}
+
+func (x *SnapshotRequest) GetMinWatermarkMs() int64 {
+	if x != nil {
+		return x.MinWatermarkMs
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+// See board.Snapshot.
+type Snapshots struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshots     []*Snapshots_Snapshot  `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Snapshots) Reset() {
+	*x = Snapshots{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Snapshots) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Snapshots) ProtoMessage() {}
+
+func (x *Snapshots) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Snapshots.ProtoReflect.Descriptor instead.
+func (*Snapshots) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Snapshots) GetSnapshots() []*Snapshots_Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+type ProgressRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgressRequest) Reset() {
+	*x = ProgressRequest{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressRequest) ProtoMessage() {}
+
+func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
+func (*ProgressRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ProgressRequest) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+// See board.Progress.
+type ProgressResponse struct {
+	state         protoimpl.MessageState       `protogen:"open.v1"`
+	Ranges        []*ProgressResponse_Progress `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgressResponse) Reset() {
+	*x = ProgressResponse{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressResponse) ProtoMessage() {}
+
+func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
+func (*ProgressResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ProgressResponse) GetRanges() []*ProgressResponse_Progress {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
 type TailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -627,7 +1003,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +1015,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +1028,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TailRequest) GetShard() uint32 {
@@ -693,7 +1069,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +1081,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +1094,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TailResponse) GetThrough() int64 {
@@ -766,7 +1142,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +1154,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +1167,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecallRequest) GetQuestion() isRecallRequest_Question {
@@ -871,7 +1247,7 @@ type RecallResponse struct {
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1259,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1272,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecallResponse) GetRefusal() *Refusal {
@@ -945,7 +1321,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1333,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1346,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListBatchesRequest) GetQuestion() *v1.ListBatchesRequest {
@@ -997,7 +1373,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1385,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1398,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListBatchesResponse) GetRefusal() *Refusal {
@@ -1052,7 +1428,7 @@ type AppendRequest_Span struct {
 
 func (x *AppendRequest_Span) Reset() {
 	*x = AppendRequest_Span{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1440,7 @@ func (x *AppendRequest_Span) String() string {
 func (*AppendRequest_Span) ProtoMessage() {}
 
 func (x *AppendRequest_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1494,7 @@ type AppendRequest_Part struct {
 
 func (x *AppendRequest_Part) Reset() {
 	*x = AppendRequest_Part{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1506,7 @@ func (x *AppendRequest_Part) String() string {
 func (*AppendRequest_Part) ProtoMessage() {}
 
 func (x *AppendRequest_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1542,7 @@ type AppendResponse_Receipt struct {
 
 func (x *AppendResponse_Receipt) Reset() {
 	*x = AppendResponse_Receipt{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1554,7 @@ func (x *AppendResponse_Receipt) String() string {
 func (*AppendResponse_Receipt) ProtoMessage() {}
 
 func (x *AppendResponse_Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1627,7 @@ type Quotes_Quote struct {
 
 func (x *Quotes_Quote) Reset() {
 	*x = Quotes_Quote{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1639,7 @@ func (x *Quotes_Quote) String() string {
 func (*Quotes_Quote) ProtoMessage() {}
 
 func (x *Quotes_Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,6 +1753,234 @@ func (x *Quotes_Quote) GetAsOfMs() int64 {
 	return 0
 }
 
+type Surveys_Survey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Zones         *leasepb.Zones         `protobuf:"bytes,3,opt,name=zones,proto3" json:"zones,omitempty"`
+	WatermarkMs   int64                  `protobuf:"varint,4,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
+	Quotes        *Quotes                `protobuf:"bytes,5,opt,name=quotes,proto3" json:"quotes,omitempty"`
+	LastCell      uint64                 `protobuf:"fixed64,6,opt,name=last_cell,json=lastCell,proto3" json:"last_cell,omitempty"`
+	LastTenths    uint32                 `protobuf:"varint,7,opt,name=last_tenths,json=lastTenths,proto3" json:"last_tenths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Surveys_Survey) Reset() {
+	*x = Surveys_Survey{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Surveys_Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Surveys_Survey) ProtoMessage() {}
+
+func (x *Surveys_Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Surveys_Survey.ProtoReflect.Descriptor instead.
+func (*Surveys_Survey) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *Surveys_Survey) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *Surveys_Survey) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Surveys_Survey) GetZones() *leasepb.Zones {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *Surveys_Survey) GetWatermarkMs() int64 {
+	if x != nil {
+		return x.WatermarkMs
+	}
+	return 0
+}
+
+func (x *Surveys_Survey) GetQuotes() *Quotes {
+	if x != nil {
+		return x.Quotes
+	}
+	return nil
+}
+
+func (x *Surveys_Survey) GetLastCell() uint64 {
+	if x != nil {
+		return x.LastCell
+	}
+	return 0
+}
+
+func (x *Surveys_Survey) GetLastTenths() uint32 {
+	if x != nil {
+		return x.LastTenths
+	}
+	return 0
+}
+
+type Snapshots_Snapshot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Steps         []*leasepb.Step        `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
+	Zones         *leasepb.Zones         `protobuf:"bytes,3,opt,name=zones,proto3" json:"zones,omitempty"`
+	LeadMs        int64                  `protobuf:"varint,4,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Snapshots_Snapshot) Reset() {
+	*x = Snapshots_Snapshot{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Snapshots_Snapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Snapshots_Snapshot) ProtoMessage() {}
+
+func (x *Snapshots_Snapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Snapshots_Snapshot.ProtoReflect.Descriptor instead.
+func (*Snapshots_Snapshot) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *Snapshots_Snapshot) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *Snapshots_Snapshot) GetSteps() []*leasepb.Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Snapshots_Snapshot) GetZones() *leasepb.Zones {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *Snapshots_Snapshot) GetLeadMs() int64 {
+	if x != nil {
+		return x.LeadMs
+	}
+	return 0
+}
+
+type ProgressResponse_Progress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Zones         *leasepb.Zones         `protobuf:"bytes,2,opt,name=zones,proto3" json:"zones,omitempty"`
+	CommitMs      int64                  `protobuf:"varint,3,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	WatermarkMs   int64                  `protobuf:"varint,4,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgressResponse_Progress) Reset() {
+	*x = ProgressResponse_Progress{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressResponse_Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressResponse_Progress) ProtoMessage() {}
+
+func (x *ProgressResponse_Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressResponse_Progress.ProtoReflect.Descriptor instead.
+func (*ProgressResponse_Progress) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *ProgressResponse_Progress) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *ProgressResponse_Progress) GetZones() *leasepb.Zones {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *ProgressResponse_Progress) GetCommitMs() int64 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
+}
+
+func (x *ProgressResponse_Progress) GetWatermarkMs() int64 {
+	if x != nil {
+		return x.WatermarkMs
+	}
+	return 0
+}
+
 var File_twinsurge_relay_relay_proto protoreflect.FileDescriptor
 
 const file_twinsurge_relay_relay_proto_rawDesc = "" +
@@ -1449,7 +2053,51 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x0epolicy_version\x18\v \x01(\x04R\rpolicyVersion\x12\x10\n" +
 	"\x03cap\x18\f \x01(\x06R\x03cap\x12\x18\n" +
 	"\areceipt\x18\r \x01(\fR\areceipt\x12\x18\n" +
-	"\bas_of_ms\x18\x0e \x01(\x03R\x06asOfMs\"O\n" +
+	"\bas_of_ms\x18\x0e \x01(\x03R\x06asOfMs\"\xd6\x01\n" +
+	"\rSurveyRequest\x12\x16\n" +
+	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x12\n" +
+	"\x04area\x18\x02 \x03(\x06R\x04area\x12\x18\n" +
+	"\aproduct\x18\x03 \x01(\rR\aproduct\x12!\n" +
+	"\fabove_tenths\x18\x04 \x01(\rR\vaboveTenths\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\x06R\x05after\x12\x18\n" +
+	"\ahighest\x18\x06 \x01(\bR\ahighest\x12\x14\n" +
+	"\x05limit\x18\a \x01(\rR\x05limit\x12\x16\n" +
+	"\x06client\x18\b \x01(\tR\x06client\"\xd7\x02\n" +
+	"\aSurveys\x129\n" +
+	"\asurveys\x18\x01 \x03(\v2\x1f.twinsurge.relay.Surveys.SurveyR\asurveys\x1a\x90\x02\n" +
+	"\x06Survey\x122\n" +
+	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
+	"\x05zones\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12!\n" +
+	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\x12/\n" +
+	"\x06quotes\x18\x05 \x01(\v2\x17.twinsurge.relay.QuotesR\x06quotes\x12\x1b\n" +
+	"\tlast_cell\x18\x06 \x01(\x06R\blastCell\x12\x1f\n" +
+	"\vlast_tenths\x18\a \x01(\rR\n" +
+	"lastTenths\"\xcb\x01\n" +
+	"\x0fSnapshotRequest\x12\x16\n" +
+	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x12\n" +
+	"\x04area\x18\x02 \x03(\x06R\x04area\x12\x18\n" +
+	"\aproduct\x18\x03 \x01(\rR\aproduct\x12\x17\n" +
+	"\afrom_ms\x18\x04 \x03(\x03R\x06fromMs\x12(\n" +
+	"\x10min_watermark_ms\x18\x05 \x01(\x03R\x0eminWatermarkMs\x12\x17\n" +
+	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x16\n" +
+	"\x06client\x18\a \x01(\tR\x06client\"\x83\x02\n" +
+	"\tSnapshots\x12A\n" +
+	"\tsnapshots\x18\x01 \x03(\v2#.twinsurge.relay.Snapshots.SnapshotR\tsnapshots\x1a\xb2\x01\n" +
+	"\bSnapshot\x122\n" +
+	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12+\n" +
+	"\x05steps\x18\x02 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12,\n" +
+	"\x05zones\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x17\n" +
+	"\alead_ms\x18\x04 \x01(\x03R\x06leadMs\")\n" +
+	"\x0fProgressRequest\x12\x16\n" +
+	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"\x85\x02\n" +
+	"\x10ProgressResponse\x12B\n" +
+	"\x06ranges\x18\x01 \x03(\v2*.twinsurge.relay.ProgressResponse.ProgressR\x06ranges\x1a\xac\x01\n" +
+	"\bProgress\x122\n" +
+	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12,\n" +
+	"\x05zones\x18\x02 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x1b\n" +
+	"\tcommit_ms\x18\x03 \x01(\x03R\bcommitMs\x12!\n" +
+	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\"O\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
@@ -1477,12 +2125,15 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x06client\x18\x02 \x01(\tR\x06client\"\x84\x01\n" +
 	"\x13ListBatchesResponse\x122\n" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x129\n" +
-	"\x06answer\x18\x02 \x01(\v2!.twinsurge.v1.ListBatchesResponseR\x06answer2\xc6\x04\n" +
+	"\x06answer\x18\x02 \x01(\v2!.twinsurge.v1.ListBatchesResponseR\x06answer2\xa5\x06\n" +
 	"\x05Relay\x12C\n" +
 	"\x04Ping\x12\x1c.twinsurge.relay.PingRequest\x1a\x1d.twinsurge.relay.PingResponse\x12?\n" +
 	"\x06Append\x12\x18.twinsurge.relay.Appends\x1a\x19.twinsurge.relay.Receipts0\x01\x12C\n" +
 	"\x04Read\x12\x1c.twinsurge.relay.ReadRequest\x1a\x1d.twinsurge.relay.ReadResponse\x12?\n" +
-	"\x05Quote\x12\x1d.twinsurge.relay.QuoteRequest\x1a\x17.twinsurge.relay.Quotes\x12C\n" +
+	"\x05Quote\x12\x1d.twinsurge.relay.QuoteRequest\x1a\x17.twinsurge.relay.Quotes\x12B\n" +
+	"\x06Survey\x12\x1e.twinsurge.relay.SurveyRequest\x1a\x18.twinsurge.relay.Surveys\x12H\n" +
+	"\bSnapshot\x12 .twinsurge.relay.SnapshotRequest\x1a\x1a.twinsurge.relay.Snapshots\x12O\n" +
+	"\bProgress\x12 .twinsurge.relay.ProgressRequest\x1a!.twinsurge.relay.ProgressResponse\x12C\n" +
 	"\x04Tail\x12\x1c.twinsurge.relay.TailRequest\x1a\x1d.twinsurge.relay.TailResponse\x12G\n" +
 	"\x04Scan\x12\x1e.twinsurge.v1.ScanRangeRequest\x1a\x1f.twinsurge.v1.ScanRangeResponse\x12I\n" +
 	"\x06Recall\x12\x1e.twinsurge.relay.RecallRequest\x1a\x1f.twinsurge.relay.RecallResponse\x12X\n" +
@@ -1500,7 +2151,7 @@ func file_twinsurge_relay_relay_proto_rawDescGZIP() []byte {
 	return file_twinsurge_relay_relay_proto_rawDescData
 }
 
-var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*Refusal)(nil),                    // 0: twinsurge.relay.Refusal
 	(*PingRequest)(nil),                // 1: twinsurge.relay.PingRequest
@@ -1513,74 +2164,101 @@ var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*ReadResponse)(nil),               // 8: twinsurge.relay.ReadResponse
 	(*QuoteRequest)(nil),               // 9: twinsurge.relay.QuoteRequest
 	(*Quotes)(nil),                     // 10: twinsurge.relay.Quotes
-	(*TailRequest)(nil),                // 11: twinsurge.relay.TailRequest
-	(*TailResponse)(nil),               // 12: twinsurge.relay.TailResponse
-	(*RecallRequest)(nil),              // 13: twinsurge.relay.RecallRequest
-	(*RecallResponse)(nil),             // 14: twinsurge.relay.RecallResponse
-	(*ListBatchesRequest)(nil),         // 15: twinsurge.relay.ListBatchesRequest
-	(*ListBatchesResponse)(nil),        // 16: twinsurge.relay.ListBatchesResponse
-	(*AppendRequest_Span)(nil),         // 17: twinsurge.relay.AppendRequest.Span
-	(*AppendRequest_Part)(nil),         // 18: twinsurge.relay.AppendRequest.Part
-	(*AppendResponse_Receipt)(nil),     // 19: twinsurge.relay.AppendResponse.Receipt
-	nil,                                // 20: twinsurge.relay.ReadResponse.RefusalsEntry
-	(*Quotes_Quote)(nil),               // 21: twinsurge.relay.Quotes.Quote
-	(*v1.Gap)(nil),                     // 22: twinsurge.v1.Gap
-	(*leasepb.Step)(nil),               // 23: twinsurge.lease.Step
-	(*v1.GetMultiplierRequest)(nil),    // 24: twinsurge.v1.GetMultiplierRequest
-	(*v1.ListMultipliersRequest)(nil),  // 25: twinsurge.v1.ListMultipliersRequest
-	(*v1.ScanHistoryRequest)(nil),      // 26: twinsurge.v1.ScanHistoryRequest
-	(*v1.Multiplier)(nil),              // 27: twinsurge.v1.Multiplier
-	(*v1.ListMultipliersResponse)(nil), // 28: twinsurge.v1.ListMultipliersResponse
-	(*v1.ScanHistoryResponse)(nil),     // 29: twinsurge.v1.ScanHistoryResponse
-	(*v1.ListBatchesRequest)(nil),      // 30: twinsurge.v1.ListBatchesRequest
-	(*v1.ListBatchesResponse)(nil),     // 31: twinsurge.v1.ListBatchesResponse
-	(*v1.ScanRangeRequest)(nil),        // 32: twinsurge.v1.ScanRangeRequest
-	(*v1.ScanRangeResponse)(nil),       // 33: twinsurge.v1.ScanRangeResponse
+	(*SurveyRequest)(nil),              // 11: twinsurge.relay.SurveyRequest
+	(*Surveys)(nil),                    // 12: twinsurge.relay.Surveys
+	(*SnapshotRequest)(nil),            // 13: twinsurge.relay.SnapshotRequest
+	(*Snapshots)(nil),                  // 14: twinsurge.relay.Snapshots
+	(*ProgressRequest)(nil),            // 15: twinsurge.relay.ProgressRequest
+	(*ProgressResponse)(nil),           // 16: twinsurge.relay.ProgressResponse
+	(*TailRequest)(nil),                // 17: twinsurge.relay.TailRequest
+	(*TailResponse)(nil),               // 18: twinsurge.relay.TailResponse
+	(*RecallRequest)(nil),              // 19: twinsurge.relay.RecallRequest
+	(*RecallResponse)(nil),             // 20: twinsurge.relay.RecallResponse
+	(*ListBatchesRequest)(nil),         // 21: twinsurge.relay.ListBatchesRequest
+	(*ListBatchesResponse)(nil),        // 22: twinsurge.relay.ListBatchesResponse
+	(*AppendRequest_Span)(nil),         // 23: twinsurge.relay.AppendRequest.Span
+	(*AppendRequest_Part)(nil),         // 24: twinsurge.relay.AppendRequest.Part
+	(*AppendResponse_Receipt)(nil),     // 25: twinsurge.relay.AppendResponse.Receipt
+	nil,                                // 26: twinsurge.relay.ReadResponse.RefusalsEntry
+	(*Quotes_Quote)(nil),               // 27: twinsurge.relay.Quotes.Quote
+	(*Surveys_Survey)(nil),             // 28: twinsurge.relay.Surveys.Survey
+	(*Snapshots_Snapshot)(nil),         // 29: twinsurge.relay.Snapshots.Snapshot
+	(*ProgressResponse_Progress)(nil),  // 30: twinsurge.relay.ProgressResponse.Progress
+	(*v1.Gap)(nil),                     // 31: twinsurge.v1.Gap
+	(*leasepb.Step)(nil),               // 32: twinsurge.lease.Step
+	(*v1.GetMultiplierRequest)(nil),    // 33: twinsurge.v1.GetMultiplierRequest
+	(*v1.ListMultipliersRequest)(nil),  // 34: twinsurge.v1.ListMultipliersRequest
+	(*v1.ScanHistoryRequest)(nil),      // 35: twinsurge.v1.ScanHistoryRequest
+	(*v1.Multiplier)(nil),              // 36: twinsurge.v1.Multiplier
+	(*v1.ListMultipliersResponse)(nil), // 37: twinsurge.v1.ListMultipliersResponse
+	(*v1.ScanHistoryResponse)(nil),     // 38: twinsurge.v1.ScanHistoryResponse
+	(*v1.ListBatchesRequest)(nil),      // 39: twinsurge.v1.ListBatchesRequest
+	(*v1.ListBatchesResponse)(nil),     // 40: twinsurge.v1.ListBatchesResponse
+	(*leasepb.Zones)(nil),              // 41: twinsurge.lease.Zones
+	(*v1.ScanRangeRequest)(nil),        // 42: twinsurge.v1.ScanRangeRequest
+	(*v1.ScanRangeResponse)(nil),       // 43: twinsurge.v1.ScanRangeResponse
 }
 var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	5,  // 0: twinsurge.relay.Appends.requests:type_name -> twinsurge.relay.AppendRequest
 	6,  // 1: twinsurge.relay.Receipts.responses:type_name -> twinsurge.relay.AppendResponse
-	18, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
-	19, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
-	20, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
-	22, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
-	21, // 6: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
-	23, // 7: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
-	24, // 8: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
-	25, // 9: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
-	26, // 10: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
-	0,  // 11: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
-	27, // 12: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
-	28, // 13: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
-	29, // 14: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
-	30, // 15: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
-	0,  // 16: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
-	31, // 17: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
-	17, // 18: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
-	0,  // 19: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
-	0,  // 20: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 21: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
-	1,  // 22: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
-	3,  // 23: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
-	7,  // 24: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
-	9,  // 25: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	11, // 26: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
-	32, // 27: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	13, // 28: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
-	15, // 29: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
-	2,  // 30: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 31: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
-	8,  // 32: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	10, // 33: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	12, // 34: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
-	33, // 35: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	14, // 36: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
-	16, // 37: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
-	30, // [30:38] is the sub-list for method output_type
-	22, // [22:30] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	24, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
+	25, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
+	26, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
+	31, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
+	27, // 6: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
+	28, // 7: twinsurge.relay.Surveys.surveys:type_name -> twinsurge.relay.Surveys.Survey
+	29, // 8: twinsurge.relay.Snapshots.snapshots:type_name -> twinsurge.relay.Snapshots.Snapshot
+	30, // 9: twinsurge.relay.ProgressResponse.ranges:type_name -> twinsurge.relay.ProgressResponse.Progress
+	32, // 10: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
+	33, // 11: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
+	34, // 12: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
+	35, // 13: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
+	0,  // 14: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
+	36, // 15: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
+	37, // 16: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
+	38, // 17: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
+	39, // 18: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
+	0,  // 19: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
+	40, // 20: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
+	23, // 21: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
+	0,  // 22: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 23: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 24: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 25: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
+	41, // 26: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
+	10, // 27: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
+	0,  // 28: twinsurge.relay.Snapshots.Snapshot.refusal:type_name -> twinsurge.relay.Refusal
+	32, // 29: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
+	41, // 30: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
+	0,  // 31: twinsurge.relay.ProgressResponse.Progress.refusal:type_name -> twinsurge.relay.Refusal
+	41, // 32: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
+	1,  // 33: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
+	3,  // 34: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
+	7,  // 35: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
+	9,  // 36: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
+	11, // 37: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
+	13, // 38: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
+	15, // 39: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
+	17, // 40: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
+	42, // 41: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	19, // 42: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
+	21, // 43: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
+	2,  // 44: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 45: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
+	8,  // 46: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	10, // 47: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	12, // 48: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
+	14, // 49: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
+	16, // 50: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
+	18, // 51: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
+	43, // 52: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	20, // 53: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
+	22, // 54: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
+	44, // [44:55] is the sub-list for method output_type
+	33, // [33:44] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_relay_relay_proto_init() }
@@ -1588,7 +2266,7 @@ func file_twinsurge_relay_relay_proto_init() {
 	if File_twinsurge_relay_relay_proto != nil {
 		return
 	}
-	file_twinsurge_relay_relay_proto_msgTypes[13].OneofWrappers = []any{
+	file_twinsurge_relay_relay_proto_msgTypes[19].OneofWrappers = []any{
 		(*RecallRequest_At)(nil),
 		(*RecallRequest_List)(nil),
 		(*RecallRequest_Scan)(nil),
@@ -1599,7 +2277,7 @@ func file_twinsurge_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_relay_relay_proto_rawDesc), len(file_twinsurge_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

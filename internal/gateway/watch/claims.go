@@ -67,7 +67,7 @@ func (h *Hub) endSurges(r event.Range, claim *board.Step, overruled zone.Table) 
 				q := Publication{Region: claim.Region, Node: claim.Node}
 				q.Cell, q.Value, q.Previous, q.Epoch, q.Watermark = cell, rule.Par, rule.Par, epoch, claim.Watermark
 				q.AsOf = claim.Commit
-				h.mark(z, cell.Product(), h.latest.keep(&q))
+				h.mark(cell, h.latest.keep(&q))
 				h.surges.note(z, r, &q.Quote)
 			}
 		}

@@ -2,6 +2,7 @@
 //
 // A tail polls each log shard for the zones that are watched. The Hub keeps each cell's
 // newest publication once, and a Subscriber only which cells it has yet to be sent.
+// A Follower begins with a snapshot and skips nothing: followers share a backlog of packed steps.
 package watch
 
 import (
@@ -24,21 +25,30 @@ import (
 // everyZone stands for all zones in a subscription.
 const everyZone event.Cell = 0
 
+// maxZonesAsked is how many zones an area may have before the tails ask for all on its behalf.
+const maxZonesAsked = 64
+
 // maxWaitingCells bounds the cells whose publications wait for slow subscribers.
 const maxWaitingCells = 1 << 22
 
 // Hub shares the reading of the logs among a node's streams. It has one tail
 // for each shard, which asks for the zones that any of them watches, and none if there are no streams.
 type Hub struct {
+	// Holders must be set before Follow is called.
+	Holders Holders
+
 	cluster  *settings.Cluster
 	logs     Logs
 	budget   *admission.Budget
 	maxCells int // in latest
 
-	mu     sync.Mutex
-	byZone map[event.Cell][]*Subscriber
-	stop   context.CancelFunc // ends the tails
-	latest *latest
+	mu          sync.Mutex
+	subscribers []*Subscriber
+	byZone      map[event.Cell][]*Subscriber
+	backlog     backlog
+	progress    *progress          // while there are followers
+	stop        context.CancelFunc // ends the tails; nil if there are none
+	latest      *latest
 	// epochs has the highest seen for each zone and range. Within an epoch the log is in order,
 	// but after a takeover the former owner's last steps may follow the new one's first.
 	epochs map[event.Cell]map[event.Range]lease.Epoch
@@ -70,29 +80,56 @@ type Publication struct {
 // NewHub returns a hub whose slow subscribers may hold maxBytes in all.
 func NewHub(cluster *settings.Cluster, logs Logs, maxBytes int64) *Hub {
 	return &Hub{cluster: cluster, logs: logs, budget: admission.NewBudget(streamMemory, maxBytes), maxCells: maxWaitingCells,
-		byZone: map[event.Cell][]*Subscriber{}, moved: map[event.Shard]time.Time{}}
+		backlog: backlog{maxBytes: maxBytes / 4}, byZone: map[event.Cell][]*Subscriber{}, moved: map[event.Shard]time.Time{}}
 }
 
-// Join opens a stream of one product in a zone, or in all if zone is zero.
-func (h *Hub) Join(zone event.Cell, product event.Product, client admission.Client) *Subscriber {
-	s := &Subscriber{zone: zone, product: product, client: client, budget: h.budget, wake: make(chan struct{}, 1), unsent: map[int]uint64{}}
+// Join opens a stream of one product in an area.
+func (h *Hub) Join(area *event.Area, product event.Product, client admission.Client) *Subscriber {
+	s := &Subscriber{area: area, zones: zonesOf(area), product: product, client: client, budget: h.budget, wake: make(chan struct{}, 1), unsent: map[int]uint64{}}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.byZone) == 0 {
-		var life context.Context
-		life, h.stop = context.WithCancel(context.Background())
-		h.latest, h.epochs, h.surges = newLatest(), map[event.Cell]map[event.Range]lease.Epoch{}, surges{}
-		h.reigns = [2]map[event.Range]reign{{}, {}}
-		for shard := range event.Shard(h.cluster.Shards) {
-			go (&tail{Hub: h, shard: shard, seen: map[event.Range][2]event.Millis{}}).run(life)
-		}
-	}
+	h.start()
 	s.unheard = map[event.Shard]bool{}
 	for shard := range event.Shard(h.cluster.Shards) {
 		s.unheard[shard] = true
 	}
-	h.byZone[zone] = append(h.byZone[zone], s)
+	h.subscribers = append(h.subscribers, s)
+	for _, zone := range s.zones {
+		h.byZone[zone] = append(h.byZone[zone], s)
+	}
 	return s
+}
+
+// zonesOf returns the zones that the tails must ask for on behalf of an area.
+func zonesOf(area *event.Area) (zones []event.Cell) {
+	for zone := range area.Zones {
+		if zones = append(zones, zone); len(zones) > maxZonesAsked {
+			return []event.Cell{everyZone}
+		}
+	}
+	return zones
+}
+
+// start starts the tails, unless they are running.
+func (h *Hub) start() {
+	if h.stop != nil {
+		return
+	}
+	var life context.Context
+	life, h.stop = context.WithCancel(context.Background())
+	h.latest, h.epochs, h.surges = newLatest(), map[event.Cell]map[event.Range]lease.Epoch{}, surges{}
+	h.reigns = [2]map[event.Range]reign{{}, {}}
+	for shard := range event.Shard(h.cluster.Shards) {
+		go (&tail{Hub: h, shard: shard, seen: map[event.Range][2]event.Millis{}}).run(life)
+	}
+}
+
+func (h *Hub) stopIfIdle() {
+	if len(h.subscribers)+len(h.backlog.followers) == 0 {
+		h.stop()
+		h.stop = nil
+		h.latest = nil
+	}
 }
 
 // Leave ends a stream.
@@ -100,68 +137,81 @@ func (h *Hub) Leave(s *Subscriber) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s.close(context.Canceled)
-	if h.byZone[s.zone] = slices.DeleteFunc(h.byZone[s.zone], func(other *Subscriber) bool { return other == s }); len(h.byZone[s.zone]) > 0 {
-		return
+	leaving := func(other *Subscriber) bool { return other == s }
+	h.subscribers = slices.DeleteFunc(h.subscribers, leaving)
+	watched := len(h.byZone)
+	for _, zone := range s.zones {
+		if h.byZone[zone] = slices.DeleteFunc(h.byZone[zone], leaving); len(h.byZone[zone]) == 0 {
+			delete(h.byZone, zone)
+		}
 	}
-	delete(h.byZone, s.zone)
-	maps.DeleteFunc(h.epochs, func(zone event.Cell, _ map[event.Range]lease.Epoch) bool { return !h.watched(zone) })
-	h.surges.keepOnly(h.watched)
-	if len(h.byZone) == 0 {
-		h.stop()
-		h.latest = nil
+	if len(h.byZone) < watched {
+		maps.DeleteFunc(h.epochs, func(zone event.Cell, _ map[event.Range]lease.Epoch) bool { return !h.watched(zone) })
+		h.surges.keepOnly(h.watched)
 	}
+	h.stopIfIdle()
 }
 
 func (h *Hub) watched(zone event.Cell) bool {
 	return h.byZone[zone] != nil || h.byZone[everyZone] != nil
 }
 
-func (h *Hub) all(yield func(*Subscriber) bool) {
-	for _, list := range h.byZone {
-		for _, s := range list {
-			if !yield(s) {
-				return
-			}
-		}
-	}
-}
-
-// HeldBytes returns what slow subscribers hold of their budget.
-func (h *Hub) HeldBytes() int64 { return h.budget.Used() }
-
-// Subscribers returns the number of open streams.
-func (h *Hub) Subscribers() (n int64) {
+// HeldBytes returns what slow streams hold.
+func (h *Hub) HeldBytes() int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, list := range h.byZone {
-		n += int64(len(list))
-	}
-	return n
+	return h.budget.Used() + h.backlog.bytes
 }
 
-// wanted returns the zones that a shard's tail is to ask for next, and the subscribers that wait for it to.
-func (h *Hub) wanted(shard event.Shard) (zones []uint64, newcomers []*Subscriber) {
+// Subscribers returns the number of open streams.
+func (h *Hub) Subscribers() int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return int64(len(h.subscribers) + len(h.backlog.followers))
+}
+
+// newcomers are the streams that wait for a shard's tail to ask for their zones.
+type newcomers struct {
+	subscribers []*Subscriber
+	followers   []*Follower
+}
+
+// wanted returns the zones that a shard's tail is to ask for next.
+func (h *Hub) wanted(shard event.Shard) (zones []uint64, waiting newcomers) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for zone := range h.byZone {
 		zones = append(zones, uint64(zone))
 	}
-	for s := range h.all {
+	for _, s := range h.subscribers {
 		if s.unheard[shard] {
-			newcomers = append(newcomers, s)
+			waiting.subscribers = append(waiting.subscribers, s)
 		}
 	}
-	return zones, newcomers
+	for _, f := range h.backlog.followers {
+		for _, zone := range f.zones {
+			zones = append(zones, uint64(zone))
+		}
+		if f.from[shard] == 0 {
+			waiting.followers = append(waiting.followers, f)
+		}
+	}
+	slices.Sort(zones)
+	return slices.Compact(zones), waiting
 }
 
-// welcome tells subscribers that from here on a shard's tail misses nothing of theirs.
-func (h *Hub) welcome(shard event.Shard, newcomers []*Subscriber) {
+// welcome tells streams that after a commit time a shard's tail misses nothing of theirs.
+func (h *Hub) welcome(shard event.Shard, waiting newcomers, from event.Millis) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.moved[shard] = time.Now()
-	for _, s := range newcomers {
+	for _, s := range waiting.subscribers {
 		delete(s.unheard, shard)
 		s.rouse()
+	}
+	for _, f := range waiting.followers {
+		f.from[shard] = from
+		signal(f.wake)
 	}
 }
 
@@ -184,6 +234,7 @@ func (h *Hub) atOnce(life context.Context, deliveries func()) {
 	defer h.mu.Unlock()
 	if life.Err() == nil {
 		deliveries()
+		h.backlog.announce()
 	}
 }
 
@@ -193,11 +244,13 @@ func (h *Hub) deliver(r event.Range, step *board.Step) {
 		h.reigns[step.Region][r] = reign{step.Term, strings.Clone(step.Node)} // or it would keep its whole step
 	}
 	for _, list := range [][]board.Dated{step.Restated, step.Published} {
-		for i := range list {
-			q, zone := Publication{Publication: step.Publication(&list[i]), Region: step.Region, Node: step.Node}, list[i].Cell.Zone()
-			q.AsOf = max(q.Published, step.Commit)
-			if h.watched(zone) && h.inOrder(zone, r, q.Epoch) {
-				h.mark(zone, q.Cell.Product(), h.latest.keep(&q))
+		for i := 0; i < len(list) && len(h.subscribers) > 0; i++ {
+			zone := list[i].Cell.Zone()
+			if !h.watched(zone) {
+				continue
+			}
+			if q := publicationOf(step, &list[i]); h.inOrder(zone, r, q.Epoch) {
+				h.mark(q.Cell, h.latest.keep(&q))
 				h.surges.note(zone, r, &q.Quote)
 			}
 		}
@@ -207,14 +260,20 @@ func (h *Hub) deliver(r event.Range, step *board.Step) {
 	}
 }
 
+func publicationOf(step *board.Step, q *board.Dated) Publication {
+	p := Publication{Publication: step.Publication(q), Region: step.Region, Node: step.Node}
+	p.AsOf = max(p.Published, step.Commit)
+	return p
+}
+
 // makeRoom keeps only the cells that are waited for, and ends the streams that are furthest behind if those would fill half the hub.
 func (h *Hub) makeRoom() {
 	full, behind := h.latest, map[*Subscriber]int{}
-	for s := range h.all {
+	for _, s := range h.subscribers {
 		behind[s] = s.behind()
 	}
 	h.latest = newLatest()
-	for _, s := range slices.SortedFunc(h.all, func(a, b *Subscriber) int { return behind[a] - behind[b] }) {
+	for _, s := range slices.SortedFunc(slices.Values(h.subscribers), func(a, b *Subscriber) int { return behind[a] - behind[b] }) {
 		if len(h.latest.slots)+behind[s] > h.maxCells/2 {
 			s.close(errFellBehind)
 		}
@@ -246,10 +305,11 @@ func (h *Hub) inherit(q *Publication) {
 	}
 }
 
-func (h *Hub) mark(zone event.Cell, product event.Product, slot int) {
-	for _, list := range [][]*Subscriber{h.byZone[zone], h.byZone[everyZone]} {
+func (h *Hub) mark(cell event.Cell, slot int) {
+	product := cell.Product()
+	for _, list := range [][]*Subscriber{h.byZone[cell.Zone()], h.byZone[everyZone]} {
 		for _, s := range list {
-			if s.product == product {
+			if s.product == product && s.area.Contains(cell) {
 				s.mark(slot)
 			}
 		}
@@ -278,8 +338,11 @@ func (h *Hub) dismiss(life context.Context, err error) {
 	if life.Err() != nil {
 		return
 	}
-	for s := range h.all {
+	for _, s := range h.subscribers {
 		s.close(err)
+	}
+	for _, f := range h.backlog.followers {
+		f.fail(err)
 	}
 	h.latest = newLatest()
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
+var everywhere = event.NewArea(nil, 9)
+
 type silentLogs struct{}
 
 func (silentLogs) Tail(int, *relaypb.TailRequest) *relaypb.TailResponse { return nil }
@@ -48,7 +50,7 @@ func TestAStreamThatFillsTheHubIsEndedAlone(t *testing.T) {
 			cells = append(cells, event.Cell(c))
 		}
 		hub.maxCells = 1000
-		slow, prompt := hub.Join(everyZone, 0, "slow"), hub.Join(everyZone, 0, "prompt")
+		slow, prompt := hub.Join(everywhere, 0, "slow"), hub.Join(everywhere, 0, "prompt")
 		defer hub.Leave(slow)
 		defer hub.Leave(prompt)
 		for some := range slices.Chunk(cells, 100) {

@@ -89,7 +89,8 @@ func (l *latest) at(slot int) Publication {
 // sent. So however slowly it reads, it costs about a byte a cell, and is given what
 // is newest when a cell is due. Pages alternate, so that no cell starves.
 type Subscriber struct {
-	zone    event.Cell // zero for every zone
+	area    *event.Area
+	zones   []event.Cell // that the tails must ask for
 	product event.Product
 	client  admission.Client
 	budget  *admission.Budget

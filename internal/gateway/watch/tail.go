@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -84,6 +85,7 @@ func (t *tail) poll(life context.Context) (more bool) {
 		t.held = nil
 		t.early = nil
 	}
+	from := cmp.Or(t.after, through)
 	t.after, t.movedAt = through, time.Now()
 	if t.held = append(t.held, res); !t.catchingUp() {
 		for _, held := range t.held {
@@ -93,7 +95,7 @@ func (t *tail) poll(life context.Context) (more bool) {
 		}
 		t.held, t.delivered, t.deliveredAt = nil, through, t.movedAt
 	}
-	t.welcome(t.shard, newcomers)
+	t.welcome(t.shard, newcomers, from)
 	return res.Through < res.Head
 }
 
@@ -119,7 +121,9 @@ func (t *tail) deliverDue() {
 			if t.step.Claims() {
 				t.endSurges(r, &t.step, lease.DecodeZones(next.Overruled))
 			}
-			t.deliver(r, &t.step)
+			if t.deliver(r, &t.step); len(t.backlog.followers) > 0 {
+				t.backlog.add(pack(next.Step, &t.step))
+			}
 		}
 		t.early[0] = arrival{}
 		t.early = t.early[1:]
@@ -152,16 +156,17 @@ func Answer(log History, cluster *settings.Cluster, req *relaypb.TailRequest) *r
 	for _, step := range steps {
 		if wanted[everyZone] && step.Overruled == nil {
 			res.Steps = append(res.Steps, lease.WithoutNotices(step))
-		} else if parsed.Parse(step) == nil && (sift(&parsed, cluster, wanted, step.Overruled) || step.Seq == 1) { // a term's first tells of the new holder
+		} else if parsed.Parse(step) == nil { // even one without a wanted quote tells who holds the range, and how far it has got
+			sift(&parsed, cluster, wanted, step.Overruled)
 			res.Steps = append(res.Steps, &leasepb.Step{Range: step.Range, Term: step.Term, Region: step.Region, CommitMs: step.CommitMs, Body: parsed.Body(), Overruled: step.Overruled})
 		}
 	}
 	return res
 }
 
-// sift leaves in a step the quotes of the wanted zones that were in force, and reports whether there are any.
+// sift leaves in a step the quotes of the wanted zones that were in force.
 // A claim keeps those of every zone, since it also speaks of the cells that it doesn't name.
-func sift(s *board.Step, cluster *settings.Cluster, wanted map[event.Cell]bool, overruled *leasepb.Zones) bool {
+func sift(s *board.Step, cluster *settings.Cluster, wanted map[event.Cell]bool, overruled *leasepb.Zones) {
 	terms := lease.DecodeZones(overruled)
 	unwanted := func(q board.Dated) bool {
 		zone := q.Cell.Zone()
@@ -171,5 +176,4 @@ func sift(s *board.Step, cluster *settings.Cluster, wanted map[event.Cell]bool, 
 	if !s.Claims() {
 		s.Carried = nil
 	}
-	return len(s.Published)+len(s.Restated) > 0 || s.Claims()
 }

@@ -26,7 +26,7 @@ func TestANodeThatWakesCatchesUpBeforeItStreams(t *testing.T) {
 		cluster, logs := settings.Default(), make(scriptedLogs)
 		cluster.Shards, cluster.Ranges = 1, 1
 		hub := NewHub(&cluster, logs, 1<<20)
-		s := hub.Join(everyZone, 0, "reader")
+		s := hub.Join(everywhere, 0, "reader")
 		defer close(logs)
 		defer hub.Leave(s)
 		answer := func(through int64, term uint64) []Publication {
@@ -87,7 +87,7 @@ func TestAStreamLearnsOfANewHolderFromItsStepsInAnyZone(t *testing.T) {
 		cluster, logs := settings.Default(), make(scriptedLogs)
 		cluster.Shards, cluster.Ranges = 1, 1
 		hub := NewHub(&cluster, logs, 1<<20)
-		s := hub.Join(watched.Zone(), 0, "reader")
+		s := hub.Join(event.NewArea([]event.Cell{watched.Zone()}, 9), 0, "reader")
 		defer close(logs)
 		defer hub.Leave(s)
 		var log stepsLog
@@ -113,7 +113,7 @@ func TestAStreamGivesNoPublicationBeforeItsDate(t *testing.T) {
 		cluster, logs := settings.Default(), make(scriptedLogs)
 		cluster.Shards, cluster.Ranges = 1, 1
 		hub := NewHub(&cluster, logs, 1<<20)
-		s := hub.Join(everyZone, 0, "reader")
+		s := hub.Join(everywhere, 0, "reader")
 		defer hub.Leave(s)
 		q := board.Dated{ZoneTerm: 1}
 		q.Cell, q.Published = 0x892a100d2c3ffff, 1000

@@ -23,6 +23,7 @@ type Board struct {
 
 	table[entry]
 	receipts receipts
+	surging  *surging
 	bases    []Basis // few, so that an entry needs only a place in it
 
 	// Rings is the caller's to keep up. It is here to be saved with the prices.
@@ -49,6 +50,7 @@ type entry struct {
 type last struct {
 	commit event.Millis
 	term   uint64
+	node   string
 }
 
 // New returns a Board on which no cell has published.
@@ -103,12 +105,13 @@ func (b *Board) Has(r event.Region, commit event.Millis) bool { return commit <=
 
 // Apply takes a committed step that the Board doesn't have. Each region's must come in their own order.
 func (b *Board) Apply(s *Step) {
-	b.last[s.Region] = last{s.Commit, s.Term}
+	b.last[s.Region] = last{s.Commit, s.Term, s.Node}
 	if s.Claims() || len(s.Carried) > 0 {
 		b.edition++
 	}
 	if s.Claims() {
 		defer b.overruleAll(b.yielding(s))
+		b.surging = nil
 		b.forget(func(e *entry) bool { return b.Yields(e.Cell.Zone(), s) })
 		b.zones, b.claims = b.zones.Merge(s.Claim.OwnedBy(s.Region)), b.claims+1
 	}
@@ -151,6 +154,7 @@ func (b *Board) put(q *Dated) {
 	}
 	e := b.claim(q.Cell)
 	*e = entry{q.numbers, uint32(basis), b.receipts.replace(e.receipt, q.Receipt)}
+	b.noteChange(&q.Quote)
 }
 
 // Forget drops the quotes that have rested at par since before that time, and raises the version

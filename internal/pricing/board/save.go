@@ -26,7 +26,7 @@ func (b *Board) snapshot(entries []entry, receipts receipts) (encode func() []by
 	bases := slices.Clone(b.bases)
 	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor, Rings: b.Rings.encode(), Overruled: packList(b.listOverruled())}
 	for r, l := range b.last {
-		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term, KeptMs: convert[int64](b.Kept[r])})
+		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term, Node: l.node, KeptMs: convert[int64](b.Kept[r])})
 	}
 	return func() []byte {
 		pb.Quotes = pack(len(entries), func(i int) (*numbers, group) {
@@ -48,7 +48,7 @@ func (b *Board) Restore(saved []byte) error {
 	}
 	b.zones, b.floor = lease.DecodeZones(pb.Zones), pb.VersionFloor
 	for r, l := range pb.Last {
-		b.last[r], b.Kept[r] = last{event.Millis(l.CommitMs), l.Term}, convert[event.Millis](l.KeptMs)
+		b.last[r], b.Kept[r] = last{event.Millis(l.CommitMs), l.Term, l.Node}, convert[event.Millis](l.KeptMs)
 	}
 	clear(b.overruled)
 	return errors.Join(b.Rings.restore(pb.Rings), unpack(pb.Quotes, b.put), unpack(pb.Overruled, func(q *Dated) { b.noteOverruled(q.numbers) }))

@@ -38,8 +38,12 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	defer locked.Unlock()
 	r := locked.Prices().(*priced)
 	tenure := p.Leases.Tenure(id, r.load)
-	zoneTerm, owned := p.owns(cell.Zone(), tenure)
 	books := p.latestBooks().neededBy(r)
+	return p.multiplier(id, r, locked, tenure, &books, cell)
+}
+
+func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure, books *books, cell event.Cell) (board.Publication, error) {
+	zoneTerm, owned := p.owns(cell.Zone(), tenure)
 	switch {
 	case zoneTerm.Owner() != p.region && max(zoneTerm, r.ZoneTerm(cell.Zone())).Owner() != p.region: // the log may know better than a grant, or the lack of one
 		return board.Publication{}, errNotOwner
@@ -66,7 +70,7 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	// A step that the range has yet to read is dated after its commit, and an upcoming one after the present.
 	out.AsOf = max(out.Published, p.read(id, locked), r.foreseen)
 	if next != nil {
-		out.Until = next.date + timing.Lagging
+		out.Until = next.inForceBy()
 	}
 	if r.inFlight() && r.schedule.mayHaveMoved(cell, now) {
 		out.UnlessStep = r.proposed
@@ -86,7 +90,7 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	}
 	if out.Value > rule.Par {
 		var fresh bool
-		if out.CapsUntil, fresh = p.capsUntil(&books, id); !fresh {
+		if out.CapsUntil, fresh = p.capsUntil(books, id); !fresh {
 			return board.Publication{}, errCapUnheard
 		}
 		out.Heard = books.heard

@@ -35,6 +35,9 @@ type upcoming struct {
 	checkAt  event.Millis  // likewise: see priced.checkedAt
 }
 
+// inForceBy returns the time in the log from which it is a fault to give what the step replaces.
+func (u *upcoming) inForceBy() event.Millis { return u.date + timing.Lagging }
+
 // advance moves the present on, and forgets what is no longer in force.
 func (s *schedule) advance(to event.Millis) {
 	s.present = max(s.present, to)

@@ -42,6 +42,12 @@ const (
 	RelayReadProcedure = "/twinsurge.relay.Relay/Read"
 	// RelayQuoteProcedure is the fully-qualified name of the Relay's Quote RPC.
 	RelayQuoteProcedure = "/twinsurge.relay.Relay/Quote"
+	// RelaySurveyProcedure is the fully-qualified name of the Relay's Survey RPC.
+	RelaySurveyProcedure = "/twinsurge.relay.Relay/Survey"
+	// RelaySnapshotProcedure is the fully-qualified name of the Relay's Snapshot RPC.
+	RelaySnapshotProcedure = "/twinsurge.relay.Relay/Snapshot"
+	// RelayProgressProcedure is the fully-qualified name of the Relay's Progress RPC.
+	RelayProgressProcedure = "/twinsurge.relay.Relay/Progress"
 	// RelayTailProcedure is the fully-qualified name of the Relay's Tail RPC.
 	RelayTailProcedure = "/twinsurge.relay.Relay/Tail"
 	// RelayScanProcedure is the fully-qualified name of the Relay's Scan RPC.
@@ -59,6 +65,12 @@ type RelayClient interface {
 	Append(context.Context, *connect.Request[relaypb.Appends]) (*connect.ServerStreamForClient[relaypb.Receipts], error)
 	Read(context.Context, *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error)
 	Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error)
+	// Reads an area's prices in the ranges that this node holds the leases of.
+	Survey(context.Context, *connect.Request[relaypb.SurveyRequest]) (*connect.Response[relaypb.Surveys], error)
+	// Copies an area's committed prices from this node's replicas of some ranges.
+	Snapshot(context.Context, *connect.Request[relaypb.SnapshotRequest]) (*connect.Response[relaypb.Snapshots], error)
+	// Tells how lately this node has checked the prices of its ranges.
+	Progress(context.Context, *connect.Request[relaypb.ProgressRequest]) (*connect.Response[relaypb.ProgressResponse], error)
 	// Reads the publications in this node's replica of a log shard.
 	Tail(context.Context, *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error)
 	Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
@@ -102,6 +114,24 @@ func NewRelayClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(relayMethods.ByName("Quote")),
 			connect.WithClientOptions(opts...),
 		),
+		survey: connect.NewClient[relaypb.SurveyRequest, relaypb.Surveys](
+			httpClient,
+			baseURL+RelaySurveyProcedure,
+			connect.WithSchema(relayMethods.ByName("Survey")),
+			connect.WithClientOptions(opts...),
+		),
+		snapshot: connect.NewClient[relaypb.SnapshotRequest, relaypb.Snapshots](
+			httpClient,
+			baseURL+RelaySnapshotProcedure,
+			connect.WithSchema(relayMethods.ByName("Snapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		progress: connect.NewClient[relaypb.ProgressRequest, relaypb.ProgressResponse](
+			httpClient,
+			baseURL+RelayProgressProcedure,
+			connect.WithSchema(relayMethods.ByName("Progress")),
+			connect.WithClientOptions(opts...),
+		),
 		tail: connect.NewClient[relaypb.TailRequest, relaypb.TailResponse](
 			httpClient,
 			baseURL+RelayTailProcedure,
@@ -135,6 +165,9 @@ type relayClient struct {
 	append      *connect.Client[relaypb.Appends, relaypb.Receipts]
 	read        *connect.Client[relaypb.ReadRequest, relaypb.ReadResponse]
 	quote       *connect.Client[relaypb.QuoteRequest, relaypb.Quotes]
+	survey      *connect.Client[relaypb.SurveyRequest, relaypb.Surveys]
+	snapshot    *connect.Client[relaypb.SnapshotRequest, relaypb.Snapshots]
+	progress    *connect.Client[relaypb.ProgressRequest, relaypb.ProgressResponse]
 	tail        *connect.Client[relaypb.TailRequest, relaypb.TailResponse]
 	scan        *connect.Client[v1.ScanRangeRequest, v1.ScanRangeResponse]
 	recall      *connect.Client[relaypb.RecallRequest, relaypb.RecallResponse]
@@ -159,6 +192,21 @@ func (c *relayClient) Read(ctx context.Context, req *connect.Request[relaypb.Rea
 // Quote calls twinsurge.relay.Relay.Quote.
 func (c *relayClient) Quote(ctx context.Context, req *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error) {
 	return c.quote.CallUnary(ctx, req)
+}
+
+// Survey calls twinsurge.relay.Relay.Survey.
+func (c *relayClient) Survey(ctx context.Context, req *connect.Request[relaypb.SurveyRequest]) (*connect.Response[relaypb.Surveys], error) {
+	return c.survey.CallUnary(ctx, req)
+}
+
+// Snapshot calls twinsurge.relay.Relay.Snapshot.
+func (c *relayClient) Snapshot(ctx context.Context, req *connect.Request[relaypb.SnapshotRequest]) (*connect.Response[relaypb.Snapshots], error) {
+	return c.snapshot.CallUnary(ctx, req)
+}
+
+// Progress calls twinsurge.relay.Relay.Progress.
+func (c *relayClient) Progress(ctx context.Context, req *connect.Request[relaypb.ProgressRequest]) (*connect.Response[relaypb.ProgressResponse], error) {
+	return c.progress.CallUnary(ctx, req)
 }
 
 // Tail calls twinsurge.relay.Relay.Tail.
@@ -188,6 +236,12 @@ type RelayHandler interface {
 	Append(context.Context, *connect.Request[relaypb.Appends], *connect.ServerStream[relaypb.Receipts]) error
 	Read(context.Context, *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error)
 	Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error)
+	// Reads an area's prices in the ranges that this node holds the leases of.
+	Survey(context.Context, *connect.Request[relaypb.SurveyRequest]) (*connect.Response[relaypb.Surveys], error)
+	// Copies an area's committed prices from this node's replicas of some ranges.
+	Snapshot(context.Context, *connect.Request[relaypb.SnapshotRequest]) (*connect.Response[relaypb.Snapshots], error)
+	// Tells how lately this node has checked the prices of its ranges.
+	Progress(context.Context, *connect.Request[relaypb.ProgressRequest]) (*connect.Response[relaypb.ProgressResponse], error)
 	// Reads the publications in this node's replica of a log shard.
 	Tail(context.Context, *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error)
 	Scan(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
@@ -227,6 +281,24 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(relayMethods.ByName("Quote")),
 		connect.WithHandlerOptions(opts...),
 	)
+	relaySurveyHandler := connect.NewUnaryHandler(
+		RelaySurveyProcedure,
+		svc.Survey,
+		connect.WithSchema(relayMethods.ByName("Survey")),
+		connect.WithHandlerOptions(opts...),
+	)
+	relaySnapshotHandler := connect.NewUnaryHandler(
+		RelaySnapshotProcedure,
+		svc.Snapshot,
+		connect.WithSchema(relayMethods.ByName("Snapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	relayProgressHandler := connect.NewUnaryHandler(
+		RelayProgressProcedure,
+		svc.Progress,
+		connect.WithSchema(relayMethods.ByName("Progress")),
+		connect.WithHandlerOptions(opts...),
+	)
 	relayTailHandler := connect.NewUnaryHandler(
 		RelayTailProcedure,
 		svc.Tail,
@@ -261,6 +333,12 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 			relayReadHandler.ServeHTTP(w, r)
 		case RelayQuoteProcedure:
 			relayQuoteHandler.ServeHTTP(w, r)
+		case RelaySurveyProcedure:
+			relaySurveyHandler.ServeHTTP(w, r)
+		case RelaySnapshotProcedure:
+			relaySnapshotHandler.ServeHTTP(w, r)
+		case RelayProgressProcedure:
+			relayProgressHandler.ServeHTTP(w, r)
 		case RelayTailProcedure:
 			relayTailHandler.ServeHTTP(w, r)
 		case RelayScanProcedure:
@@ -292,6 +370,18 @@ func (UnimplementedRelayHandler) Read(context.Context, *connect.Request[relaypb.
 
 func (UnimplementedRelayHandler) Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Quote is not implemented"))
+}
+
+func (UnimplementedRelayHandler) Survey(context.Context, *connect.Request[relaypb.SurveyRequest]) (*connect.Response[relaypb.Surveys], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Survey is not implemented"))
+}
+
+func (UnimplementedRelayHandler) Snapshot(context.Context, *connect.Request[relaypb.SnapshotRequest]) (*connect.Response[relaypb.Snapshots], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Snapshot is not implemented"))
+}
+
+func (UnimplementedRelayHandler) Progress(context.Context, *connect.Request[relaypb.ProgressRequest]) (*connect.Response[relaypb.ProgressResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Progress is not implemented"))
 }
 
 func (UnimplementedRelayHandler) Tail(context.Context, *connect.Request[relaypb.TailRequest]) (*connect.Response[relaypb.TailResponse], error) {

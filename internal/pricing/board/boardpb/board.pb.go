@@ -434,6 +434,7 @@ type Board_Last struct {
 	Term     uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// See board.Board.Kept.
 	KeptMs        []int64 `protobuf:"varint,3,rep,packed,name=kept_ms,json=keptMs,proto3" json:"kept_ms,omitempty"`
+	Node          string  `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +490,13 @@ func (x *Board_Last) GetKeptMs() []int64 {
 	return nil
 }
 
+func (x *Board_Last) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 var File_twinsurge_board_board_proto protoreflect.FileDescriptor
 
 const file_twinsurge_board_board_proto_rawDesc = "" +
@@ -518,18 +526,19 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x12first_published_ms\x18\x05 \x01(\x03R\x10firstPublishedMs\x12\x14\n" +
 	"\x05shift\x18\x06 \x01(\rR\x05shift\x12\x12\n" +
 	"\x04rows\x18\a \x01(\fR\x04rows\x12\x1a\n" +
-	"\breceipts\x18\b \x01(\bR\breceipts\"\xf3\x02\n" +
+	"\breceipts\x18\b \x01(\bR\breceipts\"\x87\x03\n" +
 	"\x05Board\x12,\n" +
 	"\x05zones\x18\x01 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12/\n" +
 	"\x04last\x18\x02 \x03(\v2\x1b.twinsurge.board.Board.LastR\x04last\x12#\n" +
 	"\rversion_floor\x18\x04 \x01(\x04R\fversionFloor\x12/\n" +
 	"\x06quotes\x18\x05 \x03(\v2\x17.twinsurge.board.QuotesR\x06quotes\x12,\n" +
 	"\x05rings\x18\x06 \x01(\v2\x16.twinsurge.board.RingsR\x05rings\x125\n" +
-	"\toverruled\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\toverruled\x1aP\n" +
+	"\toverruled\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\toverruled\x1ad\n" +
 	"\x04Last\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
-	"\akept_ms\x18\x03 \x03(\x03R\x06keptMs\"\x9d\x01\n" +
+	"\akept_ms\x18\x03 \x03(\x03R\x06keptMs\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\"\x9d\x01\n" +
 	"\x05Rings\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x1a\n" +

@@ -1,0 +1,218 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+)
+
+const (
+	maxAreaCells    = 10_000 // in one page
+	maxRefusedZones = 1000
+)
+
+// Areas is the part of this node's publisher that deals in whole ranges.
+type Areas interface {
+	// Survey refuses as Prices.Multiplier does. With a Limit of zero it lists no cell.
+	Survey(event.Range, *board.Query) (board.Survey, error)
+	// Progress refuses with Elsewhere unless this node holds the range's lease.
+	Progress(event.Range) (board.Progress, error)
+	// Excerpt refuses with Elsewhere unless this node's replica has read the range's log up to a commit time.
+	Excerpt(r event.Range, area *event.Area, product event.Product, from event.Millis) (*board.Excerpt, error)
+}
+
+func (g *Gateway) readArea(ctx context.Context, req *apiv1.ReadAreaRequest) (*apiv1.ReadAreaResponse, error) {
+	query, refused := g.parseAreaQuery(req)
+	if refused != nil {
+		return nil, refused
+	}
+	waiting := ctx
+	if patience := time.Duration(req.PatienceMs) * time.Millisecond; patience > 0 {
+		var cancel context.CancelFunc
+		waiting, cancel = context.WithTimeout(ctx, patience)
+		defer cancel()
+	}
+	a := g.newAreaRead(query, clientIn(ctx))
+	defer a.release()
+	quotes, next, err := a.page(waiting, int(cmp.Or(req.Top, maxAreaCells)))
+	if err != nil {
+		return nil, err
+	}
+	if err := visitOf(ctx).hold(len(quotes) * bytesPerQuote); err != nil {
+		return nil, err
+	}
+	visitOf(ctx).resume(len(quotes))
+	slices.SortStableFunc(quotes, func(p, q *quote) int { return cmp.Compare(q.Value, p.Value) })
+	res, now := &apiv1.ReadAreaResponse{Multipliers: make([]*apiv1.Multiplier, len(quotes)), Refused: a.refusals()}, g.Latest()
+	watermark := a.watermark()
+	for i, q := range quotes {
+		res.Multipliers[i] = g.present(q, now)
+		watermark = min(watermark, q.Watermark)
+	}
+	if len(res.Refused) == 0 {
+		res.WatermarkMs = int64(g.presentWatermark(watermark))
+	}
+	if res.Partial = partial(event.Millis(res.WatermarkMs), now); next != 0 && !query.Highest {
+		res.Next = next.String()
+	}
+	return res, nil
+}
+
+func (g *Gateway) parseAreaQuery(req *apiv1.ReadAreaRequest) (q board.Query, refused *refusal.Error) {
+	q = board.Query{Above: rule.Par, Highest: req.Top > 0}
+	switch {
+	case req.Above != nil && !(*req.Above >= 1):
+		return q, invalid("above", "it must be at least 1.0: a cell that is not listed is at 1.0")
+	case req.Top > maxAreaCells:
+		return q, invalid("top", "it may be at most %d: leave it out, and page through all with after", maxAreaCells)
+	case req.Top > 0 && req.After != "":
+		return q, invalid("after", "an answer to top has only one page: leave one of them out")
+	case req.Above != nil:
+		const roundingError = 1e-9
+		q.Above = rule.Tenths(min(*req.Above*10+roundingError, math.MaxUint16))
+	}
+	if q.Product, refused = schema.Product("product", req.Product, g.grid); refused != nil {
+		return q, refused
+	}
+	if req.After != "" {
+		after, refused := schema.Cell("after", req.After, g.grid.Resolution)
+		if refused != nil {
+			return q, invalid("after", "%.32q is not the next of an earlier page", req.After)
+		}
+		q.After = after.For(q.Product)
+	}
+	q.Area, refused = schema.Area("area", req.Area, g.grid.Resolution)
+	return q, refused
+}
+
+// page returns the first cells by the query's rank, and the last of them if there are more.
+//
+// Each range is asked for little more than its share. One that was cut short within the page is asked again for more.
+func (a *areaRead) page(ctx context.Context, size int) (quotes []*quote, next event.Cell, err error) {
+	share := float64(size) / float64(len(a.ranges))
+	a.Limit = min(int(share+4*math.Sqrt(share))+4, size+1)
+	for open := a.ranges; len(open) > 0; a.Limit = min(4*a.Limit, maxSurveyCells) {
+		if err := a.survey(ctx, open); err != nil {
+			return nil, 0, err
+		}
+		quotes = a.listed(ctx)
+		slices.SortFunc(quotes, func(p, q *quote) int { return a.Compare(p.price(), q.price()) })
+		var short []*surveyedRange
+		for _, r := range a.ranges {
+			if slices.ContainsFunc(r.by[:], func(s *survey) bool {
+				return s.answered() && s.Last.Cell != 0 && (len(quotes) < size || a.Compare(s.Last, quotes[size-1].price()) < 0)
+			}) {
+				short = append(short, r)
+			}
+		}
+		if open = short; len(open) > 0 && a.Limit == maxSurveyCells {
+			return nil, 0, errNoPublisher // thousands of a range's prices fell during the read
+		}
+	}
+	cutShort := func(r *surveyedRange) bool {
+		return slices.ContainsFunc(r.by[:], func(s *survey) bool { return s.answered() && s.Last.Cell != 0 })
+	}
+	if len(quotes) > size || slices.ContainsFunc(a.ranges, cutShort) {
+		return quotes[:size], quotes[size-1].Cell, nil
+	}
+	return quotes, 0, nil
+}
+
+func (q *quote) price() board.Price { return board.Price{Cell: q.Cell, Value: q.Value} }
+
+// listed returns the quotes that the surveys speak for. It reads the unsettled ones as any cell is read.
+func (a *areaRead) listed(ctx context.Context) (listed []*quote) {
+	var unsettled []event.Cell
+	for _, r := range a.ranges {
+		for _, s := range r.by {
+			for i := 0; s.answered() && i < len(s.quotes); i++ {
+				switch q := &s.quotes[i]; {
+				case r.speaker(q.Cell.Zone(), a.Cluster.Home) != s:
+				case q.refused != nil:
+					unsettled = append(unsettled, q.Cell)
+				case q.Value > a.Above:
+					listed = append(listed, q)
+				}
+			}
+		}
+	}
+	a.unread = nil
+	for cells := range slices.Chunk(unsettled, maxBatch) {
+		quotes := a.quote(ctx, cells)
+		for i := range quotes {
+			if q := &quotes[i]; q.refused != nil {
+				a.unread = append(a.unread, q)
+			} else if q.Value > a.Above {
+				listed = append(listed, q)
+			}
+		}
+	}
+	return listed
+}
+
+// watermark returns the least for the cells that are left out.
+func (a *areaRead) watermark() event.Millis {
+	least := event.Millis(math.MaxInt64)
+	for _, r := range a.ranges {
+		for z := range r.samples(a.Area, a.Cluster.Home) {
+			if s := r.speaker(z, a.Cluster.Home); s != nil {
+				least = min(least, s.Watermark)
+			}
+		}
+	}
+	return least
+}
+
+// refusals names the zones of which cells may be missing.
+func (a *areaRead) refusals() (refusals []*apiv1.Refused) {
+	type lack struct {
+		cell   event.Cell
+		owner  event.Region
+		reason refusal.Reason
+	}
+	lacks := map[lack]bool{}
+	for _, q := range a.unread {
+		lacks[lack{q.Cell.Zone(), q.region, public(q.refused).Reason}] = true
+	}
+	var seen []*surveyedRange // ranges mostly fail alike, and an area may have 41,162 zones
+	for _, r := range a.ranges {
+		if r.whole(a.Area, a.Cluster.Home) || slices.ContainsFunc(seen, r.alike) {
+			continue
+		}
+		seen = append(seen, r)
+		known := a.zonesHint().Merge(r.zones(event.East)).Merge(r.zones(event.West))
+		for z := range a.Area.Zones {
+			if r.speaker(z, a.Cluster.Home) == nil {
+				owner := known.Term(z, a.Cluster.Home(z)).Owner()
+				lacks[lack{z, owner, r.by[owner].reason()}] = true
+			}
+		}
+	}
+	if len(lacks) > maxRefusedZones {
+		parents := map[lack]bool{}
+		for l := range lacks {
+			parents[lack{l.cell.Parent(0), l.owner, l.reason}] = true
+		}
+		lacks = parents
+	}
+	for _, l := range slices.SortedFunc(maps.Keys(lacks), func(l, m lack) int {
+		return cmp.Or(cmp.Compare(l.cell, m.cell), cmp.Compare(l.owner, m.owner), cmp.Compare(l.reason, m.reason))
+	}) {
+		refusals = append(refusals, &apiv1.Refused{Cell: l.cell.String(), Product: a.grid.Products.Name(a.Product), Reason: string(l.reason), OwnerRegion: l.owner.String()})
+	}
+	return refusals
+}
+
+// zonesHint returns the zones' terms in the last survey that this node was given.
+func (g *Gateway) zonesHint() zone.Table { return *cmp.Or(g.surveyedZones.Load(), new(zone.Table)) }

@@ -1,0 +1,179 @@
+package gateway
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/watch"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// A watch with a snapshot and a mirror's stream are the same, in two forms.
+
+// maxUpdateBytes is about the most rows that one update for a mirror has. gRPC's libraries take 4 MiB, and a step may be large.
+const maxUpdateBytes = 256 << 10
+
+// update is what a stream with a snapshot sends at one time, in this order.
+type update struct {
+	steps        []watch.Step
+	snapshotDone bool
+	watermark    event.Millis
+	tells        bool // the watermark
+}
+
+// follow streams an area's snapshot and then its steps through send. It tells the watermark once in each timing.Heartbeat.
+func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Product, send func(*watch.Follower, update) error) error {
+	limitUnsent(ctx)
+	f := g.watches.Follow(area, product)
+	defer f.Close()
+	if err := g.sendSnapshot(ctx, f, area, product, send); err != nil {
+		return err
+	}
+	beat := time.NewTicker(timing.Heartbeat)
+	defer beat.Stop()
+	for u := (update{snapshotDone: true, tells: true}); ; {
+		if u.tells {
+			u.watermark = g.presentWatermark(f.Watermark())
+			if err := visitOf(ctx).authorize(); err != nil { // the token may have run out, or been revoked
+				return err
+			}
+		}
+		if u.tells || len(u.steps) > 0 {
+			if err := send(f, u); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-f.Ready():
+			u = update{}
+		case <-beat.C:
+			u = update{tells: true}
+		case <-g.life.Done():
+			return errStopping
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		var err error
+		if u.steps, err = f.Take(); err != nil {
+			return err
+		}
+	}
+}
+
+func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *event.Area, product event.Product, send func(*watch.Follower, update) error) error {
+	snapshots, heldBytes, err := g.snapshot(ctx, f, area, product)
+	defer g.Admission.Memory.Give(clientIn(ctx), heldBytes)
+	if err != nil {
+		return err
+	}
+	for i, id := range f.Ranges() {
+		steps, err := f.Begin(id, snapshots[i].Steps, decodeZones(snapshots[i].Zones))
+		if err == nil && len(steps) > 0 {
+			err = send(f, update{steps: steps})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// watchWithSnapshot sends publications, and between them the messages without a cell that appendWatchLine describes.
+func (g *Gateway) watchWithSnapshot(ctx context.Context, area *event.Area, product event.Product, send func(iter.Seq[*apiv1.Multiplier]) error) error {
+	return g.follow(ctx, area, product, func(f *watch.Follower, u update) error {
+		return send(func(yield func(*apiv1.Multiplier) bool) {
+			for _, step := range u.steps {
+				for p := range f.Publications(step) {
+					if !yield(g.present(&quote{Publication: p.Publication, region: p.Region, node: p.Node}, g.Latest())) {
+						return
+					}
+				}
+			}
+			if u.snapshotDone && !yield(&apiv1.Multiplier{SnapshotDone: new(true)}) {
+				return
+			}
+			if u.tells {
+				yield(&apiv1.Multiplier{WatermarkMs: int64(u.watermark), Partial: partial(u.watermark, g.Latest())})
+			}
+		})
+	})
+}
+
+// appendWatchLine gives the end of a snapshot, and a watermark, only their own fields. Zeros would look like a price.
+func appendWatchLine(line []byte, m *apiv1.Multiplier) ([]byte, error) {
+	switch {
+	case m.Cell != "":
+		return appendJSON(line, m)
+	case m.GetSnapshotDone():
+		return append(line, `{"snapshot_done":true}`...), nil
+	}
+	line = strconv.AppendInt(append(line, `{"watermark_ms":"`...), m.WatermarkMs, 10)
+	return append(strconv.AppendBool(append(line, `","partial":`...), m.Partial), '}'), nil
+}
+
+func (g *Gateway) mirror(ctx context.Context, req *apiv1.MirrorMultipliersRequest, send func(iter.Seq[*apiv1.MirrorUpdate]) error) error {
+	product, refused := schema.Product("product", req.Product, g.grid)
+	if refused != nil {
+		return refused
+	}
+	area, refused := schema.Area("area", req.Area, g.grid.Resolution)
+	if refused != nil {
+		return refused
+	}
+	parts := convert[uint64](area.Parts())
+	return g.follow(ctx, area, product, func(_ *watch.Follower, u update) error {
+		updates, size := []*apiv1.MirrorUpdate{{Area: parts}}, 0
+		last := updates[0]
+		for _, step := range u.steps {
+			if size >= maxUpdateBytes {
+				last, size = new(apiv1.MirrorUpdate), 0
+				updates = append(updates, last)
+			}
+			packed := step.Packed()
+			packed.WatermarkMs = int64(g.presentWatermark(event.Millis(packed.WatermarkMs)))
+			last.Steps = append(last.Steps, packed)
+			size += len(packed.Rows)
+		}
+		if last.SnapshotDone = u.snapshotDone; u.watermark != 0 {
+			last.WatermarkMs = int64(u.watermark)
+			last.AgeMs = int64(g.Latest() - u.watermark)
+		}
+		parts = nil
+		return send(slices.Values(updates))
+	})
+}
+
+func (r *router) serveMirror(method protoreflect.MethodDescriptor) {
+	overREST := func(w http.ResponseWriter, hr *http.Request, path map[string]string) error {
+		var req apiv1.MirrorMultipliersRequest
+		if err := r.decoder.rest(hr, path, &req); err != nil {
+			return err
+		}
+		var line []byte
+		return streamLines(w, func(start func()) error {
+			return r.gateway.mirror(hr.Context(), &req, func(updates iter.Seq[*apiv1.MirrorUpdate]) error {
+				start()
+				return streamTo(w, updates, func(u *apiv1.MirrorUpdate) (err error) {
+					if line, err = appendJSON(line[:0], u); err == nil {
+						_, err = w.Write(append(line, '\n'))
+					}
+					return err
+				})
+			})
+		})
+	}
+	overConnect := connect.NewServerStreamHandler(procedure(method), streamOverConnect(r.gateway.mirror), r.connectOptions(method))
+	r.mount(method, r.newDoor(method, security.Read, admission.Control), overConnect, overREST)
+}

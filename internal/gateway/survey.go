@@ -1,0 +1,305 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// An area is read as cells are, but the question is a range: each region's holder surveys it, for the zones that the region owns.
+
+// maxSurveyCells bounds one range's answer.
+const maxSurveyCells = 2 * maxAreaCells
+
+// survey is a region's answer about a range, or its refusal.
+type survey struct {
+	board.Survey
+	quotes  []quote // in place of Publications and Unsettled. The unsettled are refused
+	refused *refusal.Error
+}
+
+func (s *survey) answered() bool { return s != nil && s.refused == nil }
+
+// reason says why a zone that the survey's region owns is missing.
+func (s *survey) reason() refusal.Reason {
+	if s == nil || s.refused == nil {
+		return refusal.Unavailable
+	}
+	return public(s.refused).Reason
+}
+
+// surveyedRange is what is known of one range.
+type surveyedRange struct {
+	id event.Range
+	by [2]*survey // by region; nil until it has been asked
+}
+
+func (r *surveyedRange) zones(region event.Region) zone.Table {
+	if s := r.by[region]; s.answered() {
+		return s.Zones
+	}
+	return nil
+}
+
+// speaker returns the survey that speaks for a zone, or nil. If the zone moved during the read and both do, it is the later owner's.
+func (r *surveyedRange) speaker(z event.Cell, home func(event.Cell) event.Region) (speaker *survey) {
+	var highest zone.Term
+	for region, s := range r.by {
+		if term := r.zones(event.Region(region)).Term(z, home(z)); s.answered() && term.Owner() == event.Region(region) && term > highest {
+			speaker, highest = s, term
+		}
+	}
+	return speaker
+}
+
+func (r *surveyedRange) samples(area *event.Area, home func(event.Cell) event.Region) func(func(event.Cell) bool) {
+	return zone.Samples(area, home, r.zones(event.East), r.zones(event.West))
+}
+
+// whole reports whether the surveys speak for every zone of an area.
+func (r *surveyedRange) whole(area *event.Area, home func(event.Cell) event.Region) bool {
+	for z := range r.samples(area, home) {
+		if r.speaker(z, home) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// alike reports whether two ranges lack the same zones for the same reasons.
+func (r *surveyedRange) alike(other *surveyedRange) bool {
+	for region := range event.Region(2) {
+		s, t := r.by[region], other.by[region]
+		if s.answered() != t.answered() || s.reason() != t.reason() || !maps.Equal(r.zones(region), other.zones(region)) {
+			return false
+		}
+	}
+	return true
+}
+
+// areaRead is one read of an area.
+type areaRead struct {
+	*Gateway
+	board.Query
+	client admission.Client
+	ranges []*surveyedRange
+	unread []*quote     // unsettled cells that could not be read by themselves either
+	held   atomic.Int64 // bytes of the client's memory
+}
+
+func (g *Gateway) newAreaRead(q board.Query, client admission.Client) *areaRead {
+	a := &areaRead{Gateway: g, Query: q, client: client}
+	for _, id := range q.Area.Ranges(q.Product, g.Cluster.Ranges) {
+		a.ranges = append(a.ranges, &surveyedRange{id: id})
+	}
+	return a
+}
+
+func (a *areaRead) release() { a.Admission.Memory.Give(a.client, int(a.held.Load())) }
+
+// survey gets ranges surveyed afresh. It begins with the regions that last owned some of the area, turns to
+// the other for what they leave open, and goes on asking both while a handover has each disowning a zone.
+func (a *areaRead) survey(ctx context.Context, ranges []*surveyedRange) error {
+	var due [2][]*surveyedRange
+	for region := range event.Region(2) {
+		if a.zonesHint().Shares(a.Area, a.Cluster.Home, region) {
+			due[region] = ranges
+		}
+	}
+	for _, r := range ranges {
+		r.by = [2]*survey{}
+	}
+	releasePermit(ctx)
+	ctx = withoutVisit(ctx)
+	for start, thorough := time.Now(), false; len(due[0])+len(due[1]) > 0; {
+		var twin sync.WaitGroup
+		var twinErr *refusal.Error
+		twin.Go(func() { twinErr = a.surveyIn(ctx, a.Region.Twin(), due[a.Region.Twin()], thorough) })
+		refused := a.surveyIn(ctx, a.Region, due[a.Region], thorough)
+		if twin.Wait(); refused != nil || twinErr != nil {
+			return cmp.Or(refused, twinErr)
+		}
+		due, thorough = [2][]*surveyedRange{}, false
+		for _, r := range ranges {
+			disowned := r.by[0].answered() && r.by[1].answered() && time.Since(start) < timing.Failover
+			for region := range r.by {
+				if (r.by[region] == nil || disowned) && !r.whole(a.Area, a.Cluster.Home) {
+					due[region] = append(due[region], r)
+					thorough = thorough || disowned
+				}
+			}
+		}
+		if ctx.Err() != nil || thorough && !sleep(ctx, timing.Beat) {
+			break
+		}
+	}
+	return nil
+}
+
+// surveyIn asks one region about some ranges, as askRegion does about cells. It returns a refusal that ends the whole read, if there is one.
+func (a *areaRead) surveyIn(ctx context.Context, region event.Region, ranges []*surveyedRange, thorough bool) (overloaded *refusal.Error) {
+	remote, failure := region != a.Region, errNoPublisher
+	if len(ranges) == 0 {
+		return nil
+	} else if remote && a.knownCut(ctx, []event.Cell{a.Area.Parts()[0].Parent(a.grid.Resolution)}) {
+		failure = errCutOff[region]
+	}
+	ids, heardAt := make([]event.Range, len(ranges)), make([]time.Duration, len(ranges))
+	for i, r := range ranges {
+		ids[i] = r.id
+		r.by[region] = &survey{refused: failure}
+	}
+	if failure != errNoPublisher {
+		return nil
+	}
+	query := a.Query // a call may outlive the search
+	var s search[event.Range, survey]
+	s = search[event.Range, survey]{Questions: ids, Hedge: wanHedge, Patience: timing.Failover,
+		Nodes: func(id event.Range) []*peer { return a.placement(region).ranges[id].leaderFirst() },
+		Ask: func(to *peer, ids []event.Range, done func([]survey, error)) {
+			go func() { done(a.askSurveys(ctx, to, a.client, ids, &query)) }()
+		},
+		Settle: func(i int, from *peer, answer *survey) bool {
+			there := a.placement(region)
+			if answer.refused == nil {
+				answer.refused = a.Admission.Memory.Take(a.client, len(answer.quotes)*bytesPerQuote)
+			}
+			switch heardAt[i] = s.Listened(); {
+			case answer.refused == nil:
+				a.held.Add(int64(len(answer.quotes) * bytesPerQuote))
+				a.surveyedZones.Store(new(answer.Zones))
+				if ranges[i].by[region] = answer; answer.Term != 0 {
+					there.learn(&there.ranges[ids[i]], from, nil)
+				}
+				return answer.Term != 0 || !thorough
+			case answer.refused.Reason == refusal.Overloaded:
+				overloaded = answer.refused
+			case answer.refused.Reason == refusal.Unsound:
+				ranges[i].by[region] = answer
+			default:
+				return false
+			}
+			return true
+		},
+		Enough: func(i int) bool {
+			answered := ranges[i].by[region].answered()
+			if remote && !answered && s.Listened()-heardAt[i] >= timing.LinkSilence+wanHedge {
+				ranges[i].by[region].refused = errCutOff[region]
+				return true
+			}
+			return answered || overloaded != nil || a.placement(region).ranges[ids[i]].cold
+		}}
+	run(ctx, &s)
+	return overloaded
+}
+
+// surveysHere returns this node's own answers. The logs confirm its leases first, so that no survey ages while they do.
+func (g *Gateway) surveysHere(ctx context.Context, client admission.Client, ids []event.Range, q *board.Query) []survey {
+	surveys, heading := make([]survey, len(ids)), *q
+	heading.Limit = 0
+	var owned []int
+	var shards []event.Shard
+	for i, id := range ids {
+		s, err := g.Areas.Survey(id, &heading)
+		if surveys[i] = (survey{Survey: s, refused: refusalOf(err)}); err != nil || !s.Zones.Shares(q.Area, g.Cluster.Home, g.Region) {
+			continue
+		}
+		if owned = append(owned, i); !slices.Contains(shards, id.LeaseShard(g.Cluster.Shards)) {
+			shards = append(shards, id.LeaseShard(g.Cluster.Shards))
+		}
+	}
+	if owned == nil {
+		return surveys
+	}
+	confirmed, caps := g.confirm(ctx, shards, len(shards) > 1 || shards[0] != register.Shard)
+	caps = cmp.Or(caps, confirmed[register.Shard])
+	permit, refused := g.Admission.CPU.Join(client, admission.Read)
+	if refused != nil {
+		return slices.Repeat([]survey{{refused: refused}}, len(ids))
+	}
+	defer permit.End()
+	for _, i := range owned {
+		surveys[i] = g.surveyHere(ids[i], q, confirmed[ids[i].LeaseShard(g.Cluster.Shards)], caps)
+	}
+	return surveys
+}
+
+func (g *Gateway) surveyHere(id event.Range, q *board.Query, confirmed, caps *lease.Confirmed) survey {
+	s, err := g.Areas.Survey(id, q)
+	if err != nil {
+		return survey{refused: refusalOf(err)}
+	} else if !s.ConfirmedBy(confirmed, id, q.Area, g.Region) {
+		return survey{refused: errUnconfirmed}
+	}
+	quotes := make([]quote, 0, len(s.Publications)+len(s.Unsettled))
+	for i := range s.Publications {
+		if p := &s.Publications[i]; p.ConfirmedBy(confirmed) && p.Obeys(caps) {
+			quotes = append(quotes, quote{Publication: *p, region: g.Region, node: g.Node})
+		} else {
+			s.Unsettled = append(s.Unsettled, p.Cell)
+		}
+	}
+	for _, cell := range s.Unsettled {
+		quotes = append(quotes, quote{refused: errUnconfirmed})
+		quotes[len(quotes)-1].Cell = cell
+	}
+	s.Publications, s.Unsettled = nil, nil
+	return survey{Survey: s, quotes: quotes}
+}
+
+func (g *Gateway) askSurveys(ctx context.Context, to *peer, client admission.Client, ids []event.Range, q *board.Query) ([]survey, error) {
+	if to == g.self {
+		return g.surveysHere(ctx, client, ids, q), nil
+	}
+	req := &relaypb.SurveyRequest{Ranges: convert[uint32](ids), Area: convert[uint64](q.Area.Parts()), Product: uint32(q.Product),
+		AboveTenths: uint32(q.Above), After: uint64(q.After), Highest: q.Highest, Limit: uint32(q.Limit), Client: string(client)}
+	res, err := call(to, timing.Silence, req, to.relay.Survey)
+	if err != nil || len(res.Surveys) != len(ids) {
+		return nil, cmp.Or(err, errBadAnswer)
+	}
+	surveys := make([]survey, len(ids))
+	for i, m := range res.Surveys {
+		surveys[i] = survey{refused: decodeRefusal(m.Refusal), Survey: board.Survey{Term: m.Term, Zones: decodeZones(m.Zones),
+			Watermark: event.Millis(m.WatermarkMs), Last: board.Price{Cell: event.Cell(m.LastCell), Value: rule.Tenths(m.LastTenths)}}}
+		if m.Quotes != nil {
+			surveys[i].quotes = decodeQuotes(m.Quotes, to.region)
+		}
+	}
+	return surveys, nil
+}
+
+func (r relay) Survey(ctx context.Context, req *connect.Request[relaypb.SurveyRequest]) (*connect.Response[relaypb.Surveys], error) {
+	m := req.Msg
+	ids, area := r.checkRanges(m.Ranges), r.checkArea(m.Area)
+	if ids == nil || area == nil || m.Limit == 0 || m.Limit > maxSurveyCells {
+		return nil, errMalformed
+	}
+	q := &board.Query{Area: area, Product: event.Product(m.Product), Above: rule.Tenths(m.AboveTenths), After: event.Cell(m.After), Highest: m.Highest, Limit: int(m.Limit)}
+	res := new(relaypb.Surveys)
+	for _, s := range r.g.surveysHere(ctx, admission.Client(m.Client), ids, q) {
+		out := &relaypb.Surveys_Survey{Refusal: encodeRefusal(s.refused), Term: s.Term, Zones: encodeZones(s.Zones),
+			WatermarkMs: int64(s.Watermark), LastCell: uint64(s.Last.Cell), LastTenths: uint32(s.Last.Value)}
+		if len(s.quotes) > 0 {
+			out.Quotes = encodeQuotes(s.quotes, r.g.Node)
+		}
+		res.Surveys = append(res.Surveys, out)
+	}
+	return connect.NewResponse(res), nil
+}

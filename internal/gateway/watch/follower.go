@@ -1,0 +1,214 @@
+package watch
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+var errOverruled = refusal.New(refusal.Unavailable, "a takeover or a recovery may have ended surges without a publication: watch again, for a new snapshot")
+
+// Follower is a stream that begins with a snapshot, and then has every step. Where it can't, it ends.
+//
+// The snapshot of a range is a replica's Board at some place in the log, no earlier than where the tail began to
+// ask for the follower's zones. The steps up to that place are dropped by their commit times. Its methods are for one goroutine.
+type Follower struct {
+	hub      *Hub
+	area     *event.Area
+	product  event.Product
+	zones    []event.Cell // that the tails must ask for
+	ranges   []event.Range
+	touches  []bool // by range
+	progress *progress
+	wake     chan struct{}
+
+	// These are guarded by the hub's lock.
+	from []event.Millis // by shard: the tail misses nothing of the area after this; zero until it has asked
+	next int            // in the backlog
+	err  error
+
+	positions []position // by range
+	watermark event.Millis
+	parsed    board.Step // for its memory
+}
+
+// position is how far a follower has come in one range.
+type position struct {
+	commit [2]event.Millis // of each region's last step
+	zones  zone.Table      // the terms that have been claimed
+	given  bool            // it has had a quote
+}
+
+// Step is the part of a step that is for one follower.
+type Step struct {
+	*packedStep
+	picked    []row
+	watermark event.Millis
+}
+
+func newFollower(h *Hub, area *event.Area, product event.Product) *Follower {
+	f := &Follower{hub: h, area: area, product: product, zones: zonesOf(area), ranges: area.Ranges(product, h.cluster.Ranges), wake: make(chan struct{}, 1),
+		touches: make([]bool, h.cluster.Ranges), from: make([]event.Millis, h.cluster.Shards), positions: make([]position, h.cluster.Ranges)}
+	for _, r := range f.ranges {
+		f.touches[r] = true
+	}
+	return f
+}
+
+// Ready receives when From or Take may have something new.
+func (f *Follower) Ready() <-chan struct{} { return f.wake }
+
+// Ranges returns those that the snapshot needs.
+func (f *Follower) Ranges() []event.Range { return f.ranges }
+
+// From returns how far each log must have been read for the snapshot, or nil if a tail has yet to ask for the area.
+func (f *Follower) From() []event.Millis {
+	f.hub.mu.Lock()
+	defer f.hub.mu.Unlock()
+	if slices.ContainsFunc(f.ranges, func(r event.Range) bool { return f.from[r.LeaseShard(len(f.from))] == 0 }) {
+		return nil
+	}
+	return slices.Clone(f.from)
+}
+
+func (f *Follower) fail(err error) {
+	f.err = err
+	signal(f.wake)
+}
+
+// Begin takes a range's snapshot, which is the steps and zones of a board.Excerpt, and returns what to send of it.
+func (f *Follower) Begin(r event.Range, excerpt []*leasepb.Step, zones zone.Table) (steps []Step, err error) {
+	f.positions[r].zones = zones
+	for _, logged := range excerpt {
+		if err := f.parsed.Parse(logged); err != nil {
+			return nil, err
+		}
+		f.positions[r].commit[f.parsed.Region] = f.parsed.Commit
+		if step := f.pick(r, pack(logged, &f.parsed)); len(step.picked) > 0 {
+			step.watermark = f.vouched(r, f.parsed.Region)
+			steps = append(steps, step)
+		}
+	}
+	return steps, nil
+}
+
+// Take returns the follower's next steps.
+func (f *Follower) Take() (steps []Step, err error) {
+	packed, err := f.hub.take(f)
+	for _, s := range packed {
+		r, region := event.Range(s.Range), event.Region(s.Region)
+		at := &f.positions[r]
+		if !f.touches[r] || event.Millis(s.CommitMs) <= at.commit[region] {
+			continue
+		}
+		at.commit[region] = event.Millis(s.CommitMs)
+		if s.afresh || len(s.claim) > 0 {
+			if at.given && f.overruled(at.zones, s) {
+				return nil, errOverruled
+			}
+			at.zones = at.zones.Merge(s.claim.OwnedBy(region))
+		}
+		if step := f.pick(r, s); len(step.picked) > 0 {
+			steps = append(steps, step)
+		}
+	}
+	return steps, err
+}
+
+// overruled reports whether a claim may leave out quotes of the area. Only a handover, which raises a zone's term by one, restates them all.
+func (f *Follower) overruled(claimed zone.Table, s *packedStep) bool {
+	home := f.hub.cluster.Home
+	for z := range zone.Samples(f.area, home, claimed, s.claim) {
+		before, after := claimed.Term(z, home(z)), s.claim.Term(z, home(z))
+		if after.Owner() == event.Region(s.Region) && (after > before+1 || after >= before && s.afresh) {
+			return true
+		}
+	}
+	return false
+}
+
+// pick finds a step's rows that are for the follower. As on a Board, those under a term that a claim has passed don't count.
+func (f *Follower) pick(r event.Range, s *packedStep) Step {
+	step, at := Step{packedStep: s, watermark: s.watermark}, &f.positions[r]
+	from := 0 // of the run of rows that picked is, for as long as it needs no copy
+	for i := range f.area.Among(len(s.index), func(i int) event.Cell { return s.index[i].cell }) {
+		switch row := s.index[i]; {
+		case row.cell.Product() != f.product:
+		case len(at.zones) > 0 && row.zoneTerm < at.zones.Term(row.cell.Zone(), f.hub.cluster.Home(row.cell.Zone())):
+		case len(step.picked) == 0:
+			from, step.picked = i, s.index[i:i+1:i+1]
+		case from >= 0 && from+len(step.picked) == i:
+			step.picked = s.index[from : i+1 : i+1]
+		default:
+			from, step.picked = -1, append(step.picked, row)
+		}
+	}
+	at.given = at.given || len(step.picked) > 0
+	return step
+}
+
+// Watermark returns one for which every price of the area, as the steps taken so far leave it, was found right. It never falls,
+// so it says nothing of the steps since it last rose.
+func (f *Follower) Watermark() event.Millis {
+	least := event.Millis(math.MaxInt64)
+	for _, r := range f.ranges {
+		if least = min(least, f.vouched(r, event.East), f.vouched(r, event.West)); least <= f.watermark {
+			return f.watermark
+		}
+	}
+	f.watermark = least
+	return least
+}
+
+// vouched returns the watermark of the area's cells in a range that a region prices.
+func (f *Follower) vouched(r event.Range, region event.Region) event.Millis {
+	at, home := &f.positions[r], f.hub.cluster.Home
+	report, watermark := f.progress.within(r, region, at.commit[region]), event.Millis(math.MaxInt64)
+	for z := range zone.Samples(f.area, home, at.zones, report.Zones) {
+		if term := at.zones.Term(z, home(z)); term.Owner() != region {
+			continue
+		} else if report.Zones.Term(z, home(z)) != term { // the zone is changing hands
+			return 0
+		}
+		watermark = report.Watermark
+	}
+	return watermark
+}
+
+// Packed returns the step as mirrors read it.
+func (s Step) Packed() *apiv1.MirrorUpdate_Step {
+	rows := s.rows
+	if len(s.picked) < len(s.index) {
+		rows = make([]byte, 0, len(s.rows)*len(s.picked)/len(s.index))
+		for _, row := range s.picked {
+			rows = append(rows, s.rows[row.start:row.end]...)
+		}
+	}
+	return &apiv1.MirrorUpdate_Step{OwnerRegion: event.Region(s.Region).String(), OwnerNode: s.node, RangeTerm: uint32(s.Term),
+		WatermarkMs: int64(s.watermark), DateMs: int64(s.date), Rows: rows}
+}
+
+// Publications yields a step in full.
+func (f *Follower) Publications(s Step) iter.Seq[*Publication] {
+	return func(yield func(*Publication) bool) {
+		if err := f.parsed.Parse(s.Step); err != nil {
+			panic("watch: a step that was packed can't be parsed")
+		}
+		f.parsed.Watermark = s.watermark
+		for _, list := range [...][]board.Dated{f.parsed.Restated, f.parsed.Published} {
+			for i := range list {
+				_, picked := slices.BinarySearchFunc(s.picked, list[i].Cell, compareRow)
+				if picked && !yield(new(publicationOf(&f.parsed, &list[i]))) {
+					return
+				}
+			}
+		}
+	}
+}

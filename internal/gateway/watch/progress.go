@@ -1,0 +1,91 @@
+package watch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+const (
+	progressPeriod = timing.Heartbeat
+	// progressKept lets a follower that trails the holders by up to timing.Fresh find a report that it has caught up with.
+	progressKept = int(timing.Fresh / progressPeriod)
+)
+
+// Holders reaches the nodes that hold the ranges' leases, in either region.
+type Holders interface {
+	// Progress passes note the reports that come before ctx ends.
+	Progress(ctx context.Context, region event.Region, ranges []event.Range, note func(event.Range, board.Progress))
+}
+
+// progress keeps the holders' latest reports. A log can't tell a range whose prices
+// stand still from one whose holder is dead, so a follower's watermark rests on these.
+type progress struct {
+	stop context.CancelFunc
+
+	mu      sync.RWMutex
+	reports [][2][]board.Progress // by range and region, the latest last
+}
+
+// pollProgress asks for reports on the followers' ranges until it is stopped.
+func (h *Hub) pollProgress() *progress {
+	life, stop := context.WithCancel(context.Background())
+	p := &progress{stop: stop, reports: make([][2][]board.Progress, h.cluster.Ranges)}
+	go func() {
+		beat := time.NewTicker(progressPeriod)
+		defer beat.Stop()
+		for life.Err() == nil {
+			ranges := h.followedRanges()
+			for region := range event.Region(2) {
+				go func() { // a round may outlast the period
+					ctx, cancel := context.WithTimeout(life, timing.Silence)
+					defer cancel()
+					h.Holders.Progress(ctx, region, ranges, func(r event.Range, report board.Progress) { p.note(r, region, report) })
+				}()
+			}
+			select {
+			case <-beat.C:
+			case <-life.Done():
+			}
+		}
+	}()
+	return p
+}
+
+func (h *Hub) followedRanges() (ranges []event.Range) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for r := range event.Range(h.cluster.Ranges) {
+		if slices.ContainsFunc(h.backlog.followers, func(f *Follower) bool { return f.touches[r] }) {
+			ranges = append(ranges, r)
+		}
+	}
+	return ranges
+}
+
+func (p *progress) note(r event.Range, region event.Region, report board.Progress) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	kept := p.reports[r][region]
+	if len(kept) == progressKept {
+		kept = slices.Delete(kept, 0, 1)
+	}
+	p.reports[r][region] = append(kept, report)
+}
+
+// within returns the latest report that needs no step past a commit time. With none, its Watermark is zero.
+func (p *progress) within(r event.Range, region event.Region, commit event.Millis) board.Progress {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, report := range slices.Backward(p.reports[r][region]) {
+		if report.Commit <= commit {
+			return report
+		}
+	}
+	return board.Progress{}
+}
