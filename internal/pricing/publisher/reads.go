@@ -75,10 +75,10 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 	if r.inFlight() && r.schedule.mayHaveMoved(cell, now) {
 		out.UnlessStep = r.proposed
 	}
-	c, ring := &window.Change{Cell: cell}, r.Rings.Of(cell)
+	c := &window.Change{Cell: cell}
 	c.Distinct, c.Slot = locked.Windows().Distinct(cell)
 	in := inputs(terms.Rule, locked.Windows(), c)
-	own, neighbours := terms.Own(&in), ring.Neighbours(cell)
+	own, neighbours := terms.Own(&in), r.Rings.Around(cell, r.Rings.Of(cell))
 	target, heldBy := terms.Target(own, neighbours)
 	if out.Published == 0 {
 		out.Demand, out.Supply, out.Policy = terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers), edition.Version
