@@ -122,6 +122,43 @@ class ClusterTest(unittest.TestCase):
         with mock.patch("twinsurge._nodes.Node.stream", return_value=itertools.chain([held_up], itertools.repeat(None))):
             self.assertEqual(next(east.watch())["multiplier"], read["multiplier"])
 
+    def test_an_area_is_read_and_mirrored(self) -> None:
+        centre, cell, quiet, circle = (48.8584, 2.2945), "891fb46741bffff", "891fb467413ffff", "48.8584,2.2945,1km"
+        east, west = self.connect("east"), self.connect("west", pinned=True)
+
+        def limit(most):
+            self.addCleanup(east.lift_cap, east.set_cap(most, areas=[cell])["id"])
+
+        def until(mirror, multiplier):
+            while True:
+                with contextlib.suppress(Error):
+                    if (given := mirror.multiplier(cell))["multiplier"] == multiplier:
+                        return given
+                time.sleep(0.05)
+
+        limit(1.5)
+        east.send("tourists", 0, [request(cell, actor) for actor in range(50)])
+        while (read := west.multiplier(centre))["multiplier"] != 1.5:
+            time.sleep(0.1)
+        self.assertEqual([(m["cell"], m["multiplier"]) for m in west.read_area([circle, OTHER], top=1, above=1.4)["multipliers"]], [(cell, 1.5)])
+        mirror, lenient = west.mirror(circle), west.mirror(circle, allow_partial=True)
+        mirrored = until(mirror, 1.5)
+        same = mirrored.keys() - {"watermark_ms", "partial"}
+        self.assertEqual({name: mirrored[name] for name in same}, {name: read[name] for name in same})
+        self.assertEqual(lenient.multiplier(quiet)["multiplier"], 1)
+        for bad in (lambda: mirror.multiplier(CELL), lambda: west.mirror("48,2,5mi"), lambda: west.read_area([])):
+            with self.assertRaisesRegex(Error, "invalid"):
+                bad()
+
+        with mock.patch("twinsurge._nodes.Node.stream", side_effect=Error("unavailable", "it is down")), mock.patch.object(mirror, "_patience", -1):
+            with mock.patch("twinsurge._mirror._FIRST_PATIENCE", -1), self.assertRaisesRegex(Error, "2 s old"):
+                while mirror.surges():
+                    time.sleep(0.05)
+            limit(1)
+            while east.multiplier(cell)["multiplier"] != 1:
+                time.sleep(0.1)
+        self.assertGreater(stamp(until(mirror, 1)), stamp(read))  # the surge ended while it had no stream
+
     def test_the_history_has_what_the_other_region_published(self):
         cell, east, west = "892a100d217ffff", self.connect("east"), self.connect("west")
         east.send("historian", 0, [request(cell, actor) for actor in range(3)])

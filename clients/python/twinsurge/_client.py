@@ -6,11 +6,12 @@ import re
 import secrets
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Optional
 from urllib.parse import quote, urlencode
 
-from ._nodes import Call, Error, Node, by_standing
+from ._mirror import Mirror
+from ._nodes import Call, Error, Node, by_standing, worth_retrying
 from ._process import PerProcess
 
 _MAX_CELLS, _MAX_EVENTS = 1000, 20_000  # of one request
@@ -21,6 +22,7 @@ _SURGE_LASTS = 1.0  # seconds after its date for which a streamed surge is sure 
 _GATHER = 0.05  # seconds for which the cells of older ones are gathered into one read
 _RECOUNT_WAIT = 15.0  # for a past window of a huge crowd
 _FINAL_WAIT = 5.0  # for the history of the last few seconds, which a node gives once it is final
+_AREA_WAIT = 3.0  # for a range that is changing hands
 _TWINS = {"east": "west", "west": "east"}
 _EVENT_PATH = re.compile(r"batches\[(\d+)\]\.events\[(\d+)\]((?:\.([^:]*))?: .*)", re.S)
 
@@ -52,7 +54,8 @@ class Client:
     been silent for patience seconds. Answers are the API's JSON, with ints for its
     64-bit strings. A call that fails raises Error.
 
-    An event, a read or a watch that names no product is for the default one.
+    An event, a read or a watch that names no product is for the default one. In a read, (lat, lng) may stand for a cell.
+    An area is an H3 cell or a circle, as "40.75,-73.99,5km", or a list of them. Left out, it is everywhere.
 
     With streams, sends and the reads of windows and present multipliers go over
     gRPC streams, which needs the packages grpcio and protobuf.
@@ -70,9 +73,12 @@ class Client:
         self._nodes = {"east": [], "west": []}
         self._routes_due = 0.0
         self._seen, self._lock = {}, PerProcess(threading.Lock)
+        self._mirrors = set()
         self._retry(lambda _: self._learn_routes())
 
     def close(self):
+        for mirror in self._mirrors.copy():
+            mirror.close()
         for node in self._known():
             node.close()
 
@@ -141,14 +147,42 @@ class Client:
 
         return self._retry(from_either_region)
 
-    def watch(self, zone=None, *, product=""):
-        """Yields the publications of a zone, or of all, in the order that multiplier promises.
+    def read_area(self, area: Any = None, *, above: float = 1.0, top: int = 0, product: str = "") -> dict:
+        """Reads an area's "multipliers" that are above some value, or only the top highest of them, the highest first.
+
+        It reads every page, and keeps the order that multiplier promises. In a cut it asks both regions if it can, and "refused" has the zones that are still missing.
+        """
+        query = {"area": _areas(area), "above": str(above), "top": top, "product": product}
+        answer = _all_pages(query, lambda path: self._ask(path, wait=_AREA_WAIT))
+        owners = {r["owner_region"] for r in answer["refused"] if r["reason"] == "not_owner"}
+        for owner in () if self._pinned else owners:
+            try:
+                theirs = _all_pages(query, lambda path: self._first_answer([n for n in self._nodes[owner] if not n.suspect()], Call(path), _AREA_WAIT))
+            except Error:
+                continue
+            answer["multipliers"] += theirs["multipliers"]
+            if all(r["owner_region"] != owner for r in theirs["refused"]):
+                answer["refused"] = [r for r in answer["refused"] if r["owner_region"] != owner]
+        latest = {m["cell"]: m for m in sorted(answer["multipliers"], key=lambda m: (m["epoch"], m["version"]))}
+        admitted = [m if self._admit(m) else self.multiplier(cell, product=product) for cell, m in latest.items()]
+        answer["multipliers"] = sorted((m for m in admitted if m["multiplier"] > above), key=lambda m: (-m["multiplier"], m["cell"]))[: top or None]
+        return answer
+
+    def mirror(self, area: Any = None, *, product: str = "", allow_partial: bool = False) -> Mirror:
+        """Returns a Mirror of an area, once it has the prices. With allow_partial it gives them however old they are, which may be above a cap."""
+        mirror = Mirror(self, "/v1/multipliers:mirror" + _query(area=_areas(area), product=product), "" if product == "default" else product, allow_partial)
+        self._mirrors.add(mirror)
+        mirror._open(self._timeout)
+        return mirror
+
+    def watch(self, zone=None, *, area=None, product=""):
+        """Yields the publications of a zone or an area, or of all, in the order that multiplier promises.
 
         If its node stops or falls silent it turns to another, and may then repeat a publication or skip some.
         A surge that is over a second old when its turn comes is replaced by a read of its cell, since a cap may bind by then.
         """
         unread = {}
-        path = "/v1/multipliers:watch" + _query(zone=zone and _hex(zone), product=product)
+        path = "/v1/multipliers:watch" + _query(zone=zone and _hex(zone), area=_areas(area), product=product)
         served = time.monotonic()
         while True:
             self._refresh_routes()
@@ -158,7 +192,7 @@ class Client:
                     yield from self._relay(min(nodes, key=Node.suspect).stream(path, _QUIET_STREAM), product, unread)
                 served = time.monotonic()
             except Error as error:
-                if not _worth_retrying(error):
+                if not worth_retrying(error):
                     raise
                 time.sleep(error.retry_after)
             time.sleep(random.uniform(0.05, 0.25))
@@ -181,7 +215,7 @@ class Client:
         try:
             answers = self._ask("/v1/multipliers:read", {"cells": cells, "product": product})["multipliers"]
         except Error as error:
-            if not _worth_retrying(error):
+            if not worth_retrying(error):
                 raise
             answers = []
         for cell in cells:
@@ -240,6 +274,13 @@ class Client:
         return self._ask("/v1/policy", {"if_version": if_version, "rules": rules, "request_id": secrets.randbits(64)}, method="PUT")
 
     def _admit(self, multiplier):
+        if not self._remember(multiplier):
+            return False
+        for mirror in self._mirrors.copy():
+            mirror._hear(multiplier)
+        return True
+
+    def _remember(self, multiplier):
         key, stamp = (multiplier["cell"], multiplier["product"]), (multiplier["epoch"], multiplier["version"])
         with self._lock.get():
             if stamp < self._seen.get(key, stamp):
@@ -277,7 +318,7 @@ class Client:
                 return attempt(time.monotonic() - since)
             except Error as error:
                 wait = error.retry_after + random.uniform(pause / 2, pause)
-                if not _worth_retrying(error) or time.monotonic() + wait > deadline:
+                if not worth_retrying(error) or time.monotonic() + wait > deadline:
                     raise
                 time.sleep(wait)
                 pause = min(2 * pause, 0.25)
@@ -319,7 +360,8 @@ class Client:
                 pass  # routes are only hints, and the old ones may still do
 
     def _learn_routes(self):
-        regions = self._first_answer(self._known(), Call("/v1/routes"))["regions"]
+        routes = self._first_answer(self._known(), Call("/v1/routes"))
+        regions, self.resolution = routes["regions"], routes["resolution"]
         known = {node.url: node for node in self._known()}
         advertised = {n["url"] for region in regions for n in region["nodes"]}
         self.region = self.region or regions[0]["name"]
@@ -351,9 +393,32 @@ def _whole(number: Any) -> Any:
 
 def _hex(cell: Any) -> Any:
     """Returns a cell as the API takes it. H3's libraries and NumPy's arrays may hold one as an integer or as bytes."""
+    if isinstance(cell, tuple):  # a position
+        return ",".join(map(str, cell))
     if isinstance(cell, bytes):
         return cell.decode(errors="replace")
     return f"{int(cell):x}" if isinstance(cell, numbers.Integral) else cell
+
+
+def _areas(area: Any) -> list:
+    """Returns one area, or several, as a list. An empty list would stand for everywhere, which a caller who filtered one can't have meant."""
+    if area is None:
+        return []
+    if isinstance(area, (str, bytes, numbers.Integral)):
+        return [_hex(area)]
+    if not (areas := list(map(_hex, area))):
+        raise Error("invalid", "area: the list is empty; leave it out for everywhere")
+    return areas
+
+
+def _all_pages(query: dict, get: Callable[[str], dict]) -> dict:
+    answer = get("/v1/multipliers" + _query(**query))
+    while after := answer.pop("next"):
+        page = get("/v1/multipliers" + _query(**query, after=after))
+        answer["multipliers"] += page["multipliers"]
+        answer["refused"] += [r for r in page["refused"] if r not in answer["refused"]]
+        answer.update(next=page["next"], watermark_ms=min(answer["watermark_ms"], page["watermark_ms"]), partial=answer["partial"] or page["partial"])
+    return answer
 
 
 def _in_hex(event: Any) -> Any:
@@ -363,13 +428,9 @@ def _in_hex(event: Any) -> Any:
 
 
 def _query(**parameters):
-    given = urlencode({name: value for name, value in parameters.items() if value})
+    given = urlencode({name: value for name, value in parameters.items() if value}, doseq=True)
     return given and f"?{given}"
 
 
 def _path(cell, resource, **parameters):
     return f"/v1/cells/{quote(_hex(cell), safe='')}/{resource}{_query(**parameters)}"
-
-
-def _worth_retrying(error):
-    return error.reason in ("unavailable", "overloaded", "disk_full")

@@ -13,7 +13,7 @@ from ._process import PerProcess, this_process
 _SUSPECT_FOR = 10  # seconds that a silent node stays at the back of the queue
 _MAX_IDLE = 8  # connections kept to each node
 _REASONS = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}  # for a proxy's refusals
-_TEXT_FIELDS = {"product", "cell", "name", "url", "owner_node", "id", "cap", "reason"}  # which may be all digits
+_TEXT_FIELDS = {"product", "cell", "name", "url", "owner_node", "id", "cap", "reason", "next", "rows"}  # which may be all digits
 
 
 class Error(Exception):
@@ -189,3 +189,7 @@ def by_standing(nodes):
     learned = [node for node in nodes if not node.given]
     out_of_reach = any(node.has_been_silent() for node in learned) and not any(node.has_answered for node in learned)
     return sorted(random.sample(nodes, len(nodes)), key=lambda node: (node.suspect(), out_of_reach and not node.given))
+
+
+def worth_retrying(error: Error) -> bool:
+    return error.reason in ("unavailable", "overloaded", "disk_full")
