@@ -12,6 +12,7 @@ import (
 	"slices"
 	"testing"
 
+	clusterid "github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 )
 
@@ -38,6 +39,7 @@ type cluster struct {
 	binary  string // if not the one under test
 	faults  bool   // the nodes obey fault files
 	witness bool
+	named   clusterid.Name // if not at random
 }
 
 // newCluster runs the test in parallel with others, on a cluster of its own.
@@ -60,7 +62,7 @@ func (c *cluster) launch(nodeFlags ...string) {
 
 // begin is launch without the wait.
 func (c *cluster) begin(nodeFlags ...string) {
-	launched, err := local.Launch(local.Config{Dir: c.dir, Binary: cmp.Or(c.binary, binary), Nodes: c.nodes, NodeFlags: nodeFlags, Faults: c.faults, Witness: c.witness})
+	launched, err := local.Launch(local.Config{Name: c.named, Dir: c.dir, Binary: cmp.Or(c.binary, binary), Nodes: c.nodes, NodeFlags: nodeFlags, Faults: c.faults, Witness: c.witness})
 	must(c.t, err)
 	c.Cluster = launched
 	c.t.Cleanup(func() {

@@ -14,11 +14,14 @@ import (
 // Name is a cluster's. Zero is none.
 type Name uint64
 
-// NewName draws a name at random. Its first digit is a letter, so that YAML reads it as text.
+// NewName draws a name at random. Its first digit is a letter, so that YAML reads it as text. It is even: see IsInherited.
 func NewName() Name {
 	const lowest = 0xa << 60
-	return lowest + rand.N[Name](1<<64-lowest)
+	return (lowest + rand.N[Name](1<<64-lowest)) &^ 1
 }
+
+// IsInherited reports whether a release before version 4 may have founded the cluster. Those made only odd names.
+func (n Name) IsInherited() bool { return n&1 == 1 }
 
 // ParseName accepts only what String writes, so that a name which has lost a digit is an error.
 func ParseName(s string) (Name, error) {

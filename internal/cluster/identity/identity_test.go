@@ -10,6 +10,11 @@ import (
 )
 
 func TestANameIsSixteenHexDigits(t *testing.T) {
+	for range 64 {
+		if name := NewName(); name.IsInherited() {
+			t.Errorf("%v seems to be an earlier release's", name)
+		}
+	}
 	name := NewName()
 	if parsed, err := ParseName(name.String()); err != nil || parsed != name || name == NewName() {
 		t.Fatalf("%s became %s: %v", name, parsed, err)

@@ -29,6 +29,7 @@ import (
 // Config describes a cluster. If Dir holds one already, that one is resumed:
 // it keeps its nodes, and whatever else is left zero here.
 type Config struct {
+	Name      identity.Name // of a new cluster, or zero for a random one
 	Dir       string
 	Binary    string            // twinsurge; this executable if empty
 	Nodes     int               // in each region; DefaultNodes if zero
@@ -175,7 +176,7 @@ func (config Config) prepared() (_ Config, err error) {
 func (config Config) layout() (*layout, error) {
 	l, err := loadLayout(config.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		l = &layout{dir: config.Dir, Cluster: identity.NewName().String(), Unfounded: true, Founders: cmp.Or(config.Nodes, DefaultNodes)}
+		l = &layout{dir: config.Dir, Cluster: cmp.Or(config.Name, identity.NewName()).String(), Unfounded: true, Founders: cmp.Or(config.Nodes, DefaultNodes)}
 	} else if err != nil {
 		return nil, err
 	}
