@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -58,14 +59,14 @@ type broker struct {
 	process *exec.Cmd
 }
 
-func startBroker(t *testing.T) *broker {
+func startBroker(t *testing.T, moreProperties ...string) *broker {
 	java, dir := tool(t, "java"), t.TempDir()
 	if jars, _ := filepath.Glob(filepath.Join(kafkaJars, "*.jar")); len(jars) == 0 {
 		lacking(t, "Apache Kafka (scripts/get-kafka)")
 	}
 	b := &broker{t: t, address: freeAddress(t), secured: freeAddress(t), ca: filepath.Join(dir, "certs", "ca.pem"), data: filepath.Join(dir, "data")}
 	properties := filepath.Join(dir, "properties")
-	must(t, os.WriteFile(properties, fmt.Appendf(nil, brokerProperties, b.address, freeAddress(t), b.data,
+	must(t, os.WriteFile(properties, fmt.Appendf(nil, brokerProperties+strings.Join(moreProperties, "\n"), b.address, freeAddress(t), b.data,
 		b.secured, keystore(t, filepath.Dir(b.ca)), kafkaPassword), 0o644))
 	jvm := []string{"-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1", "-cp", filepath.Join(kafkaJars, "*")}
 	format := []string{"kafka.tools.StorageTool", "format", "-t", "dHdpbnN1cmdlLXRlc3RzIQ", "-c", properties,

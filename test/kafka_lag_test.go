@@ -93,9 +93,11 @@ func TestTheKafkaSourceReportsWhatItPassesOverAndWhatIsLeft(t *testing.T) {
 			fault := fake.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.ListOffsets, kmsg.Fetch}, Partitions: []int32{1}, Err: kerr.NotLeaderForPartition, Count: -1})
 			source := r.source()
 			source.lagsReach(map[int]int{0: 0}) // and no figure for the other, rather than a false one
+			source.reports("lag_known", 0)
 			r.counted(3)
 			fault.Remove()
 			source.lagsReach(map[int]int{0: 0, 1: 0})
+			source.reports("lag_known", 1)
 			r.counted(7)
 		},
 		"a partition is added": func(t *testing.T) {

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -73,6 +74,17 @@ var upgrades = map[string]func(upgrade){
 		})
 		u.produce(0, 20)
 		u.readBy(50, u.later(east))
+	},
+	"with records that only one of the releases reads": func(u upgrade) {
+		u.flags[east] = append(u.flags[east], "--mapping", u.mapping("{from: time_ms, format: unix_ms}"))
+		records := u.records(0, 30)
+		records[10].Value = fmt.Appendf(nil, `{"time_ms": %d, "cell": %q, "actor": 1042.0}`, u.timeMs+1, u.cell)
+		records[20].Value = fmt.Appendf(nil, `{"time_ms": %d, "lat": 0, "lng": 0, "actor": 7}`, u.timeMs)
+		u.write(records)
+		u.sendsWithoutCommitting(east, 28)
+		source := u.later(east)
+		u.readBy(29, source)
+		source.reports(`records_total\{outcome="invalid"`, 1)
 	},
 	"a region at a time, through elections": func(u upgrade) {
 		u.produce(0, 100)
@@ -182,6 +194,22 @@ func TestAnUpgradedKafkaSourceCountsEachRecordOnce(t *testing.T) {
 		r.readBy(250, r.source())
 		r.readBy(250, r.source("--region", west))
 	}
+	scenarios["an earlier release still reads a second Kafka cluster under one name"] = func(t *testing.T) {
+		b, _ := fakeBroker(t)
+		r := newRides(t, p.cluster, b, 1)
+		r.sentByEarlierRelease(100)
+		r.broker, _ = fakeBroker(t)
+		r.broker.create(1, r.topic, r.topic+".dead")
+		r.produce(0, 10) // which it loses
+		earlier := r.sourceOf(old)
+		r.readBy(100, earlier)
+		later := r.source()
+		later.reports("lag_known", 0)
+		r.committed("twinsurge-east")
+		earlier.stop()
+		r.produce(0, 20)
+		r.readBy(120, later)
+	}
 	together(t, scenarios)
 }
 
@@ -190,7 +218,7 @@ func buildCommit(t *testing.T, commit string) string {
 	dir := t.TempDir()
 	archive := filepath.Join(dir, "source.tar")
 	if exec.Command(tool(t, "git"), "-C", "..", "archive", "-o", archive, commit).Run() != nil {
-		lacking(t, "the repository's history")
+		lacking(t, "the commit "+commit+" of the repository's history, which a shallow clone or an archive lacks (git fetch --unshallow)")
 	}
 	for _, args := range [][]string{{"tar", "xf", archive}, {"go", "build", "-buildvcs=false", "./cmd/twinsurge"}} {
 		cmd := exec.Command(args[0], args[1:]...)

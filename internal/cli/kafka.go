@@ -46,8 +46,8 @@ Both topics must exist. See docs/guides/kafka.md.`,
 	flags.StringVar(&source.Group, "group", "", "the consumer group (default: twinsurge-CLUSTER-REGION)")
 	flags.StringVar(&source.Prefix, "source-prefix", "kafka/", "starts the events' sources; the same wherever this topic is read")
 	mappingFlag(cmd, &source.Mapping)
-	return runConnector(cmd, func(ctx context.Context, c connector) error {
-		source.Kafka, source.Cluster, source.Topic, source.Format, source.Logger, source.Metrics = c.kafka, c.cluster, c.topic, c.format, c.logger, c.metrics
+	return runConnector(cmd, source.Register, func(ctx context.Context, c connector) error {
+		source.Kafka, source.Cluster, source.Topic, source.Format, source.Logger = c.kafka, c.cluster, c.topic, c.format, c.logger
 		source.DeadLetters = cmp.Or(source.DeadLetters, c.topic+".dead")
 		if source.DeadLetters == c.topic {
 			return errors.New("--dead-letters must be another topic")
@@ -67,7 +67,7 @@ It begins with the oldest in the history, or else where it had stopped. The topi
 	}
 	place := cmd.Flags().String("zone", "", "only the zone of this cell or LAT,LNG")
 	every := cmd.Flags().Duration("every", 500*time.Millisecond, "how often to ask each range for its new publications")
-	return runConnector(cmd, func(ctx context.Context, c connector) error {
+	return runConnector(cmd, func(prometheus.Registerer) {}, func(ctx context.Context, c connector) error {
 		if c.format == kafka.CSV {
 			return errors.New("a sink's --format must be json or protobuf")
 		}
@@ -90,8 +90,8 @@ type connector struct {
 	metrics prometheus.Registerer
 }
 
-// runConnector gives cmd the flags for both ends, and makes run its work.
-func runConnector(cmd *cobra.Command, run func(context.Context, connector) error) *cobra.Command {
+// runConnector gives cmd the flags for both ends, and makes run its work. It calls register before it waits for the cluster.
+func runConnector(cmd *cobra.Command, register func(prometheus.Registerer), run func(context.Context, connector) error) *cobra.Command {
 	connection, brokers := connectionFlags(cmd), brokerFlags(cmd)
 	region := regionFlag(cmd, "region", "use only this region")
 	format := cmd.Flags().String("format", string(kafka.JSON), "of the records' values: json, protobuf, or for a source with a --mapping, csv")
@@ -105,6 +105,7 @@ func runConnector(cmd *cobra.Command, run func(context.Context, connector) error
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 		c.metrics = prometheus.WrapRegistererWith(prometheus.Labels{"topic": c.topic}, registry)
+		register(c.metrics)
 		if *listen != "" {
 			listener, err := net.Listen("tcp", *listen)
 			if err != nil {

@@ -83,7 +83,8 @@ func newSendCommand() *cobra.Command {
 		if survey.Unfinished > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The last line is not sent, as it has no newline and may be unfinished. If it is whole, end it and run this again.\n")
 		}
-		if load.Replay && load.Start.IsZero() {
+		load.StartGiven = !load.Start.IsZero()
+		if load.Replay && !load.StartGiven {
 			load.Start = time.Now().UTC().Truncate(time.Second)
 			fmt.Fprintf(cmd.ErrOrStderr(), "Replaying with --start %s\n", load.Start.Format(time.RFC3339))
 		}

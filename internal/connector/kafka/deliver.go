@@ -20,11 +20,13 @@ const (
 	stalledAfter  = 10 * time.Second
 )
 
+// errGuessedOtherwise keeps one identity from holding two events.
+var errGuessedOtherwise = errors.New("its local time came twice, and an earlier release may have stored it under the other of the two: write times with their offset from UTC")
+
 // run is records of one source with consecutive offsets, and their events.
 type run struct {
-	source  string
-	records []*kgo.Record
-	events  []event.Event
+	source string
+	stretch
 }
 
 // deliver returns nil once each record is stored, as an event or as a dead letter.
@@ -57,13 +59,22 @@ func (s *session) deliver(ctx context.Context, records []*kgo.Record) error {
 }
 
 func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run, dead []letter, _ error) {
-	var last *kgo.Record
-	var source string
-	for _, record := range records {
+	var b boundary
+	var last *kgo.Record // of the last run, if the next record may join that
+	for i, record := range records {
+		if i == 0 || record.Partition != records[i-1].Partition || record.LeaderEpoch != records[i-1].LeaderEpoch {
+			last = nil
+			if err := whenReady(ctx, s.Logger, func() (err error) {
+				b, err = s.names.boundaryFor(ctx, record)
+				return err
+			}); err != nil {
+				return nil, nil, err
+			}
+		}
 		if record.Attrs.IsControl() {
 			continue
 		}
-		e, err := s.eventOf(record.Value)
+		e, err := s.eventUnder(b, record)
 		if err == mapping.ErrSkipped {
 			s.meters.count(skipped, 1)
 			continue
@@ -71,14 +82,8 @@ func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run
 			dead = append(dead, letter{record, client.Invalid, err.Error()})
 			continue
 		}
-		otherSource := last == nil || record.Partition != last.Partition || record.LeaderEpoch != last.LeaderEpoch
-		if otherSource {
-			if source, err = s.sourceOf(ctx, record); err != nil {
-				return nil, nil, err
-			}
-		}
-		if otherSource || record.Offset != last.Offset+1 {
-			runs = append(runs, run{source: source})
+		if last == nil || record.Offset != last.Offset+1 || b.isShort(record) != b.isShort(last) {
+			runs = append(runs, run{source: s.names.of(b, record)})
 		}
 		r := &runs[len(runs)-1]
 		r.records = append(r.records, record)
@@ -88,12 +93,17 @@ func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run
 	return runs, dead, nil
 }
 
-func (s *session) sourceOf(ctx context.Context, record *kgo.Record) (source string, err error) {
-	err = whenReady(ctx, s.Logger, func() (err error) {
-		source, err = s.names.of(ctx, record.Partition, record.LeaderEpoch)
-		return err
-	})
-	return source, err
+// eventUnder returns a record's event. In the hour that repeats, the record's timestamp decides its time.
+func (s *session) eventUnder(b boundary, record *kgo.Record) (event.Event, error) {
+	guess, err := s.eventOf(record.Value, time.Time{})
+	if !errors.Is(err, mapping.ErrRepeatedHour) {
+		return guess, err
+	}
+	e, err := s.eventOf(record.Value, record.Timestamp)
+	if err == nil && e.Time != guess.Time && b.isShort(record) {
+		return e, errGuessedOtherwise
+	}
+	return e, err
 }
 
 func (s *session) storeAll(ctx context.Context, runs []run) ([]run, []letter, error) {
@@ -113,37 +123,45 @@ func (s *session) storeAll(ctx context.Context, runs []run) ([]run, []letter, er
 
 // store sends a run. It returns what is to be sent in another way, and the dead letters of the events that the cluster refuses.
 func (s *session) store(ctx context.Context, r run) (again []run, dead []letter, _ error) {
-	ack, err := s.Cluster.SendEach(ctx, client.Batch{Source: r.source, FirstSeq: uint64(r.records[0].Offset), Events: r.events})
+	first := r.records[0]
+	short := r.source == s.names.short(first.Partition)
+	ack, err := s.Cluster.SendEach(ctx, client.Batch{Source: r.source, FirstSeq: uint64(first.Offset), Events: r.events})
 	s.meters.count(accepted, ack.Accepted)
-	s.meters.count(duplicate, ack.Duplicates)
 	if client.ReasonOf(err) == client.IdentityReused {
-		again, dead = s.afterReuse(r)
+		again, dead = afterReuse(r, short)
 		return again, dead, nil
 	}
-	refused, ok := errors.AsType[*client.Refused](err)
-	if !ok {
+	if refused, ok := errors.AsType[*client.Refused](err); ok {
+		for _, e := range refused.Events {
+			_, problem, _ := strings.Cut(e.Message, ".") // its place in the run says nothing to a reader
+			dead = append(dead, letter{r.records[e.BadEvent.Index], e.Reason, problem})
+		}
+	} else if err != nil {
 		return nil, nil, err
 	}
-	for _, e := range refused.Events {
-		_, problem, _ := strings.Cut(e.Message, ".") // its place in the run says nothing to a reader
-		dead = append(dead, letter{r.records[e.BadEvent.Index], e.Reason, problem})
+	if !short || ack.Duplicates == 0 {
+		s.meters.count(duplicate, ack.Duplicates)
+		return nil, dead, nil
 	}
-	return nil, dead, nil
+	again, dropped, err := s.checkDuplicates(ctx, r, dead)
+	s.meters.count(duplicate, max(0, ack.Duplicates-len(dropped)))
+	if err == nil && len(again) > 0 {
+		err = pause(ctx, startRetryEvery)
+	}
+	return again, append(dead, dropped...), err
 }
 
-// afterReuse deals with a run in which some identity belongs to another event. The cluster may have stored the rest,
-// so each record is first sent alone under the same name. A short name that is still refused was given to an earlier
-// holder of the offset, and the record takes its full name. A full name is refused only if the record was read otherwise before.
-func (s *session) afterReuse(r run) (again []run, dead []letter) {
-	first := r.records[0]
-	switch full := s.names.full(first.Partition, first.LeaderEpoch); {
+// afterReuse deals with a run in which some identity belongs to another event.
+// The cluster may have stored the rest, so each record is sent alone to learn which.
+func afterReuse(r run, short bool) (again []run, dead []letter) {
+	switch {
 	case len(r.records) > 1:
 		for i := range r.records {
-			again = append(again, run{r.source, r.records[i : i+1], r.events[i : i+1]})
+			again = append(again, run{r.source, stretch{r.records[i : i+1], r.events[i : i+1]}})
 		}
 		return again, nil
-	case r.source != full:
-		return []run{{full, r.records, r.events}}, nil
+	case short:
+		return nil, []letter{{r.records[0], client.IdentityReused, shortNameShared}}
 	}
-	return nil, []letter{{first, client.IdentityReused, "the cluster has another event for this offset; do all connectors of the topic have the same --mapping?"}}
+	return nil, []letter{{r.records[0], client.IdentityReused, "the cluster has another event for this offset; do all connectors of the topic have the same --mapping?"}}
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -24,13 +25,20 @@ type earlier struct {
 	began   bool            // one has read the topic, or may have
 	running bool            // one is in a group now
 	epochs  map[int32]int32 // by partition, the latest leader epoch that one has committed
+	offsets map[int32]int64 // and the latest offset
+
+	// These are from the cluster, for partitions that have no boundary yet.
+	shared     map[int32]*sharedEnd // the partitions whose short name other records have too
+	leaderless []int32              // those that could not be compared with it
 }
 
 // boundary returns a partition's boundary now that an epoch has begun which the last boundary, if known, left open.
 // A short name is always safe against counting twice, so it is kept in any doubt.
 func (e earlier) boundary(partition, epoch int32, was boundary, known bool) boundary {
 	read, committed := e.epochs[partition]
-	switch {
+	switch end, shared := e.shared[partition]; {
+	case shared && !known:
+		return boundary{FullFrom: max(epoch, read) + 1, Shared: end}
 	case e.running, !known && e.began, known && committed && read >= was.FullFrom:
 		return boundary{FullFrom: max(epoch, read) + 1, Open: true}
 	case known:
@@ -42,7 +50,7 @@ func (e earlier) boundary(partition, epoch int32, was boundary, known bool) boun
 // findEarlier looks through every group that this user may see, since the other region's may have any name.
 // own is the group of this connector's predecessor, and store that of the boundaries.
 func findEarlier(ctx context.Context, admin *kadm.Client, topic, own, store string) (earlier, error) {
-	found := earlier{epochs: map[int32]int32{}}
+	found := earlier{epochs: map[int32]int32{}, offsets: map[int32]int64{}, shared: map[int32]*sharedEnd{}}
 	listed, err := admin.ListGroups(ctx)
 	if err != nil || len(listed) == 0 {
 		return found, err
@@ -68,6 +76,7 @@ func findEarlier(ctx context.Context, admin *kadm.Client, topic, own, store stri
 		}
 		topics := group.JoinTopics() // none are shown during a rebalance
 		if slices.ContainsFunc(group.Members, isEarlier) && (len(topics) == 0 || slices.Contains(topics, topic)) {
+			found.began = true
 			found.running = true
 		}
 		ours := name == own || name == groupPrefix+"east" || name == groupPrefix+"west"
@@ -78,6 +87,7 @@ func findEarlier(ctx context.Context, admin *kadm.Client, topic, own, store stri
 			if strings.HasPrefix(offset.Metadata, earlierClientID+"-") || ours && offset.Metadata == "" { // a rewind clears the metadata
 				found.began = true
 				found.epochs[partition] = max(found.epochs[partition], offset.LeaderEpoch)
+				found.offsets[partition] = max(found.offsets[partition], offset.At)
 			}
 		}
 	}
@@ -90,30 +100,21 @@ func isEarlier(member kadm.DescribedGroupMember) bool { return member.ClientID =
 // That group was named for no cluster, so only the cluster can tell: it is sent the last few again.
 func (s *session) fedThisCluster(ctx context.Context, partition int32, offset int64) (bool, error) {
 	const lookBack, enough = 1000, 8 // one new event might be a record that only this release can read
-	start := s.starts[partition]
-	var records []*kgo.Record
-	for next := max(start, offset-lookBack); next < offset; {
-		fetched, after, err := fetchOnce(ctx, s.kafka, s.Topic, partition, next, readCommitted)
-		if err != nil && !errors.Is(err, kerr.OffsetOutOfRange) {
-			return false, err
-		}
-		if after <= next {
-			break
-		}
-		records = append(records, fetched...)
-		next = after
+	records, err := s.recordsBetween(ctx, partition, max(s.starts[partition], offset-lookBack), offset)
+	if err != nil {
+		return false, err
 	}
 	var unknown, knownInARow int
 	for _, record := range slices.Backward(records) {
-		e, err := s.eventOf(record.Value)
-		if record.Offset >= offset || err != nil {
+		e, err := s.eventOf(record.Value, time.Time{})
+		if err != nil {
 			continue
 		}
-		source, err := s.names.of(ctx, partition, record.LeaderEpoch)
+		b, err := s.names.boundaryFor(ctx, record)
 		if err != nil {
 			return false, err
 		}
-		ack, err := s.Cluster.Send(ctx, client.Batch{Source: source, FirstSeq: uint64(record.Offset), Events: []client.Event{e}})
+		ack, err := s.Cluster.Send(ctx, client.Batch{Source: s.names.of(b, record), FirstSeq: uint64(record.Offset), Events: []client.Event{e}})
 		s.meters.count(accepted, ack.Accepted)
 		if reason := client.ReasonOf(err); err != nil && reason != client.TooOld && reason != client.TooNew && reason != client.IdentityReused {
 			return false, err
@@ -129,4 +130,20 @@ func (s *session) fedThisCluster(ctx context.Context, partition int32, offset in
 		}
 	}
 	return unknown == 0, nil
+}
+
+// recordsBetween returns those that a partition still has at the offsets [from, to).
+func (s *session) recordsBetween(ctx context.Context, partition int32, from, to int64) (records []*kgo.Record, _ error) {
+	for next := from; next < to; {
+		fetched, after, err := fetchOnce(ctx, s.kafka, s.Topic, partition, next, readCommitted)
+		if err != nil && !errors.Is(err, kerr.OffsetOutOfRange) {
+			return nil, err
+		}
+		if after <= next {
+			break
+		}
+		records = append(records, fetched...)
+		next = after
+	}
+	return slices.DeleteFunc(records, func(record *kgo.Record) bool { return record.Offset >= to }), nil
 }

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/csv"
 	"errors"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -46,10 +47,13 @@ func (f Format) unmarshal(value []byte, m proto.Message, discardUnknown bool) er
 	return protojson.UnmarshalOptions{DiscardUnknown: discardUnknown}.Unmarshal(value, m)
 }
 
-// decoder returns the function that makes an event of a record's value, by a mapping unless that is nil.
-func (f Format) decoder(m *mapping.Mapping, grid event.Grid) (func([]byte) (event.Event, error), error) {
+// decoder makes an event of a record's value.
+type decoder func(value []byte, written time.Time) (event.Event, error)
+
+// decoder goes by a mapping unless that is nil.
+func (f Format) decoder(m *mapping.Mapping, grid event.Grid) (decoder, error) {
 	if m == nil && f != CSV {
-		return func(value []byte) (event.Event, error) { return f.decodeEvent(value, grid) }, nil
+		return func(value []byte, _ time.Time) (event.Event, error) { return f.decodeEvent(value, grid) }, nil
 	}
 	if m == nil || f == Protobuf || (f == CSV) != (m.Columns != nil) {
 		return nil, errors.New("a --mapping goes with --format json, or if it has columns with --format csv, which needs one")
@@ -57,7 +61,6 @@ func (f Format) decoder(m *mapping.Mapping, grid event.Grid) (func([]byte) (even
 	if err := m.CheckProducts(grid.Products); err != nil {
 		return nil, err
 	}
-	m = m.Live()
 	split := m.JSON
 	if f == CSV {
 		table, err := m.Table(m.Columns)
@@ -72,12 +75,13 @@ func (f Format) decoder(m *mapping.Mapping, grid event.Grid) (func([]byte) (even
 			return table.Row(rows[0])
 		}
 	}
-	return func(value []byte) (event.Event, error) {
-		record, err := split(value)
-		if err != nil {
-			return event.Event{}, err
+	return func(value []byte, written time.Time) (event.Event, error) {
+		record, bad := split(value)
+		if bad != nil && !mapping.IsDoubt(bad) {
+			return event.Event{}, bad
 		}
-		return m.Event(record, grid)
+		e, err := m.WrittenAt(written).Event(record, grid)
+		return e, mapping.Gravest(bad, err)
 	}, nil
 }
 

@@ -15,23 +15,33 @@ type lagMeter struct{ source *Source }
 
 var lagMetric = prometheus.NewDesc("twinsurge_kafka_source_lag_records", "Offsets that are left to read or to store.", []string{"partition"}, nil)
 
-func (lagMeter) Describe(out chan<- *prometheus.Desc) { out <- lagMetric }
+// A sum over the figures that are given would look healthy just when some are missing.
+var lagKnownMetric = prometheus.NewDesc("twinsurge_kafka_source_lag_known", "1 if lag_records has a figure for every partition that this connector answers for, or else 0.", nil, nil)
+
+func (lagMeter) Describe(out chan<- *prometheus.Desc) {
+	out <- lagMetric
+	out <- lagKnownMetric
+}
 
 func (m lagMeter) Collect(out chan<- prometheus.Metric) {
-	s := m.source.current.Load()
-	if s == nil {
-		return
+	var known float64
+	if s := m.source.current.Load(); s != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
+		defer cancel()
+		lags, whole := s.lags(ctx)
+		for partition, lag := range lags {
+			out <- prometheus.MustNewConstMetric(lagMetric, prometheus.GaugeValue, float64(lag), fmt.Sprint(partition))
+		}
+		if whole {
+			known = 1
+		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
-	defer cancel()
-	for partition, lag := range s.lags(ctx) {
-		out <- prometheus.MustNewConstMetric(lagMetric, prometheus.GaugeValue, float64(lag), fmt.Sprint(partition))
-	}
+	out <- prometheus.MustNewConstMetric(lagKnownMetric, prometheus.GaugeValue, known)
 }
 
 // lags covers this connector's partitions, and those that the group has given to nobody.
 // A partition for which the brokers don't answer has no figure, rather than a false one.
-func (s *session) lags(ctx context.Context) map[int32]int64 {
+func (s *session) lags(ctx context.Context) (_ map[int32]int64, whole bool) {
 	at := s.positions.all()
 	var asked kadm.OffsetForLeaderEpochRequest
 	for partition, position := range at {
@@ -46,13 +56,14 @@ func (s *session) lags(ctx context.Context) map[int32]int64 {
 		offsets      map[int32]kadm.OffsetResponse
 		offsetsErr   error
 		others       map[int32]bool
-		replaced     bool
+		metadata     kadm.Metadata
+		metadataErr  error
 	)
 	asking.Go(func() { starts = listOffsets(ctx, s.admin.ListStartOffsets, s.Topic) })
 	asking.Go(func() { ends = listOffsets(ctx, s.admin.ListEndOffsets, s.Topic) })
 	asking.Go(func() { offsets, offsetsErr = committed(ctx, s.admin, s.group, s.Topic) })
 	asking.Go(func() { others = s.othersPartitions(ctx) })
-	asking.Go(func() { replaced = madeAnew(ctx, s.kafka, s.Topic, s.life) })
+	asking.Go(func() { metadata, metadataErr = checkTopics(ctx, s.kafka, s.Topic) })
 	if asked != nil {
 		epochEnds, _ = s.admin.OffsetForLeaderEpoch(ctx, asked)
 	}
@@ -66,7 +77,7 @@ func (s *session) lags(ctx context.Context) map[int32]int64 {
 		switch cut, answered := epochEnds[s.Topic][partition]; {
 		case !known || !owned && (others[partition] || offsetsErr != nil):
 			continue
-		case replaced:
+		case metadataErr == nil && lifeOf(metadata, s.Topic) != s.life:
 			next = 0
 		case !owned:
 			next = offsets[partition].At
@@ -75,7 +86,12 @@ func (s *session) lags(ctx context.Context) map[int32]int64 {
 		}
 		lags[partition] = max(0, end-max(start, next))
 	}
-	return lags
+	whole = metadataErr == nil
+	for partition := range metadata.Topics[s.Topic].Partitions {
+		_, given := lags[partition]
+		whole = whole && (given || others[partition])
+	}
+	return lags, whole
 }
 
 // othersPartitions returns those whose lag another connector of the group gives, so that a sum over connectors is right.

@@ -6,9 +6,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -34,8 +37,11 @@ func lifeOf(metadata kadm.Metadata, topic string) life {
 // Earlier releases used a short name, with only the topic and the partition. A record that one of them
 // may have sent keeps its short name, or it would count twice. A boundary says which records those are.
 // Every connector of a cluster must draw the same one, whatever its group and however that is rewound,
-// so the first stores it in Kafka, as the offsets' metadata of a group that has no members.
+// so the first stores it in Kafka, as the offsets' metadata of a group that no connector reads with.
+// A stored boundary is replaced only by a connector that has read it under the group's lock.
+// So a record has one name for good, whatever the cluster answers.
 type names struct {
+	kafka  *kgo.Client
 	admin  *kadm.Client
 	prefix string
 	topic  string
@@ -43,6 +49,8 @@ type names struct {
 	store  string // the group that holds the boundaries
 	// earlierGroup is the group that an earlier release would have joined, given this connector's flags.
 	earlierGroup string
+	// askCluster adds what the cluster has under the short names of partitions that have no boundary yet.
+	askCluster func(ctx context.Context, found *earlier, epochs map[int32]int32) error
 
 	mu         sync.Mutex
 	boundaries map[int32]boundary
@@ -52,6 +60,28 @@ type names struct {
 type boundary struct {
 	FullFrom int32 `json:"full_from"` // records of earlier epochs have short names
 	Open     bool  `json:"open"`      // that epoch has not begun, and an earlier release may live to read it
+	// Shared ends the short names sooner, if they are also those of other records. Such a boundary is never open.
+	Shared *sharedEnd `json:"shared,omitempty"`
+}
+
+// sharedEnd says which records an earlier release may have stored under a shared name, once that release has stopped.
+type sharedEnd struct {
+	Sent    int64  `json:"sent"`              // those before this offset,
+	Refused []span `json:"refused,omitempty"` // but for these, whose identities other records had taken
+}
+
+// addRefused takes offsets in rising order. Those for which a broker's metadata has no room become dead letters.
+func (e *sharedEnd) addRefused(offset int64) {
+	const maxSpans = 64
+	if n := len(e.Refused); n > 0 && e.Refused[n-1].To == offset {
+		e.Refused[n-1].To++
+	} else if n < maxSpans {
+		e.Refused = append(e.Refused, span{offset, offset + 1})
+	}
+}
+
+func (b boundary) isShort(record *kgo.Record) bool {
+	return record.LeaderEpoch < b.FullFrom && (b.Shared == nil || record.Offset < b.Shared.Sent && !anyHas(b.Shared.Refused, record.Offset))
 }
 
 // noEpoch is what Kafka gives where it knows no leader epoch. It is below every other.
@@ -59,6 +89,11 @@ const noEpoch = -1
 
 func (n *names) short(partition int32) string {
 	return fmt.Sprintf("%s%s/%d", n.prefix, n.topic, partition)
+}
+
+// hasShort is false for a name that no earlier release could have sent.
+func (n *names) hasShort(partition int32) bool {
+	return len(n.short(partition)) <= event.MaxSourceBytes
 }
 
 // full hashes the topic's name with its life, so a long name can be clipped.
@@ -69,17 +104,29 @@ func (n *names) full(partition, epoch int32) string {
 	return head[:min(len(head), event.MaxSourceBytes-len(tail))] + tail
 }
 
-// of returns the source of a partition's records of one leader epoch.
-func (n *names) of(ctx context.Context, partition, epoch int32) (string, error) {
+// of returns a record's source.
+func (n *names) of(b boundary, record *kgo.Record) string {
+	if b.isShort(record) {
+		return n.short(record.Partition)
+	}
+	return n.full(record.Partition, record.LeaderEpoch)
+}
+
+// boundaryFor returns one that is final for the records of this one's partition and leader epoch.
+func (n *names) boundaryFor(ctx context.Context, record *kgo.Record) (boundary, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if err := n.settleLocked(ctx, map[int32]int32{partition: epoch}); err != nil {
-		return "", err
+	if err := n.settleLocked(ctx, map[int32]int32{record.Partition: record.LeaderEpoch}); err != nil {
+		return boundary{}, err
 	}
-	if short := n.short(partition); epoch < n.boundaries[partition].FullFrom && len(short) <= event.MaxSourceBytes {
-		return short, nil
+	b, known := n.boundaries[record.Partition]
+	switch {
+	case !known:
+		return b, fmt.Errorf("partition %d has no leader", record.Partition)
+	case !n.hasShort(record.Partition):
+		return boundary{FullFrom: noEpoch}, nil
 	}
-	return n.full(partition, epoch), nil
+	return b, nil
 }
 
 // settle decides the names up to each partition's epoch. It must come before the first commit,
@@ -97,19 +144,41 @@ func (n *names) settleLocked(ctx context.Context, epochs map[int32]int32) error 
 	if err := n.load(ctx); err != nil || len(n.unsettled(epochs)) == 0 {
 		return err
 	}
+	// An election usually takes in many partitions, and a broker takes seconds to grant the lock, so all are settled at once.
+	metadata, err := checkTopics(ctx, n.kafka, n.topic)
+	if err != nil {
+		return err
+	} else if lifeOf(metadata, n.topic) != n.life {
+		return errMadeAnew
+	}
+	for partition, detail := range metadata.Topics[n.topic].Partitions {
+		epochs[partition] = max(epochs[partition], detail.LeaderEpoch)
+	}
 	earlier, err := findEarlier(ctx, n.admin, n.topic, n.earlierGroup, n.store)
+	if err == nil {
+		undrawn := maps.Clone(epochs)
+		for partition := range n.boundaries {
+			delete(undrawn, partition)
+		}
+		err = n.askCluster(ctx, &earlier, undrawn)
+	}
 	if err != nil {
 		return fmt.Errorf("looking for connectors of an earlier release: %w", err)
 	}
-	if err := n.load(ctx); err != nil { // another connector may have decided meanwhile, and overwritten the evidence
-		return err
-	}
 	drawn := map[int32]boundary{}
-	for _, partition := range n.unsettled(epochs) {
-		was, known := n.boundaries[partition]
-		drawn[partition] = earlier.boundary(partition, epochs[partition], was, known)
+	err = n.save(ctx, func() (map[int32]boundary, error) {
+		err := n.load(ctx) // another connector may have decided meanwhile, and overwritten the evidence
+		for _, partition := range n.unsettled(epochs) {
+			if was, known := n.boundaries[partition]; earlier.began || !slices.Contains(earlier.leaderless, partition) {
+				drawn[partition] = earlier.boundary(partition, epochs[partition], was, known)
+			}
+		}
+		return drawn, err
+	})
+	if err == nil {
+		maps.Copy(n.boundaries, drawn)
 	}
-	return n.save(ctx, drawn)
+	return err
 }
 
 func (n *names) unsettled(epochs map[int32]int32) (partitions []int32) {
@@ -123,12 +192,12 @@ func (n *names) unsettled(epochs map[int32]int32) (partitions []int32) {
 
 // renew stores the boundaries again, since Kafka expires the offsets of a group without members.
 func (n *names) renew(ctx context.Context) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if err := n.load(ctx); err != nil {
-		return err
-	}
-	return n.save(ctx, n.boundaries)
+	return n.save(ctx, func() (map[int32]boundary, error) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		err := n.load(ctx)
+		return maps.Clone(n.boundaries), err
+	})
 }
 
 // storedBoundary names its life, since a mirror may copy it to another Kafka cluster.
@@ -148,17 +217,21 @@ func (n *names) load(ctx context.Context) error {
 	return err
 }
 
-// save adopts boundaries once Kafka has them.
-func (n *names) save(ctx context.Context, boundaries map[int32]boundary) error {
-	var offsets kadm.Offsets
-	for partition, b := range boundaries {
-		text, _ := json.Marshal(storedBoundary{n.life.stamp(), b})
-		// There is no offset, so that monitors find no lag in this group.
-		offsets.Add(kadm.Offset{Topic: n.topic, Partition: partition, At: -1, LeaderEpoch: noEpoch, Metadata: string(text)})
-	}
-	if err := n.admin.CommitAllOffsets(ctx, n.store, offsets); err != nil {
+// save stores the boundaries that draw returns. It calls draw under the group's lock.
+func (n *names) save(ctx context.Context, draw func() (map[int32]boundary, error)) error {
+	err := updateGroup(ctx, n.kafka, n.store, func() (kmsg.OffsetCommitRequestTopic, error) {
+		offsets := kmsg.OffsetCommitRequestTopic{Topic: n.topic, TopicID: n.life.topic}
+		boundaries, err := draw()
+		for partition, b := range boundaries {
+			text, _ := json.Marshal(storedBoundary{n.life.stamp(), b})
+			// There is no offset, so that monitors find no lag in this group.
+			offsets.Partitions = append(offsets.Partitions,
+				kmsg.OffsetCommitRequestTopicPartition{Partition: partition, Offset: -1, LeaderEpoch: noEpoch, Metadata: new(string(text))})
+		}
+		return offsets, err
+	})
+	if err != nil {
 		return fmt.Errorf("writing to the group %s: %w", n.store, err)
 	}
-	maps.Copy(n.boundaries, boundaries)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,7 @@ const (
 	maxPollRecords = 50_000
 	sessionTimeout = 10 * time.Second // how long a dead connector's partitions wait for another
 	commitEvery    = time.Second
-	renewEvery     = time.Minute // Kafka keeps offsets for a week by default
+	renewWithin    = 20 * time.Minute // Kafka keeps offsets for a week by default
 )
 
 // session is a Source's reading of one life of its topic, for one cluster. When either changes, another begins.
@@ -70,7 +71,8 @@ func (s *session) prepare(ctx context.Context) error {
 		return err
 	}
 	s.life = lifeOf(metadata, s.Topic)
-	s.names = &names{admin: s.admin, prefix: s.Prefix, topic: s.Topic, life: s.life, store: groupPrefix + s.cluster, boundaries: map[int32]boundary{}}
+	s.names = &names{kafka: s.kafka, admin: s.admin, prefix: s.Prefix, topic: s.Topic, life: s.life, store: groupPrefix + s.cluster,
+		askCluster: s.askCluster, boundaries: map[int32]boundary{}}
 	s.group, s.names.earlierGroup = s.groups(s.cluster)
 	offsets, err := s.checkOffsets(ctx)
 	if err != nil {
@@ -102,7 +104,11 @@ func (s *session) consume(ctx context.Context) error {
 	surveys := make(chan survey, 1)
 	background.Go(func() { every(ctx, commitEvery, func() { s.commit(ctx, consumer) }) })
 	background.Go(func() { every(ctx, metadataMaxAge, func() { s.offerSurvey(ctx, surveys) }) })
-	background.Go(func() { every(ctx, renewEvery, func() { s.renewNames(ctx) }) })
+	background.Go(func() {
+		for pause(ctx, rand.N(renewWithin)) == nil { // at random, so that connectors seldom meet at the lock
+			s.renewNames(ctx)
+		}
+	})
 	s.Logger.Info("reading", "topic", s.Topic, "group", s.group, "region", s.Cluster.Region())
 	for {
 		var surveyed survey
@@ -136,9 +142,9 @@ func (s *session) join(ctx context.Context) (*kgo.Client, error) {
 }
 
 func (s *session) renewNames(ctx context.Context) {
-	brief, cancel := context.WithTimeout(ctx, askTimeout)
+	brief, cancel := context.WithTimeout(ctx, sessionTimeout+askTimeout)
 	defer cancel()
-	if err := s.names.renew(brief); err != nil && ctx.Err() == nil {
+	if err := s.names.renew(brief); err != nil && !errors.Is(err, errLocked) && ctx.Err() == nil {
 		s.Logger.Warn("renewing the names of the sources", "error", err)
 	}
 }
@@ -192,7 +198,7 @@ func (s *session) heedFailure(failure kgo.FetchError) error {
 		s.positions.move(loss.Partition, kgo.EpochOffset{Epoch: loss.ResetToEpoch, Offset: loss.ResetTo})
 	case errors.Is(failure.Err, kerr.InconsistentGroupProtocol):
 		return fmt.Errorf("the group %s has members that don't feed this cluster: %w", s.group, errStartOver)
-	case errors.Is(failure.Err, errOthersGroup), client.ReasonOf(failure.Err) != "": // from resume
+	case errors.Is(failure.Err, errOthersGroup), errors.Is(failure.Err, errStartOver), client.ReasonOf(failure.Err) != "": // from resume
 		return failure.Err
 	case !errors.Is(failure.Err, context.DeadlineExceeded):
 		s.Logger.Warn("fetching", "partition", failure.Partition, "error", failure.Err)

@@ -3,11 +3,14 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/twinsurge/twinsurge/client"
@@ -31,11 +34,15 @@ type Source struct {
 	Format      Format
 	Mapping     *mapping.Mapping // nil if the records are the API's events
 	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
 
-	decode  func(value []byte) (event.Event, error)
+	decode  decoder
 	meters  *sourceMeters
 	current atomic.Pointer[session] // nil until the first knows its topic
+}
+
+// Register must come before Run. It needs no other field, so a source that can't reach the cluster yet has metrics too.
+func (s *Source) Register(metrics prometheus.Registerer) {
+	s.meters = newSourceMeters(metrics, lagMeter{s})
 }
 
 // Run returns when ctx ends, or on a failure that needs an operator.
@@ -46,22 +53,26 @@ func (s *Source) Run(ctx context.Context) (err error) {
 	if s.decode, err = s.Format.decoder(s.Mapping, s.Cluster.Grid()); err != nil {
 		return err
 	}
-	s.meters = newSourceMeters(s.Metrics, lagMeter{s})
 	for s.Cluster.ClusterName() == "" {
 		s.Logger.Info("waiting for the nodes to give the cluster's name; those of an earlier release don't, so upgrade them first")
 		if err := pause(ctx, startRetryEvery); err != nil {
 			return err
 		}
 	}
-	return startingOver(ctx, s.Logger, s.runSession)
+	err = startingOver(ctx, s.Logger, s.runSession)
+	if errors.Is(err, kerr.GroupAuthorizationFailed) {
+		return fmt.Errorf("under Kafka's ACLs, this user needs Read on the groups whose names start with %q, and on its --group: %w", groupPrefix, err)
+	}
+	return err
 }
 
 // eventOf fails with mapping.ErrSkipped for a record that is meant to make no event.
-func (s *Source) eventOf(value []byte) (event.Event, error) {
+// written is as for mapping.WrittenAt.
+func (s *Source) eventOf(value []byte, written time.Time) (event.Event, error) {
 	if len(value) > maxValueBytes {
 		return event.Event{}, fmt.Errorf("the value has %d bytes, and the most is %d", len(value), maxValueBytes)
 	}
-	e, err := s.decode(value)
+	e, err := s.decode(value, written)
 	if err != nil {
 		return e, err
 	}

@@ -77,7 +77,7 @@ func whenReady(ctx context.Context, logger *slog.Logger, step func() error) erro
 		if errors.Is(err, errNoTopic) {
 			missed++
 		}
-		if err == nil || ctx.Err() != nil || needsOperator(err) || missed == looksForATopic {
+		if err == nil || ctx.Err() != nil || needsOperator(err) || errors.Is(err, errStartOver) || missed == looksForATopic {
 			return err
 		}
 		logger.Warn("waiting for Kafka; if its brokers are up, check --brokers and the --kafka flags", "error", err)

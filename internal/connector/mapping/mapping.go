@@ -14,6 +14,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/uber/h3-go/v4"
@@ -222,18 +223,26 @@ func blame(place, text string, err error) error {
 	return fmt.Errorf("%s: %.64q %w", place, text, err)
 }
 
-// Live returns the mapping for records that arrive as they happen. It takes a local time in the hour that repeats
-// for one of its two moments: to refuse both would leave every cell unpriced for two hours, in place of one.
-func (m *Mapping) Live() *Mapping {
-	live := *m
-	live.readTime = func(text string) (event.Millis, error) {
+// WrittenAt returns the mapping for a record that was written at a known time, or m if that is zero.
+// A local time in the hour that repeats is then whichever of its two moments is close to the writing, and a Doubt if neither is.
+func (m *Mapping) WrittenAt(written time.Time) *Mapping {
+	if written.IsZero() {
+		return m
+	}
+	timed := *m
+	timed.readTime = func(text string) (event.Millis, error) {
 		t, err := m.readTime(text)
-		if errors.Is(err, errRepeatedHour) {
-			return t, nil
+		if repeated, ok := errors.AsType[repeatedHour](err); ok {
+			margin := max(t-repeated.other, repeated.other-t) / 4
+			for _, moment := range []event.Millis{t, repeated.other} {
+				if apart := event.Millis(written.UnixMilli()) - moment; max(apart, -apart) <= margin {
+					return moment, nil
+				}
+			}
 		}
 		return t, err
 	}
-	return &live
+	return &timed
 }
 
 // Checking returns a mapping that refuses the same records, but leaves out the cell of a point. Finding that is most of an event's cost.

@@ -42,6 +42,7 @@ type pattern struct {
 	toSeconds string         // the format up to where a fraction may follow, if anywhere
 	padded    *regexp.Regexp // if some numbers have nothing between them, as in %Y%m%d: 2027111 could be either of two days
 	halves    bool           // %p goes with %H, where strptime would ignore it
+	ordinal   bool           // it has %j, of which strptime makes no date if there is a weekday too
 	hasOffset bool
 }
 
@@ -52,6 +53,7 @@ func newPattern(written string) (*pattern, error) {
 		return nil, err
 	}
 	p.hasOffset = named["offset"] != ""
+	p.ordinal = named["day"] == "%j"
 	p.halves = named["hour"] == "%H" && named["half of the day"] != ""
 	if before, after, ok := strings.Cut(p.format, "%S"); ok && !regexp.MustCompile(`^[.,][%0-9]`).MatchString(after) {
 		p.toSeconds = before + "%S"
@@ -114,8 +116,13 @@ func (p *pattern) parse(text string) (time.Time, error) {
 			tm.hour += 12
 		}
 	}
+	if p.ordinal {
+		date := time.Date(tm.year, time.January, tm.yearDay, 0, 0, 0, 0, time.UTC)
+		tm.month = int(date.Month())
+		tm.day = date.Day()
+	}
 	t := time.Date(tm.year, time.Month(tm.month), tm.day, tm.hour, tm.minute, 0, 0, time.UTC)
-	if _, month, day := t.Date(); int(month) != tm.month || day != tm.day {
+	if _, month, day := t.Date(); int(month) != tm.month || day != tm.day || p.ordinal && t.YearDay() != tm.yearDay {
 		return time.Time{}, fmt.Errorf("is on a day that doesn't exist, under %s", p.written)
 	}
 	return t.Add(time.Duration(tm.second-tm.offset)*time.Second + time.Duration(ms)*time.Millisecond), nil

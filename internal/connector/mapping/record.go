@@ -134,13 +134,14 @@ type Table struct {
 	columns map[string]int // by place
 	width   int            // up to the last heading that isn't empty
 	padded  int            // with the empty headings after that
+	usual   int            // how many fields the rows have, if not padded
 }
 
 func heading(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
 // Table returns the table under some headings, in which case makes no difference.
 func (m *Mapping) Table(given []string) (*Table, error) {
-	t := &Table{columns: map[string]int{}, padded: len(given)}
+	t := &Table{columns: map[string]int{}, padded: len(given), usual: len(given)}
 	headings := make([]string, len(given))
 	for i, name := range given {
 		if headings[i] = heading(name); headings[i] != "" {
@@ -177,13 +178,38 @@ func describeHeadings(headings []string) string {
 	return fmt.Sprintf("The header row must come first, with no title above it, and be separated by commas, tabs, semicolons or |; it is %.200q", row)
 }
 
-// Row returns the record in one row. Empty fields past the last heading are ignored. Any
-// other difference in number may come of a stray separator, which moves the later fields.
+// Learn finds the length of a file's rows from its first, as when each ends in the same run of separators.
+// A stray separator lengthens a row and a lost one shortens it, so a length is taken only if it is both the shortest and the commonest.
+func (t *Table) Learn(rows [][]string) {
+	counts := map[int]int{}
+	for _, row := range rows {
+		if t.covers(row) && !Blank(row) {
+			counts[len(row)]++
+		}
+	}
+	if len(counts) == 0 {
+		return
+	}
+	shortest := slices.Min(slices.Collect(maps.Keys(counts)))
+	if counts[shortest] == slices.Max(slices.Collect(maps.Values(counts))) {
+		t.usual = shortest
+	}
+}
+
+// covers reports whether a row has a field for each heading, and nothing past them.
+func (t *Table) covers(row []string) bool {
+	return len(row) >= t.width && Blank(row[min(len(row), t.padded):])
+}
+
+// Row returns the record in one row, which must be as long as the header row or the usual one.
+// Any other length may come of a stray or a lost separator, which moves the later fields even if the last are empty.
 func (t *Table) Row(row []string) (Record, error) {
-	if len(row) < t.width || len(row) > t.padded && !Blank(row[t.padded:]) {
+	if !t.covers(row) || len(row) != t.padded && len(row) != t.usual {
 		var cause string
 		if len(row) < t.width && strings.ContainsAny(row[0], "\t;|") {
 			cause = "; the row seems to have another separator"
+		} else if t.covers(row) {
+			cause = "; the rows differ in length, so a stray or a lost separator may have moved some fields: give every row as many as the header row"
 		}
 		return nil, fmt.Errorf("wrong number of fields: %d under %d headings%s", len(row), t.width, cause)
 	}

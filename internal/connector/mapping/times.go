@@ -101,8 +101,16 @@ func timeReader(format, zone string) (func(string) (event.Millis, error), error)
 	}, nil
 }
 
-// errRepeatedHour is the Doubt about a local time that came twice.
-var errRepeatedHour = errors.New("is ambiguous, as it came twice in time.zone when daylight saving time ended: it needs its offset from UTC")
+// ErrRepeatedHour is the Doubt about a local time that came twice.
+var ErrRepeatedHour = errors.New("is ambiguous, as it came twice in time.zone when daylight saving time ended: it needs its offset from UTC")
+
+// repeatedHour is ErrRepeatedHour, with the moment that was not returned.
+type repeatedHour struct {
+	error
+	other event.Millis
+}
+
+func (r repeatedHour) Unwrap() error { return r.error }
 
 // inZone returns the moment at which a zone's clocks showed what UTC's show at clock.
 func inZone(clock time.Time, zone *time.Location) (event.Millis, error) {
@@ -119,7 +127,7 @@ func inZone(clock time.Time, zone *time.Location) (event.Millis, error) {
 	}
 	for _, near := range []time.Duration{-3 * time.Hour, 3 * time.Hour} { // no zone moves its clocks further
 		if other := offsetAt(t.Add(near)); other != offset && offsetAt(t.Add(offset-other)) == other {
-			return ms, Doubt{errRepeatedHour}
+			return ms, Doubt{repeatedHour{ErrRepeatedHour, ms + event.Millis((offset - other).Milliseconds())}}
 		}
 	}
 	return ms, nil

@@ -165,9 +165,16 @@ func TestARecordMayRepeatOnlyAKeyThatTheMappingDoesNotRead(t *testing.T) {
 	}
 }
 
-func TestALiveTopicIsNotCutOffInTheHourThatRepeats(t *testing.T) {
-	if got, err := must(Parse([]byte(fromGuide("yaml")[1]))).Live().readTime("11/07/2027 01:30:00 AM"); got != 1825565400000 || err != nil {
-		t.Errorf("got %d, %v", got, err)
+func TestTheTimeOfWritingDecidesTheHourThatRepeats(t *testing.T) {
+	m := must(Parse([]byte(fromGuide("yaml")[1])))
+	first := time.UnixMilli(1825565400000)
+	for after, want := range map[time.Duration]string{
+		-time.Second: "1825565400000", 10 * time.Minute: "1825565400000", time.Hour: "1825569000000", 70 * time.Minute: "1825569000000",
+		40 * time.Minute: "came twice", 24 * time.Hour: "came twice",
+	} {
+		if got, err := m.WrittenAt(first.Add(after)).readTime("11/07/2027 01:30:00 AM"); !gives(int64(got), err, want) {
+			t.Errorf("written %v after the first: got %d, %v", after, got, err)
+		}
 	}
 }
 
@@ -188,6 +195,19 @@ func TestAMappingMeansWhatItsYAMLMeans(t *testing.T) {
 	} {
 		if _, err := Parse([]byte(base + more)); !gives(nil, err, want) {
 			t.Errorf("%q: got %v, want %s", more, err, want)
+		}
+	}
+}
+
+func TestATimeAtWhichStrptimeWouldGuessIsReadRightlyOrRefused(t *testing.T) {
+	for _, c := range []struct{ format, text, want string }{
+		{"%a %Y-%j %H:%M", "Mon 2027-032 00:00", "1801440000000"},
+		{"%Y-%j %H:%M", "2027-032 00:00", "1801440000000"},
+		{"%Y-%j %H:%M", "2027-366 00:00", "doesn't exist"},
+		{"%a %Y-%j %H:%M", "Mon 2027-366 00:00", "doesn't exist"},
+	} {
+		if got, err := must(timeReader(c.format, "UTC"))(c.text); !gives(int64(got), err, c.want) {
+			t.Errorf("%+v: got %d, %v", c, got, err)
 		}
 	}
 }

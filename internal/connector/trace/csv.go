@@ -19,8 +19,10 @@ func separatorOf(start []byte, m *mapping.Mapping) rune {
 	best, most := ',', 0
 	for _, separator := range ",\t;|" {
 		s := newCSVSplitter(bytes.NewReader(start), m, separator)
-		if m.Columns != nil {
-			s.next()
+		if m.Columns != nil && s.err == nil {
+			s.err = s.advance()
+			s.table.Learn([][]string{s.row})
+			_, s.raw.bad = s.table.Row(s.row)
 		}
 		if s.err == nil && s.raw.bad == nil {
 			return separator
@@ -29,6 +31,20 @@ func separatorOf(start []byte, m *mapping.Mapping) rune {
 		}
 	}
 	return best
+}
+
+// splitCSV learns the separator and the rows' usual length from the start of the text.
+func splitCSV(text io.Reader, start []byte, m *mapping.Mapping) func() (rawRecord, error) {
+	separator := separatorOf(start, m)
+	var rows [][]string
+	for sample := newCSVSplitter(bytes.NewReader(start), m, separator); sample.err == nil && sample.advance() == nil; {
+		rows = append(rows, slices.Clone(sample.row))
+	}
+	s := newCSVSplitter(text, m, separator) // only now, since reading the text may overwrite start
+	if s.err == nil {
+		s.table.Learn(rows)
+	}
+	return s.next
 }
 
 // csvSplitter finds the records of CSV.

@@ -119,3 +119,33 @@ func TestAFileHasOneIdentityWithGzipAndWithout(t *testing.T) {
 		}
 	}
 }
+
+func TestARowWithAStraySeparatorIsRefusedThoughItEndsInEmptyFields(t *testing.T) {
+	const sound = "01/31/2027 13:30:00,7,40.758,-73.9855,12.50,"
+	stray := strings.Replace(sound, "12.50", "1,250.00", 1)
+	lost := "01/31/2027 13:30:00,7,-73.9855,12.50,3,,"
+	for name, c := range map[string]struct {
+		rows    []string
+		misfits int
+	}{
+		"an empty last column":     {[]string{tripHeadings, sound, stray}, 1},
+		"in the first row":         {[]string{tripHeadings, stray, sound}, 1},
+		"in most rows":             {[]string{tripHeadings, stray, stray, sound}, 2},
+		"rows that end in commas":  {[]string{tripHeadings, sound + ",,", stray + ",,"}, 1},
+		"in most of such rows":     {[]string{tripHeadings, sound + ",,", stray + ",,", stray + ",,"}, 3},
+		"headings that end so":     {[]string{tripHeadings + ",,", sound, stray}, 1},
+		"a lost field, and commas": {[]string{tripHeadings, sound + ",,", sound + ",,", lost}, 3},
+	} {
+		misfits := 0
+		for record, err := range Read(strings.NewReader(strings.Join(c.rows, "\n")), must(mapping.Parse([]byte(tripSettings))), event.Grid{Resolution: 9}) {
+			if err != nil && strings.Contains(err.Error(), "wrong number of fields") {
+				misfits++
+			} else if err != nil || record.Event != trip {
+				t.Errorf("%s: got %+v, %v", name, record, err)
+			}
+		}
+		if misfits != c.misfits {
+			t.Errorf("%s: %d rows are refused", name, misfits)
+		}
+	}
+}

@@ -125,6 +125,7 @@ type Load struct {
 	Replay      bool
 	Start       time.Time // only of a replay, and Check doesn't need it: the trace's beginning is moved to this time
 	Speed       float64   // and the others follow this many times faster than they did
+	StartGiven  bool      // by the user, so another run may have had the same Start
 	Progress    func(stored int)
 }
 

@@ -3,14 +3,15 @@ package trace
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/connector/stored"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // numbering says what an event's seq is. The two differ after a record that makes no event.
@@ -33,6 +34,8 @@ func (l Load) chooseNumbering(ctx context.Context, u *upload, survey *Survey) (n
 	case cannotSay && hasGaps:
 		return 0, fmt.Errorf("the file has dead letters or skipped records, so some events would count twice if an earlier release has sent it; "+
 			"send it once both regions are upgraded (%w)", err)
+	case cannotSay && l.StartGiven:
+		return 0, fmt.Errorf("an earlier release may have begun this replay with other times; repeat it once both regions are upgraded (%w)", err)
 	case cannotSay:
 		return byRecord, nil
 	case err != nil:
@@ -50,17 +53,24 @@ func (l Load) chooseNumbering(ctx context.Context, u *upload, survey *Survey) (n
 	return n, err
 }
 
+var errMayHaveBegunElsewhere = errors.New("the other region is cut off, and an earlier release may have begun this replay there with other times: " +
+	"finish it in the region where it began, or once the regions hear each other; if it is a new replay, leave --start out")
+
 func (l Load) askNumbering(ctx context.Context, c *client.Client, source string, survey *Survey) (_ numbering, adds bool, _ error) {
-	stored, err := storedBatches(ctx, c, source, survey.Places)
-	if err != nil || len(stored) == 0 {
+	lister := &stored.Lister{Client: c}
+	found, err := storedBatches(ctx, lister, source, survey.Places)
+	if err == nil && len(found) == 0 && l.StartGiven && lister.CutOff && stored.Upgraded(c) {
+		err = errMayHaveBegunElsewhere
+	}
+	if err != nil || len(found) == 0 {
 		return byRecord, true, err
 	}
 	if l.Replay {
-		if survey.origin, err = l.storedOrigin(stored, l.inFile(*survey), survey.Earliest.Time); err != nil {
+		if survey.origin, err = l.storedOrigin(found, l.inFile(*survey), survey.Earliest.Time); err != nil {
 			return 0, false, err
 		}
 	}
-	return stored.numbering(source, func(n numbering) iter.Seq2[Record, error] { return l.records(l.inFile(*survey), n, survey.origin) })
+	return found.numbering(source, func(n numbering) iter.Seq2[Record, error] { return l.records(l.inFile(*survey), n, survey.origin) })
 }
 
 // reserveEvery is half the time for which a reservation covers what is sent.
@@ -86,27 +96,18 @@ func (b storedBatch) holds(events []event.Event) bool {
 	return event.Summarize(b.FirstSeq, events).Digest == b.Digest
 }
 
-// storedBatches waits for what the other region has stored until now, unless that one is cut off.
-func storedBatches(ctx context.Context, c *client.Client, source string, seqs uint64) (stored batches, _ error) {
-	var now int64 // no commit time so far is later
-	for page, began := uint64(0), time.Now(); page<<event.PageBits < seqs; {
-		res, err := c.ListBatches(ctx, source, page)
+func storedBatches(ctx context.Context, lister *stored.Lister, source string, seqs uint64) (found batches, _ error) {
+	for page := uint64(0); page<<event.PageBits < seqs; page++ {
+		listed, err := lister.Page(ctx, source, page)
 		if err != nil {
 			return nil, err
 		}
-		behind, ahead := min(res.Watermarks.GetEast(), res.Watermarks.GetWest()), max(res.Watermarks.GetEast(), res.Watermarks.GetWest())
-		now = cmp.Or(now, ahead+(timing.Poll+timing.Skew).Milliseconds())
-		if cutOff := event.Millis(ahead-behind) >= timing.Partial || time.Since(began) > 2*timing.Fresh; behind < now && !cutOff {
-			time.Sleep(timing.Beat)
-			continue
+		for _, b := range listed {
+			found = append(found, storedBatch{b.FirstSeq, b.Count, b.Digest})
 		}
-		for _, b := range res.Batches {
-			stored = append(stored, storedBatch{b.FirstSeq, b.Count, b.Digest})
-		}
-		page++
 	}
-	slices.SortFunc(stored, func(a, b storedBatch) int { return cmp.Compare(a.FirstSeq, b.FirstSeq) })
-	return stored, nil
+	slices.SortFunc(found, func(a, b storedBatch) int { return cmp.Compare(a.FirstSeq, b.FirstSeq) })
+	return found, nil
 }
 
 // numbering also reports whether the file then has an event for a free seq.

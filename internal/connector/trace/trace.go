@@ -138,7 +138,7 @@ func splitter(text io.Reader, m *mapping.Mapping) func() (rawRecord, error) {
 	case bytes.HasPrefix(trimmed, []byte("{")):
 		return splitJSON(in, m)
 	default:
-		return newCSVSplitter(in, m, separatorOf(start, m)).next
+		return splitCSV(in, start, m)
 	}
 	return func() (rawRecord, error) { return rawRecord{line: 1}, err }
 }

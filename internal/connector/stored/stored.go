@@ -1,0 +1,51 @@
+// Package stored asks a cluster which batches it remembers, so that a sender can go on from an earlier one.
+package stored
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// Lister lists what both regions had stored by its first call, unless the other region is cut off.
+type Lister struct {
+	Client *client.Client
+	CutOff bool // a list may have lacked batches of the other region
+
+	began time.Time
+	now   int64 // no commit time before began is later
+}
+
+// Page lists one page of a source's seqs. It fails as client.ListBatches does.
+func (l *Lister) Page(ctx context.Context, source string, page uint64) ([]*apiv1.ListBatchesResponse_Stored, error) {
+	l.began = cmp.Or(l.began, time.Now())
+	for ; ; time.Sleep(timing.Beat) {
+		res, err := l.Client.ListBatches(ctx, source, page)
+		if err != nil {
+			l.CutOff = l.CutOff || client.ReasonOf(err) == client.Conflict
+			return nil, err
+		}
+		behind := min(res.Watermarks.GetEast(), res.Watermarks.GetWest())
+		ahead := max(res.Watermarks.GetEast(), res.Watermarks.GetWest())
+		l.now = cmp.Or(l.now, ahead+(timing.Poll+timing.Skew).Milliseconds())
+		if behind >= l.now {
+			return res.Batches, nil
+		}
+		if event.Millis(ahead-behind) >= timing.Partial || time.Since(l.began) > 2*timing.Fresh {
+			l.CutOff = true
+			return res.Batches, nil
+		}
+	}
+}
+
+// Upgraded reports whether the cluster may have run a release before version 4, whose senders read and named records otherwise.
+func Upgraded(c *client.Client) bool {
+	name, err := identity.ParseName(c.ClusterName())
+	return err != nil || name.IsInherited()
+}
