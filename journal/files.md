@@ -30,7 +30,8 @@ Tried with the released binary first, on 600 rows of all four kinds: whole, with
 In the other order the old program is refused, and the count is right.
 
 **What is left.**
-- Two releases that send one replay, with one `--start`, to regions that can't hear each other choose their origins alone. If only one can read the earliest record, the times differ, so the events count twice and the regions report a clash. This was reasoned, not tried.
+- Two releases that send one replay, with one `--start`, to regions that can't hear each other would choose their origins alone, and the events would count twice. The region sees the same file and flags whichever release began it, so no origin is right in both cases.
+  So in a cluster that an earlier release founded, `send` refuses a `--start` in a cut unless this region has some of the replay. Two runs that both begin before either has stored anything still can't see each other.
 - 03d6772 numbered events, not records. A file that it sent with dead letters that now fit is refused until its events pass `--max-age`, as under a mended mapping. Nothing counts twice.
 
 ## strptime
@@ -39,7 +40,10 @@ In the other order the old program is refused, and the count is right.
 The C library is linked for H3 already, returns the fields as written, and says where it stopped, which is all that a fraction needs. Only glibc's was tried; another may refuse some forms of `%z`.
 
 `strptime` guesses at `2027111` under `%Y%m%d`, so numbers with nothing between them must be padded.
-A local time in the hour that repeats doesn't fit in a file. From Kafka it is still taken for one of the two, since refusing both would double the time for which every cell goes unpriced.
+A local time in the hour that repeats doesn't fit in a file. From Kafka the record's timestamp decides, if it is within a quarter of the clocks' step of either moment. To refuse both would leave every cell unpriced for two hours.
+Under a short name the moment that 49e901c7 didn't guess is a dead letter, since that release may have stored the other.
+
+glibc makes no date of `%j` if the pattern also has a weekday, so every such time was on 1 January. The date is now worked out from the day of the year.
 
 ## Unsorted replays
 
@@ -48,7 +52,10 @@ So each stretch of 65,536 records is sorted by itself, and they are never merged
 
 ## CSV
 
-Empty fields past the headings are ignored, as the taxi files need. That gives up one check: a stray comma in a row whose last column is empty now passes, unless a moved field doesn't parse.
+Empty fields past the headings are ignored, as the taxi files need. To ignore any number of them was wrong: in a row whose last column is empty, the fare `1,250.00` read as 1.00.
+So a row must be as long as the header row, or have the length that is both the shortest and the commonest in the first 64 KiB. The commonest alone still misread a file in which most fares had the comma.
+If every one of those rows has the stray comma, the file has the very bytes of one with a value in that column and a comma after each row, and no reader can tell them apart.
+A topic has no first rows to learn from, so its records must have as many fields as `columns`.
 Short rows are not taken, even if the columns that are read are there: a row that lost its `cab` would have its longitude for a latitude.
 
 ## Time

@@ -25,19 +25,41 @@ An earlier release has sent some records under short names, up to an offset that
 | Keep the boundary in the group's own offsets | A rewind with Kafka's tools clears their metadata, and a new group has none |
 | **Switch at a leader epoch, stored in a group without members** | Chosen |
 
-Two connectors that decide at once find the same epoch, where they would find different offsets, so Kafka's lack of a compare-and-set matters little.
+A wrong guess: that Kafka's lack of a compare-and-set matters little, since two connectors that decide at once find the same epoch. With an election between their looks, 50 of 40 records counted.
+So a connector writes only as that group's sole member, under a protocol name of its own, and the group's generation fences its commit. That costs the broker's `group.initial.rebalance.delay.ms` at a first start, and at an election while a boundary is open.
 The boundary stays open: at each new epoch it moves on if an earlier release is still in a group or has committed that far, and otherwise closes for good.
 Earlier releases are recognised by their client ID, which the library also put in their commits.
 
-Short names can be those of other records, as when the earlier release had stopped at `identity_reused`. Sending the refused run under its full name would count some twice, since the cluster stores the new part of a batch that it refuses. So each record is sent alone first.
+Groups are not enough. With the earlier release's group gone, 80 of 50 records counted, and under a name that two Kafka clusters shared, 0 of 20.
+So the first connector also compares the digests that the cluster has under the short name with the topic's records. A match shows an earlier release.
 
-What is left:
+In a cut the matching batches may all be in the other region, and a rolling upgrade is such a cut. To wait would stop a new topic for as long as a region is down.
+So the connector takes short names then, which can't count twice, but only in a cluster that an earlier release founded: otherwise two Kafka clusters that are first read in a cut would collide.
+Earlier releases made only odd names for clusters, so `init --new-name` now makes even ones. That needs no stored field.
 
-- An earlier release that died before its first commit ever leaves only an empty group, which Kafka removes within about ten minutes. After that, or if only the other region's `--group` names it, its one second of records counts twice.
-- A record under a short name is still dropped if another record had that identity and the same time, as before.
-- A record that is read again under a short name and a changed mapping can count twice, where a full name gives a dead letter.
-- Two connectors can draw different boundaries if an election, or the last earlier release's exit, falls between their looks while both are about to write.
-- A Kafka cluster that is put back from a copy of its disks, metadata included, can repeat epochs. Its records are then dead letters, or duplicates if their times fit.
+A mismatch shows a shared name, as when the earlier release had stopped at `identity_reused`. The connector waits until that release has stopped and the regions hear each other.
+The name then ends at the last offset that was committed or matched, and the boundary lists the uncommitted offsets before that which only other records hold.
+A mismatching batch that spans a change of leader may hold this topic's records up to a truncation, so those keep the short name.
+
+### Duplicates under a short name
+
+A name may first be shared after the boundary is drawn ([KAFKA-1](bugs/KAFKA-1-short-names-meet-after-an-upgrade.md)), and the cluster calls another event a duplicate if its time fits the stored batch's.
+
+| option | verdict |
+|---|---|
+| End every short name at the partition's end | If the other region's earlier connector is merely down just then, all that it reads on its return counts twice |
+| Lease a range of offsets at a time, and ask again at each extension | Records are still lost between two questions |
+| Send a refused record under its full name | Built first. Under a changed mapping records counted twice, and so they would for a connector that comes after the other batch has expired |
+| **Check each duplicate's digest, and make a dead letter of a record that no batch holds** | Chosen. A record's name then never depends on the cluster's answer |
+
+Both regions read the whole topic, so duplicates are common, and a page can hold 65,536 batches. So `ListBatches` takes a range of seqs.
+
+### What no connector could tell
+
+- **An earlier release that has left no trace that it may see.** Its groups are deleted or hidden by ACLs, and the cluster has none of its batches, as when the topic has been quiet for `--max-age`. That is the very state of a new topic. If that release then reads on, those records count twice.
+  In a cluster that this release founded, a cut or four pages from a partition's ends also hide its batches.
+- **A mapping that is changed at the upgrade**, from a second Kafka cluster: the cluster keeps digests of events, not of records. What was sent and not committed then counts twice.
+- **A Kafka cluster that is put back from a copy of its disks**, metadata included, repeats its ID and its epochs, so Kafka itself has no name for the difference. Its records are dead letters, or duplicates if their times fit.
 
 ## Groups
 

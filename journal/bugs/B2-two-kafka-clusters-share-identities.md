@@ -8,6 +8,6 @@
 
 **Fix.** It [also names the Kafka cluster, the topic's ID and the leader epoch](../kafka-identity.md).
 
-**Cost.** A mirror that keeps offsets can no longer be read beside its original.
+**Cost.** A mirror that keeps offsets can no longer be read beside its original. For an upgrade, see [KAFKA-1](KAFKA-1-short-names-meet-after-an-upgrade.md).
 
 **Shown by** `TestKafkaIdentitiesAndOffsetsNameTheirClusters` and `TestAnUpgradedKafkaSourceCountsEachRecordOnce`.
