@@ -65,6 +65,8 @@ func TestAConfigurationMeansWhatItsYAMLMeans(t *testing.T) {
 		"name: a\nname: b":        "already defined",
 		"name: a\n---\ndomain: b": "second YAML document",
 		"name:\u00a0a\ndomain: b": "no-break space",
+		"join:\n\t- a:1":          "indent with spaces",
+		"```yaml\nname: a\n```":   "leave fences out",
 		"nmae: ~":                 "no such flag",
 		"name: [a, b]":            "one value",
 		"name: {host}":            "a mapping",

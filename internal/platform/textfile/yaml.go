@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -14,6 +15,8 @@ import (
 const noBreakSpace = "\u00a0"
 
 var errNoBreakSpace = errors.New("has a no-break space, which YAML doesn't take for a space")
+
+var tabOrFence = regexp.MustCompile("(?m)^ *(\t|```)")
 
 // DecodeYAML reads the one document in text into v, and leaves v alone if there is none.
 // It refuses whatever the YAML library would pass over in silence: an unknown
@@ -31,6 +34,8 @@ func DecodeYAML(text []byte, v any) error {
 			return nil
 		case err != nil && bytes.Contains(text, []byte(noBreakSpace)):
 			err = fmt.Errorf("%w; the file %w", err, errNoBreakSpace)
+		case err != nil && tabOrFence.Match(text):
+			err = fmt.Errorf("%w; a line starts with a tab or with Markdown's ```: indent with spaces, and leave fences out", err)
 		case err != nil:
 		case IsNull(document.Content[0]):
 			err = values.Decode(&document)
