@@ -50,6 +50,15 @@ func (r *rides) committedByEarlierRelease(offset int64) {
 	must(r.t, r.broker.admin.CommitAllOffsets(r.t.Context(), "twinsurge-east", offsets))
 }
 
+// awaitBoundary waits until a connector has decided which records keep their short names.
+func (r *rides) awaitBoundary() {
+	store := "twinsurge-" + r.cluster.name()
+	eventually(r.t, "a boundary is stored", func() error {
+		offsets, err := r.broker.admin.FetchOffsets(r.t.Context(), store)
+		return unless(len(offsets[r.topic]) > 0, "got %v, %v", offsets, err)
+	})
+}
+
 // mapping returns a file for the API's own fields but for the time.
 func (r *rides) mapping(time string) string {
 	path := filepath.Join(r.t.TempDir(), "mapping.yaml")
@@ -177,7 +186,8 @@ func TestTheKafkaSourceCountsEachRecordOnceInNarrowCases(t *testing.T) {
 			other.broker.create(1, r.topic, r.topic+".dead")
 			other.committedByEarlierRelease(0)
 			first, second := r.source(), other.source()
-			r.readBy(0, first, second)
+			r.awaitBoundary()
+			other.awaitBoundary()
 			r.produce(0, 100)
 			r.readBy(100, first)
 			other.produce(0, 20)

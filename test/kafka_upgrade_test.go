@@ -204,7 +204,7 @@ func TestAnUpgradedKafkaSourceCountsEachRecordOnce(t *testing.T) {
 		earlier := r.sourceOf(old)
 		r.readBy(100, earlier)
 		later := r.source()
-		later.reports("lag_known", 0)
+		later.lagsReach(map[int]int{0: 10})
 		r.committed("twinsurge-east")
 		earlier.stop()
 		r.produce(0, 20)

@@ -30,6 +30,7 @@ type session struct {
 	group    string
 	life     life
 	starts   map[int32]int64 // where the partitions began when the session did
+	epochs   map[int32]int32 // and their leader epochs
 	newGroup bool            // it had read nothing of the topic, in this life or the last
 
 	kafka      *kgo.Client // for all but the group and its fetches
@@ -59,6 +60,10 @@ func (source *Source) runSession(ctx context.Context) error {
 		s.meters.truncations.Inc()
 		s.Logger.Warn("the topic was deleted and made anew; any records of the old one that were unread are lost", "topic", s.Topic)
 	}
+	// These can wait for long, and the lag is given meanwhile.
+	if err := whenReady(ctx, s.Logger, func() error { return s.names.settle(ctx, s.epochs) }); err != nil {
+		return err
+	}
 	if err := whenReady(ctx, s.Logger, func() error { return s.checkMembers(ctx) }); err != nil {
 		return err
 	}
@@ -80,11 +85,11 @@ func (s *session) prepare(ctx context.Context) error {
 	}
 	s.newGroup = len(offsets) == 0
 	s.starts = listOffsets(ctx, s.admin.ListStartOffsets, s.Topic)
-	epochs := map[int32]int32{}
+	s.epochs = map[int32]int32{}
 	for partition, detail := range metadata.Topics[s.Topic].Partitions {
-		epochs[partition] = detail.LeaderEpoch
+		s.epochs[partition] = detail.LeaderEpoch
 	}
-	return s.names.settle(ctx, epochs)
+	return nil
 }
 
 func (s *session) consume(ctx context.Context) error {
