@@ -95,7 +95,7 @@ func TestARebuildGoesPastAnAbandonedNodeThatIsCutOff(t *testing.T) {
 		cluster := Cluster{{URLs: []string{"http://abandoned", "http://survivor"}, HTTP: &http.Client{Transport: nodes}}}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if err := cluster.Rebuild(ctx, event.East, nil); err != nil {
+		if err := cluster.Rebuild(ctx, event.East, 0, nil); err != nil {
 			t.Fatal(err)
 		}
 	})
