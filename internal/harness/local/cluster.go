@@ -219,7 +219,7 @@ func (c *Cluster) launch(ctx context.Context) error {
 func (c *Cluster) enrol(region event.Region, count int) ([]*member, error) {
 	var members []*member
 	for range count {
-		ports, wan, err := claimFreeBlock()
+		ports, wan, err := claimFreeBlock(c.layout.dir)
 		if err != nil {
 			return nil, err
 		}

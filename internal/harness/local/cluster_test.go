@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -136,8 +137,10 @@ func TestANamedClusterWithNoDataIsRefusedAtOnce(t *testing.T) {
 
 func TestANewClusterLeavesThePortsOfOneThatIsDown(t *testing.T) {
 	given := map[portBlock]bool{}
-	for range 200 {
-		b, wan, err := claimFreeBlock()
+	down := t.TempDir()
+	check(t, os.Mkdir(filepath.Join(down, "data"), 0o700))
+	for range 200 { // which at random would repeat a block all but once in 200,000 runs
+		b, wan, err := claimFreeBlock(down)
 		check(t, err)
 		if wan.Close(); given[b] {
 			t.Fatalf("port %d was given twice", b)

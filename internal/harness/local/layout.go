@@ -4,18 +4,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/node"
-	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // layout is what a cluster keeps in DIR/cluster.json, to come back the same
@@ -157,68 +153,6 @@ func (l *layout) nodeFlags() []string {
 		return l.trialFlags
 	}
 	return l.NodeFlags
-}
-
-// portBlock is the first of a node's four ports. The link listens on it for as
-// long as the cluster is up, and so keeps other clusters on this machine away
-// from the whole block, even while the node is dead.
-type portBlock int
-
-const (
-	blockSize = 4
-	// Below the ephemeral ports of Linux and macOS, also where those are set to begin
-	// at 16384, so that no outgoing connection can take a dead node's port.
-	lowestPort, highestPort = 10_000, 16_384
-	blocks                  = (highestPort - lowestPort) / blockSize
-)
-
-func (b portBlock) address(i int) string { return fmt.Sprintf("127.0.0.1:%d", int(b)+i) }
-func (b portBlock) wan() string          { return b.address(0) }
-func (b portBlock) client() string       { return b.address(1) }
-func (b portBlock) peer() string         { return b.address(2) }
-func (b portBlock) etcd() string         { return b.address(3) }
-
-// claim checks that the block is free, and returns the listener that keeps it.
-func (b portBlock) claim() (net.Listener, error) {
-	wan, err := net.Listen("tcp", b.wan())
-	if err != nil {
-		return nil, err
-	}
-	for i := 1; i < blockSize; i++ {
-		// A trial listener could linger in a child that is being forked, so dial.
-		if conn, err := net.Dial("tcp", b.address(i)); err == nil {
-			conn.Close()
-			wan.Close()
-			return nil, fmt.Errorf("%s is in use", b.address(i))
-		}
-	}
-	return wan, nil
-}
-
-// reclaim is claim for a node's own block. If the node was killed a moment ago, its etcd process has yet to notice and end.
-func (b portBlock) reclaim() (net.Listener, error) {
-	for deadline := time.Now().Add(timing.Stuck); ; time.Sleep(timing.Beat) {
-		if wan, err := b.claim(); err == nil || time.Now().After(deadline) {
-			return wan, err
-		}
-	}
-}
-
-var (
-	firstBlock  = rand.IntN(blocks)
-	blocksTried atomic.Int64
-)
-
-// claimFreeBlock takes the blocks in turn, since nothing keeps those of a cluster
-// that this process has taken down, and may launch again.
-func claimFreeBlock() (b portBlock, wan net.Listener, err error) {
-	for range blocks {
-		b = portBlock(lowestPort + blockSize*((firstBlock+int(blocksTried.Add(1)))%blocks))
-		if wan, err = b.claim(); err == nil {
-			return b, wan, nil
-		}
-	}
-	return 0, nil, fmt.Errorf("found no free ports: %w", err)
 }
 
 // removeMarks deletes what nodes that were killed have left in memory. They must not be running.

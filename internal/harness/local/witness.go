@@ -38,7 +38,7 @@ func (c *Cluster) placeWitness() (err error) {
 		entries[event.East], err = w.Ports.claim()
 	case c.config.Witness:
 		c.layout.Witness = &member{Name: WitnessName}
-		c.layout.Witness.Ports, entries[event.East], err = claimFreeBlock()
+		c.layout.Witness.Ports, entries[event.East], err = claimFreeBlock(c.layout.dir)
 	default:
 		return nil
 	}
