@@ -65,6 +65,8 @@ func TestAConfigurationMeansWhatItsYAMLMeans(t *testing.T) {
 		"name: a\nname: b":        "already defined",
 		"name: a\n---\ndomain: b": "second YAML document",
 		"name:\u00a0a\ndomain: b": "no-break space",
+		"join:\n\t- a:1":          "indent with spaces",
+		"```yaml\nname: a\n```":   "leave fences out",
 		"nmae: ~":                 "no such flag",
 		"name: [a, b]":            "one value",
 		"name: {host}":            "a mapping",
@@ -111,6 +113,16 @@ func TestAListMayHaveSpaces(t *testing.T) {
 		flags := commandNamed(t, c[0]).Flags()
 		if err := flags.Set(c[1], c[2]); err != nil || flags.Lookup(c[1]).Value.String() != c[3] {
 			t.Errorf("%q: got %v, %v", c, flags.Lookup(c[1]).Value, err)
+		}
+	}
+}
+
+func TestAPolicyFileWithoutRulesIsRefused(t *testing.T) {
+	for file, refused := range map[string]bool{
+		`null`: true, `{}`: true, `{"rules": null}`: true, `{"version": "3"}`: true, `{"rules": [`: true, `{"rules": []}`: false,
+	} {
+		if _, _, err := readPolicy(commandNamed(t, "policy put"), saved(t, file)); (err != nil) != refused {
+			t.Errorf("%s: got %v", file, err)
 		}
 	}
 }

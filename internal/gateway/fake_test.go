@@ -202,7 +202,7 @@ func (w *world) events() (stored map[identity]event.Event) {
 
 var errElsewhere = refusal.New(refusal.Elsewhere, "not here")
 
-func (n *node) Batches(_ event.Shard, _ string, _ uint64, done func(shard.Batches, error)) {
+func (n *node) Batches(_ event.Shard, _ string, _ uint64, _ int, done func(shard.Batches, error)) {
 	var err error
 	n.world.set(func() {
 		if n.world.leader[n.Region] != n.index {
@@ -408,4 +408,4 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-var testScope = replica.Scope{Lives: [2]uint32{7, 8}, Gaps: gaps.Union(gaps.Of(event.East, 1, 2), gaps.Of(event.West, 3, 4))}
+var testScope = replica.Scope{Lives: [2]uint32{7, 8}, Gaps: gaps.Union(gaps.Of(event.East, 1, 2), gaps.Lost(event.West, 3, 4))}
