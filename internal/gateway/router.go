@@ -134,11 +134,16 @@ func (r *router) connectOptions(method protoreflect.MethodDescriptor) connect.Ha
 }
 
 func (r *router) newDoor(method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority) *door {
-	d := &door{r.gateway, need, priority, method.IsStreamingServer(), maxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer())}
+	d := &door{r.gateway, need, priority, method.IsStreamingServer(), maxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer()), !namesCells(method)}
 	if need == security.Write {
 		d.bodyLimit = maxSendBytes
 	}
 	return d
+}
+
+func namesCells(method protoreflect.MethodDescriptor) bool {
+	fields := method.Input().Fields()
+	return fields.ByName("cell") != nil || fields.ByName("cells") != nil
 }
 
 func (r *router) mountConnect(method protoreflect.MethodDescriptor, d *door, overConnect http.Handler) {

@@ -65,6 +65,7 @@ type door struct {
 	stream    bool // it stays for long and does little, so only its memory counts
 	bodyLimit int
 	observe   func(start time.Time, refused *refusal.Error)
+	large     bool // its work is great however short its request, as that names no cells
 }
 
 // admit starts a visit, which must be ended even if it is refused, and returns
@@ -151,7 +152,7 @@ func clientOf(grant *security.Grant, address admission.Client) admission.Client 
 
 // flow keeps a client's small reads apart from its large ones.
 func (v *visit) flow() admission.Flow {
-	if v.priority == admission.Read && v.small {
+	if v.priority == admission.Read && v.small && !v.large {
 		return admission.Flow{Client: v.client, Priority: admission.SmallRead}
 	}
 	return admission.Flow{Client: v.client, Priority: v.priority}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,8 +19,8 @@ const (
 	giveUpAfter = time.Second
 	// readingClients is how many Go clients share a region's reads. One would gather them into so few calls that only it would be overloaded.
 	readingClients = 8
-	// maxImpatientReads may be open at once. Further ones count as not offered.
-	maxImpatientReads = 100_000
+	// A read is not offered if this machine is lateToOffer behind with it, or has maxImpatientReads open.
+	lateToOffer, maxImpatientReads = 250 * time.Millisecond, 100_000
 	// maxResends is how many batches that were given up on are out at once, after the run.
 	maxResends = 256
 )
@@ -40,8 +41,21 @@ func twice(ctx context.Context, attempt func(context.Context) error) (err error)
 // readRate returns the run's own reads a second, over both regions.
 func (l *Load) readRate() float64 { return l.Scale * l.Reads * (singleReadRate + manyReadRate) }
 
+// endedRead is the outcome of one impatient read.
+type endedRead struct {
+	timing     metric
+	due, ended time.Time
+	cells      int
+	age        time.Duration // of a multiplier's watermark
+	err        error
+}
+
+// startImpatientReaders has the reads share no mutex: one goroutine records them all, and their contexts have no parent.
+// Tens of thousands are open at once, and Go's collector takes time quadratic in the waiters for a mutex.
 func (r *run) startImpatientReaders(ctx context.Context) {
 	var open atomic.Int64
+	var reading sync.WaitGroup
+	ended := make(chan endedRead, maxImpatientReads)
 	for _, region := range []event.Region{event.East, event.West} {
 		readers := make([]way, standardReaders/2)
 		for i := range readers {
@@ -50,54 +64,72 @@ func (r *run) startImpatientReaders(ctx context.Context) {
 		gap := func(from time.Time) time.Duration {
 			return time.Duration(min(rand.ExpFloat64()*2/r.readRate()/r.paceAt(from).reads, 1) * float64(time.Second))
 		}
-		r.tasks.Go(func() {
+		reading.Go(func() {
 			for next := time.Now(); r.awaitTurn(ctx, next); next = next.Add(gap(next)) {
 				due := next
-				if time.Since(due) > giveUpAfter || open.Load() >= maxImpatientReads { // this machine can't offer so many
+				if time.Since(due) > lateToOffer || open.Load() >= maxImpatientReads {
 					continue
 				}
 				open.Add(1)
-				r.tasks.Go(func() {
+				reading.Go(func() {
 					defer open.Add(-1)
-					r.readImpatiently(ctx, readers[rand.N(len(readers))], region, due)
+					ended <- r.readImpatiently(readers[rand.N(len(readers))], region, due)
 				})
 			}
 		})
 	}
+	r.tasks.Go(func() {
+		reading.Wait()
+		close(ended)
+	})
+	r.tasks.Go(func() {
+		for read := range ended {
+			r.recordRead(read)
+		}
+	})
 }
 
 // readImpatiently makes one read of the standard mix.
-func (r *run) readImpatiently(ctx context.Context, via way, region event.Region, due time.Time) {
-	timing, cells, t := readTime, []event.Cell{r.popular(region)}, Tally{Reads: 1}
+func (r *run) readImpatiently(via way, region event.Region, due time.Time) endedRead {
+	read, cells := endedRead{timing: readTime, due: due}, []event.Cell{r.popular(region)}
 	if rand.N(singleReadRate+manyReadRate) < manyReadRate {
-		for timing = manyReadTime; len(cells) < manyReadCells; {
+		for read.timing = manyReadTime; len(cells) < manyReadCells; {
 			cells = append(cells, r.popular(region))
 		}
 	} else if rand.Float64() < strayReadShare {
-		timing, cells[0] = strayReadTime, r.popular(region.Twin())
+		read.timing, cells[0] = strayReadTime, r.popular(region.Twin())
 	}
 	ofWindows := rand.N(2) == 0
-	err := twice(ctx, func(ctx context.Context) error {
+	read.err = twice(context.Background(), func(ctx context.Context) error {
 		if len(cells) > 1 {
 			return via.ReadCells(ctx, cells)
 		} else if ofWindows {
 			return via.ReadCell(ctx, cells[0])
 		}
 		watermarkMs, err := via.ReadMultiplier(ctx, cells[0])
-		if age := time.Since(time.UnixMilli(watermarkMs)); err == nil {
-			if r.meter.record(multiplierAge, time.Now(), age); milliseconds(age) >= partialAfterMs {
-				t.Partial = 1
-			}
-		}
+		read.age = time.Since(time.UnixMilli(watermarkMs))
 		return err
 	})
-	if r.meter.finish(timing, due, err); err == nil {
-		t.Answered, t.Cells = 1, uint64(len(cells))
-		if time.Since(due) <= giveUpAfter {
+	read.ended, read.cells = time.Now(), len(cells)
+	return read
+}
+
+func (r *run) recordRead(read endedRead) {
+	t, took := Tally{Reads: 1}, forever
+	if read.err == nil {
+		t.Answered, t.Cells, took = 1, uint64(read.cells), read.ended.Sub(read.due)
+		if took <= giveUpAfter {
 			t.Prompt = 1
 		}
+		if read.age != 0 {
+			r.meter.record(multiplierAge, read.ended, read.age)
+		}
+		if milliseconds(read.age) >= partialAfterMs {
+			t.Partial = 1
+		}
 	}
-	r.tally(due, t)
+	r.meter.record(read.timing, read.due, took)
+	r.tally(read.due, t)
 }
 
 // unsettledTick is a tick of which some batch got no ack in time.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -108,6 +109,7 @@ var ownPace = pace{1, 1}
 
 // playOverload offers too many reads, and then too many events.
 func (r *run) playOverload(ctx context.Context) error {
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // each collection scans the stacks of all open reads
 	for _, of := range r.Excess.Of {
 		times := func(factor float64) pace { return pace{factor, 1} }
 		capacity := r.Excess.Events / r.rate()
