@@ -20,13 +20,13 @@ import (
 )
 
 const (
-	// maxConnections is for one node. A slow one makes calls pile up, and a
-	// connection for each would finish off both sides.
-	maxConnections = 16
+	// maxConnections is for one node. A slow one makes calls pile up, and a connection for each would finish
+	// off both sides. But a call over HTTP costs that node several times as much, so few must spill there.
+	maxConnections = 64
 
 	dialLimit = 3 * time.Second
 	// The least time from one dial to the next: after a success, a failure, and a refusal to upgrade.
-	dialGap, failedGap, declinedGap = 20 * time.Millisecond, 500 * time.Millisecond, time.Minute
+	dialGap, failedGap, declinedGap = 5 * time.Millisecond, 500 * time.Millisecond, time.Minute
 	// grace is how long a call that has been given up may still be answered, and so keep its connection.
 	grace = timing.Silence / 2
 	// A connection that goes unused from one sweep to the next is closed.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const (
 	readingClients = 8
 	// A read is not offered if this machine is lateToOffer behind with it, or has maxImpatientReads open.
 	lateToOffer, maxImpatientReads = 250 * time.Millisecond, 100_000
+	// maxStartingReads may be waiting for this machine's CPU.
+	maxStartingReads = 64
 	// maxResends is how many batches that were given up on are out at once, after the run.
 	maxResends = 256
 )
@@ -54,6 +57,7 @@ type endedRead struct {
 // Tens of thousands are open at once, and Go's collector takes time quadratic in the waiters for a mutex.
 func (r *run) startImpatientReaders(ctx context.Context) {
 	var open atomic.Int64
+	starting := make(chan struct{}, maxStartingReads)
 	var reading sync.WaitGroup
 	ended := make(chan endedRead, maxImpatientReads)
 	for _, region := range []event.Region{event.East, event.West} {
@@ -71,8 +75,11 @@ func (r *run) startImpatientReaders(ctx context.Context) {
 					continue
 				}
 				open.Add(1)
+				starting <- struct{}{}
 				reading.Go(func() {
 					defer open.Add(-1)
+					runtime.Gosched() // behind all else that is ready to run, such as the link between the regions
+					<-starting
 					ended <- r.readImpatiently(readers[rand.N(len(readers))], region, due)
 				})
 			}
