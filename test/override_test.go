@@ -66,8 +66,8 @@ func TestWhatTheTwinHoldsComesBackAfterAnOverride(t *testing.T) {
 
 func (c *cluster) readersOfTheHistoryAreToldOfAGap() {
 	c.t.Helper()
-	exported := execute("", "history", "export", filepath.Join(c.t.TempDir(), "prices.parquet"), "--dir", c.dir)
-	must(c.t, exported.err)
+	exported := execute("", "export", filepath.Join(c.t.TempDir(), "prices.parquet"), "--dir", c.dir)
+	must(c.t, unless(exported.err == nil, "%s", exported))
 	contains(c.t, exported.stderr, "may lack publications of east", "declared gap")
 
 	broker, _ := fakeBroker(c.t)

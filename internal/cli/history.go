@@ -116,7 +116,8 @@ func newExportCommand() *cobra.Command {
 		Short: "Write the history of prices as Parquet",
 		Long: `Writes the publications of every cell and product to FILE, one row each, with the API's names for columns.
 ` + timeHelp + `
-It fails, though it leaves the file, if part of the span has expired or may be missing.
+It fails, though it leaves the file, if part of the span has expired or has yet to cross the link.
+A declared gap in the span is named on stderr.
 It refuses a span that has not ended.`,
 		Example: `  twinsurge export prices.parquet --from 30m --dir /tmp/surge
   duckdb -c "select cell, max(multiplier) from 'prices.parquet' group by cell"`,

@@ -34,7 +34,7 @@ func (r *gapReporter) report(gaps []*apiv1.Gap) {
 		}
 		r.reported = append(r.reported, gap)
 		r.logger.Warn("the cluster has declared a gap, and the topic may lack publications that were committed in it; "+
-			"once the cluster is healthy, 'twinsurge history export' has those that survived",
+			"once the cluster is healthy, 'twinsurge export' has those that survived",
 			"region", gap.Region, "after", time.UnixMilli(gap.AfterMs).UTC(), "through", time.UnixMilli(gap.ThroughMs).UTC())
 		var endMs int64
 		for _, old := range r.reported {
