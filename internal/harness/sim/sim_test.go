@@ -23,6 +23,7 @@ var (
 	until = flag.String("until", "", "report only the first failure that matches this pattern, and stop there")
 	tell  = flag.Bool("transcript", false, "print what happens")
 	tally = flag.Bool("tally", false, "print what the seeds reached, for scripts/simulate to add up")
+	trace = flag.Bool("trace", false, "print each seed's digest of all messages and disk writes, for scripts/same-traces")
 )
 
 func transcript() io.Writer {
@@ -43,6 +44,9 @@ func TestSeeds(t *testing.T) {
 	for i := range *seeds {
 		seed := *first + i
 		result := runSeed(t, seed)
+		if *trace {
+			fmt.Printf("trace\t%d\t%016x\t%v\n", seed, result.Trace, result.Elapsed)
+		}
 		if result.Err != nil && regexp.MustCompile(*until).MatchString(result.Err.Error()) {
 			t.Errorf("seed %d: %v", seed, result.Err)
 			result.Reached["FAILED"] = 1
