@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/ingest"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -123,7 +124,7 @@ func TestAnOverloadedLogIsLeftAlone(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w, appends := countedWorld(t)
 		s := event.ShardOf("a", 0, w.cluster.Shards)
-		w.set(func() { w.refusing[s] = refusal.Exhausted(shard.Intake, "no") })
+		w.set(func() { w.refusing[s] = refusal.Exhausted(ingest.Intake, "no") })
 		start, batch := time.Now(), packed("a", 0, someEvents(1))
 		for range 200 {
 			if _, err := w.nodes[0][0].send(batch); reasonOf(err) != refusal.Overloaded {

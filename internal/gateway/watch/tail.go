@@ -126,7 +126,7 @@ func (t *tail) deliverDue() {
 	}
 }
 
-// History is the part of a *shard.History that streams read.
+// History is the part of a *ledger.History that streams read.
 type History interface {
 	Extent() feed.Extent
 	Steps(after event.Millis, maxBytes int) (steps []*leasepb.Step, through event.Millis)

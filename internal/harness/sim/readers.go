@@ -9,7 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
-	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/log/control"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -91,7 +91,7 @@ func (r *run) judgePriceReads() {
 	for ; len(r.priceReads) > 0; r.priceReads = r.priceReads[1:] {
 		switch read := r.priceReads[0]; {
 		case read.given:
-			if r.Reached["multiplier read"]++; r.Reached["log: "+shard.HandingBack] > 0 {
+			if r.Reached["multiplier read"]++; r.Reached["log: "+control.HandingBack] > 0 {
 				r.prices.HandBack()
 			}
 			r.noteShown(read)

@@ -30,33 +30,36 @@ type Facts struct {
 	Received event.Millis
 }
 
-// Terms keeps the zone terms of one life above those of the lives before it. Each call goes with the entry that will hold the new State.
-type Terms interface {
-	// Propose returns the floor that this life asks for.
-	Propose() uint32
-	// Record takes the floor of the twin's new life.
-	Record(floor uint32)
-	// Open is called as this life is admitted.
-	Open(overridden bool)
+// Terms is what one Step asks of the zone terms, so that those of each life lie above those of the lives before it.
+// The changes must go in the entry that holds the new State, in the order of these fields.
+type Terms struct {
+	Recorded  bool // the twin's new life has been recorded, with TwinFloor
+	TwinFloor uint32
+	Proposed  bool // this life has asked for the floor that Step was given
+	Opened    bool // this life has been admitted
+	Unclean   bool // and it began with an unclean election
 }
 
 // Step moves the handshake on, both as the twin's recorder and as its applicant. It is called for each entry.
-func (l *Life) Step(f Facts, terms Terms) {
+// floor is the lowest zone term that this life would ask for.
+func (l *Life) Step(f Facts, floor uint32) (terms Terms) {
 	if l.state.Stage == Refused { // its record of the twin may be out of date too
-		return
+		return terms
 	}
 	if l.mayRecord(f) {
-		terms.Record(l.twin.Request.TermFloor)
+		terms.Recorded = true
+		terms.TwinFloor = l.twin.Request.TermFloor
 		l.change(func(s *recoverypb.State) { s.Record = &recoverypb.Record{Life: l.twin.Life, AtMs: int64(f.Now)} })
 	}
 	if l.Awaits(f) != apiv1.DormantAdmission {
-		return
+		return terms
 	}
 	if l.recordedByTwin() {
-		l.open(f, terms)
+		l.open(f, &terms)
 	} else {
-		l.request(terms)
+		l.request(floor, &terms)
 	}
+	return terms
 }
 
 // mayRecord relies on Heeds for the silence of the life that is replaced.
@@ -67,21 +70,23 @@ func (l *Life) mayRecord(f Facts) bool {
 }
 
 // request is also for an admitted life, if the twin has lost the entry that recorded it, or is being rebuilt.
-func (l *Life) request(terms Terms) {
+func (l *Life) request(floor uint32, terms *Terms) {
 	succeeds, position := l.twin.Record.GetLife(), l.twin.Position
 	if r := l.state.Request; r != nil && r.Succeeds == succeeds && r.Position >= position {
 		return
 	}
 	request := &recoverypb.Request{Succeeds: succeeds, Position: position}
 	if l.state.Stage != Admitted {
-		request.TermFloor = terms.Propose()
+		request.TermFloor = floor
+		terms.Proposed = true
 	}
 	l.change(func(s *recoverypb.State) { s.Request = request })
 }
 
-func (l *Life) open(f Facts, terms Terms) {
+func (l *Life) open(f Facts, terms *Terms) {
 	if l.state.Stage != Admitted {
-		terms.Open(l.state.Overridden)
+		terms.Opened = true
+		terms.Unclean = l.state.Overridden
 	} else if l.state.Request == nil {
 		return
 	}

@@ -11,7 +11,9 @@
 // So the lives that a twin records form one history, and no two histories are ever merged.
 // An operator can open a life without the twin: see orders.go.
 //
-// The package does no I/O and reads no clock. log/shard/life.go drives it.
+// Life is that handshake alone. Stage is the leader's stage around it, which also pairs the two logs (pairing.go), records what
+// either has lost (findings.go, integrity.go), gives the twin what a refused log holds (tail.go, prices.go), and rebuilds one
+// log from the other (drain.go, rebuild.go). The package does no I/O.
 package recovery
 
 import (

@@ -41,12 +41,8 @@ type side struct {
 	slow   event.Millis // its clocks
 
 	floorRecorded uint32
-	opened        []bool // the arguments of Open
+	opened        []bool // Terms.Unclean, at each opening
 }
-
-func (s *side) Propose() uint32      { return 32 }
-func (s *side) Record(floor uint32)  { s.floorRecorded = floor }
-func (s *side) Open(overridden bool) { s.opened = append(s.opened, overridden) }
 
 type world struct {
 	*testing.T
@@ -82,7 +78,13 @@ func (w *world) facts(s *side) Facts {
 // commit makes one entry. A log's time begins once it is admitted.
 func (w *world) commit(s *side) {
 	f := w.facts(s)
-	s.Step(f, s)
+	terms := s.Step(f, 32)
+	if terms.Recorded {
+		s.floorRecorded = terms.TwinFloor
+	}
+	if terms.Opened {
+		s.opened = append(s.opened, terms.Unclean)
+	}
 	s.disks.state = s.State()
 	if f.Closed != 0 || s.Stage() == Admitted {
 		s.entries = append(slices.Clip(s.entries), max(f.Now, f.Closed+1))

@@ -32,7 +32,7 @@ func TestWhatDisksHeldThroughALongAbsenceIsDeclaredAndKept(t *testing.T) {
 			w.cut = true
 			backup := w.backUp(east)
 			w.send(east, []event.Span{span("s", 0, 10)})
-			acked := w.leader(east).ledger.closed
+			acked := w.leader(east).ledger.Closed()
 			w.Run(time.Second)
 			own := away(w, backup)
 			w.cut = false
@@ -50,7 +50,7 @@ func TestEventsThatAreInTimeOnlyByAResumedLogsSlowClockAreDeclared(t *testing.T)
 	w.goOnFromBehind(130*time.Second, func() { w.Run(200 * time.Second) })
 	w.resume(east)
 	w.send(east, []event.Span{span("s", 0, 10)})
-	acked := w.leader(east).ledger.closed
+	acked := w.leader(east).ledger.Closed()
 	w.Skew = 0
 	w.cut = false
 	w.wantLeftOutAndDeclared(acked)
@@ -64,13 +64,13 @@ func (w *twins) wantLeftOutAndDeclared(acked event.Millis) {
 		w.t.Errorf("status has %d events that can't be shipped, not 10", w.leader(east).Status().EventsLeftOut)
 	}
 	if !declares(w.leader(west), acked) {
-		w.t.Errorf("the west has left out events of %d, and declares %v", acked, w.leader(west).ledger.recovery.Gaps)
+		w.t.Errorf("the west has left out events of %d, and declares %v", acked, w.leader(west).ledger.Recovery().Gaps)
 	}
 	w.rebuild(east)
 	w.wantSetAside(east, span("s", 0, 10))
 	for region := range event.Region(2) {
 		if l := w.leader(region); !declares(l, acked) {
-			w.t.Errorf("the %v lacks events of %d, and declares %v", region, acked, l.ledger.recovery.Gaps)
+			w.t.Errorf("the %v lacks events of %d, and declares %v", region, acked, l.ledger.Recovery().Gaps)
 		}
 	}
 }

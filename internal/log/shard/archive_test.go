@@ -25,8 +25,8 @@ func (w *twins) putLargePolicies(region event.Region, n int) (versions []uint64)
 		}
 		request := &registerpb.Request{Call: &registerpb.Request_PutPolicy{PutPolicy: put}}
 		w.leader(region).Receive(actor.Addr{Region: region, Node: "a", Service: actor.Orders}, &shardpb.Order{Id: put.RequestId, What: &shardpb.Order_Register{Register: request}})
-		w.await("the policy", time.Second, func() bool { return w.leader(region).ledger.register.Policy().RequestId == put.RequestId })
-		versions = append(versions, w.leader(region).ledger.register.Policy().Version)
+		w.await("the policy", time.Second, func() bool { return w.leader(region).ledger.Register().Policy().RequestId == put.RequestId })
+		versions = append(versions, w.leader(region).ledger.Register().Policy().Version)
 		w.Run(500 * time.Millisecond) // policies within one head start share a commit time, and so a page of a seed
 	}
 	return versions
@@ -35,7 +35,7 @@ func (w *twins) putLargePolicies(region event.Region, n int) (versions []uint64)
 func (w *twins) lackedPolicies(region event.Region, versions []uint64) []uint64 {
 	l := w.leader(region).ledger
 	return slices.DeleteFunc(slices.Clone(versions), func(version uint64) bool {
-		return l.register.PolicyAt(version) != nil || l.archive.Find(&registerpb.Names{Policies: []uint64{version}}, 1) != nil
+		return l.Register().PolicyAt(version) != nil || l.Archive().Find(&registerpb.Names{Policies: []uint64{version}}, 1) != nil
 	})
 }
 
@@ -56,7 +56,7 @@ func TestEarlierPoliciesOutlastACutARestartAndARebuild(t *testing.T) {
 	w.Run(5 * time.Second)
 	wantAll("a cut")
 
-	archivedBy := w.leader(east).ledger.closed
+	archivedBy := w.leader(east).ledger.Closed()
 	versions = append(versions, w.putLargePolicies(east, 1)...)
 	w.Run(10 * time.Second)
 	w.await("a trim", time.Minute, func() bool {
@@ -86,7 +86,7 @@ func TestAPolicyThatALogLacksAndItsPricesNameComesFromTheTwin(t *testing.T) {
 	newCapSetter(w)
 	lost := &registerpb.Names{Policies: w.putLargePolicies(east, 10)[:1]}
 	w.Run(time.Second)
-	if w.leader(west).ledger.archive.Apply(&registerpb.ArchiveChange{Dropped: lost}); len(w.lackedPolicies(west, lost.Policies)) != 1 {
+	if w.leader(west).ledger.Archive().Apply(&registerpb.ArchiveChange{Dropped: lost}); len(w.lackedPolicies(west, lost.Policies)) != 1 {
 		t.Fatal("the policy was not lost")
 	}
 	w.leader(west).view.Local.Members = []plan.Member{{Name: "ranges"}}

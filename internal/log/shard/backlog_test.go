@@ -31,17 +31,17 @@ func healed(t *testing.T, cut time.Duration) *twins {
 func (w *twins) drainBeside(span time.Duration, node func(speed float64) (busy float64, lag event.Millis)) float64 {
 	const step, memory = 200 * time.Millisecond, 10
 	l := w.leader(west)
-	merged := []event.Millis{l.ledger.twinClosed}
+	merged := []event.Millis{l.ledger.TwinClosed()}
 	speed := func() float64 {
 		return float64(merged[len(merged)-1]-merged[max(len(merged)-1-memory, 0)]) / float64(memory*millis(step))
 	}
 	for range span / step {
 		busy, lag := node(speed())
-		at := &feedpb.Position{Incarnation: l.tip.pairing.Incarnation, Closed: int64(l.ledger.closed - lag)}
+		at := &feedpb.Position{Incarnation: l.tip.Pairing().Incarnation, Closed: int64(l.ledger.Closed() - lag)}
 		l.Receive(l.env.Self(), &feedpb.Progress{Seq: uint64(w.Uptime()), ValidForMs: 1000, Busy: float32(busy),
 			Applied: []*feedpb.Cursor{{At: at, Ranges: []uint32{0}}}})
 		w.Run(step)
-		merged = append(merged, l.ledger.twinClosed)
+		merged = append(merged, l.ledger.TwinClosed())
 	}
 	return speed()
 }
@@ -55,7 +55,7 @@ func TestABacklogTakesWhatLiveTrafficLeaves(t *testing.T) {
 			t.Errorf("with room for %v times real time, it drains at %.2f", fits, speed)
 		}
 		l := w.leader(west)
-		if left, want := l.Status().DrainLeftMs, float64(l.ledger.closed-l.ledger.twinClosed)/(fits-1); math.Abs(float64(left)/want-1) > 0.2 {
+		if left, want := l.Status().DrainLeftMs, float64(l.ledger.Closed()-l.ledger.TwinClosed())/(fits-1); math.Abs(float64(left)/want-1) > 0.2 {
 			t.Errorf("at that speed %.0f ms are left, and status says %d", want, left)
 		}
 	}
@@ -68,7 +68,7 @@ func TestABacklogWaitsForRangesThatLagAndThenGoesOn(t *testing.T) {
 	if speed := w.drainBeside(2600*time.Millisecond, func(float64) (float64, event.Millis) { return 0, 300 }); speed > 1.3 {
 		t.Errorf("while a range lags, it drains at %.2f", speed)
 	}
-	if w.drainBeside(30*time.Second, idle); w.leader(west).Status().DrainLeftMs != 0 || w.leader(west).backlog.draining {
+	if w.drainBeside(30*time.Second, idle); w.leader(west).Status().DrainLeftMs != 0 || w.leader(west).merger.Draining() {
 		t.Errorf("it is still draining: %v", w.leader(west).Status())
 	}
 }
@@ -86,27 +86,5 @@ func TestABacklogDrainsOnMachinesThatOthersKeepBusy(t *testing.T) {
 	}
 	if speed < 1.25 || speed > 2 {
 		t.Errorf("it drains at %.2f", speed)
-	}
-}
-
-func TestABacklogBacksOffFromADiskThatStalls(t *testing.T) {
-	const period, burst, capacity = 50 * time.Millisecond, 100e6, 50e6 // bytes that the disk takes at once, and a second
-	var b backlog
-	var dirty, merged float64
-	var wait, stalled time.Duration
-	for range 2 * time.Minute / period {
-		b.beat(period, strain{commitWait: wait, least: 1e6, behind: time.Hour, queued: true})
-		for wait == 0 && b.allows() {
-			b.spend(100e3)
-			dirty, merged = dirty+100e3, merged+100e3
-		}
-		if dirty = max(dirty-capacity*period.Seconds(), 0); dirty > burst || wait > 0 && wait < 4*period {
-			wait, stalled = wait+period, stalled+period
-		} else {
-			wait = 0
-		}
-	}
-	if share := merged / 120 / capacity; stalled > 24*time.Second || share < 0.7 {
-		t.Errorf("it used %.2f of the disk, which stalled for %v", share, stalled)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/log/ingest"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -95,7 +96,7 @@ func TestOnlyTheClientWithTheMostIdentitiesIsRefused(t *testing.T) {
 	stillHolds("under a new leader")
 
 	w.start(old)
-	charged := w.leader(east).ledger.closed
+	charged := w.leader(east).ledger.Closed()
 	// A log is trimmed only once that frees half as much as its snapshot takes, which an idle one may never do.
 	filler := make([]event.Event, 10_000)
 	for batch := range uint64(20) {
@@ -130,8 +131,8 @@ func TestAClientIsTakenAgainOnceItsIdentitiesAreForgotten(t *testing.T) {
 	w := newTwins(t, 1, smallMachines, func(w *twins) { w.cluster.MaxAge = time.Second })
 	w.fill(east, "greedy", "identities", tinySources("a"))
 	w.Run(90 * time.Second)
-	w.wantTaken(east, "greedy", event.NewSpan("s", 0, []event.Event{{Time: w.leader(east).ledger.closed, Cell: 0x892a100d2c3ffff}}))
-	if held := w.leader(east).budgets.holding(budget.Identities, "greedy"); held > 100 {
+	w.wantTaken(east, "greedy", event.NewSpan("s", 0, []event.Event{{Time: w.leader(east).ledger.Closed(), Cell: 0x892a100d2c3ffff}}))
+	if held := w.leader(east).ingest.Holding(budget.Identities, "greedy"); held > 100 {
 		t.Fatalf("it is still charged %d bytes", held)
 	}
 }
@@ -139,7 +140,7 @@ func TestAClientIsTakenAgainOnceItsIdentitiesAreForgotten(t *testing.T) {
 // reportRoom tells a region's leader how full its ranges are, for an hour.
 func (w *twins) reportRoom(region event.Region, room *feedpb.Room) {
 	l := w.leader(region)
-	l.Receive(w.nodes[region][0].addr, &feedpb.Progress{Seq: uint64(l.ledger.closed), ValidForMs: 3_600_000, Room: room})
+	l.Receive(w.nodes[region][0].addr, &feedpb.Progress{Seq: uint64(l.ledger.Closed()), ValidForMs: 3_600_000, Room: room})
 	w.Run(2 * timing.Poll)
 }
 
@@ -152,7 +153,7 @@ func TestFullWindowsRefuseTheLargestSenderAndThenHoldTheMergeBack(t *testing.T) 
 
 	w.reportRoom(east, &feedpb.Room{FreeCells: 1 << 30, Bytes: 1 << 30, FreeBytes: -1})
 	w.wantTaken(west, "modest", span("m", 10, 20))
-	if w.Run(5 * time.Second); w.leader(east).ledger.merged > 0 {
+	if w.Run(5 * time.Second); w.leader(east).ledger.Merged() > 0 {
 		t.Fatal("events were merged into windows that are over their limit")
 	}
 	w.reportRoom(east, &feedpb.Room{FreeCells: 1 << 30, Bytes: 1 << 30, FreeBytes: 1})
@@ -171,7 +172,7 @@ func TestAtTheLimitOnCellsEveryOtherEventIsStoredAndAResendGetsFurther(t *testin
 	for i := 1; i < events; i += 2 {
 		batch[i].Cell = 0x892a100d2c7ffff
 	}
-	for _, want := range []int{maxCuts, 2 * maxCuts, events / 2} {
+	for _, want := range []int{ingest.MaxCuts, 2 * ingest.MaxCuts, events / 2} {
 		_, err := w.try(east, "mapper", event.NewSpan("s", 0, batch))
 		w.wantRefused(err, `seq 1 of source "s" for 892a100d2c7ffff`)
 		if stored := len(w.recount(east, 0)); stored != want {
@@ -248,7 +249,7 @@ func TestADrainThatFitsOnTheDiskRefusesNobody(t *testing.T) {
 		w.Run(100 * time.Millisecond)
 	}
 	w.cut = false
-	for healed := w.leader(west).ledger.closed; w.leader(east).ledger.twinClosed < healed; w.Run(100 * time.Millisecond) {
+	for healed := w.leader(west).ledger.Closed(); w.leader(east).ledger.TwinClosed() < healed; w.Run(100 * time.Millisecond) {
 		send(east)
 	}
 }

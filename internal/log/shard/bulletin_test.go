@@ -32,7 +32,7 @@ func TestABacklogDrainsThoughBothRegionsKeepChangingManyCaps(t *testing.T) {
 			caps.set(west)
 			w.Run(time.Second)
 		}
-		return w.Now() - min(w.leader(east).ledger.twinClosed, w.leader(west).ledger.twinClosed)
+		return w.Now() - min(w.leader(east).ledger.TwinClosed(), w.leader(west).ledger.TwinClosed())
 	}
 	if age := ageAfter(10 * time.Second); age > 1000 {
 		t.Fatalf("before the cut, the watermark is %d ms old", age)
@@ -57,8 +57,8 @@ func TestACapCrossesAheadOfABacklog(t *testing.T) {
 	w.Run(3 * time.Second)
 	caps.set(east)
 	w.Run(6 * time.Second)
-	if theirs := w.leader(west).ledger; theirs.register.InForce(1) != 1 || int64(theirs.twinClosed) >= caps.acked[0].CommitMs {
-		t.Fatalf("the west has %d caps, and is %d ms behind", theirs.register.InForce(1), w.Now()-theirs.twinClosed)
+	if theirs := w.leader(west).ledger; theirs.Register().InForce(1) != 1 || int64(theirs.TwinClosed()) >= caps.acked[0].CommitMs {
+		t.Fatalf("the west has %d caps, and is %d ms behind", theirs.Register().InForce(1), w.Now()-theirs.TwinClosed())
 	}
 }
 
@@ -78,11 +78,11 @@ func TestRegistersThatDifferWithNothingOnItsWayAreMended(t *testing.T) {
 		return stripping
 	}
 	caps.set(east)
-	if w.Run(2 * time.Second); w.leader(west).ledger.register.InForce(1) != 0 {
+	if w.Run(2 * time.Second); w.leader(west).ledger.Register().InForce(1) != 0 {
 		t.Fatal("the cap was not lost")
 	}
 	stripping, copies = false, 0
-	if w.Run(30 * time.Second); w.leader(west).ledger.register.InForce(1) != 1 || copies != 1 {
-		t.Fatalf("the cap was sent %d more times, and the west has %d", copies, w.leader(west).ledger.register.InForce(1))
+	if w.Run(30 * time.Second); w.leader(west).ledger.Register().InForce(1) != 1 || copies != 1 {
+		t.Fatalf("the cap was sent %d more times, and the west has %d", copies, w.leader(west).ledger.Register().InForce(1))
 	}
 }

@@ -87,7 +87,7 @@ func TestEventsTakenAfterAnOverrideInACutReachTheTwin(t *testing.T) {
 			w.Run(time.Minute)
 		})
 		w.resume(east)
-		if w.send(east, []event.Span{span("s", 0, 10)}); w.leader(east).ledger.closed > w.leader(west).received {
+		if w.send(east, []event.Span{span("s", 0, 10)}); w.leader(east).ledger.Closed() > w.leader(west).merger.Received() {
 			t.Fatal("the events are not behind the twin's position")
 		}
 		w.Skew = 0
@@ -107,7 +107,7 @@ func TestASurvivorWithASlowClockAcknowledgesNothingBehindTheTwinsTime(t *testing
 	w.cut = true
 	w.kill(a)
 	w.kill(b)
-	watermark := w.leader(west).received
+	watermark := w.leader(west).merger.Received()
 	w.Skew = -100 * time.Second // less than the age limit
 	w.goOnAlone(c)
 	w.wantDormant(east, apiv1.DormantSettling)
@@ -119,7 +119,7 @@ func TestASurvivorWithASlowClockAcknowledgesNothingBehindTheTwinsTime(t *testing
 	w.cut = false
 	w.wantDormant(east, apiv1.DormantClock)
 	w.Skew = 0
-	if opened := w.admitted(east).ledger.closed; opened <= watermark {
+	if opened := w.admitted(east).ledger.Closed(); opened <= watermark {
 		t.Errorf("the log opened %d ms behind a watermark of the twin's", watermark-opened)
 	}
 	w.send(east, []event.Span{w.events(east, 10, fleet)})
@@ -142,8 +142,8 @@ func TestAReuseByAResumedLogCountsInTheTwin(t *testing.T) {
 	w.Skew = 0
 	w.cut = false
 	w.wantDormant(east, apiv1.DormantRefused)
-	if w.Run(10 * time.Second); w.leader(west).ledger.clashes != 1 || w.recount(west, 0)[0] != (taken{east: 2}) {
-		t.Fatalf("the west counts %v, and %d clashes", w.recount(west, 0), w.leader(west).ledger.clashes)
+	if w.Run(10 * time.Second); w.leader(west).ledger.Clashes() != 1 || w.recount(west, 0)[0] != (taken{east: 2}) {
+		t.Fatalf("the west counts %v, and %d clashes", w.recount(west, 0), w.leader(west).ledger.Clashes())
 	}
 }
 
@@ -155,7 +155,7 @@ func TestALossIsFoundThoughAnotherEntryHasTheSameCommitTime(t *testing.T) {
 	w.Run(20 * time.Second)
 	w.send(east, []event.Span{span("s", 0, 5)})
 	w.Run(time.Second)
-	lost := w.leader(west).ledger.twinLast.events
+	lost := w.leader(west).ledger.TwinLast().Events
 	w.cut = true
 	w.kill(a)
 	w.kill(b)
@@ -233,7 +233,7 @@ func TestWhatAnOlderHistoryHoldsReachesTheTwinAtAnyAge(t *testing.T) {
 		w.settle()
 	})
 	w.startAll(east)
-	if w.wantKeptThroughRebuild(10); w.leader(west).ledger.dedupe.Bytes() > 0 {
+	if w.wantKeptThroughRebuild(10); w.leader(west).ledger.Dedupe().Bytes() > 0 {
 		t.Error("the west still spares identities")
 	}
 }
@@ -243,13 +243,13 @@ func TestIdentitiesAreSparedOnlyUntilAnOverriddenLogIsOnThreeDisks(t *testing.T)
 	w := newTwins(t, 1, briefMemory)
 	w.send(west, []event.Span{span("west", 0, 10)})
 	w.giveUpAndLose(span("s", 0, 10), func() {
-		if w.Run(70 * time.Second); w.leader(west).ledger.dedupe.Bytes() == 0 {
+		if w.Run(70 * time.Second); w.leader(west).ledger.Dedupe().Bytes() == 0 {
 			t.Error("the west spares no identities")
 		}
 		w.swap(w.nodes[east][0], vfs.NewMem())
 		w.Run(30 * time.Second)
 	})
-	if w.leader(west).ledger.dedupe.Bytes() > 0 {
+	if w.leader(west).ledger.Dedupe().Bytes() > 0 {
 		t.Error("the west still spares identities")
 	}
 }
@@ -294,11 +294,11 @@ func TestLateShipmentsOfADeadHistoryDoNotMoveTheTwin(t *testing.T) {
 		w.send(east, []event.Span{span("s", 0, 10)})
 		w.cut = true
 		w.Run(silence)
-		before := w.leader(west).received
+		before := w.leader(west).merger.Received()
 		for _, deliver := range ofTheDead {
 			deliver()
 		}
-		if moved := w.leader(west).received - before; moved != 0 || len(ofTheDead) == 0 {
+		if moved := w.leader(west).merger.Received() - before; moved != 0 || len(ofTheDead) == 0 {
 			t.Fatalf("%d late shipments moved the twin by %d ms", len(ofTheDead), moved)
 		}
 		w.Lose = nil
@@ -311,10 +311,10 @@ func TestARegionThatRestartsIsAdmittedAndLogsNothingAgain(t *testing.T) {
 	w := newTwins(t, 1)
 	w.send(east, []event.Span{span("s", 0, 10)})
 	w.merged(west, time.Minute)
-	before := w.leader(east).ledger.closed
+	before := w.leader(east).ledger.Closed()
 	w.restart(east)
 	w.wantInWest(10)
-	if w.admitted(east).history.acceptedAfter(before) != 0 {
+	if w.admitted(east).history.AcceptedAfter(before) != 0 {
 		t.Fatal("the twin's position was not believed")
 	}
 }
@@ -326,7 +326,7 @@ func TestNoWatermarkPassesWhatAForgottenOverrideAcknowledged(t *testing.T) {
 	var acked event.Millis
 	w.giveUpAndLose(span("s", 0, 10), func() {
 		w.send(east, []event.Span{span("s", 10, 20)})
-		acked = w.leader(east).ledger.closed
+		acked = w.leader(east).ledger.Closed()
 		w.settle()
 	})
 	w.cut = true
@@ -374,12 +374,12 @@ func TestARegionThatCrashesInACutVouchesForItsEventsAndItsHistory(t *testing.T) 
 		}
 		w.send(east, []event.Span{span("s", 3, 10)})
 		l := w.leader(east)
-		if log := l.history.Extent().Integrity; log.MayLackEvents() || log.MayLackKeptPrices() || l.ledger.pricing {
-			t.Errorf("pricing is %t, and the log says %+v", l.ledger.pricing, log)
+		if log := l.history.Extent().Integrity; log.MayLackEvents() || log.MayLackKeptPrices() || l.ledger.Pricing() {
+			t.Errorf("pricing is %t, and the log says %+v", l.ledger.Pricing(), log)
 		}
-		acked := l.ledger.closed
-		if w.Run(outage + time.Second); w.leader(east).ledger.vouched() < acked { // in a cut, a watermark takes no leap
-			t.Errorf("the east's own watermark is %d ms before an event that it has acknowledged", acked-w.leader(east).ledger.vouched())
+		acked := l.ledger.Closed()
+		if w.Run(outage + time.Second); w.leader(east).ledger.WatermarkBound() < acked { // in a cut, a watermark takes no leap
+			t.Errorf("the east's own watermark is %d ms before an event that it has acknowledged", acked-w.leader(east).ledger.WatermarkBound())
 		}
 		w.cut = false
 		w.settle()
@@ -416,16 +416,16 @@ func TestNoWatermarkOfTheTwinMovesOverWhatItHasPassedOver(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newTwins(t, 1)
 			passOver(w)
-			acked := w.leader(east).ledger.closed
+			acked := w.leader(east).ledger.Closed()
 			w.Run(20 * time.Second)
-			ofTheCut := w.leader(west).ledger.twinClosed
+			ofTheCut := w.leader(west).ledger.TwinClosed()
 			w.cut = false
-			w.await("the events", time.Minute, func() bool { return w.leader(west).ledger.merged > 0 })
-			if moved := w.leader(west).ledger.twinClosed - ofTheCut; moved != 0 {
+			w.await("the events", time.Minute, func() bool { return w.leader(west).ledger.Merged() > 0 })
+			if moved := w.leader(west).ledger.TwinClosed() - ofTheCut; moved != 0 {
 				t.Errorf("the west's watermark moved by %d ms while it lacked acknowledged events", moved)
 			}
 			if w.Run(time.Second); name == "a slow clock" && !declares(w.leader(west), acked) {
-				t.Errorf("the west's watermark was past events of %d, and it declares %v", acked, w.leader(west).ledger.recovery.Gaps)
+				t.Errorf("the west's watermark was past events of %d, and it declares %v", acked, w.leader(west).ledger.Recovery().Gaps)
 			}
 			w.wantKeptThroughRebuild(10)
 		})
@@ -435,7 +435,7 @@ func TestNoWatermarkOfTheTwinMovesOverWhatItHasPassedOver(t *testing.T) {
 // awaitTrim returns once every replica of a region has trimmed all that its log has now.
 func (w *twins) awaitTrim(region event.Region) {
 	w.t.Helper()
-	stored := w.leader(region).ledger.closed
+	stored := w.leader(region).ledger.Closed()
 	w.await("a trim", time.Minute, func() bool {
 		w.reportCheckpoints(region)
 		return !slices.ContainsFunc(w.nodes[region], func(n *testNode) bool { return n.history.Extent().Trimmed < stored })
@@ -450,7 +450,7 @@ func TestAStrandedLogHandsItsEventsOverAfterASecondElection(t *testing.T) {
 	old := w.backUp(east)
 	w.Run(2 * time.Second)
 	w.awaitTrim(west)
-	before := w.leader(west).ledger.closed
+	before := w.leader(west).ledger.Closed()
 	w.cut = true
 	w.putBack(east, old)
 	w.resume(east)
@@ -470,7 +470,7 @@ func TestAStrandedLogHandsItsEventsOverAfterASecondElection(t *testing.T) {
 	w.Run(3 * time.Second)
 	w.Lose = nil
 	w.wantDormant(west, apiv1.DormantTwinRefused)
-	w.await("the salvage", 10*time.Second, w.leader(east).salvaged)
+	w.await("the salvage", 10*time.Second, w.leader(east).recovery.TailReplayed)
 	if counts := w.recount(west, before); len(counts) != 10 || counts[0] != (taken{east: 1}) {
 		t.Errorf("the west counts %v", counts)
 	}
@@ -509,10 +509,12 @@ func TestALeaderThatCannotCommitAdmitsNoLife(t *testing.T) {
 			return from == deposed || to == deposed
 		}
 		for range 3 { // sooner than the east would probe, as the old leader soon steps down
-			theirs.Receive(ours.env.Self(), ours.probe())
+			probe := ours.shipper.Probe()
+			probe.Greeting = ours.greeting()
+			theirs.Receive(ours.env.Self(), probe)
 			w.Run(120 * time.Millisecond)
 		}
-		if w.Run(5 * time.Second); theirs.life.State().Record.GetLife() != ours.group.Life().ID {
+		if w.Run(5 * time.Second); theirs.tip.Recovery().Record.GetLife() != ours.group.Life().ID {
 			t.Fatal("the old leader never tried to record the life")
 		}
 		w.wantDormant(east, apiv1.DormantTwin)

@@ -23,7 +23,7 @@ func (s *Shard) mustCross(e *shardpb.Entry) bool {
 // givenUpThrough returns how much of this log was given up by a rival that replaced it at that time. The rival's gap begins at
 // the twin's position, which may be past what a resumed log has acknowledged. So none of a resumed log counts as given up.
 func (s *Shard) givenUpThrough(replacedMs int64) int64 {
-	if s.ledger.recovery.GetResumedMs() != 0 {
+	if s.ledger.Recovery().GetResumedMs() != 0 {
 		return 0
 	}
 	return replacedMs
@@ -37,13 +37,13 @@ func (s *Shard) MustCross(data []byte, afterMs int64) bool {
 
 // Crossed implements quorum.Machine. The twin has merged whatever is trimmed.
 func (s *Shard) Crossed(afterIndex uint64, afterMs int64) bool {
-	at := max(s.ledger.twinSaw, event.Millis(max(s.givenUpThrough(afterMs), s.ledger.pairing.GetSalvagedThrough())), s.history.Extent().Trimmed, s.history.closedAt(afterIndex))
-	if s.ledger.lastAmended > at {
+	at := max(s.ledger.TwinSaw(), event.Millis(max(s.givenUpThrough(afterMs), s.ledger.Pairing().GetSalvagedThrough())), s.history.Extent().Trimmed, s.history.ClosedAt(afterIndex))
+	if s.ledger.LastAmended() > at {
 		return false
 	}
-	for s.history.acceptedAfter(at) > 0 {
+	for s.history.AcceptedAfter(at) > 0 {
 		next, _ := s.history.Next(at)
-		if e, err := s.history.entry(next.Closed); err != nil || s.mustCross(e) {
+		if e, err := s.history.Entry(next.Closed); err != nil || s.mustCross(e) {
 			return false
 		}
 		at = next.Closed

@@ -70,7 +70,7 @@ func TestASlowPathIsNotTakenForABrokenOne(t *testing.T) {
 			w.Run(cut)
 			w.cut = false
 			w.Run(cut) // twice what the backlog needs
-			if age := w.Now() - min(w.leader(east).ledger.twinClosed, w.leader(west).ledger.twinClosed); age > 1000 {
+			if age := w.Now() - min(w.leader(east).ledger.TwinClosed(), w.leader(west).ledger.TwinClosed()); age > 1000 {
 				t.Errorf("the watermark is %d ms old", age)
 			}
 		})

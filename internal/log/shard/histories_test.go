@@ -35,7 +35,7 @@ func (w *twins) bootEmpty(region event.Region) (old []vfs.FS) {
 }
 
 func (n *testNode) holds(s event.Span) bool {
-	return n.ledger.dedupe.Overlaps(dedupe.KeyOf(s.Source, s.FirstSeq), &s) != nil
+	return n.ledger.Dedupe().Overlaps(dedupe.KeyOf(s.Source, s.FirstSeq), &s) != nil
 }
 
 func (n *testNode) astrayFiles() []string {
@@ -167,7 +167,7 @@ func TestARebuildCanBeginAgainAfterAnOverrideOntoADiskFromTheMiddleOfOne(t *test
 			for _, n := range w.nodes[region] {
 				w.Tell(n.addr, order)
 			}
-			if w.Run(timing.Heartbeat); c.replica != nil && c.ledger.pairing.GetPhase() == phase {
+			if w.Run(timing.Heartbeat); c.replica != nil && c.ledger.Pairing().GetPhase() == phase {
 				return
 			}
 		}
@@ -297,7 +297,7 @@ func TestALogOutlastsARestartBesideAnOldDiskFromAnOverride(t *testing.T) {
 	w.Run(10 * time.Second)
 	w.swap(a, a.disk)
 	leads := func(n *testNode) bool {
-		return n.Shard != nil && n.replica != nil && n.leader != nil && n.leader.open()
+		return n.Shard != nil && n.replica != nil && n.leader != nil && n.leader.tip.Open()
 	}
 	if w.Run(30 * time.Second); !slices.ContainsFunc(w.nodes[east], leads) {
 		t.Error("the log has no leader")
@@ -414,10 +414,10 @@ func TestAnOldDiskFromAnOverrideHandsOverItsEventsOnASecondAbandon(t *testing.T)
 func (w *twins) commitStep(body string) {
 	l := w.leader(east)
 	p := l.begin()
-	p.Closed = int64(l.tip.closed + 1)
+	p.Closed = int64(l.tip.Closed() + 1)
 	p.Steps = []*leasepb.Step{{Body: []byte(body), CommitMs: p.Closed}}
 	l.propose(p)
-	w.await("the step", time.Second, func() bool { return int64(l.ledger.closed) >= p.Closed })
+	w.await("the step", time.Second, func() bool { return int64(l.ledger.Closed()) >= p.Closed })
 }
 
 // goOnWithAnEmptyDisk has c go on alone, and be admitted once b has joined it on a new disk. The result gives b its own disk back.

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -17,7 +18,7 @@ func TestAReceiptFromBeforeTheHoleDoesNotConfirmAnOverride(t *testing.T) {
 	w := newTwins(t, 1)
 	survivor, twin := w.nodes[east][2], w.leader(west)
 	w.Run(time.Second)
-	from, stale := twin.env.Self(), &shardpb.Receipt{Greeting: twin.greeting(), Merged: int64(twin.ledger.twinClosed), Received: int64(twin.received), Restart: true}
+	from, stale := twin.env.Self(), &shardpb.Receipt{Greeting: twin.greeting(), Merged: int64(twin.ledger.TwinClosed()), Received: int64(twin.merger.Received()), Restart: true}
 	w.Run(time.Second)
 	w.kill(survivor)
 	w.send(east, []event.Span{span("s", 0, 10)})
@@ -85,7 +86,7 @@ func TestALossIsFoundThoughTheDisksWereCalledTheLatest(t *testing.T) {
 	w := newTwins(t, 1)
 	backup := w.restartEast(nil)
 	w.send(east, []event.Span{span("s", 0, 10)})
-	acked := w.leader(east).ledger.closed
+	acked := w.leader(east).ledger.Closed()
 	w.settle()
 	w.cut = true
 	w.restartEast(backup)
@@ -110,8 +111,8 @@ func TestDisksThatWentOnAloneAreNotTakenForTheLatest(t *testing.T) {
 	}
 	w.goOnAlone(w.nodes[east][2])
 	w.attest()
-	if l := w.leader(east); l.unmuted || l.ledger.recovery.LatestDisks || !l.history.Extent().Integrity.MayLackEvents() {
-		t.Errorf("the order was taken: %v", l.ledger.pairing)
+	if l := w.leader(east); l.unmuted || l.ledger.Recovery().LatestDisks || !l.history.Extent().Integrity.MayLackEvents() {
+		t.Errorf("the order was taken: %v", l.ledger.Pairing())
 	}
 }
 
@@ -124,17 +125,17 @@ func TestTheWordThatDisksAreTheLatestIsNotRestoredWithThem(t *testing.T) {
 	backup := w.restartEast(nil)
 	w.attest()
 	w.send(east, []event.Span{span("s", 0, 10)})
-	acked := w.leader(east).ledger.closed
+	acked := w.leader(east).ledger.Closed()
 	w.restartEast(backup)
 	w.RunUntil(5*time.Second, func() bool {
 		for _, n := range w.nodes[east] {
-			if log := n.history.Extent().Integrity; n.replica != nil && n.ledger.closed >= acked && !(log.MayLackEvents() && log.MayLackKeptPrices()) {
+			if log := n.history.Extent().Integrity; n.replica != nil && n.ledger.Closed() >= acked && !(log.MayLackEvents() && log.MayLackKeptPrices()) {
 				t.Fatalf("%s is past events that it lacks, and says %+v", n.addr.Node, log)
 			}
 		}
 		return false
 	})
-	if w.leader(east).ledger.closed < acked {
+	if w.leader(east).ledger.Closed() < acked {
 		t.Error("the log has not gone on")
 	}
 }
@@ -149,7 +150,7 @@ func TestDisksFromBeforeARebuildAreNotTakenForTheLatest(t *testing.T) {
 	w.restartEast(backup)
 	w.Run(5 * time.Second)
 	w.attest()
-	if l := w.leader(east); l.discord != disowned || l.unmuted || l.ledger.recovery.LatestDisks {
-		t.Errorf("the log is %q, and has %v", l.discord, l.ledger.pairing)
+	if l := w.leader(east); l.recovery.Mismatch() != recovery.Disowned || l.unmuted || l.ledger.Recovery().LatestDisks {
+		t.Errorf("the log is %q, and has %v", l.recovery.Mismatch(), l.ledger.Pairing())
 	}
 }

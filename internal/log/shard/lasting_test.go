@@ -41,7 +41,7 @@ func hoardCells(t *testing.T, maker, keeper admission.Client) int {
 	send := func(client admission.Client, cells ...event.Cell) error {
 		events := make([]event.Event, len(cells))
 		for i, cell := range cells {
-			events[i] = event.Event{Time: w.leader(east).ledger.closed, Cell: cell}
+			events[i] = event.Event{Time: w.leader(east).ledger.Closed(), Cell: cell}
 		}
 		seq += 1 << event.PageBits
 		_, err := w.try(east, client, event.NewSpan("s", seq, events))
@@ -89,7 +89,7 @@ func TestCellsThatWereEverSeenStayCharged(t *testing.T) {
 	}
 	w.wantTaken(east, "modest", w.events(east, 50_000, newCells(10)))
 	w.Run(26 * time.Minute)
-	closed := w.leader(east).ledger.closed
+	closed := w.leader(east).ledger.Closed()
 	w.await("the charges to be trimmed", time.Minute, func() bool {
 		w.reportCheckpoints(east)
 		return !slices.ContainsFunc(w.nodes[east], func(n *testNode) bool { return n.history.Extent().Trimmed < closed-60_000 })
@@ -99,9 +99,9 @@ func TestCellsThatWereEverSeenStayCharged(t *testing.T) {
 		w.start(n)
 	}
 	w.Run(10 * time.Second)
-	before := w.leader(east).ledger.holdings[budget.Totals].Held("modest")
+	before := w.leader(east).ledger.Holdings()[budget.Totals].Held("modest")
 	w.wantTaken(east, "modest", w.events(east, 50_000, newCells(10)))
-	if after := w.leader(east).ledger.holdings[budget.Totals].Held("modest"); after != before {
+	if after := w.leader(east).ledger.Holdings()[budget.Totals].Held("modest"); after != before {
 		t.Errorf("it was charged for %d cells, and for %d once they came back", before, after)
 	}
 	w.Run(3 * time.Second)

@@ -28,23 +28,17 @@ type Timekeeper interface {
 	Stamped(t event.Millis)
 }
 
-// sightings is what a ledger has seen since it last told the Timekeeper. It is not replicated.
-type sightings struct {
-	leapt    event.Millis // the longest step between two entries
-	youngest event.Millis // the latest time of an event
-}
-
 // testify also tells of a leap that is being held, so that it ends once the clocks are put right.
 func (s *Shard) testify() {
-	seen := s.ledger.sightings
-	if s.ledger.sightings = (sightings{}); s.Timekeeper == nil {
+	seen := s.ledger.TakeSightings()
+	if s.Timekeeper == nil {
 		return
 	}
-	if leapt := max(seen.leapt, s.clocksTime()-s.now()); leapt > timing.Partial {
+	if leapt := max(seen.Leapt, s.clocksTime()-s.now()); leapt > timing.Partial {
 		s.Timekeeper.Leapt(leapt)
 	}
-	if seen.youngest != 0 {
-		s.Timekeeper.Stamped(seen.youngest)
+	if seen.Youngest != 0 {
+		s.Timekeeper.Stamped(seen.Youngest)
 	}
 }
 
@@ -66,8 +60,8 @@ func (s *Shard) showEvents(spans []event.Span) {
 
 // heldUntilShown returns t, unless nothing has shown that it is near. A log whose time has not begun has nothing to lose.
 func (s *Shard) heldUntilShown(t event.Millis) event.Millis {
-	shown := max(s.ledger.closed, s.shown.offset+millis(s.env.Uptime()))
-	if s.ledger.closed == 0 || t-shown <= s.longestLeap() {
+	shown := max(s.ledger.Closed(), s.shown.offset+millis(s.env.Uptime()))
+	if s.ledger.Closed() == 0 || t-shown <= s.longestLeap() {
 		return t
 	}
 	return shown
@@ -84,7 +78,7 @@ func (s *Shard) watchLeap() {
 	if s.leapInDoubt() {
 		s.askSiblings()
 	}
-	if s.show(s.ledger.closed); !s.leapUnconfirmed() {
+	if s.show(s.ledger.Closed()); !s.leapUnconfirmed() {
 		s.shown.heldFor = 0
 		return
 	}
@@ -125,6 +119,6 @@ func (s *Shard) hearKnock(from actor.Addr, answer *shardpb.Knock) {
 		return
 	}
 	if s.hearTime(from, answer); s.leader != nil {
-		s.leader.detours.knockedBack(from.Node)
+		s.leader.router.HearDirectly(from.Node)
 	}
 }

@@ -22,7 +22,7 @@ func (w *twins) awaitLeader(region event.Region, what string, limit time.Duratio
 	w.t.Helper()
 	w.await(fmt.Sprint("the ", region, " ", what), limit, func() bool {
 		for _, n := range w.nodes[region] {
-			if n.Shard != nil && n.replica != nil && n.leader != nil && n.leader.open() && passes(n.leader) {
+			if n.Shard != nil && n.replica != nil && n.leader != nil && n.leader.tip.Open() && passes(n.leader) {
 				found = n.leader
 			}
 		}
@@ -40,7 +40,7 @@ func (w *twins) admitted(region event.Region) *leader {
 func (w *twins) resume(region event.Region) {
 	w.t.Helper()
 	order := &shardpb.Order{Id: uint64(w.Uptime()), What: &shardpb.Order_ResumePricing{ResumePricing: true}}
-	for deadline := w.Uptime() + time.Minute; w.leader(region).dormant(); w.Run(timing.Heartbeat) {
+	for deadline := w.Uptime() + time.Minute; w.leader(region).recovery.Dormant(); w.Run(timing.Heartbeat) {
 		if w.Uptime() > deadline {
 			w.t.Fatalf("the %v can't be resumed: %s", region, w.leader(region).objection(order))
 		}
@@ -126,13 +126,13 @@ func TestADormantLogTakesNoCapsAndLetsNobodyPrice(t *testing.T) {
 	caps := newCapSetter(w)
 	caps.set(east)
 	w.Run(5 * time.Second)
-	if l := w.leader(east); len(caps.acked) > 0 || l.ledger.register.InForce(1) > 0 || l.ledger.pricing || !l.Status().Resumable {
-		t.Fatalf("%d caps were acknowledged, pricing is %t, and status says %v", len(caps.acked), l.ledger.pricing, l.Status())
+	if l := w.leader(east); len(caps.acked) > 0 || l.ledger.Register().InForce(1) > 0 || l.ledger.Pricing() || !l.Status().Resumable {
+		t.Fatalf("%d caps were acknowledged, pricing is %t, and status says %v", len(caps.acked), l.ledger.Pricing(), l.Status())
 	}
 	w.resume(east)
 	caps.set(east)
-	if w.Run(time.Second); len(caps.acked) != 1 || !w.leader(east).ledger.pricing {
-		t.Errorf("once resumed, %d caps were acknowledged, and pricing is %t", len(caps.acked), w.leader(east).ledger.pricing)
+	if w.Run(time.Second); len(caps.acked) != 1 || !w.leader(east).ledger.Pricing() {
+		t.Errorf("once resumed, %d caps were acknowledged, and pricing is %t", len(caps.acked), w.leader(east).ledger.Pricing())
 	}
 }
 
@@ -143,7 +143,7 @@ func TestATentativeOrderOpensNoLog(t *testing.T) {
 	w.cut = true
 	w.restart(east)
 	order := &shardpb.Order{Id: 1, What: &shardpb.Order_ResumePricing{ResumePricing: true}, Tentative: true}
-	if w.insist(east, order, func() bool { return !w.leader(east).dormant() }) {
+	if w.insist(east, order, func() bool { return !w.leader(east).recovery.Dormant() }) {
 		t.Error("the log opened")
 	}
 }
@@ -157,7 +157,7 @@ func TestNoOrderOpensALogThatARangeCannotFollow(t *testing.T) {
 		w.Run(5 * time.Second)
 		w.wipe(west)
 		w.restart(east)
-		opens := func() bool { return !w.leader(east).dormant() }
+		opens := func() bool { return !w.leader(east).recovery.Dormant() }
 		if w.insist(east, order, opens) {
 			t.Fatalf("{%v} opened the log, though no range has a checkpoint", order)
 		}
@@ -188,17 +188,17 @@ func TestNoWatermarkPassesLostEventsBeforeTheirGapIsDeclared(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newTwins(t, 1)
 			w.send(east, []event.Span{span("s", 0, 5)})
-			kept := w.leader(east).ledger.closed
+			kept := w.leader(east).ledger.Closed()
 			w.settle()
 			w.kill(w.nodes[east][2])
 			w.cut = true
 			w.Run(time.Second)
 			w.send(east, []event.Span{span("s", 5, 10)})
-			lost, twin := w.leader(east).ledger.closed, w.leader(west)
+			lost, twin := w.leader(east).ledger.Closed(), w.leader(west)
 			life := twin.history.Extent().Integrity.TwinLife
 			var watch func()
 			watch = func() {
-				if twin.ledger.twinClosed >= lost && !declares(twin, lost) {
+				if twin.ledger.TwinClosed() >= lost && !declares(twin, lost) {
 					t.Fatal("the west's watermark has passed lost events, and it declares no gap")
 				}
 				w.After(time.Millisecond, watch)
@@ -209,7 +209,7 @@ func TestNoWatermarkPassesLostEventsBeforeTheirGapIsDeclared(t *testing.T) {
 			w.settle()
 			for _, l := range []*leader{w.leader(east), twin} {
 				if !declares(l, lost) || declares(l, kept) {
-					t.Errorf("events at %d were kept and those at %d lost, and the %v declares %v", kept, lost, l.ledger.region, l.ledger.recovery.Gaps)
+					t.Errorf("events at %d were kept and those at %d lost, and the %v declares %v", kept, lost, l.ledger.Region(), l.ledger.Recovery().Gaps)
 				}
 			}
 			if now := twin.history.Extent().Integrity.TwinLife; now == life || now != w.leader(east).history.Extent().Integrity.Life {
@@ -226,8 +226,8 @@ func TestARebuildOfALogThatHasDrainedLeavesNoGap(t *testing.T) {
 	if w.settle(); !w.startsOver(east) {
 		t.Fatal("the log doesn't start over")
 	}
-	if w.refill(east); len(w.leader(west).ledger.recovery.Gaps) > 0 {
-		t.Errorf("the west declares %v", w.leader(west).ledger.recovery.Gaps)
+	if w.refill(east); len(w.leader(west).ledger.Recovery().Gaps) > 0 {
+		t.Errorf("the west declares %v", w.leader(west).ledger.Recovery().Gaps)
 	}
 }
 
@@ -283,12 +283,12 @@ func TestNoWatermarkRestsOnProposalsThatOnlyAnOverrideCommitted(t *testing.T) {
 		return from.Region != to.Region || (from == deposed.addr) != (to == deposed.addr)
 	}
 	p := l.begin()
-	p.Closed = int64(l.tip.closed + millis(10*time.Second))
+	p.Closed = int64(l.tip.Closed() + millis(10*time.Second))
 	l.propose(p)
 	w.Run(timing.Heartbeat)
 	w.kill(deposed)
 	w.send(east, []event.Span{span("s", 0, 10)})
-	acked := w.leader(east).ledger.closed
+	acked := w.leader(east).ledger.Closed()
 	for _, n := range w.nodes[east] {
 		w.kill(n)
 	}
@@ -300,7 +300,7 @@ func TestNoWatermarkRestsOnProposalsThatOnlyAnOverrideCommitted(t *testing.T) {
 		w.After(100*time.Microsecond, watch)
 	}
 	w.After(time.Second, watch)
-	if w.goOnAlone(deposed); deposed.ledger.closed < acked {
+	if w.goOnAlone(deposed); deposed.ledger.Closed() < acked {
 		t.Error("the proposal was not committed")
 	}
 }

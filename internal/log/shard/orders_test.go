@@ -16,7 +16,7 @@ func TestThe256thOverrideIsRefused(t *testing.T) {
 	last := w.nodes[east][0]
 	w.start(last)
 	w.Run(time.Second)
-	last.ledger.ownership.Apply(&leasepb.Change{Overrides: 255}, 0)
+	last.ledger.Ownership().Apply(&leasepb.Change{Overrides: 255}, 0)
 	last.Receive(last.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: names[1:]}}})
 	if w.Run(5 * time.Second); last.leader != nil {
 		t.Error("the log went on")

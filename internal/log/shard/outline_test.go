@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/replication"
 )
 
 // garbler flips a bit in every read that is no larger than a part.
@@ -28,7 +29,7 @@ func (g garbler) Open(name string, options ...vfs.OpenOption) (vfs.File, error) 
 
 func (f garbledFile) ReadAt(p []byte, at int64) (int, error) {
 	n, err := f.File.ReadAt(p, at)
-	for i := 0; *f.on && n > partBytes/2 && n <= partBytes && i < n; i += 37 {
+	for i := 0; *f.on && n > replication.PartBytes/2 && n <= replication.PartBytes && i < n; i += 37 {
 		p[i] ^= 1
 	}
 	return n, err

@@ -99,12 +99,12 @@ func TestARangeThatReadAnOverrideDoesNotGoOnInTheAbandonedLog(t *testing.T) {
 	}
 	w.Run(time.Second)
 	read, _ := w.survivor.history.Next(both - 1)
-	if w.abandoned[0].history.lacks(read.Closed) {
+	if w.abandoned[0].history.Lacks(read.Closed) {
 		t.Fatal("the commit times tell the two logs apart")
 	}
 	w.wantAstray(read, w.abandoned...)
 
-	w.abandoned[0].history.trim(read.Closed)
+	w.abandoned[0].history.Trim(read.Closed)
 	w.wantAstray(read, w.abandoned[0])
 }
 

@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
 
@@ -33,14 +34,14 @@ func TestALogThatAwaitsItsRefillFoundsNothingWithAnEmptyTwin(t *testing.T) {
 			w := newTwins(t, 1)
 			empty(w)
 			w.Run(5 * time.Second)
-			w.wantPairing(east, disowned)
+			w.wantPairing(east, recovery.Disowned)
 			own := w.bootEmpty(west)
 			w.restartEast(nil)
 			if w.Run(5 * time.Second); w.inPhase(east, shardpb.Phase_PHASE_OPEN)() || w.inPhase(west, shardpb.Phase_PHASE_OPEN)() {
 				t.Fatal("a log takes events, as that of a new cluster")
 			}
-			w.wantPairing(east, bothEmpty)
-			w.wantPairing(west, bothEmpty)
+			w.wantPairing(east, recovery.BothEmpty)
+			w.wantPairing(west, recovery.BothEmpty)
 			w.putBack(west, own)
 			w.refill(east)
 		})
@@ -70,8 +71,8 @@ func TestARegionOnDisksFromBeforeItsTwinsRebuildIsTheOneToBeRebuilt(t *testing.T
 	w.send(east, []event.Span{span("s", 0, 10)})
 	w.cut = false
 	w.Run(3 * time.Second)
-	w.wantPairing(east, disowned)
-	w.wantPairing(west, twinLost)
+	w.wantPairing(east, recovery.Disowned)
+	w.wantPairing(west, recovery.TwinLost)
 	if log := w.leader(east).history.Extent().Integrity; !log.LacksEvents || !log.LacksPrices {
 		t.Errorf("the east's ranges aren't told that the west has the better answers: %+v", log)
 	}
@@ -80,7 +81,7 @@ func TestARegionOnDisksFromBeforeItsTwinsRebuildIsTheOneToBeRebuilt(t *testing.T
 		t.Fatal("the east doesn't start over")
 	}
 	w.refill(east)
-	counts := w.recount(west, event.Millis(w.leader(west).ledger.pairing.ShadowFrom))
+	counts := w.recount(west, event.Millis(w.leader(west).ledger.Pairing().ShadowFrom))
 	for actor := range uint64(12) {
 		want := 1
 		if actor < 4 { // the west has these by the east's checkpoints
@@ -103,13 +104,13 @@ func TestARegionWithoutItsVolumesAcknowledgesNothingThoughItsTwinIsEmptyToo(t *t
 	if w.Run(time.Minute); w.inPhase(east, shardpb.Phase_PHASE_OPEN)() || w.inPhase(west, shardpb.Phase_PHASE_OPEN)() {
 		t.Fatal("a log takes events, as that of a new cluster")
 	}
-	w.wantPairing(east, bothEmpty)
-	w.wantPairing(west, bothEmpty)
+	w.wantPairing(east, recovery.BothEmpty)
+	w.wantPairing(west, recovery.BothEmpty)
 	for i, n := range w.nodes[east] {
 		w.swap(n, own[i])
 	}
 	w.Run(10 * time.Second)
-	if w.wantPairing(west, disowned); !w.nodes[east][0].holds(acked) {
+	if w.wantPairing(west, recovery.Disowned); !w.nodes[east][0].holds(acked) {
 		t.Fatal("the east lacks events that it had acknowledged")
 	}
 }

@@ -34,11 +34,11 @@ func TestVersionsThatDifferInEveryOtherEventStayOneSpanEach(t *testing.T) {
 		// A resend of either version is a duplicate.
 		w.send(region, []event.Span{versions[east]}, []event.Span{versions[west]})
 		counts, l := w.recount(region, 0), w.leader(region)
-		if counts[0] != (taken{east: 50_000, west: 25_000, both: 25_000}) || counts[1] != (taken{west: 25_000}) || l.ledger.clashes != 25_000 {
-			t.Errorf("%v counts %+v, and %d clashes", region, counts, l.ledger.clashes)
+		if counts[0] != (taken{east: 50_000, west: 25_000, both: 25_000}) || counts[1] != (taken{west: 25_000}) || l.ledger.Clashes() != 25_000 {
+			t.Errorf("%v counts %+v, and %d clashes", region, counts, l.ledger.Clashes())
 		}
-		if logBytes, _, _ := l.log.Bytes(0); logBytes > 256<<10 || l.ledger.dedupe.Bytes() > 4<<10 {
-			t.Errorf("%v holds %d bytes of log and %d of identities", region, logBytes, l.ledger.dedupe.Bytes())
+		if logBytes, _, _ := l.log.Bytes(0); logBytes > 256<<10 || l.ledger.Dedupe().Bytes() > 4<<10 {
+			t.Errorf("%v holds %d bytes of log and %d of identities", region, logBytes, l.ledger.Dedupe().Bytes())
 		}
 	}
 }

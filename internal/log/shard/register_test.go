@@ -87,7 +87,7 @@ func TestNoReplicaPassesACapsCommitTimeWithoutTheCap(t *testing.T) {
 		}
 		w.cut = false
 		w.RunUntil(5*time.Second, caps.check)
-		if e, w := w.leader(east).ledger.register, w.leader(west).ledger.register; e.Digest() != w.Digest() || len(caps.acked) < 20 {
+		if e, w := w.leader(east).ledger.Register(), w.leader(west).ledger.Register(); e.Digest() != w.Digest() || len(caps.acked) < 20 {
 			t.Fatalf("seed %d: of %d caps, east has %d and west %d", seed, len(caps.acked), e.InForce(1), w.InForce(1))
 		}
 	}
@@ -106,7 +106,7 @@ func TestTheTwinIsSentOnlyTheCapsThatItLacks(t *testing.T) {
 		caps.set(east)
 		w.Run(100 * time.Millisecond)
 	}
-	if w.Run(time.Second); most > 5 || w.leader(west).ledger.register.InForce(1) != len(caps.acked) || len(caps.acked) < 90 {
-		t.Fatalf("a shipment had %d caps, and %d arrived", most, w.leader(west).ledger.register.InForce(1))
+	if w.Run(time.Second); most > 5 || w.leader(west).ledger.Register().InForce(1) != len(caps.acked) || len(caps.acked) < 90 {
+		t.Fatalf("a shipment had %d caps, and %d arrived", most, w.leader(west).ledger.Register().InForce(1))
 	}
 }

@@ -64,7 +64,7 @@ func TestAChangedResendOfWhatADrainHasTrimmedIsNotShipped(t *testing.T) {
 	inWest := newTally(west)
 	w.cut = true
 	w.send(west, []event.Span{span("s", 0, 10)})
-	accepted := w.leader(west).ledger.closed
+	accepted := w.leader(west).ledger.Closed()
 	w.sendBulk(4 * smallReserve)
 	w.cut = false
 	trimmed := func() bool {
@@ -75,7 +75,7 @@ func TestAChangedResendOfWhatADrainHasTrimmedIsNotShipped(t *testing.T) {
 		}
 		return true
 	}
-	if !inWest.checkpointUntil(w, 10*time.Second, trimmed) || w.leader(west).ledger.twinSaw >= accepted {
+	if !inWest.checkpointUntil(w, 10*time.Second, trimmed) || w.leader(west).ledger.TwinSaw() >= accepted {
 		t.Fatalf("the west says %v", w.leader(west).Status())
 	}
 	*size, w.cut = 1<<30, true
@@ -107,7 +107,7 @@ func TestACopyIsKeptForAClashWithWhatARefusedTwinHasYetToHandOver(t *testing.T) 
 	inWest.checkpointUntil(w, 10*time.Second, func() bool { return false })
 	*size = 1 << 30
 	w.wantDormant(east, apiv1.DormantRefused)
-	w.await("the salvage", time.Minute, w.leader(east).salvaged)
+	w.await("the salvage", time.Minute, w.leader(east).recovery.TailReplayed)
 	want := map[uint64]taken{99: {east: 1}}
 	for actor := range uint64(10) {
 		want[actor] = taken{1, 1, 1}

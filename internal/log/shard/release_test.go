@@ -37,12 +37,12 @@ func (w *twins) sendBulk(bytes int) {
 // drainsIntoWest ends a cut, and reports whether the west then merges the east's log. Its ranges checkpoint when it is out of room.
 func (w *twins) drainsIntoWest() bool {
 	w.cut = false
-	through := w.leader(east).ledger.closed
+	through := w.leader(east).ledger.Closed()
 	for range 20 * time.Second / timing.Heartbeat {
-		if w.leader(west).noRoomToMerge() {
+		if w.leader(west).roomToMerge() < 0 {
 			w.reportCheckpoints(west)
 		}
-		if w.Run(timing.Heartbeat); w.leader(west).ledger.twinClosed >= through {
+		if w.Run(timing.Heartbeat); w.leader(west).ledger.TwinClosed() >= through {
 			return true
 		}
 	}
@@ -58,14 +58,14 @@ func TestABacklogLargerThanTheDiskDrainsAndItsEchoesAreFound(t *testing.T) {
 	w, _ := withSmallWest(t)
 	w.cut = true
 	w.send(west, []event.Span{span("s", 0, 3)})
-	accepted := w.leader(west).ledger.closed
+	accepted := w.leader(west).ledger.Closed()
 	w.sendBulk(4 * smallReserve)
 	w.send(east, []event.Span{span("s", 1, 4)})
 	if !w.drainsIntoWest() || w.leader(west).history.Extent().Trimmed < accepted {
 		t.Fatalf("the west says %v", w.leader(west).Status())
 	}
 	counts, echo := w.recountUntrimmed(west), taken{east: 1, both: 1}
-	if counts[1] != echo || counts[2] != echo || counts[3] != (taken{east: 1}) || w.leader(west).ledger.clashes != 0 {
+	if counts[1] != echo || counts[2] != echo || counts[3] != (taken{east: 1}) || w.leader(west).ledger.Clashes() != 0 {
 		t.Fatalf("the west merged %v, %v and %v", counts[1], counts[2], counts[3])
 	}
 }
@@ -98,7 +98,7 @@ func TestAClashThatBothHaveMergedHoldsNoDrainUp(t *testing.T) {
 	w.send(west, []event.Span{span("s", 0, 3)})
 	w.send(east, []event.Span{event.NewSpan("s", 0, other)})
 	w.sendBulk(3 * smallReserve)
-	if !w.drainsIntoWest() || w.leader(west).ledger.clashes != 1 {
+	if !w.drainsIntoWest() || w.leader(west).ledger.Clashes() != 1 {
 		t.Fatalf("the west says %v", w.leader(west).Status())
 	}
 }

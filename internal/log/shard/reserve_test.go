@@ -6,7 +6,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -53,19 +53,9 @@ func TestBothRegionsMayReserveAPageInACut(t *testing.T) {
 	w.cut = false
 	w.settle()
 	for region := range event.Region(2) {
-		if l := w.leader(region).ledger; l.clashes+l.accepted+l.merged != 0 || len(w.recount(region, 0)) != 0 {
-			t.Errorf("%v has %d clashes, %d events of its own and %d of its twin's", region, l.clashes, l.accepted, l.merged)
+		if l := w.leader(region).ledger; l.Clashes()+l.Accepted()+l.Merged() != 0 || len(w.recount(region, 0)) != 0 {
+			t.Errorf("%v has %d clashes, %d events of its own and %d of its twin's", region, l.Clashes(), l.Accepted(), l.Merged())
 		}
-	}
-}
-
-func TestAReservationOutlastsWhatIsSentUnderIt(t *testing.T) {
-	w := newTwins(t, 1)
-	w.send(east, []event.Span{reservation})
-	l := w.leader(east)
-	page, latest := dedupe.KeyOf("s", 0), l.tip.closed+millis(20*time.Second+l.Cluster.MaxAhead)
-	if last := latest + millis(l.Cluster.MaxAge) + ageSlack; !l.reserved(page, last) || l.reserved(page, last+millis(time.Minute)) {
-		t.Errorf("it does not end soon after the last event that it covers has become too old")
 	}
 }
 
@@ -79,7 +69,7 @@ func TestAReservationThatIsTooOldToShipIsNoEventLeftOut(t *testing.T) {
 	w.Run(time.Second)
 	own := w.restartEast(backup)
 	w.cut = false
-	w.Run(90*time.Second + w.leader(east).Cluster.MaxAhead + time.Duration(ageSlack)*time.Millisecond)
+	w.Run(90*time.Second + w.leader(east).Cluster.MaxAhead + time.Duration(ledger.AgeSlack)*time.Millisecond)
 	w.putBack(east, own)
 	w.wantDormant(east, apiv1.DormantRefused)
 	if w.Run(5 * time.Second); w.leader(east).Status().EventsLeftOut != 0 {

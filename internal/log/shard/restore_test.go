@@ -45,7 +45,7 @@ func quickTrims(w *twins) { w.tuning.TrimSlack, w.tuning.Log.SegmentBytes = 0, 4
 // trimEast lets the east's leader trim all that it has now.
 func (w *twins) trimEast() {
 	w.t.Helper()
-	for now, i := w.leader(east).ledger.closed, 0; w.leader(east).history.Extent().Trimmed < now; i++ {
+	for now, i := w.leader(east).ledger.Closed(), 0; w.leader(east).history.Extent().Trimmed < now; i++ {
 		if i == 100 {
 			w.t.Fatal("the log is not trimmed")
 		}
@@ -90,7 +90,7 @@ func TestADiskFromBeforeARestoreIsNotTakenForTheLog(t *testing.T) {
 			i := slices.IndexFunc(w.nodes[east], func(n *testNode) bool { return n.leader == nil })
 			stray := w.nodes[east][i]
 			w.swap(stray, later[i])
-			if w.Run(10 * time.Second); stray.ledger.closed > w.leader(east).ledger.closed-1000 && stray.holds(givenUp) {
+			if w.Run(10 * time.Second); stray.ledger.Closed() > w.leader(east).ledger.Closed()-1000 && stray.holds(givenUp) {
 				t.Errorf("a replica follows the log, and holds events that the others don't")
 			}
 			if c.early {
@@ -154,7 +154,7 @@ func TestTheTwinShowsThatEveryReplicaHasLostItsLastWrites(t *testing.T) {
 		}
 	}
 	w.send(east, []event.Span{span("s", 0, 10)})
-	acked := w.leader(east).ledger.closed
+	acked := w.leader(east).ledger.Closed()
 	w.merged(west, time.Second)
 	w.restartEast(before)
 	w.Run(5 * time.Second)

@@ -35,7 +35,7 @@ func TestTheTwinGetsAllThatTwoLogsAcknowledgedThoughALeaderChanges(t *testing.T)
 				}
 				if w.cut = inCut; !inCut {
 					twin := w.leader(west)
-					w.await("some salvage", time.Minute, func() bool { return twin.life.State().Record.GetOutdated() })
+					w.await("some salvage", time.Minute, func() bool { return twin.tip.Recovery().Record.GetOutdated() })
 				}
 				w.on(w.abandoned, func() { w.restartLeader(region) })
 				w.place("a", "b", "c", "d", "e")
@@ -123,13 +123,13 @@ func TestDisksThatArePutBackAndRefusedLeaveAGap(t *testing.T) {
 	w.settle()
 	w.cut = true
 	w.send(east, []event.Span{span("s", 5, 10)})
-	lost := w.leader(east).ledger.closed
+	lost := w.leader(east).ledger.Closed()
 	w.putBack(east, old)
 	w.cut = false
 	w.wantKeptThroughRebuild(5)
 	for region := range event.Region(2) {
 		if l := w.leader(region); !declares(l, lost) {
-			t.Errorf("events at %d were lost, and the %v declares %v", lost, region, l.ledger.recovery.Gaps)
+			t.Errorf("events at %d were lost, and the %v declares %v", lost, region, l.ledger.Recovery().Gaps)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func TestALogThatHasLostABatchAcknowledgesNoOtherVersionOfIt(t *testing.T) {
 	for first := range event.Region(2) {
 		w := newTwins(t, 1, trimsAtOnce)
 		w.forgetWhatTheWestTrimmed(first)
-		before := w.leader(west).ledger.closed
+		before := w.leader(west).ledger.Closed()
 		w.cut = false
 		w.rebuild(east)
 		if ack, err := w.try(east, "client", changedSpan(0, 10, 4, otherActor)); refusal.ReasonOf(err) != refusal.IdentityReused {
@@ -61,9 +61,9 @@ func TestAReuseCountsNoUnchangedEventAgainThoughTheTwinHasTrimmedIt(t *testing.T
 			w := newTwins(t, 1, trimsAtOnce)
 			w.forgetWhatTheWestTrimmed(first)
 			w.resume(east)
-			before := w.leader(west).ledger.closed
+			before := w.leader(west).ledger.Closed()
 			w.send(east, []event.Span{changedSpan(0, 10, 4, change)})
-			acked := w.leader(east).ledger.closed
+			acked := w.leader(east).ledger.Closed()
 			w.cut = false
 			w.wantDormant(east, apiv1.DormantRefused)
 			w.Run(5 * time.Second)
@@ -76,7 +76,7 @@ func TestAReuseCountsNoUnchangedEventAgainThoughTheTwinHasTrimmedIt(t *testing.T
 			if name == "time" && counts[99] != (taken{east: 1}) {
 				t.Errorf("%v first: the event whose time shows it to be another is counted as %+v", first, counts[99])
 			}
-			if clashes := w.leader(west).ledger.clashes; clashes != 1 {
+			if clashes := w.leader(west).ledger.Clashes(); clashes != 1 {
 				t.Errorf("%v first, another %s: %d clashes are reported", first, name, clashes)
 			}
 			if counts[99] != (taken{east: 1}) && !declares(w.leader(west), acked) {
@@ -120,8 +120,8 @@ func TestBothVersionsCountAfterAnOlderHistoryReturns(t *testing.T) {
 		w.rebuild(east)
 		w.wantInWest(10)
 		counts, changed := w.recount(west, 0), min(i, 1)
-		if counts[99] != (taken{west: changed}) || counts[4].east != 1 || counts[5] != (taken{1, 1, 1}) || w.leader(east).ledger.clashes != uint64(changed) {
-			t.Errorf("the west counts %v, and the east reports %d clashes", counts, w.leader(east).ledger.clashes)
+		if counts[99] != (taken{west: changed}) || counts[4].east != 1 || counts[5] != (taken{1, 1, 1}) || w.leader(east).ledger.Clashes() != uint64(changed) {
+			t.Errorf("the west counts %v, and the east reports %d clashes", counts, w.leader(east).ledger.Clashes())
 		}
 	}
 }
@@ -137,7 +137,7 @@ func TestAResendIsAcknowledgedWhateverItsClientHoldsAfterAnOverride(t *testing.T
 	w.goOnWithout(w.nodes[east][2])
 	w.wantDormant(east, apiv1.DormantTwin)
 	w.resume(east)
-	accepted := w.leader(east).ledger.accepted
+	accepted := w.leader(east).ledger.Accepted()
 	for i, when := range []string{"in the cut", "after it"} {
 		if ack, err := w.try(east, "greedy", tinySources("a")(i)...); err != nil || ack.Duplicates != 500 {
 			t.Errorf("a resend %s got %d duplicates, %v", when, ack.Duplicates, err)
@@ -145,7 +145,7 @@ func TestAResendIsAcknowledgedWhateverItsClientHoldsAfterAnOverride(t *testing.T
 		w.cut = false
 		w.Run(2 * time.Second)
 	}
-	if more := w.leader(east).ledger.accepted - accepted; more != 0 {
+	if more := w.leader(east).ledger.Accepted() - accepted; more != 0 {
 		t.Errorf("status has %d more events accepted", more)
 	}
 }
@@ -160,7 +160,7 @@ func TestEveryResendIsAcknowledgedAfterARestartInACut(t *testing.T) {
 	for _, client := range clients {
 		w.fill(east, client, "identities", func(i int) []event.Span { stored[client] = i; return tinySources(string(client))(i) })
 	}
-	before := w.leader(east).ledger.dedupe.Bytes()
+	before := w.leader(east).ledger.Dedupe().Bytes()
 	for range 2 {
 		w.restart(east)
 		w.wantDormant(east, apiv1.DormantTwin)
@@ -171,7 +171,7 @@ func TestEveryResendIsAcknowledgedAfterARestartInACut(t *testing.T) {
 			}
 		}
 	}
-	if after := w.leader(east).ledger.dedupe.Bytes(); after > 2*before {
+	if after := w.leader(east).ledger.Dedupe().Bytes(); after > 2*before {
 		t.Errorf("the identities took %d bytes, and now take %d", before, after)
 	}
 }
@@ -186,7 +186,7 @@ func TestAChangedBatchOfOneCountsThoughTheTwinHasTrimmedItsFirstVersion(t *testi
 		w.awaitTrim(west)
 	})
 	w.resume(east)
-	before := w.leader(west).ledger.closed
+	before := w.leader(west).ledger.Closed()
 	w.send(east, []event.Span{changedSpan(0, 1, 0, otherActor)})
 	w.cut = false
 	w.wantDormant(east, apiv1.DormantRefused)

@@ -34,7 +34,7 @@ func (w *twins) insist(region event.Region, order *shardpb.Order, done func() bo
 func (w *twins) inPhase(region event.Region, phase shardpb.Phase) func() bool {
 	return func() bool {
 		return slices.ContainsFunc(w.nodes[region], func(n *testNode) bool {
-			return n.Shard != nil && n.replica != nil && n.leader != nil && n.ledger.pairing.GetPhase() == phase
+			return n.Shard != nil && n.replica != nil && n.leader != nil && n.ledger.Pairing().GetPhase() == phase
 		})
 	}
 }
@@ -160,3 +160,5 @@ func TestDisksFromLongBeforeARebuildAddNothingTwice(t *testing.T) {
 func loseFrom(region event.Region) func(from, to actor.Addr, _ proto.Message) bool {
 	return func(from, to actor.Addr, _ proto.Message) bool { return from.Region == region && to.Region != region }
 }
+
+func (l *leader) drained() bool { return l.recovery.Drained(l.backlog()) }

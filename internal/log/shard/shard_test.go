@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -68,7 +69,7 @@ func TestAClashCountsBothVersionsInBothRegions(t *testing.T) {
 	w := newTwins(t, 1)
 	w.clash()
 	w.wantEachOnce(4)
-	if e, w := w.leader(east).ledger.clashes, w.leader(west).ledger.clashes; e != 1 || w != 1 {
+	if e, w := w.leader(east).ledger.Clashes(), w.leader(west).ledger.Clashes(); e != 1 || w != 1 {
 		t.Fatalf("east reports %d clashes and west %d", e, w)
 	}
 }
@@ -78,15 +79,15 @@ func TestARebuiltRegionReportsTheClashesOfItsTwin(t *testing.T) {
 	w.clash()
 	w.wipe(west)
 	survivor := w.leader(east)
-	w.await("the east to miss its twin", time.Minute, func() bool { return survivor.discord == twinLost })
+	w.await("the east to miss its twin", time.Minute, func() bool { return survivor.recovery.Mismatch() == recovery.TwinLost })
 	for range timing.Failover / timing.Heartbeat { // as the Dispatcher does, since the leader may change
 		w.Tell(w.leader(east).env.Self(), &shardpb.Order{Id: 1, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}})
 		w.Run(timing.Heartbeat)
 	}
 	for _, n := range w.nodes[west] {
-		w.await("the identities", time.Minute, func() bool { return n.ledger.pairing.GetPhase() == shardpb.Phase_PHASE_SHADOWING })
-		if n.ledger.clashes != 1 || n.ledger.lastClash != survivor.ledger.lastClash {
-			t.Fatalf("%s reports %d clashes, the last %q", n.addr.Node, n.ledger.clashes, n.ledger.lastClash)
+		w.await("the identities", time.Minute, func() bool { return n.ledger.Pairing().GetPhase() == shardpb.Phase_PHASE_SHADOWING })
+		if n.ledger.Clashes() != 1 || n.ledger.LastClash() != survivor.ledger.LastClash() {
+			t.Fatalf("%s reports %d clashes, the last %q", n.addr.Node, n.ledger.Clashes(), n.ledger.LastClash())
 		}
 	}
 }
@@ -98,7 +99,7 @@ func TestALateGreetingFromAnEarlierRebuildIsNotAdopted(t *testing.T) {
 		w.wipe(west)
 		w.await("the west to be refused", time.Minute, func() bool {
 			for _, n := range w.nodes[west] {
-				if n.replica != nil && n.leader != nil && n.leader.discord == disowned && n.ledger.pairing != nil { // none is sent before that
+				if n.replica != nil && n.leader != nil && n.leader.recovery.Mismatch() == recovery.Disowned && n.ledger.Pairing() != nil { // none is sent before that
 					greeting = n.leader.greeting()
 				}
 			}
@@ -116,7 +117,7 @@ func TestALateGreetingFromAnEarlierRebuildIsNotAdopted(t *testing.T) {
 			w.Tell(l.env.Self(), &shardpb.Order{Id: id, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}})
 			w.Run(timing.Heartbeat)
 		}
-		return w.leader(east).ledger.pairing.TwinIncarnation == greeting.Pairing.Incarnation
+		return w.leader(east).ledger.Pairing().TwinIncarnation == greeting.Pairing.Incarnation
 	}
 	first := wipe()
 	if !order(1, first) || !order(2, wipe()) {
@@ -191,8 +192,14 @@ func TestALargeEntryAfterALeapInTimeIsMergedAtOnce(t *testing.T) {
 	}
 	w := newTwins(t, 1)
 	w.Run(5 * time.Second)
-	w.leader(east).tip.closed += millis(10 * time.Minute) // so that the very next entry is the one that leaps
-	w.leader(west).tip.closed += millis(10 * time.Minute) // or it would be from the future there
+	w.await("nothing in flight", time.Second, func() bool { return len(w.leader(east).proposed)+len(w.leader(west).proposed) == 0 })
+	for _, region := range []event.Region{east, west} { // in the west too, or the entry would be from the future there
+		l := w.leader(region)
+		leap := l.tip.NextEntry()
+		leap.Closed = int64(l.tip.Closed() + millis(10*time.Minute))
+		l.head.Propose(leap) // and not to Raft, so that the very next entry is the one that leaps
+		l.head.Commit(leap)
+	}
 	w.send(east, large)
 	w.merged(west, 5*time.Second)
 }
@@ -203,7 +210,7 @@ func TestARegionSurvivesItsTwinForgettingWhatItHadMerged(t *testing.T) {
 	w := newTwins(t, 1, trimsAtOnce)
 	w.forgetWhatTheWestTrimmed(west)
 	w.resume(east)
-	before := w.leader(west).ledger.closed
+	before := w.leader(west).ledger.Closed()
 	w.send(east, []event.Span{span("s", 0, 11)})
 	w.cut = false
 	w.wantDormant(east, apiv1.DormantRefused)
@@ -234,8 +241,8 @@ func TestAChangedResendOfWhatTheTwinForgotCountsOnlyTheChange(t *testing.T) {
 	w.rebuild(east)
 	counts := w.recount(west, 0)
 	for actor := range uint64(11) {
-		if counts[actor] != (taken{east: 1}) || w.leader(west).ledger.clashes != 1 {
-			t.Fatalf("west has %v, and %d clashes", counts, w.leader(west).ledger.clashes)
+		if counts[actor] != (taken{east: 1}) || w.leader(west).ledger.Clashes() != 1 {
+			t.Fatalf("west has %v, and %d clashes", counts, w.leader(west).ledger.Clashes())
 		}
 	}
 }
@@ -299,7 +306,7 @@ func (w *twins) reportCheckpoints(region event.Region) { w.reportCheckpointsTo(w
 func (w *twins) reportCheckpointsTo(l *leader) {
 	head := l.history.Extent().Head
 	at := []*feedpb.Cursor{{At: &feedpb.Position{Incarnation: head.Incarnation, Closed: int64(head.Closed)}, Ranges: []uint32{0}}}
-	for _, n := range w.nodes[l.ledger.region] {
+	for _, n := range w.nodes[l.ledger.Region()] {
 		l.Receive(n.addr, &feedpb.Progress{Seq: uint64(head.Closed), ValidForMs: 1000, Saved: at})
 	}
 }
@@ -354,8 +361,8 @@ func TestATwinThatAnswersButMergesNothingHoldsNothingBack(t *testing.T) {
 			w.send(east, []event.Span{span("s", seq, seq+1)})
 			w.Run(time.Second)
 		}
-		if l := w.leader(east); !l.linked() || l.throttle.ceiling != 0 {
-			t.Errorf("%s: linked is %t, and east takes at most %.0f bytes a second", name, l.linked(), l.throttle.ceiling)
+		if l := w.leader(east); !l.linked() || l.ingest.HeldForTwin() {
+			t.Errorf("%s: linked is %t, and east is held for its twin: %t", name, l.linked(), l.ingest.HeldForTwin())
 		}
 	}
 }
@@ -413,7 +420,7 @@ func TestALeaderWithoutRoomHandsOverToAReplicaThatCanMerge(t *testing.T) {
 	var oldest event.Millis
 	for range 200 {
 		w.Run(50 * time.Millisecond)
-		oldest = max(oldest, w.TrueTime()-w.leader(west).ledger.twinClosed)
+		oldest = max(oldest, w.TrueTime()-w.leader(west).ledger.TwinClosed())
 	}
 	if now := w.leader(west); now.Shard == first.Shard || oldest > 1000 {
 		t.Fatalf("%s leads, and the twin's watermark got %d ms old", now.env.Self().Node, oldest)

@@ -24,14 +24,14 @@ func (w *twins) reportDisks(region event.Region, used, free int64) {
 
 func (w *twins) reportDisk(region event.Region, node string, used, free int64) {
 	l := w.leader(region)
-	l.Receive(actor.Addr{Region: region, Node: node}, &feedpb.Progress{Seq: uint64(l.ledger.closed), ValidForMs: 3_600_000,
+	l.Receive(actor.Addr{Region: region, Node: node}, &feedpb.Progress{Seq: uint64(l.ledger.Closed()), ValidForMs: 3_600_000,
 		Disk: &feedpb.DiskRoom{Bytes: used, FreeBytes: free}})
 	w.Run(2 * timing.Poll)
 }
 
 // events returns a span from a new source, with times that count from the present.
 func (w *twins) events(region event.Region, n int, each func(i int) event.Event) event.Span {
-	events, now := make([]event.Event, n), w.leader(region).ledger.closed
+	events, now := make([]event.Event, n), w.leader(region).ledger.Closed()
 	for i := range events {
 		events[i] = each(i)
 		events[i].Time += now
@@ -54,12 +54,12 @@ func (w *twins) newRider(int) event.Event {
 // wantLargest checks whom status names for a store.
 func (w *twins) wantLargest(region event.Region, store budget.Store, client admission.Client, atLeast int64) {
 	w.t.Helper()
-	for _, b := range w.leader(region).budgets.describe() {
+	for _, b := range w.leader(region).ingest.Budgets() {
 		if b.Store == store.String() && b.LargestClient == string(client) && b.Held >= atLeast {
 			return
 		}
 	}
-	w.t.Fatalf("%s should hold %d of the %v, and status has %v", client, atLeast, store, w.leader(region).budgets.describe())
+	w.t.Fatalf("%s should hold %d of the %v, and status has %v", client, atLeast, store, w.leader(region).ingest.Budgets())
 }
 
 // secondShard starts shard 1 in the same world.

@@ -60,7 +60,7 @@ func TestABacklogDrainsOverALinkWithRoomToSpare(t *testing.T) {
 			w.Run(5 * time.Second)
 			began, taken := w.Uptime(), w.steadyLoad(share*rate)
 			age := func() event.Millis {
-				return w.Now() - min(w.leader(east).ledger.twinClosed, w.leader(west).ledger.twinClosed)
+				return w.Now() - min(w.leader(east).ledger.TwinClosed(), w.leader(west).ledger.TwinClosed())
 			}
 			if w.Run(time.Minute); age() > 1000 {
 				t.Fatalf("before the cut, the watermark is %d ms old", age())

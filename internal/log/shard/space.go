@@ -6,8 +6,10 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const maxMarks = 64
@@ -22,27 +24,26 @@ type mark struct {
 // like ours: none of ours can be trimmed until all of it has been merged.
 // What has been merged is on the disk already, and needs no more room.
 func (s *Shard) checkDisk() {
-	s.free, s.unmeasured = 1<<62, 0
+	s.disk = ledger.Disk{Free: 1 << 62}
 	if usage, err := s.FS.GetDiskUsage(s.Dir); err == nil {
-		s.free = int64(usage.AvailBytes) - s.leftForCopies()
+		s.disk.Free = int64(usage.AvailBytes) - s.leftForCopies()
 	}
-	s.replicasHere = 0
 	for i := range s.view.Local.Shards {
 		if slices.Contains(s.view.Local.Shards[i].Nodes, s.env.Self().Node) {
-			s.replicasHere++
+			s.disk.Replicas++
 		}
 	}
 	logBytes, _, _ := s.log.Bytes(0)
-	backlog := s.history.volumeAfter(s.ledger.twinSaw)
-	s.keptForTwin = int64(s.replicasHere) * max(backlog.bytes-backlog.merged, 0)
-	s.disk = budget.Room{Used: logBytes, Free: s.free - s.DiskReserve - s.keptForTwin}
-	s.group.SetDiskLow(s.disk.Free < 0)
-	s.group.SetFree(s.free)
+	backlog := s.history.VolumeAfter(s.ledger.TwinSaw())
+	s.disk.KeptForTwin = int64(s.disk.Replicas) * max(backlog.Bytes-backlog.Merged, 0)
+	s.disk.ForEvents = budget.Room{Used: logBytes, Free: s.disk.Free - s.DiskReserve - s.disk.KeptForTwin}
+	s.group.SetDiskLow(s.disk.ForEvents.Free < 0)
+	s.group.SetFree(s.disk.Free)
 }
 
 // leftForCopies keeps a log that waits for checkpoints from taking the room that they wait for.
 func (s *Shard) leftForCopies() int64 {
-	if s.Awaited == nil || s.ledger.checkpointed > s.ledger.twinSaw {
+	if s.Awaited == nil || s.ledger.Checkpointed() > s.ledger.TwinSaw() {
 		return 0
 	}
 	return s.Awaited()
@@ -50,7 +51,7 @@ func (s *Shard) leftForCopies() int64 {
 
 // thirdCopyLag sets no limit in a rebuild, which is over only once every range is on three disks.
 func (l *leader) thirdCopyLag() event.Millis {
-	if !l.open() {
+	if !l.tip.Open() {
 		return 0
 	}
 	return millis(l.ThirdCopyLag)
@@ -60,16 +61,16 @@ func (l *leader) thirdCopyLag() event.Millis {
 // an entry until it has merged it; and we need it, to compare with the twin's
 // copies, until we have merged all that the twin accepted before then.
 func (s *Shard) trim() {
-	if len(s.marks) > 0 && s.marks[0].ledger.Pairing.GetIncarnation() != s.ledger.pairing.GetIncarnation() {
+	if len(s.marks) > 0 && s.marks[0].ledger.Pairing.GetIncarnation() != s.ledger.Pairing().GetIncarnation() {
 		s.marks = nil // the log has started over, and the identities that go with these are gone
 	}
-	if n := len(s.marks); s.ledger.closed > 0 && (n == 0 || s.ledger.closed-event.Millis(s.marks[n-1].ledger.Closed) > millis(s.TrimSlack/4)) {
+	if n := len(s.marks); s.ledger.Closed() > 0 && (n == 0 || s.ledger.Closed()-event.Millis(s.marks[n-1].ledger.Closed) > millis(s.TrimSlack/4)) {
 		if n == maxMarks {
 			s.marks = slices.Delete(s.marks, n/2, n/2+1)
 		}
-		s.marks = append(s.marks, mark{s.group.TrimPoint(), s.ledger.snapshot()})
+		s.marks = append(s.marks, mark{s.group.TrimPoint(), s.ledger.Snapshot()})
 	}
-	limit := min(s.ledger.checkpointed-millis(s.TrimSlack), s.ledger.twinSaw)
+	limit := min(s.ledger.Checkpointed()-millis(s.TrimSlack), s.ledger.TwinSaw())
 	for len(s.marks) > 1 && event.Millis(s.marks[1].ledger.Closed) <= limit {
 		s.marks = s.marks[1:]
 	}
@@ -80,16 +81,16 @@ func (s *Shard) trim() {
 	if !s.worthTrimming(to) {
 		return
 	}
-	view := s.ledger.dedupe.View()
-	s.group.Trim(to.TrimPoint, func(w io.Writer) error { return writeSnapshot(w, to.ledger, view) }, s.forgetting(event.Millis(to.ledger.Closed)))
+	view := s.ledger.Dedupe().View()
+	s.group.Trim(to.TrimPoint, func(w io.Writer) error { return ledger.WriteSnapshot(w, to.ledger, view) }, s.forgetting(event.Millis(to.ledger.Closed)))
 }
 
 // forgetting returns what follows a trim, unless the ledger has been replaced by then.
 func (s *Shard) forgetting(through event.Millis) func() {
-	identities := s.ledger.dedupe
+	identities := s.ledger.Dedupe()
 	return func() {
-		if s.ledger.dedupe == identities {
-			s.history.trim(through)
+		if s.ledger.Dedupe() == identities {
+			s.history.Trim(through)
 		}
 	}
 }
@@ -99,6 +100,43 @@ func (s *Shard) forgetting(through event.Millis) func() {
 // copying would have the log grow with them.
 func (s *Shard) worthTrimming(to mark) bool {
 	_, freed, snapshot := s.log.Bytes(to.Index)
-	overdue := event.Millis(to.ledger.Closed)-s.history.Extent().Trimmed >= millis(s.TrimSlack) || s.free <= 2*s.DiskReserve
+	overdue := event.Millis(to.ledger.Closed)-s.history.Extent().Trimmed >= millis(s.TrimSlack) || s.disk.Free <= 2*s.DiskReserve
 	return freed > 2*snapshot || overdue && freed > snapshot/2
+}
+
+// trimReleased is trim for a replica that is short of room, as far as the twin has released the log: see replication/release.go.
+// It goes by no mark, as those are too few to
+// make room a little at a time, and there are none from before a restart.
+func (s *Shard) trimReleased() {
+	limit := min(s.ledger.Checkpointed()-millis(s.TrimSlack), s.ledger.Released())
+	if limit <= s.ledger.TwinSaw() {
+		return
+	}
+	index, closed := s.history.LastBy(limit)
+	_, freed, snapshot := s.log.Bytes(index)
+	// A new snapshot is written beside the old, so it is begun while those of all the node's logs still fit.
+	short := s.disk.Free < s.DiskReserve+2*int64(s.disk.Replicas)*snapshot
+	if !short || freed <= snapshot/2 || snapshot > s.disk.Free {
+		return
+	}
+	then, view := ledger.Bare{Ledger: ledger.New(s.ledger.Region(), s.Cluster, new(ledger.History), 0)}, s.ledger.Dedupe().View()
+	s.group.TrimUnmarked(index, then, func(w io.Writer) error { return ledger.WriteSnapshot(w, then.Snapshot(), view) }, s.forgetting(closed))
+}
+
+// roomToMerge is negative until the twin releases some of the log, if the disks are full.
+func (l *leader) roomToMerge() int64 { return min(l.disk.Free, l.group.Free()) - l.DiskReserve/4 }
+
+// commitOrRest begins a rest just after an entry, so that nothing waits through it.
+func (l *leader) commitOrRest() {
+	if !l.resting {
+		l.commit()
+	}
+	l.resting = l.mustRest()
+}
+
+// mustRest reports whether the log is cut off with no more room than it will need to begin its drain. It then commits nothing,
+// as it soon couldn't anyway. A short log goes on: something else has filled the disks, and a trim would not help.
+func (l *leader) mustRest() bool {
+	return l.group.Free() < l.DiskReserve/2 && l.disk.ForEvents.Used*int64(l.disk.Replicas) > l.DiskReserve/2 &&
+		l.env.Uptime()-max(l.recovery.HeardAt(), l.ledAt) > timing.Stuck
 }

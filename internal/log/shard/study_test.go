@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"testing"
@@ -11,7 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/ingest"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
 
@@ -148,7 +148,7 @@ func (w *twins) answer(region event.Region, spans []event.Span) (ack Ack, err er
 func TestARequestThatTakesManyEntriesGetsOneAnswer(t *testing.T) {
 	w := newTwins(t, 1, shortSteps)
 	w.send(east, []event.Span{span("a", 2, 4), span("b", 13, 16)})
-	before := w.leader(east).ledger.closed
+	before := w.leader(east).ledger.Closed()
 	ack, err := w.answer(east, []event.Span{span("b", 10, 14), span("a", 0, 5), span("b", 14, 20), span("a", 4, 10)})
 	if err != nil || ack.Accepted != 15 || ack.Duplicates != 6 || !slices.Equal(ack.DuplicatesBySpan, []uint32{1, 2, 2, 1}) {
 		t.Fatalf("got %+v, %v", ack, err)
@@ -185,16 +185,16 @@ func studying(t *testing.T) *twins {
 	w.send(west, []event.Span{span("s", 0, 60)})
 	w.cut = false
 	l := w.leader(east)
-	w.await("the study", time.Minute, func() bool { return l.reconciler.busy && len(l.reconciler.study.todo) > 0 })
+	w.await("the study", time.Minute, func() bool { return len(l.merger.Contended()) > 0 })
 	return w
 }
 
 func TestEventsAreTakenWhileTheTwinsEntryIsStudied(t *testing.T) {
 	w := studying(t)
-	if _, err := w.answer(east, singles("s", 60, 61)); err != nil || !w.leader(east).reconciler.busy {
+	if _, err := w.answer(east, singles("s", 60, 61)); err != nil || w.leader(east).merger.Contended() == nil {
 		t.Fatalf("the next event of the source got %v, or had to wait", err)
 	}
-	if _, err := w.answer(east, singles("s", 55, 56)); err != errBeingMerged {
+	if _, err := w.answer(east, singles("s", 55, 56)); err != ingest.ErrBeingMerged {
 		t.Fatalf("an event of the entry that is studied got %v", err)
 	}
 	w.send(east, singles("s", 55, 56))
@@ -207,9 +207,9 @@ func TestAStudyStartsOverIfItsEventsAreTakenWhileItIsHeldUp(t *testing.T) {
 	l := w.leader(east)
 	var spans []byte
 	for _, s := range singles("s", 59, 61) {
-		spans = appendSpan(spans, &s)
+		spans = ledger.AppendSpan(spans, &s)
 	}
-	if l.reconciler.noteProposed(&shardpb.Entry{Accepted: spans}); l.reconciler.study != nil {
+	if l.merger.Proposed(&shardpb.Entry{Accepted: spans}); l.merger.Contended() != nil {
 		t.Fatal("the study goes on, and would call the event new")
 	}
 	w.settle()
@@ -247,55 +247,6 @@ func TestShortStepsChangeNoCount(t *testing.T) {
 	}
 }
 
-// The west's entry has the odd seqs of many pages, and the east is given the even ones while it studies that.
-func TestWhatIsTakenDuringAStudyIsCheckedAgainstItCheaply(t *testing.T) {
-	const sources, each = 20, 500
-	st := new(study)
-	var ours []byte
-	for s := range sources {
-		for i := range each {
-			st.spans = append(st.spans, twinSpan{Span: span(fmt.Sprint(s), 2*i+1, 2*i+2)})
-			st.spans[st.looked].key, st.looked = dedupe.KeyOf(fmt.Sprint(s), 0), st.looked+1
-			ours = appendSpan(ours, new(span(fmt.Sprint(s), 2*i, 2*i+1)))
-		}
-	}
-	rc := newTwins(t, 1).leader(east).reconciler
-	rc.study = st
-	quickest := func(work func()) time.Duration {
-		least := time.Hour
-		for range 20 {
-			start := time.Now()
-			work()
-			least = min(least, time.Since(start))
-		}
-		return least
-	}
-	checking := quickest(func() { rc.noteProposed(&shardpb.Entry{Accepted: ours}) })
-	naming := quickest(func() {
-		_ = eachSpan(ours, func(s *event.Span) error { dedupe.KeyOf(s.Source, s.FirstSeq); return nil })
-	})
-	if rc.study == nil || checking > 8*naming {
-		t.Errorf("checking took %v, where finding the spans' keys takes %v; the study goes on: %v", checking, naming, rc.study != nil)
-	}
-}
-
-func TestASetOfSeqsHasJustWhatWasAdded(t *testing.T) {
-	for _, base := range []uint64{0, math.MaxUint64 - 199} {
-		for _, bounds := range [][2]int{{0, 1}, {0, 64}, {63, 65}, {5, 200}, {8, 136}, {199, 200}} {
-			set := seqSet{}
-			set.add(new(event.NewSpan("s", base+uint64(bounds[0]), make([]event.Event, bounds[1]-bounds[0]))))
-			for from := range 200 {
-				for to := from + 1; to <= 200; to++ {
-					want := from < bounds[1] && bounds[0] < to
-					if set.hasAny("s", base+uint64(from), to-from) != want || set.hasAny("t", base+uint64(from), to-from) {
-						t.Fatalf("from %d, %v and [%d, %d) meet: %v", base, bounds, from, to, want)
-					}
-				}
-			}
-		}
-	}
-}
-
 // failOver has many sources send an event at a time to the east, far more than its cache holds. Some then resend theirs to
 // the west, each in an entry of its own, beside so many other events. It returns how many of its entries the east read to merge those.
 func failOver(t *testing.T, resent, beside int) (reads, entries int) {
@@ -315,14 +266,10 @@ func failOver(t *testing.T, resent, beside int) (reads, entries int) {
 		w.send(west, []event.Span{span("other", first, first+beside), phone(s, 0, each)})
 	}
 	l := w.leader(east)
-	l.reconciler.entryAt = func(stamp event.Millis) (*shardpb.Entry, error) {
-		reads++
-		return l.entryAt(stamp)
-	}
 	w.cut = false
 	w.settle()
 	w.wantEachOnce(sources*each + resent*beside)
-	return reads, each
+	return l.merger.EntriesRead(), each
 }
 
 func TestResendsInManyOfTheTwinsEntriesShareOneReadingOfTheLog(t *testing.T) {
@@ -343,7 +290,7 @@ func TestARequestThatHasBegunDoesNotWaitForTheThrottleAgain(t *testing.T) {
 	for s := range 10 {
 		w.send(east, singles(fmt.Sprint("source-", s), 0, 2000))
 	}
-	w.Run(2 * usualSpan)
+	w.Run(2 * ledger.UsualSpan)
 	var resent []event.Span
 	for s := range 10 {
 		resent = append(resent, singles(fmt.Sprint("source-", s), 0, 2000)...)

@@ -18,7 +18,7 @@ func (w *twins) takeOver(r event.Region, after *uint32) zone.Term {
 		w.Tell(w.leader(r).env.Self(), order)
 		w.Run(timing.Heartbeat)
 	}
-	return w.leader(r).ledger.ownership.TopZoneTerm()
+	return w.leader(r).ledger.Ownership().TopZoneTerm()
 }
 
 func (w *twins) eachNode(r event.Region, do func(*testNode)) {

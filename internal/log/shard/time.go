@@ -100,10 +100,10 @@ func (c *twinClock) timeAskedAfter(since, now time.Duration) (_ event.Millis, kn
 // the log sides with the other, but follows it in no leap.
 func (s *Shard) ownTime() event.Millis {
 	own := s.group.Time()
-	if s.ledger.closed-own <= timing.Ahead {
+	if s.ledger.Closed()-own <= timing.Ahead {
 		return own
 	}
-	if half := s.group.TimeOfHalf(); half-s.ledger.closed <= millis(timing.Stuck) {
+	if half := s.group.TimeOfHalf(); half-s.ledger.Closed() <= millis(timing.Stuck) {
 		return half
 	}
 	return own
@@ -137,20 +137,20 @@ func (s *Shard) heldFarBack() bool { return s.ownTime()-s.clocksTime() > timing.
 // awaitsTwinTime reports whether the next entry would leap, and the twin has not had its time to object.
 func (l *leader) awaitsTwinTime() bool {
 	c := &l.twinClock
-	return len(c.readings) == 0 && l.env.Uptime()-c.firstAsked < timing.Failover && l.group.Time() > l.tip.closed+clockSlack
+	return len(c.readings) == 0 && l.env.Uptime()-c.firstAsked < timing.Failover && l.group.Time() > l.tip.Closed()+clockSlack
 }
 
 // aheadBy returns how far the log is past the time of day in both regions, or zero if it is not far.
 // An old answer of the twin's doesn't vouch for it: those clocks may have been put right since.
 func (s *Shard) aheadBy() event.Millis {
 	now := s.now()
-	if s.ledger.closed-now > timing.Ahead {
+	if s.ledger.Closed()-now > timing.Ahead {
 		now = max(now, s.heldByTwin(s.group.TimeOfHalf())) // it takes most of the clocks to say so
 	}
 	if twin, _ := s.twinTime(); s.env.Uptime()-s.twinClock.heardAt < timing.Failover {
 		now = max(now, twin)
 	}
-	return beyondDoubt(s.ledger.closed - now)
+	return beyondDoubt(s.ledger.Closed() - now)
 }
 
 func beyondDoubt(lead event.Millis) event.Millis {
@@ -171,7 +171,7 @@ func (s *Shard) watchTwinTime() {
 		c.agreed = own - millis(now)
 	}
 	every := timing.Heartbeat
-	dissent := s.leader != nil && s.leader.fence.dissent.since != 0
+	dissent := s.leader != nil && s.leader.dissent.since != 0
 	if known && max(own-twin, twin-own) <= clockSlack && !s.leapUnconfirmed() && !s.leapInDoubt() && !dissent {
 		every = timing.Housekeeping
 	} else if now < c.congestedUntil {
@@ -193,7 +193,7 @@ func (s *Shard) watchTwinTime() {
 // its own log may have gone back, and has no say: it would keep a sound twin from starting.
 // So would the node's own time after its machine was paused, until it has followed the machine's.
 func (s *Shard) tellTime(knock, answer *shardpb.Knock) {
-	if now := max(s.env.Now(), s.Wall()); knock.AskedAt != 0 && s.replica != nil && now >= s.ledger.closed-clockSlack {
+	if now := max(s.env.Now(), s.Wall()); knock.AskedAt != 0 && s.replica != nil && now >= s.ledger.Closed()-clockSlack {
 		answer.AskedAt, answer.AskedMs, answer.ClockMs = knock.AskedAt, knock.AskedMs, int64(now)
 	}
 }
@@ -222,7 +222,7 @@ func (s *Shard) describeTime(status *apiv1.ShardStatus) {
 	status.ClocksAheadMs = int64(beyondDoubt(s.ownTime() - s.now()))
 	status.LeapUnconfirmed = s.leapUnconfirmed()
 	if l := s.leader; l != nil {
-		status.TwinAheadMs = int64(beyondDoubt(l.received - max(l.tip.closed, s.now())))
-		status.EventsAhead = status.TimeAheadMs > 0 && l.history.volumeAfter(max(l.acked, l.ledger.twinSaw)).weight > 0
+		status.TwinAheadMs = int64(beyondDoubt(l.merger.Received() - max(l.tip.Closed(), s.now())))
+		status.EventsAhead = status.TimeAheadMs > 0 && l.history.VolumeAfter(max(l.shipper.Acked(), l.ledger.TwinSaw())).Weight > 0
 	}
 }

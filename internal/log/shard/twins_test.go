@@ -108,7 +108,7 @@ func (w *twins) leader(region event.Region) (found *leader) {
 	w.t.Helper()
 	w.await(fmt.Sprint("a leader in ", region), time.Minute, func() bool {
 		for _, n := range w.nodes[region] {
-			if n.Shard != nil && n.replica != nil && n.leader != nil && n.leader.open() && n.ledger.closed > 0 {
+			if n.Shard != nil && n.replica != nil && n.leader != nil && n.leader.tip.Open() && n.ledger.Closed() > 0 {
 				found = n.leader
 			}
 		}
@@ -123,7 +123,7 @@ func (w *twins) resumes(region event.Region) bool {
 	for end := w.Uptime() + timing.Lapse + timing.Gone; w.Uptime() < end; {
 		w.reportCheckpoints(region)
 		w.Tell(w.leader(region).env.Self(), order)
-		if w.Run(timing.Heartbeat); !w.leader(region).dormant() {
+		if w.Run(timing.Heartbeat); !w.leader(region).recovery.Dormant() {
 			return true
 		}
 	}
@@ -133,10 +133,10 @@ func (w *twins) resumes(region event.Region) bool {
 // merged waits until a region has merged all that its twin has committed so far.
 func (w *twins) merged(region event.Region, limit time.Duration) {
 	w.t.Helper()
-	through := w.leader(region.Twin()).ledger.closed
+	through := w.leader(region.Twin()).ledger.Closed()
 	deadline := w.Uptime() + limit
 	w.await(fmt.Sprint(region, " to merge"), limit, func() bool {
-		return w.Uptime() > deadline || w.leader(region).ledger.twinClosed >= through
+		return w.Uptime() > deadline || w.leader(region).ledger.TwinClosed() >= through
 	})
 	if w.Uptime() > deadline {
 		w.t.Fatalf("%v has not merged after %v", region, limit)

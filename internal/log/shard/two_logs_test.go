@@ -129,7 +129,7 @@ func TestAbandonedNodesThatReturnAcknowledgeNothingAndJoinTheAdmittedLog(t *test
 		var read feed.Position
 		w.await("a commit time of both logs", 10*time.Second, func() bool {
 			read = w.abandoned[0].history.Extent().Head
-			return !w.survivor.history.lacks(read.Closed)
+			return !w.survivor.history.Lacks(read.Closed)
 		})
 		w.awaitOneLog(w.survivor)
 		w.settle()
@@ -176,7 +176,7 @@ func TestAbandonedNodesThatWereResumedKeepTheirLogUntilTheTwinHasIt(t *testing.T
 		w.Run(10 * time.Second)
 		w.cut = false
 		w.wantSalvaged(west, 20)
-		if held := w.leader(west).ledger.register.InForce(1); len(caps.acked) != 1 || held != 1 {
+		if held := w.leader(west).ledger.Register().InForce(1); len(caps.acked) != 1 || held != 1 {
 			t.Fatalf("%d caps were acknowledged, and the west has %d", len(caps.acked), held)
 		}
 		w.awaitOneLog(w.survivor)
@@ -303,7 +303,7 @@ func TestADiskThatReturnsAfterARebuildRejoinsAndStrandsNoRange(t *testing.T) {
 	w.admitted(east)
 	w.cut = true
 	w.send(east, []event.Span{span("s", 0, 10)})
-	acked := w.leader(east).ledger.closed
+	acked := w.leader(east).ledger.Closed()
 	w.Run(time.Second) // for the disks to say that it is committed
 	for _, n := range w.nodes[east] {
 		w.kill(n)

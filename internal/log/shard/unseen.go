@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -54,7 +55,7 @@ func (u *unseenTime) hearEvents(spans []event.Span, now time.Duration) {
 	halfway := u.offset + millis(now) - event.Millis(u.leap.ByMs/2)
 	for i := range spans {
 		switch s := &spans[i]; {
-		case isReservation(s):
+		case ledger.IsReservation(s):
 		case s.Latest > halfway:
 			u.lead[0] += int(s.Count)
 		default:
@@ -73,7 +74,7 @@ func (u *unseenTime) hearReplica(seen event.Millis, now time.Duration) {
 // noteLeap puts the leap that is in doubt, if any, in an entry.
 func (l *leader) noteLeap(p *proposal, now time.Duration) {
 	before := l.unseen.leap
-	l.unseen.advance(l.tip.closed, event.Millis(p.Closed), now)
+	l.unseen.advance(l.tip.Closed(), event.Millis(p.Closed), now)
 	l.unseen.hearReplica(l.seenTime(), now)
 	if l.unseen.leap != nil && l.OneClock != nil && l.OneClock() {
 		l.unseen.leap = nil
@@ -89,8 +90,8 @@ func (s *Shard) seenTime() event.Millis { return s.shown.seen + millis(s.env.Upt
 // keepSeenTime doesn't follow a log that falls behind, so that its catching up is no leap. The clock keeps a fast Uptime from adding up.
 func (s *Shard) keepSeenTime() {
 	seen := min(s.seenTime(), s.env.Now())
-	if s.ledger.leap == nil {
-		seen = max(seen, s.ledger.closed)
+	if s.ledger.Leap() == nil {
+		seen = max(seen, s.ledger.Closed())
 	}
 	s.shown.seen = seen - millis(s.env.Uptime())
 }

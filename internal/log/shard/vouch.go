@@ -14,17 +14,14 @@ import (
 // A rebuilt log opens only when timing.Ahead has passed, which is more.
 const vouchSlack = timing.Overloaded
 
-// vouched returns the latest commit time that the region's own watermark may name.
-func (f *frontier) vouched() event.Millis { return f.closed - f.unvouched }
-
 // vouchedLessUptime is where a new leader takes over from the last.
 func (s *Shard) vouchedLessUptime() event.Millis {
-	return s.ledger.vouched() - millis(max(s.lastSeen, s.since))
+	return s.ledger.WatermarkBound() - millis(max(s.lastSeen, s.since))
 }
 
 // vouch notes in an entry how far it is past that.
 func (l *leader) vouch(p *proposal, now time.Duration) {
 	closed := event.Millis(p.Closed)
-	limit := max(l.vouchOffset+millis(now), l.received+vouchSlack)
+	limit := max(l.vouchOffset+millis(now), l.merger.Received()+vouchSlack)
 	l.vouchOffset, p.Unvouched = min(limit, closed+vouchSlack)-millis(now), int64(max(closed-limit, 0))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/log/ingest"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -64,9 +65,9 @@ func (r *slowRange) follow(w *twins, l *leader, elapsed time.Duration) {
 		}
 		r.at = next.Closed
 	}
-	r.reports, r.worstLag = r.reports+1, max(r.worstLag, l.ledger.closed-r.at)
-	l.readers.Observe("a", &feedpb.Progress{Seq: r.reports, ValidForMs: 1000, Applied: []*feedpb.Cursor{{Ranges: []uint32{0},
-		At: &feedpb.Position{Incarnation: l.tip.pairing.Incarnation, Closed: int64(r.at)}}}}, l.ledger.closed, l.env.Uptime())
+	r.reports, r.worstLag = r.reports+1, max(r.worstLag, l.ledger.Closed()-r.at)
+	l.shared.Readers.Observe("a", &feedpb.Progress{Seq: r.reports, ValidForMs: 1000, Applied: []*feedpb.Cursor{{Ranges: []uint32{0},
+		At: &feedpb.Position{Incarnation: l.tip.Pairing().Incarnation, Closed: int64(r.at)}}}}, l.ledger.Closed(), l.env.Uptime())
 }
 
 // The flooder's events are all alike, so that 50,000 of them take 50 bytes.
@@ -78,7 +79,7 @@ func TestAFloodIsRefusedAndAnotherSenderIsNot(t *testing.T) {
 			w.Run(10 * time.Second) // until the lead is where the plan wants it
 			l := w.leader(east)
 			ordinary, flooder := newSender("ordinary", capacity/10/20), newSender("flooder", 10_000)
-			counting := &slowRange{perSecond: capacity, at: l.ledger.closed}
+			counting := &slowRange{perSecond: capacity, at: l.ledger.Closed()}
 			for i := range int(seconds * time.Second / step) {
 				for int(flooder.sent)*len(flooder.events) < (i-20)*flood/20 {
 					flooder.offer(w, l)
@@ -96,7 +97,7 @@ func TestAFloodIsRefusedAndAnotherSenderIsNot(t *testing.T) {
 			if flooder.acked < capacity*seconds*2/3 || len(flooder.refused) == 0 {
 				t.Fatalf("the flooder stored %d events, and was refused %d times", flooder.acked, len(flooder.refused))
 			}
-			if refused := flooder.refused[0].(*refusal.Error); refused.Resource != Intake || !strings.Contains(refused.Message, "flooder") {
+			if refused := flooder.refused[0].(*refusal.Error); refused.Resource != ingest.Intake || !strings.Contains(refused.Message, "flooder") {
 				t.Errorf("it was told %+v", refused)
 			}
 		})
@@ -109,7 +110,7 @@ func TestALargeSteadySenderDoesNotPayForAFloodersStall(t *testing.T) {
 	w.Run(10 * time.Second)
 	l := w.leader(east)
 	steady, flooder := newSender("steady", capacity/3/20), newSender("flooder", capacity/20)
-	counting := &slowRange{perSecond: capacity, at: l.ledger.closed}
+	counting := &slowRange{perSecond: capacity, at: l.ledger.Closed()}
 	for now := time.Duration(0); now < 30*time.Second; now += step {
 		if now > 5*time.Second {
 			flooder.offer(w, l)
@@ -142,7 +143,7 @@ func TestASmallSenderIsNotRefusedForALagThatAnotherHasCaused(t *testing.T) {
 			for i := range flooder.events {
 				flooder.events[i].Actor = uint64(i) * 0x9e3779b97f4a7c15 // which doesn't pack
 			}
-			counting := &slowRange{at: l.ledger.closed}
+			counting := &slowRange{at: l.ledger.Closed()}
 			for now := time.Duration(0); now < stall+5*time.Second; now += step {
 				if counting.perSecond = 500_000; now >= stall && now < stall+3*time.Second {
 					counting.perSecond = 0
@@ -175,7 +176,7 @@ func sendBesideNewcomers(t *testing.T, newcomers, events int) {
 	w := newTwins(t, 1)
 	w.Run(10 * time.Second)
 	l := w.leader(east)
-	small, counting := newSender("small", events), &slowRange{at: l.ledger.closed}
+	small, counting := newSender("small", events), &slowRange{at: l.ledger.Closed()}
 	var large []*Append
 	for n := range newcomers {
 		large = append(large, &Append{Client: admission.Client(fmt.Sprint("newcomer-", n)), Done: func(Ack, error) {}})

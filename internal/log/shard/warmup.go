@@ -66,7 +66,7 @@ func (s *Shard) knockBack(to actor.Addr, knock *shardpb.Knock) {
 	answer := &shardpb.Knock{Back: true}
 	s.tellTime(knock, answer)
 	if s.replica != nil {
-		answer.ClosedMs = int64(s.ledger.closed)
+		answer.ClosedMs = int64(s.ledger.Closed())
 		answer.SeenMs = int64(s.seenTime())
 	}
 	if len(knock.Warmup) > 0 && s.replica != nil {
@@ -77,9 +77,9 @@ func (s *Shard) knockBack(to actor.Addr, knock *shardpb.Knock) {
 
 // warmupFor returns nil if the message would weigh less than least, or hold up real shipments.
 func (s *Shard) warmupFor(node string, least int64) []byte {
-	bytes := min(s.history.acceptedAfter(s.ledger.closed-millis(warmupSpan)), mostWarmup)
-	behind := s.ledger.closed-s.ledger.twinSaw > timing.Overloaded
-	if bytes < max(least, leastWarmup) || behind || s.leader != nil && s.leader.target == node {
+	bytes := min(s.history.AcceptedAfter(s.ledger.Closed()-millis(warmupSpan)), mostWarmup)
+	behind := s.ledger.Closed()-s.ledger.TwinSaw() > timing.Overloaded
+	if bytes < max(least, leastWarmup) || behind || s.leader != nil && s.leader.shipper.Target() == node {
 		return nil
 	}
 	s.warmups[node] = warmup{bytes, s.env.Uptime()}

@@ -1,0 +1,161 @@
+package control
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+const maxRequestsWaiting = 1024
+
+// Registrar is a leader's part in keeping the caps and the policy, and the earlier ones that prices still name.
+// It writes an entry's Register and Archive.
+//
+// Invariants:
+//   - draft is the tip's register and what the next entry adds.
+//   - A record that leaves the draft is archived by the same entry.
+//   - A request is answered only after an entry that was proposed after the request came (asserted as far as it has been carried out).
+//     That holds for a read too, since nothing else proves that this replica still leads.
+type Registrar struct {
+	*ledger.View
+	draft    *register.Register
+	requests []*Request
+
+	archivist *register.Archivist
+	censusDue time.Duration
+	wanted    *registerpb.Names // for the next receipt
+}
+
+// Request is an order for the register that waits for an entry.
+type Request struct {
+	from  actor.Addr
+	order *shardpb.Order
+	came  event.Millis
+
+	reply *registerpb.Reply // once it has been carried out
+	due   time.Duration     // the Uptime from which it may be answered
+}
+
+// NewRegistrar returns the Registrar of a new leader.
+func NewRegistrar(view *ledger.View) *Registrar {
+	return &Registrar{View: view, draft: view.Tip.Register(), archivist: register.NewArchivist(view.Applied.Archive(), view.Cluster)}
+}
+
+// Digest returns that of the register as the next entry will leave it.
+func (r *Registrar) Digest() uint64 { return r.draft.Digest() }
+
+// redraft makes next the draft, and archives whatever that drops, or leaves out of some incoming records.
+func (r *Registrar) redraft(next *register.Register, incoming *registerpb.Records) {
+	r.archivist.Keep(r.draft, incoming, next, r.Tip.Closed()+1)
+	r.draft = next
+}
+
+// Merge takes in the twin's records.
+func (r *Registrar) Merge(theirs *registerpb.Records) { r.redraft(r.draft.Merge(theirs), theirs) }
+
+// AddArchived takes in earlier records that the twin has lent.
+func (r *Registrar) AddArchived(records []*registerpb.Archived) { r.archivist.Add(records...) }
+
+// Wants reports whether there is room for an order, and it is no repeat of one that is waiting.
+func (r *Registrar) Wants(order *shardpb.Order) bool {
+	return len(r.requests) < maxRequestsWaiting && !slices.ContainsFunc(r.requests, func(w *Request) bool { return w.order.Id == order.Id })
+}
+
+// Submit has an order that the Registrar Wants wait for an entry, or refuses it as invalid. now is the log's time.
+func (r *Registrar) Submit(from actor.Addr, order *shardpb.Order, now event.Millis) []ledger.Message {
+	if err := register.Screen(order.GetRegister(), r.Cluster); err != nil {
+		reply := &registerpb.Reply{Reason: string(refusal.Invalid), Message: strings.ToValidUTF8(err.Error(), "?")}
+		return []ledger.Message{{To: from, Body: &shardpb.Outcome{Id: order.Id, Done: true, Reply: reply}}}
+	}
+	r.requests = append(r.requests, &Request{from: from, order: order, came: now})
+	return nil
+}
+
+// Amend carries requests out in an entry, and returns those that are to be answered once the entry is committed.
+// A policy with a head start is answered only at its commit time, since the 2 s in which it must bind run from the answer.
+func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) {
+	if s.Dormant {
+		r.requests = nil // each is asked again, and then refused
+	}
+	at := register.Stamp{Region: r.Region, Commit: event.Millis(e.Closed), Settled: min(r.Tip.Closed(), r.Tip.TwinClosed()), ArchiveFull: r.archivist.Full()}
+	r.requests = slices.DeleteFunc(r.requests, func(w *Request) bool {
+		if w.reply == nil {
+			request := w.order.GetRegister()
+			// What the twin had acknowledged when the request came is about to arrive, unless the link is cut.
+			if r.draft.Unheard(request) && s.Linked && s.Received < w.came && at.Commit-w.came < timing.Backlog {
+				return false
+			}
+			next, reply := r.draft.Amend(request, at)
+			r.redraft(next, nil)
+			w.reply = reply
+			ahead := min(event.Millis(reply.Policy.GetCommitMs())-at.Commit, timing.HeadStart)
+			w.due = r.Uptime() + time.Duration(max(ahead, 0))*time.Millisecond
+		}
+		if r.Uptime() < w.due {
+			return false
+		}
+		answerable = append(answerable, w)
+		return true
+	})
+	return answerable
+}
+
+// Seal writes the changes since the last entry into the next, whatever its kind.
+func (r *Registrar) Seal(e *shardpb.Entry) {
+	e.Register = r.draft.Since(r.Tip.Register())
+	e.Archive = r.archivist.TakeChange()
+}
+
+// Answer follows the commit of the entry for which Amend returned a request.
+func (r *Registrar) Answer(w *Request) ledger.Message {
+	if w.reply == nil {
+		panic("control: a request is answered before it is carried out")
+	}
+	request := w.order.GetRegister()
+	if query := request.GetSearchArchive(); query != nil {
+		w.reply.Archived = r.archivist.Search(query)
+	}
+	w.reply.Update = r.Applied.Register().UpdateFor(request.Have, r.Applied.Closed(), r.Applied.TwinClosed())
+	return ledger.Message{To: w.from, Body: &shardpb.Outcome{Id: w.order.Id, Done: true, Reply: w.reply}}
+}
+
+// Census acts on the last census of the records that the ranges' prices name, and begins the next, if that is due.
+func (r *Registrar) Census() (questions []ledger.Message) {
+	if r.Uptime() < r.censusDue {
+		return nil
+	}
+	r.censusDue = r.Uptime() + timing.Housekeeping
+	if !r.Tip.Open() || !r.Applied.Register().Overflowed() {
+		return nil
+	}
+	if evicted := r.archivist.Sweep(max(r.Applied.Closed(), r.Applied.TwinClosed()), r.Applied.TwinSaw()); evicted > 0 {
+		r.Logger().Error("the archive of earlier caps and policies is over its limit; forgetting some that prices may name", "records", evicted)
+	}
+	if r.Applied.LevelWithTwin() { // otherwise the backlog will bring the missing records
+		r.wanted = r.archivist.Missing(r.Applied.Register())
+	}
+	census := r.archivist.BeginCensus(r.Rand().Uint64())
+	for _, member := range r.Plan.Local.Members {
+		questions = append(questions, ledger.Message{To: r.Self().Sibling(actor.Prices, 0).At(member.Name), Body: census})
+	}
+	return questions
+}
+
+// Count takes one node's answer to the census.
+func (r *Registrar) Count(answer *registerpb.CensusReturn) { r.archivist.Count(answer) }
+
+// TakeWanted returns, once, the records to ask the twin for.
+func (r *Registrar) TakeWanted() *registerpb.Names {
+	wanted := r.wanted
+	r.wanted = nil
+	return wanted
+}

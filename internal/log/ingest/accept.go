@@ -1,0 +1,176 @@
+package ingest
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+const (
+	maxAcceptedPerEntry = 2 << 20
+	maxSpansPerEntry    = 16 << 10
+	maxWaitingBytes     = 16 << 20
+	// An event that is already stored is only compared, which costs a small part of counting it.
+	duplicateDiscount = 8
+	// A client's turn comes later by a byte for this much of Config.StepWork.
+	workPerByte = 2
+)
+
+// progress is how far a request has come.
+type progress struct {
+	Reply
+	left    []int // its spans that are still to be judged, by index
+	refused error // why some events were left out
+}
+
+func (a *Append) size() (bytes int) {
+	for i := range a.Spans {
+		bytes += ledger.Weigh(&a.Spans[i])
+	}
+	return bytes
+}
+
+// Accept moves waiting requests into an entry, less the events that are already stored, and charges for the entry's events.
+// The entry must have its commit time, and the twin's events. The acks are due once the entry is committed.
+//
+// contended is the identities that replication is comparing with this log, or nil. A client is told to resend those.
+func (st *Stage) Accept(e *shardpb.Entry, contended ledger.SeqSet) (acks []Reply, _ Effects) {
+	if event.Millis(e.Closed) <= st.Tip.Closed() || len(e.Accepted) > 0 {
+		panic("ingest: events must go in a new entry with a new commit time")
+	}
+	st.contended = contended
+	st.budgets.chargeOthers(e)
+	if st.mayAccept() {
+		e.Accepted = make([]byte, 0, min(st.waiting.bytes, maxAcceptedPerEntry))
+	}
+	identities := st.Applied.Dedupe()
+	until := identities.Work() + st.config.StepWork
+	leave := st.waiting.bytes - maxAcceptedPerEntry
+	for spans := 0; st.mayAccept() && st.waiting.bytes > leave && spans < maxSpansPerEntry && identities.Work() < until; {
+		request := st.waiting.pop(st.next())
+		spans += len(request.Spans)
+		if !st.timely(request.Spans, event.Millis(e.Closed)) {
+			st.refuse(request, refusal.New(refusal.Unavailable, "the log's time is far from the events' times, so a clock is wrong; resend later"))
+			continue
+		}
+		accepted := len(e.Accepted)
+		work := identities.Work()
+		judged, ack := st.acceptSpans(e, request, until)
+		if ack != nil {
+			acks = append(acks, *ack)
+		}
+		stored := ledger.WeighAll(e.Accepted[accepted:])
+		cost := stored + max(judged-stored, 0)/duplicateDiscount
+		st.charge(request.Client, cost, max(cost, (identities.Work()-work)/workPerByte))
+	}
+	st.heldBack = !st.waiting.empty()
+	st.contended = nil
+	st.budgets.writeCharges(e)
+	return acks, st.effects()
+}
+
+func (st *Stage) isContended(s *event.Span) bool {
+	return len(st.contended) > 0 && st.contended.Meets(s)
+}
+
+// timely decides age on commit time, as forgetting does, so that no event is
+// accepted whose first copy may have been forgotten.
+func (st *Stage) timely(spans []event.Span, commit event.Millis) bool {
+	for i := range spans {
+		if spans[i].Count == 0 {
+			continue // a reservation
+		}
+		if spans[i].Earliest < commit-ledger.Millis(st.Cluster.MaxAge)-ledger.AgeSlack || spans[i].Latest > commit+ledger.Millis(st.Cluster.MaxAhead)+ledger.AgeSlack {
+			return false
+		}
+	}
+	return true
+}
+
+// acceptSpans judges a request's spans until the dedupe table's work reaches until, and returns their weight.
+// If spans are left, the request waits for another entry, and ack is nil.
+func (st *Stage) acceptSpans(e *shardpb.Entry, request *Append, until int) (judged int, ack *Reply) {
+	at, tab := request.begun, st.budgets.openTab(request.Client)
+	if at == nil {
+		at = &progress{Reply: Reply{done: request.Done}, left: make([]int, len(request.Spans))}
+		for i := range at.left {
+			at.left[i] = i
+		}
+	}
+	for ; len(at.left) > 0 && st.Applied.Dedupe().Work() < until; at.left = at.left[1:] {
+		i, known := at.left[0], at.Duplicates
+		if st.acceptSpan(e, &request.Spans[i], &tab, &at.Reply); at.Duplicates > known {
+			if at.DuplicatesBySpan == nil {
+				at.DuplicatesBySpan = make([]uint32, len(request.Spans))
+			}
+			at.DuplicatesBySpan[i] = uint32(at.Duplicates - known)
+		}
+		judged += ledger.Weigh(&request.Spans[i])
+	}
+	st.budgets.closeTab(&tab, event.Millis(e.Closed))
+	at.Accepted, at.refused = at.Accepted+int(tab.used.events), cmp.Or(at.refused, tab.refused)
+	if len(at.left) > 0 {
+		if request.begun == nil {
+			slices.SortStableFunc(at.left, func(i, j int) int { return ledger.ComparePages(&request.Spans[i], &request.Spans[j]) })
+		}
+		st.waiting.putBack(&Append{Client: request.Client, Spans: request.Spans, Done: request.Done, begun: at})
+		return judged, nil
+	}
+	// A refusal that asks for a resend comes first, or the sender would give up on events that are fine.
+	at.Commit, at.Err = event.Millis(e.Closed), cmp.Or(at.refused, at.Err)
+	return judged, &at.Reply
+}
+
+// ErrBeingMerged refuses an event whose identity replication is comparing just now.
+var ErrBeingMerged error = refusal.New(refusal.Unavailable, "the other region has some of these events, which are being merged just now; resend them")
+
+// store adds a span of new events to an entry, unless that would have the merge start over.
+func (st *Stage) store(e *shardpb.Entry, tab *tab, key dedupe.Key, s *event.Span) {
+	if st.isContended(s) {
+		tab.refused = cmp.Or(tab.refused, ErrBeingMerged)
+		return
+	}
+	st.budgets.store(e, tab, key, s)
+}
+
+func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, tab *tab, ack *Reply) {
+	key := dedupe.KeyOf(s.Source, s.FirstSeq)
+	if s.Count == 0 {
+		st.reserve(e, tab, key)
+		return
+	}
+	overlaps, barred := st.Applied.Dedupe().Overlaps(key, s), !s.Reserved && st.reserved(key, event.Millis(e.Closed))
+	if overlaps == nil && !barred {
+		st.store(e, tab, key, s)
+		return
+	}
+	events, _ := event.DecodeBlock(nil, s.Block)
+	sift := dedupe.Sift
+	if st.Applied.Clashes() > 0 {
+		sift = dedupe.SiftAfterClash
+	}
+	verdicts := sift(s.FirstSeq, events, overlaps)
+	for from, to := range dedupe.Runs(verdicts) {
+		switch first := s.FirstSeq + uint64(from); verdicts[from] {
+		case dedupe.New:
+			if barred {
+				ack.Err = cmp.Or(ack.Err, errReserved(s.Source))
+				continue
+			}
+			st.store(e, tab, key, new(event.NewSpan(s.Source, first, events[from:to])))
+		case dedupe.Duplicate:
+			ack.Duplicates += to - from
+		case dedupe.Reused:
+			if ack.Err != nil {
+				continue
+			}
+			ack.Err = refusal.New(refusal.IdentityReused, "source %q already sent other events as seq %d to %d; "+
+				"use new seqs, or a new source", s.Source, first, first+uint64(to-from-1))
+		}
+	}
+}

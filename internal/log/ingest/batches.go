@@ -1,0 +1,25 @@
+package ingest
+
+import (
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
+)
+
+// Batches is the records of a page whose events could still be sent again.
+type Batches struct {
+	Records []dedupe.Record
+	Through [2]event.Millis // by region, the commit time up to which none is missing
+}
+
+// Batches returns what the log remembers of the page that holds (source, seq).
+func (st *Stage) Batches(source string, seq uint64) (b Batches) {
+	b.Through[st.Region] = st.Tip.Closed()
+	b.Through[st.Region.Twin()] = st.Tip.TwinClosed()
+	page := event.Span{Summary: event.Summary{Count: 1 << event.PageBits}}
+	oldest := st.Tip.Closed() - ledger.Millis(st.Cluster.MaxAge) - ledger.AgeSlack
+	b.Records = slices.DeleteFunc(st.Applied.Dedupe().Overlaps(dedupe.KeyOf(source, seq), &page), func(r dedupe.Record) bool { return r.Latest < oldest })
+	return b
+}

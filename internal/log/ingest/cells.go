@@ -1,0 +1,139 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/admission/budget"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+const (
+	// A range's cells are fetched again for those that have left memory, and soon after a refusal for those that came by other shards.
+	refreshCellsEvery, refreshAfterRefusal, askAgainAfter = time.Minute, 3 * timing.Report, timing.Silence / 2
+	// maxCellsAsked bounds the sets that are asked for at once.
+	maxCellsAsked = 512 << 10
+	// MaxCuts bounds the spans that one request becomes when events are left out of it. A resend gets further.
+	MaxCuts = 1024
+)
+
+// knownCells lets a leader tell an event for a new cell. Only the ranges know which
+// cells they have, and looking each event's up costs a cache miss. So it is empty
+// while there is ample room for cells, and otherwise has a set from each range.
+type knownCells struct {
+	ranges   []rangeCells
+	next     int // the range to look at first, so that all get their turn
+	neededAt time.Duration
+	// These are scratch.
+	events   []event.Event
+	glimpses []uint32
+}
+
+type rangeCells struct {
+	budget.CellSet               // the zero set until the range has answered
+	room           int           // for more cells
+	takenAt, due   time.Duration // due is when to ask again
+	asked          int           // times since it last answered
+}
+
+// watchCells reports whether new cells must be counted: once their store is half full, or the events that the
+// ranges have yet to report, and so many more, would take half of a newcomer's allowance if all were for
+// new cells. The other half lasts until the sets have come.
+func (a *accountant) watchCells(events int64) bool {
+	k, unreported := &a.known, a.leaders()*(a.earlier.events+a.recent.events+events)
+	if a.cells.Used >= a.cells.Free || unreported >= budget.Cells.Allowance(a.cells, 0)/2 {
+		if k.neededAt = a.Uptime(); k.ranges == nil {
+			k.ranges = make([]rangeCells, a.Cluster.Ranges)
+			a.tendCells()
+		}
+	}
+	return k.ranges != nil
+}
+
+// tendCells asks for the sets that are due, or drops them all if they are no longer needed.
+func (a *accountant) tendCells() {
+	k, now, ranges := &a.known, a.Uptime(), int64(a.Cluster.Ranges)
+	if now-k.neededAt > refreshCellsEvery {
+		*k = knownCells{}
+	}
+	// A set has room for its part of what this leader could let in before the ranges report again.
+	const leastRoom = 256
+	room := min(max(a.cells.Free/a.leaders()/ranges, leastRoom), maxCellsAsked)
+	var cellsAsked int64
+	for n := min(len(k.ranges), len(a.Plan.Local.Ranges)); n > 0 && cellsAsked < maxCellsAsked; n-- {
+		id := k.next
+		k.next = (id + 1) % len(a.Plan.Local.Ranges)
+		if r, replicas := &k.ranges[id], a.Plan.Local.Ranges[id].Replicas; now >= r.due && len(replicas) > 0 {
+			a.send(a.Self().Sibling(actor.State, 0).At(replicas[r.asked%len(replicas)]),
+				&feedpb.ListCells{Range: uint32(id), Room: uint32(room), Salt: a.Rand().Uint64()})
+			r.asked, r.due, cellsAsked = r.asked+1, now+askAgainAfter, cellsAsked+room+a.cells.Used/ranges
+		}
+	}
+}
+
+func (k *knownCells) take(answer *feedpb.KnownCells, now time.Duration) {
+	if int(answer.Range) < len(k.ranges) {
+		k.ranges[answer.Range] = rangeCells{CellSet: budget.CellSet{Salt: answer.Salt, Slots: answer.Slots},
+			room: int(answer.Room), takenAt: now, due: now + refreshCellsEvery}
+	}
+}
+
+// admit reports whether an event for a cell may be stored, and puts a new cell on the tab. While the
+// range's set is missing or full, each event that it doesn't know is taken for a new cell.
+func (k *knownCells) admit(t *tab, cell event.Cell) bool {
+	r := &k.ranges[cell.Range(len(k.ranges))]
+	if r.Has(cell) {
+		return true
+	}
+	if t.used.cells >= t.limit[budget.Cells] {
+		if r.asked == 0 {
+			r.due = min(r.due, r.takenAt+refreshAfterRefusal)
+		}
+		return false
+	}
+	if t.used.cells++; r.room > 0 {
+		r.Add(cell)
+		if r.room--; r.room == 0 {
+			r.due = 0
+		}
+	}
+	return true
+}
+
+// sift passes store a span, or if some of its events are for cells that its client has no room for, each run of the others.
+func (k *knownCells) sift(t *tab, s *event.Span, store func(*event.Span)) {
+	k.events, _ = event.DecodeBlock(k.events[:0], s.Block)
+	k.glimpses = k.glimpses[:0]
+	for i := range k.events {
+		cell := k.events[i].Cell
+		k.glimpses = append(k.glimpses, k.ranges[cell.Range(len(k.ranges))].Glimpse(cell))
+	}
+	from := 0
+	storeUpTo := func(to int) {
+		if to > from {
+			store(new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), k.events[from:to])))
+			t.cuts++
+		}
+	}
+	for i := range k.events {
+		if cell := k.events[i].Cell; k.glimpses[i] != 0 && !k.admit(t, cell) {
+			if t.refused == nil {
+				t.refused = refusal.Exhausted("cells", "this client has used up its share of the memory for cells, so events for new ones are refused, "+
+					"such as seq %d of source %q for %v; its other events are still taken", s.FirstSeq+uint64(i), s.Source, cell)
+			}
+			if t.cuts >= MaxCuts {
+				return
+			}
+			storeUpTo(i)
+			from = i + 1
+		}
+	}
+	if from == 0 {
+		store(s)
+	} else {
+		storeUpTo(len(k.events))
+	}
+}

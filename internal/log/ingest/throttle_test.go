@@ -1,0 +1,226 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// plant is a throttled shard and its ranges, as fluids, in made-up time.
+type plant struct {
+	throttle
+	capacity         int // bytes a second that the ranges apply
+	flood            int // bytes a second that the twin offers
+	merged           int
+	waiting          int
+	accepted         []int // in all, by the end of each beat
+	entered          []int // the same, with what was merged
+	lags             []time.Duration
+	applied, refused int
+	average          int // bytes a second
+	twinWaits        bool
+	shared, busy     bool
+}
+
+const (
+	beatsPerSecond = int(time.Second / timing.Beat)
+	newsBeats      = beatsPerSecond / 2 // until the shard hears of a lag
+)
+
+func newPlant(capacity int) *plant {
+	past := int(usualSpan / timing.Beat)
+	return &plant{capacity: capacity, accepted: make([]int, past+1), entered: make([]int, past+1), lags: make([]time.Duration, past)}
+}
+
+// run offers so many bytes a second, and returns the rate applied and the worst lag.
+func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration) {
+	before := p.applied
+	for range d / timing.Beat {
+		last := len(p.accepted) - 1
+		total := p.accepted[last]
+		hogging := p.waiting
+		if offered < p.flood { // and so is modest
+			hogging = 0
+		}
+		p.beat(timing.Beat, pressure{lag: p.lags[len(p.lags)-newsBeats], usualBytes: int64(total - p.accepted[last-int(usualSpan/timing.Beat)]),
+			average: float64(p.average), queued: p.waiting > 0, hogging: hogging, twinWaits: p.twinWaits, shared: p.shared, busy: p.busy})
+		p.waiting += offered / beatsPerSecond
+		excess := max(0, p.waiting-p.room())
+		taken := min(p.waiting-excess, max(0, int(p.credit)))
+		p.spend(taken)
+		p.waiting, p.refused, p.accepted = p.waiting-excess-taken, p.refused+excess, append(p.accepted, total+taken)
+		if p.merge(p.flood / beatsPerSecond) {
+			p.merged += p.flood / beatsPerSecond
+		}
+		p.entered = append(p.entered, total+taken+p.merged)
+		p.applied = min(p.applied+p.capacity/beatsPerSecond, total+taken+p.merged)
+		var lag time.Duration
+		for i := last + 1; p.entered[i] > p.applied; i-- {
+			lag += timing.Beat
+		}
+		p.lags, worst = append(p.lags, lag), max(worst, lag)
+	}
+	return int(float64(p.applied-before) / d.Seconds()), worst
+}
+
+func TestAnOverloadIsTakenAtCapacityAndEnds(t *testing.T) {
+	for _, capacity := range []int{1 << 20, 4 << 20, 32 << 20} {
+		for _, factor := range []int{3, 30} {
+			p := newPlant(capacity)
+			for load := min(capacity/2, 4<<20); load < capacity; load *= 2 { // from cold, and doubling
+				p.run(5*time.Second, load)
+			}
+			if p.refused > 0 {
+				t.Errorf("capacity %d: refused %d bytes on the way to half load", capacity, p.refused)
+			}
+			rate, lag := p.run(time.Minute, factor*capacity)
+			if rate < capacity*85/100 || lag > 3*time.Second || p.refused == 0 {
+				t.Errorf("capacity %d, times %d: took %d a second, lagged by %v, refused %d", capacity, factor, rate, lag, p.refused)
+			}
+			p.run(10*time.Second, capacity/2)
+			p.refused = 0
+			if _, lag := p.run(time.Minute, capacity/2); lag > calmDelay || p.refused+p.waiting > 0 {
+				t.Errorf("capacity %d, after times %d: lagged by %v, refused %d, held %d", capacity, factor, lag, p.refused, p.waiting)
+			}
+		}
+	}
+}
+
+// The flood's handshakes and refusals take three quarters of the cores, and the node notices that in two of its samples.
+func TestAFloodThatFillsTheCoresIsHeldBeforeItsLagIsHeardOf(t *testing.T) {
+	const capacity, noticed = 512 << 10, 3 * timing.Poll
+	p := newPlant(capacity)
+	p.shared = true
+	p.run(10*time.Second, capacity/10)
+	p.capacity = capacity / 4
+	p.run(noticed, 10*capacity)
+	p.busy = true
+	if rate, lag := p.run(15*time.Second, 10*capacity); lag > timing.Fresh*3/4 || rate < p.capacity/2 {
+		t.Errorf("the ranges fell %v behind, and took %d bytes a second", lag, rate)
+	}
+}
+
+func TestAFloodInTheTwinLeavesRoomForOurOwnSenders(t *testing.T) {
+	for _, capacity := range []int{1 << 20, 16 << 20} {
+		for _, flood := range []int{capacity * 5 / 4, capacity * 3} {
+			p := newPlant(capacity)
+			p.flood = flood
+			p.run(20*time.Second, capacity/8)
+			p.refused = 0
+			if rate, lag := p.run(time.Minute, capacity/8); p.refused > 0 || rate < capacity*3/4 || lag > overloadDelay {
+				t.Errorf("capacity %d, flood %d: refused %d bytes, applied %d a second, lagged by %v", capacity, flood, p.refused, rate, lag)
+			}
+		}
+	}
+}
+
+func TestTheTwinsShortBacklogHoldsIntakeToItsAverageAndNoLower(t *testing.T) {
+	const usual = 16 << 20
+	p := newPlant(4 * usual)
+	p.run(time.Minute, usual)
+	p.capacity, p.average = 0, usual
+	p.run(3*time.Second, usual) // the ranges replay after a restart
+	p.capacity, p.twinWaits = 4*usual, true
+	p.run(20*time.Second, 3*usual)
+	if rate, _ := p.run(20*time.Second, 3*usual); rate < usual*9/10 || rate > usual*11/10 {
+		t.Errorf("it takes %.2f times its average", float64(rate)/usual)
+	}
+}
+
+func TestAHiccupRefusesNothing(t *testing.T) {
+	const capacity = 8 << 20
+	p := newPlant(capacity)
+	for range 10 {
+		p.run(5*time.Second, capacity/2)
+		p.waiting += capacity / 2 // a second's requests, all at once
+	}
+	if p.refused > 0 {
+		t.Errorf("refused %d bytes", p.refused)
+	}
+}
+
+// The throttle can't tell a jump from an overload until it has seen the ranges keep up.
+func TestAJumpFromColdIsRefusedOnlyBriefly(t *testing.T) {
+	const capacity = 32 << 20
+	p := newPlant(capacity)
+	if p.run(5*time.Second, capacity/2); p.refused > capacity*3/4 {
+		t.Errorf("in the first 5 s: refused %d bytes", p.refused)
+	}
+	p.refused = 0
+	if _, lag := p.run(time.Minute, capacity/2); lag > calmDelay || p.refused+p.waiting > 0 {
+		t.Errorf("afterwards: lagged by %v, refused %d, held %d", lag, p.refused, p.waiting)
+	}
+}
+
+// twinPlant is a limited region, and a twin that merges at its own speed, as fluids.
+type twinPlant struct {
+	twinLimit
+	capacity float64 // bytes a second that the twin merges
+	cut      bool
+	flood    bool
+	usual    float64 // the mean of rate over memory
+	memory   time.Duration
+	backlog  []float64 // what is unmerged of each beat
+	rate     float64
+}
+
+// run offers so many bytes a second, and reports whether any were held back.
+func (p *twinPlant) run(d time.Duration, offered float64) (held bool) {
+	for range d / timing.Beat {
+		p.usual += (p.rate - p.usual) * timing.Beat.Seconds() / max(p.memory, timing.Beat).Seconds()
+		ceiling := p.beat(timing.Beat, p.usual, p.flood, !p.cut, p.behind())
+		if p.rate = offered; ceiling > 0 && ceiling < offered {
+			p.rate, held = ceiling, true
+		}
+		p.backlog = append(p.backlog, p.rate)
+		for room := p.capacity; !p.cut && room > 0 && len(p.backlog) > 0; {
+			if room, p.backlog[0] = room-p.backlog[0], p.backlog[0]-room; room >= 0 {
+				p.backlog = p.backlog[1:]
+			}
+		}
+	}
+	return held
+}
+
+func (p *twinPlant) behind() time.Duration {
+	return time.Duration(len(p.backlog)) * timing.Beat
+}
+
+func TestOnlyAFloodThatOutrunsTheTwinIsHeldForIt(t *testing.T) {
+	const usual = 4 << 20
+	p := &twinPlant{capacity: 4 * usual}
+	if p.run(10*time.Minute, usual) || p.run(10*time.Second, 3*usual) {
+		t.Error("held back what the twin could merge")
+	}
+	if p.run(30*time.Second, 8*usual); p.behind() > 5*time.Second {
+		t.Errorf("after a flood the twin is %v behind", p.behind())
+	}
+	if p.run(10*time.Second, usual); p.behind() > 0 {
+		t.Errorf("10 s later the twin is %v behind", p.behind())
+	}
+	if p.cut = true; p.run(10*time.Minute, usual) || p.run(time.Second, 8*usual) {
+		t.Error("held back in a cut")
+	}
+	if p.cut = false; p.run(time.Minute, 3*usual) {
+		t.Error("held back in a drain")
+	}
+	if p.capacity = 0; p.run(time.Hour, 2*usual) {
+		t.Error("held back ordinary traffic for a twin that has stalled")
+	}
+}
+
+func TestAFloodThatIsHeldHereLeavesTheTwinFresh(t *testing.T) {
+	const usual = 4 << 20
+	p := &twinPlant{capacity: 8 * usual, memory: usualSpan / 2}
+	p.run(time.Minute, usual)
+	p.flood = true
+	for range 60 {
+		if p.run(time.Second, 80*usual); p.behind() > timing.Fresh/2 {
+			t.Fatalf("the twin is %v behind", p.behind())
+		}
+	}
+	if p.capacity = 0; p.run(time.Hour, 2*usual) {
+		t.Error("held back ordinary traffic for a twin that has stalled")
+	}
+}

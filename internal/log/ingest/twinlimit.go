@@ -1,0 +1,51 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+const (
+	// The twin is falling behind once its windows are this much further back than they have been. A flood gets half of that.
+	twinSlack = timing.Fresh
+	// Intake is then held to twinLimitGain times its average over twinLimitMemory.
+	twinLimitGain   = 2
+	twinLimitMemory = timing.Lately
+)
+
+// twinLimit keeps a flood from outrunning the twin.
+//
+// Both regions count every event, so what the stronger takes beyond the other's
+// capacity becomes a backlog, and keeps reads partial long after the flood.
+// But a region must not depend on its twin: its ordinary traffic is never held,
+// and nor is any in a cut or a stall, or while a backlog is shrinking.
+type twinLimit struct {
+	age     time.Duration
+	average float64       // bytes a second
+	excused time.Duration // the least that the twin has been behind, and the time without merging since
+}
+
+// beat returns the most bytes a second that may be accepted, or zero for no limit.
+//
+// Intake that is already being held back as a flood gives way to the twin's first sign of a lag, as it does to ours.
+func (l *twinLimit) beat(period time.Duration, usual float64, flood, merging bool, behind time.Duration) (ceiling float64) {
+	if l.age == 0 {
+		l.excused = behind
+	} else if !merging {
+		l.excused += period
+	}
+	l.age, l.excused = min(l.age+period, twinLimitMemory), min(l.excused, behind)
+	ordinary, counted := max(twinLimitGain*l.average, leastUsualRate), usual
+	if flood { // which would otherwise soon pass for ordinary
+		counted = min(usual, ordinary)
+	}
+	l.average += (counted - l.average) * period.Seconds() / l.age.Seconds()
+	switch slack := 1 - float64(behind-l.excused)/float64(twinSlack); {
+	case merging && flood:
+		return max(ordinary, usual*waryGain*(2*slack-1))
+	case merging && slack <= 0:
+		return ordinary
+	}
+	return 0
+}

@@ -1,0 +1,232 @@
+// Package ledger is the state that a log shard replicates, and the only package that the shard's stages share.
+//
+// A Ledger applies committed entries, and a History indexes them by commit time. A leader's Head runs
+// ahead of its Ledger by the entries that are in flight. A stage reads all three through a View.
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/admission/budget"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/quorum"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/platform/wire"
+	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
+)
+
+// AgeSlack is how much more lenient a shard is about an event's age than the gateway. The gateway goes by
+// another clock, and must be able to promise that a request which it calls too old was stored nowhere.
+const AgeSlack event.Millis = 30_000
+
+// Millis converts a duration to commit time.
+func Millis(d time.Duration) event.Millis { return event.Millis(d.Milliseconds()) }
+
+// Ledger is a replica's state machine. Only the shard's actor holds one; the stages get its State.
+type Ledger struct{ State }
+
+// State is the outcome of the committed entries.
+//
+// Invariants:
+//   - Within an incarnation, every entry with a commit time has a later one than the entries before it (asserted by Head).
+//   - On a leader the dedupe table, the holdings and the survey also include the entries in flight, so that each entry is
+//     judged as if the earlier ones were committed. Nothing else runs ahead. Ledger.TakeBack undoes the identities.
+type State struct {
+	frontier
+	region  event.Region
+	cluster *settings.Cluster
+	history *History
+
+	dedupe    *dedupe.Table
+	ownership *lease.Table
+	clashes   uint64
+	lastClash string
+	holdings  Holdings
+	archive   register.Archive
+	survey    *budget.Survey
+
+	twinIdentityBytes int64
+	released          event.Millis
+	lastAmended       event.Millis
+	pricing           bool
+	leap              *leasepb.Leap
+
+	// The rest is local to this process.
+	accepted, merged uint64
+	takeover         zone.Term
+	sightings        Sightings
+	dedupeBlock      int
+}
+
+// Sightings is what applied entries have shown about the time of day.
+type Sightings struct {
+	Leapt    event.Millis // the longest step between two entries
+	Youngest event.Millis // the latest time of an event
+}
+
+// New returns a Ledger that must be restored before use. dedupeBlock is the records in a sealed block of identities, or zero for the usual number.
+func New(region event.Region, cluster *settings.Cluster, history *History, dedupeBlock int) *Ledger {
+	return &Ledger{State{region: region, cluster: cluster, history: history, dedupeBlock: dedupeBlock}}
+}
+
+// Region returns the region whose log this is.
+func (l *State) Region() event.Region { return l.region }
+
+// Dedupe returns the identities. Add to them only with Add.
+func (l *State) Dedupe() *dedupe.Table { return l.dedupe }
+
+// Ownership returns the committed leases and zones.
+func (l *State) Ownership() *lease.Table { return l.ownership }
+
+// Clashes counts the identities that were acknowledged with two contents.
+func (l *State) Clashes() uint64 { return l.clashes }
+
+// LastClash describes the latest clash.
+func (l *State) LastClash() string { return l.lastClash }
+
+// Holdings returns what each client holds of each store.
+func (l *State) Holdings() *Holdings { return &l.holdings }
+
+// Archive returns the caps and policies that have left the register.
+func (l *State) Archive() *register.Archive { return &l.archive }
+
+// Survey returns the sample of cells and drivers. A follower's has only the cells that were ever seen.
+func (l *State) Survey() *budget.Survey { return l.survey }
+
+// TwinIdentityBytes returns the limit of the twin's dedupe table, or zero if that was never heard.
+func (l *State) TwinIdentityBytes() int64 { return l.twinIdentityBytes }
+
+// Released returns how far the twin lets a replica that is short of disk trim, as the last entry says.
+func (l *State) Released() event.Millis { return l.released }
+
+// LastAmended returns the commit time of the last change to the register since the snapshot.
+func (l *State) LastAmended() event.Millis { return l.lastAmended }
+
+// Pricing reports whether the last entry lets the region publish.
+func (l *State) Pricing() bool { return l.pricing }
+
+// Leap returns the unconfirmed leap of commit time that the last entry carries, or nil.
+func (l *State) Leap() *leasepb.Leap { return l.leap }
+
+// Accepted counts this region's events that this process has applied.
+func (l *State) Accepted() uint64 { return l.accepted }
+
+// Merged counts the twin's events that this process has applied.
+func (l *State) Merged() uint64 { return l.merged }
+
+// Takeover returns the term of the last operator's takeover that this process has applied.
+func (l *State) Takeover() zone.Term { return l.takeover }
+
+// TakeSightings returns the sightings since the last call.
+func (l *Ledger) TakeSightings() Sightings {
+	seen := l.sightings
+	l.sightings = Sightings{}
+	return seen
+}
+
+// TakeBack forgets the identities of the entries that a deposed leader had in flight.
+func (l *Ledger) TakeBack() {
+	l.dedupe.TakeBack(max(l.closed, l.seeded))
+}
+
+// Apply implements quorum.State.
+func (l *Ledger) Apply(c quorum.Committed) error {
+	e := new(shardpb.Entry)
+	if err := wire.Unmarshal(c.Data, e); err != nil {
+		return err
+	}
+	stamp := event.Millis(e.Closed)
+	l.recall(e.CellsSeen)
+	l.holdings.apply(e)
+	var err error
+	for _, m := range e.Merged {
+		err = errors.Join(err, l.remember(m.Fresh, l.region.Twin(), stamp), l.remember(m.Echoes, l.region.Twin(), stamp))
+	}
+	if err = errors.Join(err, l.remember(e.Accepted, l.region, stamp)); err == nil {
+		_, err = l.Enter(c, e)
+	}
+	return err
+}
+
+// remember adds spans to the dedupe table.
+func (l *Ledger) remember(spans []byte, accepted event.Region, stamp event.Millis) error {
+	return EachSpan(spans, func(s *event.Span) error {
+		l.Add(dedupe.KeyOf(s.Source, s.FirstSeq), s, accepted, stamp)
+		return nil
+	})
+}
+
+// Add enters a span's identities, with the region that accepted it and its commit time here.
+func (l *State) Add(key dedupe.Key, s *event.Span, accepted event.Region, stamp event.Millis) {
+	l.dedupe.Add(key, dedupe.RecordOf(s, accepted, stamp))
+	if IsReservation(s) { // which counts nothing, and is dated by no sender
+		return
+	}
+	l.sightings.Youngest = max(l.sightings.Youngest, s.Latest)
+	if accepted != l.region {
+		l.merged += uint64(s.Count)
+	}
+}
+
+// Enter applies all of an entry but its identities and charges, which a leader has applied as it proposed.
+// It returns the lease sessions that are due a grant.
+func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, err error) {
+	if l.closed != 0 {
+		l.sightings.Leapt = max(l.sightings.Leapt, event.Millis(e.Closed)-l.closed)
+	}
+	if e.Register != nil { // one with no commit time goes with the next
+		l.lastAmended = max(event.Millis(e.Closed), l.closed+1)
+	}
+	over := l.StartsOver(e)
+	if l.advance(e); over {
+		l.forgetEvents()
+	}
+	l.archive.Apply(e.Archive)
+	l.pricing, l.released = e.Pricing, event.Millis(e.Released)
+	l.twinIdentityBytes = cmp.Or(e.TwinIdentityBytes, l.twinIdentityBytes)
+	_ = EachSpan(e.Accepted, func(s *event.Span) error {
+		if !IsReservation(s) {
+			l.accepted += uint64(s.Count)
+		}
+		return nil
+	})
+	if e.Seed != nil {
+		l.clashes, l.lastClash = e.Seed.Clashes, e.Seed.LastClash
+		l.archive.Add(e.Seed.Archived)
+	}
+	if e.Clashes > 0 {
+		l.clashes, l.lastClash = l.clashes+e.Clashes, e.LastClash
+	}
+	for _, step := range e.Steps {
+		if !lease.IsReturned(step) {
+			l.ownership.Advance(step)
+		}
+	}
+	if e.Ownership != nil {
+		if notify = l.ownership.Apply(e.Ownership, c.Seen); e.Ownership.TakeOver {
+			l.takeover = l.ownership.TopZoneTerm()
+		}
+	}
+	if e.Closed != 0 {
+		l.leap = e.Leap
+		l.history.add(c, &l.frontier, e)
+	}
+	l.dedupe.Forget(l.Horizon(l.cluster), Spared(l.pairing)...)
+	return notify, l.dedupe.Load(e.Seed.GetRecords())
+}
+
+// forgetEvents leaves no identities, and no history before the frontier.
+func (l *Ledger) forgetEvents() {
+	if l.dedupe = dedupe.NewTable(); l.dedupeBlock > 0 {
+		l.dedupe.SealAt(l.dedupeBlock)
+	}
+	l.holdings, l.survey = Holdings{}, budget.NewSurvey(0, l.cluster.PingLife)
+	l.history.reset(&l.frontier)
+}

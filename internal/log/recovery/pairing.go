@@ -1,0 +1,153 @@
+package recovery
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
+	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// A log draws an incarnation when it starts from nothing, and takes no events until its twin has recorded that
+// incarnation. A twin that has recorded another one refuses: this region has lost its data, and must be rebuilt.
+// The log remembers the refusal, or it would found a new cluster if the twin booted without its volumes.
+// Two new logs pair only while the plan says that the cluster is being founded.
+
+// What a leader may find wrong between itself and its twin, as status shows it.
+const (
+	Disowned  = "refused"
+	TwinLost  = "twin_lost"
+	BothEmpty = "both_empty"
+)
+
+// peer is what a leader has heard from the other region.
+type peer struct {
+	pairing    *shardpb.Pairing
+	succeeds   uint64 // see Greeting.succeeds
+	wholeAt    int64  // see Greeting.whole_at
+	heardAt    time.Duration
+	mismatch   string
+	superseded bool // a rebuild has replaced this log, or the log that this one knows as its twin
+}
+
+// Mismatch returns what is wrong between the two logs' incarnations, or "".
+func (s *Stage) Mismatch() string { return s.peer.mismatch }
+
+// HeardAt returns the Uptime of the twin's last greeting, or zero.
+func (s *Stage) HeardAt() time.Duration { return s.peer.heardAt }
+
+// Unpaired says why the log takes no events for want of a twin, or returns nil.
+func (s *Stage) Unpaired() error {
+	switch {
+	case s.peer.mismatch == Disowned && !s.peer.superseded:
+		return refusal.New(refusal.Unavailable, "the other region knows an earlier life of this one; send there, and see 'twinsurge status'")
+	case s.Tip.Pairing().GetPhase() == shardpb.Phase_PHASE_PAIRING:
+		return refusal.New(refusal.Unavailable, "this region is still pairing with the other; resend, or send there")
+	case !s.Tip.Open():
+		return refusal.New(refusal.Unavailable, "this region is still being rebuilt to agree with the other; resend, or send there")
+	}
+	return nil
+}
+
+// Greeting begins the greeting that goes with every message to the twin, from the committed entries.
+// received and last describe what this leader has had of the twin's log. If Recovery is set, the caller must add its NowMs.
+func (s *Stage) Greeting(received event.Millis, last ledger.Latest) *shardpb.Greeting {
+	g := &shardpb.Greeting{Settings: s.settings, Pairing: s.Applied.Pairing(), Draining: s.Draining(), Succeeds: s.peer.pairing.GetTwinIncarnation(),
+		Recovery: s.life.Greet(s.Applied.Recovery())}
+	if life := g.Recovery; life != nil {
+		life.Position = int64(received)
+		life.LastEvents = int64(max(last.Events, s.Applied.TwinLast().Events))
+		life.LastSteps = int64(max(last.Steps, s.Applied.TwinLast().Steps))
+		if trimmed := int64(s.History.Extent().Trimmed); trimmed > s.Applied.Pairing().GetShadowFrom() {
+			life.Trimmed = trimmed
+		}
+	}
+	return g
+}
+
+// Hear takes the greeting of a leader in the other region, and reports whether that is the recorded twin, whom the other stages may hear too.
+func (s *Stage) Hear(node string, g *shardpb.Greeting, received event.Millis) bool {
+	ours := s.Tip.Pairing()
+	theirs := g.GetPairing()
+	if ours == nil || theirs.GetIncarnation() == 0 || g.Settings != s.settings {
+		return false
+	}
+	if paired(ours, theirs) && !s.life.Heeds(g.Recovery, s.Uptime()) {
+		return false
+	}
+	s.peer.pairing = theirs
+	s.peer.succeeds = g.Succeeds
+	s.peer.heardAt = s.Uptime()
+	s.peer.mismatch = s.mismatchWith(theirs)
+	s.peer.superseded = supersedes(theirs, ours)
+	s.noteSuccessor(node, g)
+	if s.peer.superseded {
+		s.life.Refuse(&recoverypb.Refusal{LacksOwnEvents: true})
+	}
+	if !paired(ours, theirs) {
+		return false
+	}
+	s.life.Hear(g.Recovery, testedLog{s.View, received}, s.Uptime())
+	s.peer.wholeAt = g.WholeAt
+	if g.Draining {
+		s.drain.twinUntil = s.Uptime() + drainLasts
+	}
+	return true
+}
+
+func (s *Stage) mismatchWith(theirs *shardpb.Pairing) string {
+	ours := s.Tip.Pairing()
+	known := theirs.Incarnation == ours.TwinIncarnation
+	switch {
+	case supersedes(ours, theirs):
+		return TwinLost
+	case supersedes(theirs, ours),
+		theirs.TwinIncarnation != ours.Incarnation && theirs.Phase != shardpb.Phase_PHASE_PAIRING && (known || !s.Tip.Open()):
+		return Disowned
+	case !known && ours.Phase != shardpb.Phase_PHASE_PAIRING:
+		return TwinLost
+	case ours.Phase == shardpb.Phase_PHASE_PAIRING && theirs.Phase == shardpb.Phase_PHASE_PAIRING && (!s.Plan.Local.Founding || ours.AwaitsRefill || theirs.AwaitsRefill):
+		return BothEmpty
+	}
+	return ""
+}
+
+// paired reports whether each of two logs has recorded the other's incarnation.
+func paired(a, b *shardpb.Pairing) bool {
+	return a.GetIncarnation() == b.GetTwinIncarnation() && b.GetIncarnation() == a.GetTwinIncarnation()
+}
+
+// supersedes reports whether a log has been through a rebuild that one of the other region knows nothing of, be it of either region.
+func supersedes(later, earlier *shardpb.Pairing) bool {
+	return later.GetPhase() == shardpb.Phase_PHASE_OPEN && earlier.GetPhase() == shardpb.Phase_PHASE_OPEN &&
+		(later.TwinIncarnation != earlier.Incarnation || later.Incarnation != earlier.TwinIncarnation) && ledger.LastRebuild(later) > ledger.LastRebuild(earlier)
+}
+
+// NextPairing returns the next step toward opening, or nil.
+func (s *Stage) NextPairing() *shardpb.Pairing {
+	if s.Tip.Pairing() == nil {
+		return &shardpb.Pairing{Incarnation: s.Rand().Uint64() | 1}
+	}
+	next, theirs := proto.CloneOf(s.Tip.Pairing()), s.peer.pairing
+	switch {
+	case theirs == nil || next.Phase != shardpb.Phase_PHASE_PAIRING:
+		return nil
+	case s.peer.mismatch == Disowned && !next.AwaitsRefill:
+		next.AwaitsRefill = true
+		return next
+	case s.peer.mismatch != "":
+		return nil
+	case theirs.TwinIncarnation == next.Incarnation && theirs.TwinRebuiltAt != 0:
+		next.Phase, next.ShadowFrom = shardpb.Phase_PHASE_SEEDING, theirs.TwinRebuiltAt
+	case theirs.TwinIncarnation == next.Incarnation && s.life.Stage() != Dormant:
+		next.Phase = shardpb.Phase_PHASE_OPEN
+	case next.TwinIncarnation == theirs.Incarnation:
+		return nil
+	}
+	next.TwinIncarnation = theirs.Incarnation
+	return next
+}

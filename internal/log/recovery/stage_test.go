@@ -1,0 +1,123 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
+	"github.com/twinsurge/twinsurge/internal/log/ledger/ledgertest"
+	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// leader is a Stage on a log of its own.
+type leader struct {
+	*Stage
+	log *ledgertest.Log
+}
+
+// admitted returns a leader whose life, like the twin's, is admitted. Each life is numbered as its log's incarnation.
+func admitted(t *testing.T, region event.Region) *leader {
+	log := ledgertest.Open(t, region)
+	pairing := log.Tip.Pairing()
+	e := log.Next()
+	e.Recovery = &recoverypb.State{Life: pairing.Incarnation, Stage: Admitted, Record: &recoverypb.Record{Life: pairing.TwinIncarnation}}
+	log.Append(t, e)
+	return &leader{NewStage(log.View, pairing.Incarnation, 0, ledger.Elections{}), log}
+}
+
+func (l *leader) greet(twin *leader) bool { return twin.Hear("a", l.Greeting(0, ledger.Latest{}), 0) }
+
+func (l *leader) commit(t *testing.T, elections ledger.Elections) *shardpb.Entry {
+	e := l.log.Next()
+	l.Record(e, elections)
+	l.Seal(e)
+	l.log.Append(t, e)
+	return e
+}
+
+func TestLogsExchangeOnlyWithTheRecordedTwin(t *testing.T) {
+	east := admitted(t, event.East)
+	west := admitted(t, event.West)
+	if east.Exchanging() || !west.greet(east) || !east.Exchanging() {
+		t.Fatal("the logs must exchange once they have greeted, and no sooner")
+	}
+	stranger := west.Greeting(0, ledger.Latest{})
+	stranger.Pairing = &shardpb.Pairing{Incarnation: 99}
+	if east.Hear("a", stranger, 0) || east.Mismatch() != TwinLost || east.Unpaired() != nil {
+		t.Fatalf("a twin on empty disks was heard, or stops the log: %q, %v", east.Mismatch(), east.Unpaired())
+	}
+}
+
+func TestTheEntryThatRecordsAnUncleanElectionMarksTheHole(t *testing.T) {
+	east := admitted(t, event.East)
+	confirmed := east.log.Next()
+	confirmed.TwinSaw = int64(east.Tip.Closed())
+	east.log.Append(t, confirmed)
+	before := east.Tip.Pairing()
+	unclean := ledger.Elections{Unclean: 1, Era: 4}
+	east.Stage = NewStage(east.View, 50, 0, unclean)
+	e := east.commit(t, unclean)
+	if p := e.Pairing; p.GetOverriddenAt() != e.Closed || p.GetIntactThrough() != confirmed.TwinSaw || before.OverriddenAt != 0 {
+		t.Fatalf("the entry has %v, and the earlier one %v", p, before)
+	}
+	if !east.Dormant() || !east.History.Extent().Integrity.MayLackEvents() {
+		t.Fatal("the new life serves, or the ranges aren't told")
+	}
+	ledgertest.WantPanic(t, "a shared pairing", func() { east.Seal(&shardpb.Entry{Pairing: east.Tip.Pairing()}) })
+}
+
+func TestALogStartsOverOnlyOnceTheTwinHasAllOfIt(t *testing.T) {
+	east := admitted(t, event.East)
+	admitted(t, event.West).greet(east)
+	east.log.Accept(t, ledgertest.Span("s", 0, 3))
+	b := Backlog{Linked: true, TwinMerges: true, Acked: east.Applied.Closed() - 1}
+	drain := &shardpb.Order{What: &shardpb.Order_Drain{Drain: true}}
+	startOver := &shardpb.Order{What: &shardpb.Order_StartOver{StartOver: true}}
+	if p := east.Prepare(drain, Inputs{}, b, false, 3); p.Done || !east.Draining() {
+		t.Fatalf("the drain began with %+v", p)
+	}
+	b.Acked = event.Millis(east.commit(t, ledger.Elections{}).Closed)
+	waiting := b
+	waiting.Waiting = true
+	behind := b
+	behind.Acked -= 2 * ledger.Millis(timing.Beat)
+	for _, lacking := range []Backlog{waiting, behind} {
+		if p := east.Prepare(startOver, Inputs{}, lacking, false, 3); p.StartOver || p.Refused == "" {
+			t.Errorf("with %+v the order gives %+v", lacking, p)
+		}
+	}
+	if p := east.Prepare(startOver, Inputs{}, b, false, 3); !p.StartOver {
+		t.Fatalf("a drained log gives %+v", p)
+	}
+	if e := east.StartOver(); !east.Tip.StartsOver(e) || !e.Pairing.AwaitsRefill {
+		t.Fatalf("the log starts over with %v", e)
+	}
+}
+
+func TestARefusedLogReplaysItsTailAndTheTwinAnswersAfterTheLastEntry(t *testing.T) {
+	east := admitted(t, event.East)
+	west := admitted(t, event.West)
+	east.log.Accept(t, ledgertest.Span("s", 0, 3))
+	west.greet(east)
+	east.life.Refuse(new(recoverypb.Refusal))
+	east.commit(t, ledger.Elections{})
+	read := east.NextTailRead()
+	east.History.Fill(read.Shipment, event.Millis(read.Shipment.After))
+	east.FinishTailRead(read)
+	_, tail := east.TailOffer()
+	tail.Greeting = east.Greeting(0, ledger.Latest{})
+
+	entries := west.TakeTail(east.Self(), tail, 7)
+	if len(entries) != 2 || ledgertest.Count(entries[0].Spans) != 3 || entries[0].Closed != 7 || west.TakeTail(east.Self(), tail, 7) != nil {
+		t.Fatalf("the west took %v, or took it twice", entries)
+	}
+	if early := west.MergedTail(&shardpb.Merged{Fresh: entries[0].Spans}, false); early != nil || east.TailReplayed() {
+		t.Fatalf("the west answered %v before the last entry", early)
+	}
+	receipt := west.MergedTail(new(shardpb.Merged), false)[0].Body.(*shardpb.Receipt)
+	if !east.HearTailReceipt(receipt) || !east.TailReplayed() || !west.life.State().Record.Outdated {
+		t.Fatalf("after %v the tail is not replayed, or the east's other lives still count", receipt)
+	}
+}

@@ -1,0 +1,112 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
+	"github.com/twinsurge/twinsurge/internal/log/gaps"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// incomingTail is the shipment of the twin's tail that is being merged. See tail.go.
+type incomingTail struct {
+	from    actor.Addr
+	id      uint64
+	commits []event.Millis // in the twin's log, of the entries yet to be merged
+	leftOut uint64
+}
+
+// TakeTail returns the entries of a shipment of the twin's tail, as they are to be merged at the offset received.
+// It returns nil if another shipment is being merged, or this one is from this log's future.
+func (s *Stage) TakeTail(from actor.Addr, shipment *shardpb.Shipment, received event.Millis) (entries []*shardpb.Shipped) {
+	early := func(e *shardpb.Shipped) bool { return event.Millis(e.Closed)-s.Tip.Closed() > timing.Ahead }
+	theirs := shipment.Greeting.GetPairing()
+	related := s.Tip.Open() && paired(s.Tip.Pairing(), theirs) || supersedes(s.Tip.Pairing(), theirs)
+	if shipment.Greeting.GetSettings() != s.settings || !related || s.incoming != nil || !ledger.WellFormed(shipment) || slices.ContainsFunc(shipment.Entries, early) {
+		return nil
+	}
+	// Whatever the twin acknowledged since its recorded life was last heard is younger than oldest.
+	ours := &memory{oldest: received - ledger.Millis(s.Cluster.MaxAge) - 2*ledger.AgeSlack, spared: ledger.Spared(s.Tip.Pairing())}
+	s.incoming = &incomingTail{from: from, id: shipment.Salvage}
+	for _, e := range append(slices.Clip(shipment.Entries), new(shardpb.Shipped)) {
+		s.incoming.commits = append(s.incoming.commits, event.Millis(e.Closed))
+		before := ours.leftOut
+		spans := ours.known(e.Spans)
+		if ours.leftOut > before {
+			s.life.Declare(gaps.Of(s.Region.Twin(), event.Millis(shipment.After), event.Millis(e.Closed)))
+		}
+		entries = append(entries, &shardpb.Shipped{Closed: int64(received), Spans: spans, Steps: pagesOf(e.Steps), Salvaged: true})
+	}
+	s.incoming.leftOut = ours.leftOut
+	return entries
+}
+
+// MergedTail follows the merge of each of those entries. After the last it returns the receipt, which is due once the merge is committed.
+func (s *Stage) MergedTail(merged *shardpb.Merged, clashed bool) []ledger.Message {
+	tail := s.incoming
+	if tail == nil || merged.Closed != 0 {
+		panic("recovery: an entry was merged as a tail's that is none")
+	}
+	if len(merged.Fresh)+len(merged.Echoes)+len(merged.Steps) > 0 {
+		s.life.OutdateTwin()
+	}
+	if clashed { // this log's version may be trimmed, and its digest doesn't say which event differs
+		s.life.Declare(gaps.Of(s.Region.Twin(), tail.commits[0]-1, tail.commits[0]))
+	}
+	tail.commits = tail.commits[1:]
+	if len(tail.commits) > 0 {
+		return nil
+	}
+	s.incoming = nil
+	return []ledger.Message{{To: tail.from, Body: &shardpb.Receipt{Salvaged: tail.id, LeftOut: tail.leftOut}}}
+}
+
+// pagesOf leaves out the holders' steps, which would move the prices in force.
+func pagesOf(steps []*leasepb.Step) []*leasepb.Step {
+	return slices.DeleteFunc(slices.Clone(steps), func(s *leasepb.Step) bool { return !lease.IsReturned(s) })
+}
+
+// known leaves out the events whose identities may have been forgotten.
+func (m *memory) known(spans []byte) (kept []byte) {
+	_ = ledger.EachSpan(spans, func(s *event.Span) error {
+		events, _ := event.DecodeBlock(nil, s.Block)
+		kept = appendRuns(kept, s, events, m.sift(s, events, make([]dedupe.Verdict, len(events))))
+		return nil
+	})
+	return kept
+}
+
+// appendRuns appends those of a span's events that are not duplicates.
+func appendRuns(spans []byte, s *event.Span, events []event.Event, verdicts []dedupe.Verdict) []byte {
+	for from, to := range dedupe.Runs(verdicts) {
+		if verdicts[from] != dedupe.Duplicate {
+			spans = ledger.AppendSpan(spans, new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to])))
+		}
+	}
+	return spans
+}
+
+// memory is the event times of which a log still knows every identity.
+type memory struct {
+	oldest  event.Millis
+	spared  []dedupe.Stretch
+	leftOut uint64 // by sift, so far
+}
+
+// sift calls a span's events of other times duplicates.
+func (m *memory) sift(span *event.Span, events []event.Event, verdicts []dedupe.Verdict) []dedupe.Verdict {
+	for i, e := range events {
+		if verdicts[i] != dedupe.Duplicate && e.Time < m.oldest && !slices.ContainsFunc(m.spared, func(s dedupe.Stretch) bool { return s.From <= e.Time && e.Time <= s.Through }) {
+			if verdicts[i] = dedupe.Duplicate; !ledger.IsReservation(span) {
+				m.leftOut++
+			}
+		}
+	}
+	return verdicts
+}

@@ -1,0 +1,110 @@
+package replication
+
+import (
+	"math"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+const (
+	// A backlog may keep the busiest node's cores actor.BusyEnough, have the ranges lag by lagTarget, and an entry wait
+	// slowCommit for its quorum. The last two show the limits that aren't the cores': one thread, a disk or the network.
+	lagTarget  = time.Duration(timing.Lagging) * time.Millisecond * 3 / 4
+	slowCommit = 50 * time.Millisecond
+	// With nothing in use the rate grows e-fold in growthSpan, and at worst it shrinks so in retreatSpan. The cost of a merge
+	// is reported seconds later, as ranges put off part of it. A rate that grew faster would swing, and fill the cores at each peak.
+	growthSpan, retreatSpan = 2 * time.Second, time.Second
+
+	// Unless the ranges lag, a backlog gets at least leastShare of the log's own rate, and
+	// its shard's share of leastDrain bytes a second. Or a machine that something else
+	// keeps busy would leave the region's answers partial for eight times as long as the cut.
+	leastShare, leastDrain = 0.6, 2 << 20
+
+	speedMemory = 3 * time.Second
+)
+
+// backlog paces the merging of the twin's events beyond their live rate, so that
+// they take the capacity which live traffic leaves. Nobody knows that in advance:
+// the rate grows in proportion to the room that the region reports, and shrinks likewise.
+//
+// It must give way before throttle does, which knows a lag but not its cause, and
+// would hold the senders back. So from timing.Lagging on, a backlog gets nothing.
+type backlog struct {
+	draining bool    // from when events older than timing.Backlog come, until the inbox is empty and none are
+	rate     float64 // bytes a second, as weigh counts them
+	credit   float64 // bytes; the last entry taken may overdraw it
+	short    bool    // the last merge left an entry waiting for credit
+
+	// A disk at its limit is quick most of the time, and stalls. So the longest wait for a commit
+	// is remembered, and fades in retreatSpan; by the mean, the rate would grow until half of the acks were late.
+	stall time.Duration
+
+	behind       time.Duration
+	gained, over float64 // seconds by which that has shrunk, and in how many; both fade
+}
+
+// strain is what a shard knows of the room for a backlog.
+type strain struct {
+	busy            float64
+	lag, commitWait time.Duration
+	least           float64       // bytes a second
+	behind          time.Duration // the age of what has been merged
+	queued          bool
+}
+
+// room is 1 in an idle region, and 0 when something has reached its target.
+func (s strain) room(stall time.Duration) float64 {
+	return max(-1, 1-max(s.busy/actor.BusyEnough, float64(s.lag)/float64(lagTarget), float64(stall)/float64(slowCommit)))
+}
+
+func (b *backlog) beat(period time.Duration, s strain) {
+	if !b.draining && s.queued && ledger.Millis(s.behind) >= timing.Backlog {
+		*b = backlog{draining: true, behind: s.behind}
+	}
+	b.stall = max(b.stall-b.stall*period/retreatSpan, min(s.commitWait, retreatSpan))
+	if room := s.room(b.stall); room < 0 {
+		b.rate *= math.Exp(room * period.Seconds() / retreatSpan.Seconds())
+	} else if b.short { // a rate that isn't used must not grow, or a cut in it would not be felt
+		b.rate *= math.Exp(room * period.Seconds() / growthSpan.Seconds())
+	}
+	b.rate = max(b.rate, s.least)
+	if b.credit = ledger.Earn(b.credit, b.rate, period); ledger.Millis(max(s.lag, s.commitWait)) > timing.Lagging {
+		b.credit = min(b.credit, 0)
+	}
+	fade := 1 - period.Seconds()/speedMemory.Seconds()
+	b.gained, b.over, b.behind = b.gained*fade+(b.behind-s.behind).Seconds(), b.over*fade+period.Seconds(), s.behind
+}
+
+// allows reports whether another of the twin's entries may be merged now.
+func (b *backlog) allows() bool {
+	b.short = b.credit <= 0
+	return !b.short
+}
+
+func (b *backlog) spend(bytes int) { b.credit -= float64(bytes) }
+
+// timeLeft returns how long the rest will take at the recent speed, or zero if the backlog isn't shrinking.
+func (b *backlog) timeLeft() time.Duration {
+	const slowest = 0.01
+	if !b.draining || b.gained <= slowest*b.over {
+		return 0
+	}
+	return time.Duration(float64(b.behind) * b.over / b.gained)
+}
+
+// PaceBacklog sets the rate of a backlog for one beat.
+func (m *Merger) PaceBacklog(delay ledger.Delay) {
+	usual := float64(m.UsualBytes()) / ledger.UsualSpan.Seconds()
+	s := strain{lag: time.Duration(delay.Lag) * time.Millisecond, commitWait: delay.CommitWait, least: max(leastShare*usual, leastDrain/float64(m.Cluster.Shards)),
+		behind: time.Duration(m.Tip.Closed()-m.Tip.TwinClosed()) * time.Millisecond, queued: len(m.queue) > 0}
+	if m.backlog.draining {
+		s.busy = max(m.Readers.Busy(), m.config.Busy.Share())
+		if m.Readers.Strained(m.Tip.Pairing().GetIncarnation()) { // any faster, and the ranges would stop for their checkpoints
+			s.busy = max(s.busy, actor.BusyEnough)
+		}
+	}
+	m.backlog.beat(timing.Beat, s)
+}

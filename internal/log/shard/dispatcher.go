@@ -1,0 +1,113 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/control"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// Command asks a Dispatcher to have every shard of the region carry out an order.
+// Done is called once, as the Dispatcher's actor.
+type Command struct {
+	Order   *shardpb.Order
+	Timeout time.Duration
+	Done    func(error)
+	Reply   *registerpb.Reply // set before Done, for an order that is for the register
+	Term    uint32            // set before Done: the highest that a shard has reported
+}
+
+// ErrUnfinished means that a Command ran out of time. It may be given again.
+var ErrUnfinished = errors.New("not every log shard has finished")
+
+// finalRefusals are those that waiting doesn't end.
+var finalRefusals = []string{control.NeedsAfter, recovery.ErrRefused.Error(), recovery.ErrMinority.Error()}
+
+// Dispatcher is the actor that takes operators' commands to the shards.
+type Dispatcher struct {
+	env     actor.Env
+	view    *plan.View
+	pending map[uint64]*dispatch
+}
+
+type dispatch struct {
+	*Command
+	answered, done []bool // by shard
+}
+
+// NewDispatcher returns an idle Dispatcher.
+func NewDispatcher(env actor.Env) *Dispatcher {
+	return &Dispatcher{env: env, pending: map[uint64]*dispatch{}}
+}
+
+// Receive implements actor.Actor.
+func (h *Dispatcher) Receive(from actor.Addr, msg any) {
+	switch msg := msg.(type) {
+	case *plan.View:
+		h.view = msg
+	case *Command:
+		if h.view == nil || len(h.pending) >= control.MaxOrders {
+			msg.Done(ErrUnfinished)
+			return
+		}
+		msg.Order.Id = h.env.Rand().Uint64()
+		done := make([]bool, len(h.view.Local.Shards))
+		for s := range done {
+			done[s] = msg.Order.GetRegister() != nil && event.Shard(s) != register.Shard
+		}
+		h.pending[msg.Order.Id] = &dispatch{Command: msg, answered: slices.Clone(done), done: done}
+		h.repeat(msg.Order.Id, h.env.Uptime()+msg.Timeout)
+	case *shardpb.Outcome:
+		e := h.pending[msg.Id]
+		if e == nil || int(from.Shard) >= len(e.done) {
+			return
+		}
+		e.Term = max(e.Term, msg.Term)
+		e.answered[from.Shard] = true
+		if e.done[from.Shard] = e.done[from.Shard] || msg.Done; slices.Contains(finalRefusals, msg.Refused) {
+			h.finish(msg.Id, refusal.New(refusal.Invalid, "log shard %d: %s", from.Shard, msg.Refused))
+		} else if msg.Refused != "" {
+			h.finish(msg.Id, refusal.New(refusal.Unavailable, "log shard %d: %s", from.Shard, msg.Refused))
+		} else if !slices.Contains(e.done, false) {
+			e.Reply = msg.Reply
+			h.finish(msg.Id, nil)
+		}
+	}
+}
+
+func (h *Dispatcher) repeat(id uint64, deadline time.Duration) {
+	e := h.pending[id]
+	if e == nil {
+		return
+	}
+	if h.env.Uptime() > deadline {
+		h.finish(id, ErrUnfinished)
+		return
+	}
+	for s, done := range e.done {
+		if done {
+			continue
+		}
+		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, LatestDisks: e.Order.LatestDisks, Planned: h.view.Local.LogNodes(event.Shard(s))}
+		order.Tentative = slices.Contains(e.answered, false)
+		for _, node := range order.Planned {
+			h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), order)
+		}
+	}
+	h.env.After(timing.Poll, func() { h.repeat(id, deadline) })
+}
+
+func (h *Dispatcher) finish(id uint64, err error) {
+	h.pending[id].Done(err)
+	delete(h.pending, id)
+}

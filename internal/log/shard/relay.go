@@ -1,0 +1,65 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/log/replication"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+)
+
+// Followers carry messages round a broken path: between the two leaders, and between a publisher and its leader.
+
+// carry takes a detour one hop further: across the link, and then to this log's leader.
+func (s *Shard) carry(from actor.Addr, d *shardpb.Detour) {
+	local := from.Region == s.env.Self().Region
+	switch {
+	case local && !d.Crossed:
+		s.env.Send(s.twinAt(d.Far), d)
+	case s.leader != nil:
+		s.leader.hearDetour(d)
+	case !local && s.group.Leader() != "":
+		on := replication.Enclose(replication.Enclosed(d))
+		on.From, on.To, on.Near, on.Far, on.Crossed = d.From, d.To, d.Near, d.Far, true
+		on.Scout, on.PatienceMs, on.Found = d.Scout, d.PatienceMs, d.Found
+		s.env.Send(s.env.Self().At(s.group.Leader()), on)
+	}
+}
+
+// relayed is a publisher's question that a follower has passed on to its leader.
+type relayed struct {
+	from   actor.Addr
+	id, as uint64
+}
+
+// relay lets a publisher that can't reach the leader hear of the caps. The question gets an ID of its own,
+// as the leader answers only one copy of each, and the way back from the first may be the broken one.
+func (s *Shard) relay(from actor.Addr, question *shardpb.Order) {
+	const most = 256
+	if leader := s.group.Leader(); leader != "" {
+		as := s.env.Rand().Uint64()
+		s.relayed = append(s.relayed[max(len(s.relayed)-most, 0):], relayed{from, question.Id, as})
+		s.env.Send(s.env.Self().At(leader), &shardpb.Order{Id: as, What: question.What})
+	}
+}
+
+func (s *Shard) relayBack(answer *shardpb.Outcome) {
+	if i := slices.IndexFunc(s.relayed, func(r relayed) bool { return r.as == answer.Id }); i >= 0 {
+		s.env.Send(s.relayed[i].from, &shardpb.Outcome{Id: s.relayed[i].id, Done: answer.Done, Refused: answer.Refused, Reply: answer.Reply})
+		s.relayed = slices.Delete(s.relayed, i, i+1)
+	}
+}
+
+// passOn lets a holder that can't reach the leader learn whether it lacks a cap.
+func (s *Shard) passOn(from actor.Addr, q *leasepb.Question) {
+	if leader := s.group.Leader(); leader != "" && q.OnlyCaps && q.PassedOnFor == "" {
+		s.env.Send(s.env.Self().At(leader), &leasepb.Question{Session: q.Session, Seq: q.Seq, OnlyCaps: true, PassedOnFor: from.Node})
+	}
+}
+
+func (s *Shard) passBack(answer *leasepb.Confirmation) {
+	if asker := answer.Question.GetPassedOnFor(); asker != "" {
+		s.env.Send(s.env.Self().Sibling(actor.Lease, 0).At(asker), answer)
+	}
+}
