@@ -55,7 +55,7 @@ func (o *tested) lease(t *testing.T) *leasepb.Proposal {
 	if len(held) != 1 {
 		t.Fatalf("the leases are %v", held)
 	}
-	return &leasepb.Proposal{ZonesSeen: o.Applied.Ownership().ZonesDigest(), Steps: []*leasepb.Step{{Term: held[0].Term, Seq: 1}}}
+	return &leasepb.Proposal{StampMs: int64(o.Tip.Closed()), ZonesSeen: o.Applied.Ownership().ZonesDigest(), Steps: []*leasepb.Step{{Term: held[0].Term, Seq: 1}}}
 }
 
 func TestOnlyTheHoldersNextStepPassesTheFence(t *testing.T) {
