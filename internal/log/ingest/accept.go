@@ -95,7 +95,8 @@ func (st *Stage) timely(spans []event.Span, commit event.Millis) bool {
 // acceptSpans judges a request's spans until the dedupe table's work reaches until, and returns their weight.
 // If spans are left, the request waits for another entry, and ack is nil.
 func (st *Stage) acceptSpans(e *shardpb.Entry, request *Append, until int) (judged int, ack *Reply) {
-	at, tab := request.begun, st.budgets.openTab(request.Client)
+	at := request.begun
+	tab := st.budgets.openTab(request.Client)
 	if at == nil {
 		at = &progress{Reply: Reply{done: request.Done}, left: make([]int, len(request.Spans))}
 		for i := range at.left {
@@ -103,8 +104,10 @@ func (st *Stage) acceptSpans(e *shardpb.Entry, request *Append, until int) (judg
 		}
 	}
 	for ; len(at.left) > 0 && st.Applied.Dedupe().Work() < until; at.left = at.left[1:] {
-		i, known := at.left[0], at.Duplicates
-		if st.acceptSpan(e, &request.Spans[i], &tab, &at.Reply); at.Duplicates > known {
+		i := at.left[0]
+		known := at.Duplicates
+		st.acceptSpan(e, &request.Spans[i], &tab, &at.Reply)
+		if at.Duplicates > known {
 			if at.DuplicatesBySpan == nil {
 				at.DuplicatesBySpan = make([]uint32, len(request.Spans))
 			}
@@ -113,7 +116,8 @@ func (st *Stage) acceptSpans(e *shardpb.Entry, request *Append, until int) (judg
 		judged += ledger.Weigh(&request.Spans[i])
 	}
 	st.budgets.closeTab(&tab, event.Millis(e.Closed))
-	at.Accepted, at.refused = at.Accepted+int(tab.used.events), cmp.Or(at.refused, tab.refused)
+	at.Accepted += int(tab.used.events)
+	at.refused = cmp.Or(at.refused, tab.refused)
 	if len(at.left) > 0 {
 		if request.begun == nil {
 			slices.SortStableFunc(at.left, func(i, j int) int { return ledger.ComparePages(&request.Spans[i], &request.Spans[j]) })
@@ -122,7 +126,8 @@ func (st *Stage) acceptSpans(e *shardpb.Entry, request *Append, until int) (judg
 		return judged, nil
 	}
 	// A refusal that asks for a resend comes first, or the sender would give up on events that are fine.
-	at.Commit, at.Err = event.Millis(e.Closed), cmp.Or(at.refused, at.Err)
+	at.Commit = event.Millis(e.Closed)
+	at.Err = cmp.Or(at.refused, at.Err)
 	return judged, &at.Reply
 }
 
@@ -144,7 +149,8 @@ func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, tab *tab, ack *Repl
 		st.reserve(e, tab, key)
 		return
 	}
-	overlaps, barred := st.Applied.Dedupe().Overlaps(key, s), !s.Reserved && st.reserved(key, event.Millis(e.Closed))
+	overlaps := st.Applied.Dedupe().Overlaps(key, s)
+	barred := !s.Reserved && st.reserved(key, event.Millis(e.Closed))
 	if overlaps == nil && !barred {
 		st.store(e, tab, key, s)
 		return

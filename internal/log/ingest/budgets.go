@@ -64,7 +64,8 @@ type usage struct {
 
 func (u *usage) add(more usage) {
 	u.charged.Add(more.charged)
-	u.events, u.cells = u.events+more.events, u.cells+more.cells
+	u.events += more.events
+	u.cells += more.cells
 }
 
 func newCharges(since time.Duration) charges {
@@ -82,7 +83,8 @@ func (a *accountant) assessRoom(readers *feed.Tracker) {
 	a.cells.Free = min(a.cells.Free, a.memory().ForCellSets(a.cells.Used).Free)
 	measured := a.checkpoints.Used
 	// The others carry a node that alone is short of disk.
-	if a.checkpoints = readers.RoomOnDisk(len(a.Plan.Local.Members) >= plan.Copies); a.checkpoints != budget.Unlimited {
+	a.checkpoints = readers.RoomOnDisk(len(a.Plan.Local.Members) >= plan.Copies)
+	if a.checkpoints != budget.Unlimited {
 		a.checkpoints.Free -= a.Disk.KeptForTwin
 	}
 	if a.checkpoints.Used != measured || a.checkpoints == budget.Unlimited {
@@ -142,7 +144,8 @@ type tab struct {
 }
 
 func (a *accountant) openTab(client admission.Client) tab {
-	t, rooms := tab{client: client}, a.rooms()
+	t := tab{client: client}
+	rooms := a.rooms()
 	left := func(store budget.Store) int64 {
 		held := a.holding(store, client)
 		return store.Allowance(rooms[store], held) - held
@@ -182,7 +185,8 @@ var (
 func (a *accountant) store(e *shardpb.Entry, t *tab, key dedupe.Key, s *event.Span) {
 	used := &t.used
 	add := func(s *event.Span) {
-		e.Accepted, used.events = a.record(e.Accepted, t, key, s, event.Millis(e.Closed)), used.events+int64(s.Count)
+		e.Accepted = a.record(e.Accepted, t, key, s, event.Millis(e.Closed))
+		used.events += int64(s.Count)
 		used.charged.Add(a.estimate(t.client, s, event.Millis(e.Closed)))
 	}
 	switch {
@@ -227,7 +231,8 @@ func (a *accountant) closeTab(t *tab, at event.Millis) {
 	}
 	u := a.recent.usage[t.client]
 	u.add(t.used)
-	a.recent.usage[t.client], a.recent.events = u, a.recent.events+t.used.events
+	a.recent.usage[t.client] = u
+	a.recent.events += t.used.events
 	a.sinceMeasure[t.client] += growth(t.used.charged, budget.Checkpoints)
 	a.charge(t.client, t.used.charged, at)
 }
@@ -272,7 +277,8 @@ func (a *accountant) writeCharges(e *shardpb.Entry) {
 	if limit := a.theirs.GetIdentityBytes(); limit != a.Applied.TwinIdentityBytes() {
 		e.TwinIdentityBytes = limit
 	}
-	a.earlier, a.recent = a.recent, newCharges(now)
+	a.earlier = a.recent
+	a.recent = newCharges(now)
 	a.tellSiblings()
 }
 

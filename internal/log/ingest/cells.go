@@ -43,9 +43,11 @@ type rangeCells struct {
 // ranges have yet to report, and so many more, would take half of a newcomer's allowance if all were for
 // new cells. The other half lasts until the sets have come.
 func (a *accountant) watchCells(events int64) bool {
-	k, unreported := &a.known, a.leaders()*(a.earlier.events+a.recent.events+events)
+	k := &a.known
+	unreported := a.leaders() * (a.earlier.events + a.recent.events + events)
 	if a.cells.Used >= a.cells.Free || unreported >= budget.Cells.Allowance(a.cells, 0)/2 {
-		if k.neededAt = a.Uptime(); k.ranges == nil {
+		k.neededAt = a.Uptime()
+		if k.ranges == nil {
 			k.ranges = make([]rangeCells, a.Cluster.Ranges)
 			a.tendCells()
 		}
@@ -55,7 +57,9 @@ func (a *accountant) watchCells(events int64) bool {
 
 // tendCells asks for the sets that are due, or drops them all if they are no longer needed.
 func (a *accountant) tendCells() {
-	k, now, ranges := &a.known, a.Uptime(), int64(a.Cluster.Ranges)
+	k := &a.known
+	now := a.Uptime()
+	ranges := int64(a.Cluster.Ranges)
 	if now-k.neededAt > refreshCellsEvery {
 		*k = knownCells{}
 	}
@@ -69,7 +73,9 @@ func (a *accountant) tendCells() {
 		if r, replicas := &k.ranges[id], a.Plan.Local.Ranges[id].Replicas; now >= r.due && len(replicas) > 0 {
 			a.send(a.Self().Sibling(actor.State, 0).At(replicas[r.asked%len(replicas)]),
 				&feedpb.ListCells{Range: uint32(id), Room: uint32(room), Salt: a.Rand().Uint64()})
-			r.asked, r.due, cellsAsked = r.asked+1, now+askAgainAfter, cellsAsked+room+a.cells.Used/ranges
+			r.asked++
+			r.due = now + askAgainAfter
+			cellsAsked = cellsAsked + room + a.cells.Used/ranges
 		}
 	}
 }
@@ -94,9 +100,11 @@ func (k *knownCells) admit(t *tab, cell event.Cell) bool {
 		}
 		return false
 	}
-	if t.used.cells++; r.room > 0 {
+	t.used.cells++
+	if r.room > 0 {
 		r.Add(cell)
-		if r.room--; r.room == 0 {
+		r.room--
+		if r.room == 0 {
 			r.due = 0
 		}
 	}

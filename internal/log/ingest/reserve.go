@@ -23,7 +23,8 @@ func reservationSource(page dedupe.Key) string { return ledger.ReservationPrefix
 
 // slots returns those of the first and the last time that an event can have, if it is to be committed now.
 func (st *Stage) slots(now event.Millis) (first, last uint64) {
-	oldest, latest := max(now-ledger.Millis(st.Cluster.MaxAge)-ledger.AgeSlack, 0), now+ledger.Millis(st.Cluster.MaxAhead)+ledger.AgeSlack
+	oldest := max(now-ledger.Millis(st.Cluster.MaxAge)-ledger.AgeSlack, 0)
+	latest := now + ledger.Millis(st.Cluster.MaxAhead) + ledger.AgeSlack
 	return uint64(oldest / reservationSlot), uint64(latest / reservationSlot)
 }
 

@@ -56,7 +56,8 @@ func (a *accountant) tellSiblings() {
 		told.Findings = append(told.Findings, &shardpb.Findings{Client: string(client), Items: a.found[client].Items, Unsaved: a.found[client].Unsaved})
 	}
 	for i, placed := range a.Plan.Local.Shards {
-		shard, nodes := event.Shard(i), placed.Nodes
+		shard := event.Shard(i)
+		nodes := placed.Nodes
 		if shard == a.Self().Shard {
 			continue
 		}
@@ -108,7 +109,8 @@ func (a *accountant) limits() *shardpb.Limits {
 	limits := &shardpb.Limits{IdentityBytes: a.memory().IdentityLimit(a.Disk.Replicas)}
 	if a.cells.Used >= a.cells.Free {
 		client := a.Applied.Holdings().Largest(budget.Cells)
-		limits.MostCellsBy, limits.MostCells = string(client), a.estimated(budget.Cells, a.cells, client)
+		limits.MostCellsBy = string(client)
+		limits.MostCells = a.estimated(budget.Cells, a.cells, client)
 	}
 	return limits
 }

@@ -99,16 +99,19 @@ type pressure struct {
 func (t *throttle) beat(period time.Duration, p pressure) {
 	delay := max(p.lag, p.commitWait)
 	t.delayed = delay > calmDelay
-	if t.wary -= period; t.standing >= standingAfter || delay > overloadDelay {
+	t.wary -= period
+	if t.standing >= standingAfter || delay > overloadDelay {
 		t.wary = warySpan
 	}
 	// A sender that is alone may try how much the region can take, and so start fast from cold.
 	harmful := t.wary > 0 || t.strict > 0 || p.shared && (t.delayed || float64(p.hogging) > t.rate*standingAfter.Seconds())
-	if t.strict -= period; p.hogging > 0 && harmful {
+	t.strict -= period
+	if p.hogging > 0 && harmful {
 		t.strict = strictSpan
 	}
 	t.leastLag = min(t.leastLag+period/lagDrift, p.lag)
-	gain, usual := float64(boldGain), float64(p.usualBytes)/usualSpan.Seconds()
+	gain := float64(boldGain)
+	usual := float64(p.usualBytes) / usualSpan.Seconds()
 	if t.delayed || t.wary > 0 {
 		gain = eased(delay)
 	}
@@ -126,12 +129,15 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	} else if p.shared {
 		least = min(least, firstStep+2*usual)
 	}
-	t.taken, t.usual = usual, max(usual, leastUsualRate)
-	t.rate, t.peak = gain*max(usual, least), max(t.usual+t.twinUsual, t.peak-t.peak*period.Seconds()/peakMemory.Seconds())
+	t.taken = usual
+	t.usual = max(usual, leastUsualRate)
+	t.rate = gain * max(usual, least)
+	t.peak = max(t.usual+t.twinUsual, t.peak-t.peak*period.Seconds()/peakMemory.Seconds())
 	if t.ceiling > 0 {
 		t.rate = min(t.rate, t.ceiling)
 	}
-	t.credit, t.overdrawn = ledger.Earn(t.credit, t.rate, period), max(0, t.overdrawn-t.rate*period.Seconds())
+	t.credit = ledger.Earn(t.credit, t.rate, period)
+	t.overdrawn = max(0, t.overdrawn-t.rate*period.Seconds())
 	t.trickled = max(0, t.trickled-t.rate*period.Seconds())
 
 	t.twinUsual -= t.twinUsual * period.Seconds() / twinMemory.Seconds()
@@ -185,7 +191,8 @@ func (t *throttle) load() float64 { return t.taken + t.twinUsual }
 func (t *throttle) memory() int64 { return int64(max(t.load(), firstStep) * shareSpan.Seconds()) }
 
 func (t *throttle) spend(bytes int) {
-	t.credit, t.taken = t.credit-float64(bytes), t.taken+float64(bytes)/usualSpan.Seconds()
+	t.credit -= float64(bytes)
+	t.taken = t.taken + float64(bytes)/usualSpan.Seconds()
 }
 
 // room returns how many bytes may be waiting when another request joins them.

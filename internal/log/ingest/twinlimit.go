@@ -35,8 +35,10 @@ func (l *twinLimit) beat(period time.Duration, usual float64, flood, merging boo
 	} else if !merging {
 		l.excused += period
 	}
-	l.age, l.excused = min(l.age+period, twinLimitMemory), min(l.excused, behind)
-	ordinary, counted := max(twinLimitGain*l.average, leastUsualRate), usual
+	l.age = min(l.age+period, twinLimitMemory)
+	l.excused = min(l.excused, behind)
+	ordinary := max(twinLimitGain*l.average, leastUsualRate)
+	counted := usual
 	if flood { // which would otherwise soon pass for ordinary
 		counted = min(usual, ordinary)
 	}

@@ -55,9 +55,12 @@ func (w *waiting) empty() bool { return w.clients.Next() == nil }
 func (w *waiting) shared() bool { return w.clients.CountBeside(theTwin) > 1 }
 
 func (w *waiting) push(request *Append) {
-	s, size := w.clients.Wait(request.Client), request.size()
+	s := w.clients.Wait(request.Client)
+	size := request.size()
 	own := &s.Backlog
-	own.list, own.bytes, w.bytes = append(own.list, request), own.bytes+size, w.bytes+size
+	own.list = append(own.list, request)
+	own.bytes += size
+	w.bytes += size
 	if w.longest == nil || own.bytes > w.longest.Backlog.bytes {
 		w.longest = s
 	}
@@ -65,24 +68,30 @@ func (w *waiting) push(request *Append) {
 
 // putBack makes a request its client's oldest again.
 func (w *waiting) putBack(request *Append) {
-	own, size := &w.clients.Wait(request.Client).Backlog, request.size()
-	own.list, own.bytes, w.bytes = slices.Insert(own.list, 0, request), own.bytes+size, w.bytes+size
+	own := &w.clients.Wait(request.Client).Backlog
+	size := request.size()
+	own.list = slices.Insert(own.list, 0, request)
+	own.bytes += size
+	w.bytes += size
 }
 
 // pop removes a client's oldest request.
 func (w *waiting) pop(from *share) *Append {
 	own := &from.Backlog
 	request := own.list[0]
-	own.list[0], own.list = nil, own.list[1:]
+	own.list[0] = nil
+	own.list = own.list[1:]
 	w.removed(from, request)
 	return request
 }
 
 func (w *waiting) removed(from *share, request *Append) {
 	size := request.size()
-	from.Backlog.bytes, w.bytes = from.Backlog.bytes-size, w.bytes-size
+	from.Backlog.bytes -= size
+	w.bytes -= size
 	if len(from.Backlog.list) == 0 {
-		if w.clients.Done(from); w.longest == from {
+		w.clients.Done(from)
+		if w.longest == from {
 			w.longest = nil
 		}
 	}
@@ -117,7 +126,8 @@ func (i *intake) mayOverdraw(c admission.Client, more int) bool {
 // charge counts the bytes that a client has stored, and what that took of its turn.
 func (i *intake) charge(c admission.Client, bytes, turn int) {
 	if !i.throttle.earned() && i.modest(c) {
-		if i.throttle.overdraw(bytes); i.trickles(c, bytes) {
+		i.throttle.overdraw(bytes)
+		if i.trickles(c, bytes) {
 			i.throttle.trickled += float64(bytes)
 		}
 	}
@@ -206,7 +216,8 @@ func (i *intake) shed(now time.Duration) {
 		if held-request.size() <= room {
 			return
 		}
-		own.list[last], own.list = nil, own.list[:last]
+		own.list[last] = nil
+		own.list = own.list[:last]
 		w.removed(longest, request)
 		i.turnAway(request, refusal.Exhausted(Intake,
 			"events are coming faster than this region can take them, and %v has used up its share of the log's intake; resend later", request.Client), now)

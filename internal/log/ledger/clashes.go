@@ -13,7 +13,8 @@ type clash struct {
 
 // noteClashes is part of add, before the head moves. An earlier release didn't say where its clashes were.
 func (h *History) noteClashes(e *shardpb.Entry) {
-	known, before := len(h.clashes), h.extent.Head.TwinClosed
+	known := len(h.clashes)
+	before := h.extent.Head.TwinClosed
 	for _, m := range e.Merged {
 		if m.ClashesWith != 0 {
 			h.clashes = append(h.clashes, clash{event.Millis(m.ClashesWith), max(event.Millis(m.Closed)-1, before)})

@@ -77,8 +77,10 @@ func (f *frontier) advance(e *shardpb.Entry) {
 	if f.StartsOver(e) {
 		*f = frontier{register: f.register}
 	}
-	f.closed, f.twinClosed = max(f.closed, event.Millis(e.Closed)), event.Millis(e.TwinClosed)
-	f.twinSaw, f.checkpointed = event.Millis(e.TwinSaw), event.Millis(e.Checkpointed)
+	f.closed = max(f.closed, event.Millis(e.Closed))
+	f.twinClosed = event.Millis(e.TwinClosed)
+	f.twinSaw = event.Millis(e.TwinSaw)
+	f.checkpointed = event.Millis(e.Checkpointed)
 	if e.Closed != 0 {
 		f.unvouched = event.Millis(e.Unvouched)
 	}
@@ -118,7 +120,8 @@ func (f *frontier) WatermarkBound() event.Millis { return f.closed - f.unvouched
 
 // Integrity tells the ranges where the log may have lost entries.
 func (f *frontier) Integrity() feed.Integrity {
-	p, loss := f.pairing, f.pairing.GetForgot()
+	p := f.pairing
+	loss := f.pairing.GetForgot()
 	if p.GetAbstains() { // the events that it lacks may be the twin's own
 		loss = shardpb.Loss_LOSS_EVENTS
 	}

@@ -55,14 +55,20 @@ type line struct {
 func (h *History) Attach(log *wal.Log) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.log, h.extent, h.lines, h.clashes, h.damage = log, feed.Extent{Dated: true}, nil, nil, nil
+	h.log = log
+	h.extent = feed.Extent{Dated: true}
+	h.lines = nil
+	h.clashes = nil
+	h.damage = nil
 	clear(h.recent[:])
 }
 
 func (h *History) reset(at *frontier) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.extent, h.lines, h.clashes = feed.Extent{Trimmed: at.closed, Dated: h.extent.Dated}, nil, nil
+	h.extent = feed.Extent{Trimmed: at.closed, Dated: h.extent.Dated}
+	h.lines = nil
+	h.clashes = nil
 	clear(h.recent[:])
 	h.moveHead(at)
 }
@@ -70,7 +76,8 @@ func (h *History) reset(at *frontier) {
 func (h *History) add(c quorum.Committed, at *frontier, e *shardpb.Entry) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	spans, steps := e.Accepted, stepsOf(e)
+	spans := e.Accepted
+	steps := stepsOf(e)
 	h.lines = append(h.lines, line{at.closed, at.twinClosed, at.overridden(), c.Index, h.accepted,
 		len(spans)+len(e.Merged)+len(steps) == 0 && e.Register == nil, len(steps) > 0, steps})
 	if old := len(h.lines) - 1 - recentStepEntries; old >= 0 {
@@ -94,7 +101,8 @@ func (h *History) add(c quorum.Committed, at *frontier, e *shardpb.Entry) {
 
 func (h *History) moveHead(at *frontier) {
 	p := at.pairing
-	h.extent.Register, h.extent.Integrity = at.register, at.Integrity()
+	h.extent.Register = at.register
+	h.extent.Integrity = at.Integrity()
 	h.extent.Head = feed.Position{Incarnation: p.GetIncarnation(), Closed: at.closed, TwinClosed: at.twinClosed, Overridden: at.overridden()}
 	h.extent.Trimmed = max(h.extent.Trimmed, event.Millis(p.GetShadowFrom()))
 	h.extent.Rebuilding = p.GetPhase() == shardpb.Phase_PHASE_SHADOWING
@@ -128,7 +136,8 @@ func (h *History) NoteCurrent() {
 func (h *History) SetLeader(node string, seconded bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.extent.Leader, h.extent.Seconded = node, seconded
+	h.extent.Leader = node
+	h.extent.Seconded = seconded
 }
 
 // Damaged returns the error of a read that failed on the disk.
@@ -200,7 +209,8 @@ func (h *History) Next(after event.Millis) (feed.Position, bool) {
 // Entry returns at least the events, steps, caps and policies of the entry at a commit time.
 func (h *History) Entry(closed event.Millis) (*shardpb.Entry, error) {
 	h.mu.Lock()
-	log, i := h.log, h.after(closed-1)
+	log := h.log
+	i := h.after(closed - 1)
 	if i == len(h.lines) || h.lines[i].closed != closed {
 		h.mu.Unlock()
 		return nil, wal.ErrTrimmed
@@ -235,7 +245,8 @@ func (h *History) Entry(closed event.Millis) (*shardpb.Entry, error) {
 // BytesAt returns up to size bytes of the entry at a commit time, as it is stored. The caller must check them.
 func (h *History) BytesAt(closed event.Millis, at, size int) ([]byte, error) {
 	h.mu.Lock()
-	log, i := h.log, h.after(closed-1)
+	log := h.log
+	i := h.after(closed - 1)
 	if i == len(h.lines) || h.lines[i].closed != closed {
 		h.mu.Unlock()
 		return nil, wal.ErrTrimmed

@@ -20,7 +20,8 @@ type Holdings [budget.Accounts]budget.Holdings
 // Of returns what a client holds, and what all do.
 func (h *Holdings) Of(client admission.Client) (held, all budget.Amounts) {
 	for account := range h {
-		held[account], all[account] = h[account].Held(client), h[account].All()
+		held[account] = h[account].Held(client)
+		all[account] = h[account].All()
 	}
 	return held, all
 }
@@ -31,7 +32,8 @@ func (h *Holdings) Largest(store budget.Store) (largest admission.Client) {
 	for account := range h {
 		client, _ := h[account].Largest()
 		if held, _ := h.Of(client); held.In(store) > most {
-			largest, most = client, held.In(store)
+			largest = client
+			most = held.In(store)
 		}
 	}
 	return largest
@@ -50,7 +52,8 @@ func (h *Holdings) snapshot() (periods []*shardpb.Holdings) {
 		for _, p := range h[store].Periods() {
 			saved := &shardpb.Holdings{Store: uint32(store), From: int64(p.From), Through: int64(p.Through)}
 			for _, client := range slices.Sorted(maps.Keys(p.Charges)) {
-				saved.Clients, saved.Amounts = append(saved.Clients, string(client)), append(saved.Amounts, p.Charges[client])
+				saved.Clients = append(saved.Clients, string(client))
+				saved.Amounts = append(saved.Amounts, p.Charges[client])
 			}
 			periods = append(periods, saved)
 		}
@@ -83,7 +86,8 @@ func restoreHoldings(periods []*shardpb.Holdings) (h Holdings) {
 // Resalt starts the survey over if it has another salt. Cells are then charged for anew as they come.
 func (l *State) Resalt(salt uint64) {
 	if salt != l.survey.Salt() {
-		l.survey, l.holdings[budget.Totals] = budget.NewSurvey(salt, l.cluster.PingLife), budget.Holdings{}
+		l.survey = budget.NewSurvey(salt, l.cluster.PingLife)
+		l.holdings[budget.Totals] = budget.Holdings{}
 	}
 }
 

@@ -185,11 +185,13 @@ func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 		l.lastAmended = max(event.Millis(e.Closed), l.closed+1)
 	}
 	over := l.StartsOver(e)
-	if l.advance(e); over {
+	l.advance(e)
+	if over {
 		l.forgetEvents()
 	}
 	l.archive.Apply(e.Archive)
-	l.pricing, l.released = e.Pricing, event.Millis(e.Released)
+	l.pricing = e.Pricing
+	l.released = event.Millis(e.Released)
 	l.twinIdentityBytes = cmp.Or(e.TwinIdentityBytes, l.twinIdentityBytes)
 	_ = EachSpan(e.Accepted, func(s *event.Span) error {
 		if !IsReservation(s) {
@@ -198,11 +200,13 @@ func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 		return nil
 	})
 	if e.Seed != nil {
-		l.clashes, l.lastClash = e.Seed.Clashes, e.Seed.LastClash
+		l.clashes = e.Seed.Clashes
+		l.lastClash = e.Seed.LastClash
 		l.archive.Add(e.Seed.Archived)
 	}
 	if e.Clashes > 0 {
-		l.clashes, l.lastClash = l.clashes+e.Clashes, e.LastClash
+		l.clashes += e.Clashes
+		l.lastClash = e.LastClash
 	}
 	for _, step := range e.Steps {
 		if !lease.IsReturned(step) {
@@ -210,7 +214,8 @@ func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 		}
 	}
 	if e.Ownership != nil {
-		if notify = l.ownership.Apply(e.Ownership, c.Seen); e.Ownership.TakeOver {
+		notify = l.ownership.Apply(e.Ownership, c.Seen)
+		if e.Ownership.TakeOver {
 			l.takeover = l.ownership.TopZoneTerm()
 		}
 	}
@@ -224,9 +229,11 @@ func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 
 // forgetEvents leaves no identities, and no history before the frontier.
 func (l *Ledger) forgetEvents() {
-	if l.dedupe = dedupe.NewTable(); l.dedupeBlock > 0 {
+	l.dedupe = dedupe.NewTable()
+	if l.dedupeBlock > 0 {
 		l.dedupe.SealAt(l.dedupeBlock)
 	}
-	l.holdings, l.survey = Holdings{}, budget.NewSurvey(0, l.cluster.PingLife)
+	l.holdings = Holdings{}
+	l.survey = budget.NewSurvey(0, l.cluster.PingLife)
 	l.history.reset(&l.frontier)
 }

@@ -23,7 +23,8 @@ func wordsOf(source string, first uint64, count int) iter.Seq2[seqWord, uint64] 
 			if !yield(seqWord{source, seq / 64}, (1<<bits-1)<<(seq%64)) {
 				return
 			}
-			seq, left = seq+bits, left-bits
+			seq += bits
+			left -= bits
 		}
 	}
 }

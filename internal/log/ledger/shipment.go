@@ -26,7 +26,9 @@ func (h *History) Fill(s *shardpb.Shipment, from event.Millis) {
 		if err != nil {
 			return
 		}
-		from, s.Through, s.Saw = next.Closed, int64(next.Closed), int64(next.TwinClosed)
+		from = next.Closed
+		s.Through = int64(next.Closed)
+		s.Saw = int64(next.TwinClosed)
 		AddShipped(s, e, h.region)
 		bytes += WeighAll(e.Accepted) + WeighSteps(e.Steps) + proto.Size(e.Register)
 	}

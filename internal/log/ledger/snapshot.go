@@ -66,13 +66,17 @@ func (l *Ledger) restoreHead(snapshot []byte) ([]byte, error) {
 		event.Millis(at.Checkpointed), event.Millis(at.Seeded), at.Pairing, at.Recovery, at.Verdict, register.Of(at.Register),
 		Latest{event.Millis(at.TwinLastEvents), event.Millis(at.TwinLastSteps)}, event.Millis(at.Unvouched)}
 	l.ownership = lease.NewTable(l.region, l.cluster, at.Ownership)
-	l.clashes, l.lastClash, l.released, l.lastAmended = at.Clashes, at.LastClash, 0, 0
+	l.clashes = at.Clashes
+	l.lastClash = at.LastClash
+	l.released = 0
+	l.lastAmended = 0
 	l.forgetEvents()
 	l.recall(at.CellsSeen)
 	l.archive = register.Archive{}
 	l.archive.Add(at.Archive)
 	l.leap = at.Leap
-	l.holdings, l.twinIdentityBytes = restoreHoldings(at.Holdings), at.TwinIdentityBytes
+	l.holdings = restoreHoldings(at.Holdings)
+	l.twinIdentityBytes = at.TwinIdentityBytes
 	return snapshot, nil
 }
 

@@ -35,10 +35,12 @@ func EachSpan(buf []byte, fn func(*event.Span) error) error {
 			return errBadSpans
 		}
 		s.Source = unsafe.String(&buf[1], size)
-		s.Digest, buf = binary.LittleEndian.Uint32(buf[1+size:]), buf[1+size+4:]
+		s.Digest = binary.LittleEndian.Uint32(buf[1+size:])
+		buf = buf[1+size+4:]
 		var v [4]uint64
 		for i := range v {
-			if v[i], size = binary.Uvarint(buf); size <= 0 {
+			v[i], size = binary.Uvarint(buf)
+			if size <= 0 {
 				return errBadSpans
 			}
 			buf = buf[size:]
@@ -46,8 +48,13 @@ func EachSpan(buf []byte, fn func(*event.Span) error) error {
 		if v[3] > uint64(len(buf)) {
 			return errBadSpans
 		}
-		s.FirstSeq, s.Earliest, s.Latest, s.Block, buf = v[0], event.Millis(v[1]), event.Millis(v[1]+v[2]), buf[:v[3]], buf[v[3]:]
-		if s.Count, _ = event.BlockLen(s.Block); s.Count == 0 || int(uint16(s.FirstSeq))+s.Count > 1<<event.PageBits {
+		s.FirstSeq = v[0]
+		s.Earliest = event.Millis(v[1])
+		s.Latest = event.Millis(v[1] + v[2])
+		s.Block = buf[:v[3]]
+		buf = buf[v[3]:]
+		s.Count, _ = event.BlockLen(s.Block)
+		if s.Count == 0 || int(uint16(s.FirstSeq))+s.Count > 1<<event.PageBits {
 			return errBadSpans
 		}
 		if err := fn(&s); err != nil {

@@ -52,9 +52,12 @@ func (h *History) Steps(after event.Millis, maxBytes int) (steps []*leasepb.Step
 			if err != nil {
 				break
 			}
-			some, bytes = stepsOf(e), bytes+len(e.Accepted) // reading them took that long
+			some = stepsOf(e)
+			bytes += len(e.Accepted) // reading them took that long
 		}
-		steps, through, bytes = append(steps, some...), line.closed, bytes+WeighSteps(some)
+		steps = append(steps, some...)
+		through = line.closed
+		bytes += WeighSteps(some)
 	}
 	return slices.DeleteFunc(steps, lease.IsReturned), through
 }

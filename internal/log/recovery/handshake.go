@@ -64,14 +64,16 @@ func (l *Life) Step(f Facts, floor uint32) (terms Terms) {
 
 // mayRecord relies on Heeds for the silence of the life that is replaced.
 func (l *Life) mayRecord(f Facts) bool {
-	record, request := l.state.Record, l.twin.GetRequest()
+	record := l.state.Record
+	request := l.twin.GetRequest()
 	return request != nil && l.hearsTwin(f) && l.twin.Life != record.GetLife() && !record.GetOutdated() &&
 		request.Succeeds == record.GetLife() && int64(f.Received) <= request.Position
 }
 
 // request is also for an admitted life, if the twin has lost the entry that recorded it, or is being rebuilt.
 func (l *Life) request(floor uint32, terms *Terms) {
-	succeeds, position := l.twin.Record.GetLife(), l.twin.Position
+	succeeds := l.twin.Record.GetLife()
+	position := l.twin.Position
 	if r := l.state.Request; r != nil && r.Succeeds == succeeds && r.Position >= position {
 		return
 	}
@@ -158,7 +160,8 @@ func (l *Life) Greet(committed *recoverypb.State) *recoverypb.Greeting {
 		return nil
 	}
 	g := &recoverypb.Greeting{Life: committed.Life, Stage: committed.Stage, Refusal: committed.Refusal, Request: committed.Request, Record: committed.Record}
-	if g.GapsDigest = gaps.Digest(committed.Gaps); g.GapsDigest != l.twin.GetGapsDigest() {
+	g.GapsDigest = gaps.Digest(committed.Gaps)
+	if g.GapsDigest != l.twin.GetGapsDigest() {
 		g.Gaps = committed.Gaps
 	}
 	return g

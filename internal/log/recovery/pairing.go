@@ -132,7 +132,8 @@ func (s *Stage) NextPairing() *shardpb.Pairing {
 	if s.Tip.Pairing() == nil {
 		return &shardpb.Pairing{Incarnation: s.Rand().Uint64() | 1}
 	}
-	next, theirs := proto.CloneOf(s.Tip.Pairing()), s.peer.pairing
+	next := proto.CloneOf(s.Tip.Pairing())
+	theirs := s.peer.pairing
 	switch {
 	case theirs == nil || next.Phase != shardpb.Phase_PHASE_PAIRING:
 		return nil
@@ -142,7 +143,8 @@ func (s *Stage) NextPairing() *shardpb.Pairing {
 	case s.peer.mismatch != "":
 		return nil
 	case theirs.TwinIncarnation == next.Incarnation && theirs.TwinRebuiltAt != 0:
-		next.Phase, next.ShadowFrom = shardpb.Phase_PHASE_SEEDING, theirs.TwinRebuiltAt
+		next.Phase = shardpb.Phase_PHASE_SEEDING
+		next.ShadowFrom = theirs.TwinRebuiltAt
 	case theirs.TwinIncarnation == next.Incarnation && s.life.Stage() != Dormant:
 		next.Phase = shardpb.Phase_PHASE_OPEN
 	case next.TwinIncarnation == theirs.Incarnation:

@@ -63,7 +63,8 @@ func (s *Stage) twinsHole(received event.Millis) hole {
 
 // ownHole is in this log. The twin's offset doesn't show which steps the twin lacks, as the offset may be in another history.
 func (s *Stage) ownHole() hole {
-	p, after := s.Applied.Pairing(), int64(s.unconfirmed())
+	p := s.Applied.Pairing()
+	after := int64(s.unconfirmed())
 	if p.Forgot != shardpb.Loss_LOSS_NONE {
 		after = min(after, p.IntactThrough)
 	}
@@ -144,7 +145,8 @@ func (s *Stage) TakeRecalled(node string, msg *leasepb.Recalled) {
 	if i < 0 {
 		return
 	}
-	c, next := s.returns.ranges[i], new(recall)
+	c := s.returns.ranges[i]
+	next := new(recall)
 	if len(msg.Page) > 0 {
 		s.returns.pages = append(s.returns.pages, &leasepb.Step{Range: c.first.Range, Returned: msg.Page})
 	}

@@ -103,7 +103,8 @@ type memory struct {
 func (m *memory) sift(span *event.Span, events []event.Event, verdicts []dedupe.Verdict) []dedupe.Verdict {
 	for i, e := range events {
 		if verdicts[i] != dedupe.Duplicate && e.Time < m.oldest && !slices.ContainsFunc(m.spared, func(s dedupe.Stretch) bool { return s.From <= e.Time && e.Time <= s.Through }) {
-			if verdicts[i] = dedupe.Duplicate; !ledger.IsReservation(span) {
+			verdicts[i] = dedupe.Duplicate
+			if !ledger.IsReservation(span) {
 				m.leftOut++
 			}
 		}

@@ -71,11 +71,14 @@ func (b *backlog) beat(period time.Duration, s strain) {
 		b.rate *= math.Exp(room * period.Seconds() / growthSpan.Seconds())
 	}
 	b.rate = max(b.rate, s.least)
-	if b.credit = ledger.Earn(b.credit, b.rate, period); ledger.Millis(max(s.lag, s.commitWait)) > timing.Lagging {
+	b.credit = ledger.Earn(b.credit, b.rate, period)
+	if ledger.Millis(max(s.lag, s.commitWait)) > timing.Lagging {
 		b.credit = min(b.credit, 0)
 	}
 	fade := 1 - period.Seconds()/speedMemory.Seconds()
-	b.gained, b.over, b.behind = b.gained*fade+(b.behind-s.behind).Seconds(), b.over*fade+period.Seconds(), s.behind
+	b.gained = b.gained*fade + (b.behind - s.behind).Seconds()
+	b.over = b.over*fade + period.Seconds()
+	b.behind = s.behind
 }
 
 // allows reports whether another of the twin's entries may be merged now.

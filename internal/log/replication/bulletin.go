@@ -57,7 +57,8 @@ type lending struct {
 // next returns what to add to a shipment that ends at a commit time.
 func (n *lending) next(archive *register.Archive, acked, through event.Millis) []*registerpb.Archived {
 	wanted := n.wanted
-	if n.wanted = nil; wanted == nil || acked < n.through {
+	n.wanted = nil
+	if wanted == nil || acked < n.through {
 		return nil
 	}
 	n.through = through

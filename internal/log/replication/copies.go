@@ -49,7 +49,8 @@ func (c *copies) keep(id copyID, block []byte) {
 	if c.spans == nil {
 		c.spans = map[copyID]*ownCopy{}
 	}
-	c.spans[id], c.bytes = &ownCopy{block: block}, c.bytes+len(block)+copyOverhead
+	c.spans[id] = &ownCopy{block: block}
+	c.bytes = c.bytes + len(block) + copyOverhead
 }
 
 func idOf(s *event.Span, stamp event.Millis) copyID {
@@ -63,7 +64,8 @@ func copyOf(s *event.Span, r dedupe.Record) copyID {
 
 // compare raises the verdicts of the twin's events that one of our records covers.
 func (rc *reconciler) compare(s *twinSpan, r dedupe.Record, verdicts []dedupe.Verdict) error {
-	theirs, id := s.events, copyOf(&s.Span, r)
+	theirs := s.events
+	id := copyOf(&s.Span, r)
 	from, to := r.Within(s.FirstSeq, len(theirs))
 	rc.work -= to - from
 	ours, err := rc.ownEvents(id, r.Region)
@@ -117,7 +119,8 @@ func (rc *reconciler) ownEvents(id copyID, accepted event.Region) (_ []event.Eve
 	}
 	if c.events == nil {
 		c.events, err = event.DecodeBlock(nil, c.block)
-		rc.own.bytes, rc.work = rc.own.bytes+len(c.events)*eventBytes, rc.work-len(c.events)
+		rc.own.bytes = rc.own.bytes + len(c.events)*eventBytes
+		rc.work -= len(c.events)
 		for i := range c.events {
 			c.events[i].Origin = 0 // see settle
 		}
@@ -128,7 +131,8 @@ func (rc *reconciler) ownEvents(id copyID, accepted event.Region) (_ []event.Eve
 // makeRoom empties the cache of all but what the twin's next entries will need, if that leaves half of it free.
 // That is many times cheaper than to fetch each copy by itself later: see outline.
 func (rc *reconciler) makeRoom() {
-	coming, kept := rc.coming(rc.CopiesBytes/2/loneCopyBytes), copies{}
+	coming := rc.coming(rc.CopiesBytes / 2 / loneCopyBytes)
+	kept := copies{}
 	for id, c := range rc.own.spans {
 		if coming.HasAny(id.source, id.firstSeq, id.count) {
 			id.source = strings.Clone(id.source) // or it would keep its whole entry in memory, as would the block
@@ -136,7 +140,8 @@ func (rc *reconciler) makeRoom() {
 		}
 	}
 	rc.work -= len(rc.own.spans) + len(coming)
-	if rc.own = kept; kept.bytes > rc.CopiesBytes/2 {
+	rc.own = kept
+	if kept.bytes > rc.CopiesBytes/2 {
 		rc.own = copies{}
 	}
 }
@@ -145,7 +150,8 @@ func (rc *reconciler) makeRoom() {
 func (rc *reconciler) coming(events int) ledger.SeqSet {
 	set := ledger.SeqSet{}
 	add := func(s *event.Span) error {
-		if events -= s.Count; events < 0 {
+		events -= s.Count
+		if events < 0 {
 			return io.EOF
 		}
 		set.Add(s)
@@ -166,7 +172,8 @@ func (rc *reconciler) readCopies(stamp event.Millis, accepted event.Region) erro
 	if err != nil {
 		return err
 	}
-	lists, work := [][]byte{e.Accepted}, entryWork
+	lists := [][]byte{e.Accepted}
+	work := entryWork
 	if accepted != rc.Region {
 		lists = nil
 		for _, m := range e.Merged {

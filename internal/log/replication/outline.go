@@ -62,7 +62,8 @@ func partsOf(stored []byte, lists [][]byte) (parts []part) {
 			if p.size == 0 {
 				return nil
 			}
-			p.at, at = at, at+p.size
+			p.at = at
+			at += p.size
 			parts = append(parts, p)
 		}
 	}
@@ -76,10 +77,12 @@ func firstPart(list []byte) (p part) {
 		if p.size > 0 && end > PartBytes {
 			return io.EOF
 		}
-		p.size, p.tags = end, append(p.tags, tagOf(s.Source, s.FirstSeq))
+		p.size = end
+		p.tags = append(p.tags, tagOf(s.Source, s.FirstSeq))
 		return nil
 	})
-	p.sum, p.tags = crc32.ChecksumIEEE(list[:p.size]), slices.Clone(p.tags)
+	p.sum = crc32.ChecksumIEEE(list[:p.size])
+	p.tags = slices.Clone(p.tags)
 	return p
 }
 
@@ -89,10 +92,12 @@ func (rc *reconciler) readPart(id copyID, o *outline) bool {
 	if o == nil || o.credit <= 0 {
 		return false
 	}
-	before, tag := rc.work, tagOf(id.source, id.firstSeq)
+	before := rc.work
+	tag := tagOf(id.source, id.firstSeq)
 	defer func() { o.credit -= before - rc.work }()
 	for _, p := range o.parts {
-		if rc.work -= 1 + len(p.tags)/spansPerWork; !slices.Contains(p.tags, tag) {
+		rc.work -= 1 + len(p.tags)/spansPerWork
+		if !slices.Contains(p.tags, tag) {
 			continue
 		}
 		rc.work -= partWork + p.size/bytesPerWork
@@ -130,8 +135,10 @@ func (rc *reconciler) noteRead(id outlineID, lists [][]byte, work int) {
 		rc.outlines[id] = new(outline)
 		return
 	}
-	if o.credit = work; o.parts == nil {
+	o.credit = work
+	if o.parts == nil {
 		stored, _ := rc.History.BytesAt(id.stamp, 0, math.MaxInt) // none, if it is only proposed
-		o.parts, rc.work = partsOf(stored, lists), rc.work-work
+		o.parts = partsOf(stored, lists)
+		rc.work -= work
 	}
 }

@@ -28,16 +28,25 @@ type reconciler struct {
 	entriesRead int
 }
 
-func (rc *reconciler) beginStep() { rc.work, rc.busy = rc.StepWork, false }
+func (rc *reconciler) beginStep() {
+	rc.work = rc.StepWork
+	rc.busy = false
+}
 
 // forget drops all that was read from the log.
-func (rc *reconciler) forget() { rc.own, rc.outlines, rc.study = copies{}, nil, nil }
+func (rc *reconciler) forget() {
+	rc.own = copies{}
+	rc.outlines = nil
+	rc.study = nil
+}
 
 // reconcile adds the spans of the twin's entry to merged, once its study is complete.
 func (rc *reconciler) reconcile(e *shardpb.Entry, merged *shardpb.Merged) {
 	for i := range rc.study.spans {
-		s, clashes := &rc.study.spans[i], e.Clashes
-		if rc.reconcileSpan(e, merged, s); e.Clashes > clashes {
+		s := &rc.study.spans[i]
+		clashes := e.Clashes
+		rc.reconcileSpan(e, merged, s)
+		if e.Clashes > clashes {
 			merged.ClashesWith = max(merged.ClashesWith, int64(s.latest))
 		}
 	}
@@ -73,7 +82,8 @@ func (rc *reconciler) settle(e *shardpb.Entry, merged *shardpb.Merged, key dedup
 	echoes := 0
 	for i, verdict := range verdicts {
 		if verdict == dedupe.Duplicate {
-			events[i].Origin, echoes = event.EchoFrom(twin), echoes+1
+			events[i].Origin = event.EchoFrom(twin)
+			echoes++
 		}
 	}
 	if echoes == s.Count {
@@ -88,10 +98,12 @@ func (rc *reconciler) settle(e *shardpb.Entry, merged *shardpb.Merged, key dedup
 
 // noteClashes reports the events of a span whose identities were acknowledged with other content too.
 func noteClashes(e *shardpb.Entry, s *event.Span, verdicts []dedupe.Verdict) {
-	clashes, last := uint64(0), -1
+	clashes := uint64(0)
+	last := -1
 	for i, verdict := range verdicts {
 		if verdict == dedupe.Reused {
-			clashes, last = clashes+1, i
+			clashes++
+			last = i
 		}
 	}
 	if clashes > 0 {

@@ -68,7 +68,8 @@ func (r *Router) weigh(bytes int, now time.Duration) {
 		r.patience = 0
 	}
 	if takes := min(time.Duration(bytes)*time.Second/slowestWay, timing.Restart); takes > r.patience/2 {
-		r.patience, r.heavyAt = max(r.patience, takes), now
+		r.patience = max(r.patience, takes)
+		r.heavyAt = now
 	}
 }
 

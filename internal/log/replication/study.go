@@ -68,7 +68,8 @@ func (rc *reconciler) prepare(theirs *shardpb.Shipped, known event.Millis) (read
 	}
 	st := rc.study
 	for ; st.looked < len(st.spans) && rc.work > 0; st.looked++ {
-		if rc.lookUp(&st.spans[st.looked], known); st.looked == len(st.spans)-1 {
+		rc.lookUp(&st.spans[st.looked], known)
+		if st.looked == len(st.spans)-1 {
 			slices.SortStableFunc(st.todo, compareMatches)
 		}
 	}
@@ -109,12 +110,14 @@ func (rc *reconciler) lookUp(s *twinSpan, known event.Millis) {
 		return
 	}
 	s.events, _ = event.DecodeBlock(nil, s.Block)
-	s.contested, rc.work = make([]dedupe.Verdict, s.Count), rc.work-s.Count
+	s.contested = make([]dedupe.Verdict, s.Count)
+	rc.work -= s.Count
 	if slices.ContainsFunc(overlaps, rc.fromTwin) {
 		s.repeated = make([]dedupe.Verdict, s.Count)
 	}
 	for _, r := range overlaps {
-		rc.study.todo, s.latest = append(rc.study.todo, match{r, s}), max(s.latest, r.Stamp)
+		rc.study.todo = append(rc.study.todo, match{r, s})
+		s.latest = max(s.latest, r.Stamp)
 	}
 }
 

@@ -74,7 +74,8 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 		}
 		e.Term = max(e.Term, msg.Term)
 		e.answered[from.Shard] = true
-		if e.done[from.Shard] = e.done[from.Shard] || msg.Done; slices.Contains(finalRefusals, msg.Refused) {
+		e.done[from.Shard] = e.done[from.Shard] || msg.Done
+		if slices.Contains(finalRefusals, msg.Refused) {
 			h.finish(msg.Id, refusal.New(refusal.Invalid, "log shard %d: %s", from.Shard, msg.Refused))
 		} else if msg.Refused != "" {
 			h.finish(msg.Id, refusal.New(refusal.Unavailable, "log shard %d: %s", from.Shard, msg.Refused))

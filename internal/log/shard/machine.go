@@ -16,13 +16,15 @@ import (
 
 // Restore implements quorum.State.
 func (s *Shard) Restore(snapshot []byte) error {
-	s.marks, s.since = nil, s.env.Uptime()
+	s.marks = nil
+	s.since = s.env.Uptime()
 	return s.ledger.Restore(snapshot)
 }
 
 // Apply implements quorum.State.
 func (s *Shard) Apply(c quorum.Committed) error {
-	if s.lastSeen = c.Seen; c.Current {
+	s.lastSeen = c.Seen
+	if c.Current {
 		defer s.history.NoteCurrent()
 	}
 	defer s.keepLeftOut(s.ledger.Pairing().GetLeftOut())

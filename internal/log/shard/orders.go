@@ -113,7 +113,8 @@ func (l *leader) carryOutOrders(e *shardpb.Entry) {
 
 // abandon is the one order that is for a log with no leader.
 func (s *Shard) abandon(from actor.Addr, order *shardpb.Order) {
-	what, planned := order.GetAbandon(), order.Planned
+	what := order.GetAbandon()
+	planned := order.Planned
 	if s.ledger.Ownership().OutOfOverrides() {
 		if status := s.group.Status(); len(status.WaitingFor) > 0 || status.LostEntries || status.AheadAlone {
 			s.env.Send(from, &shardpb.Outcome{Id: order.Id, Refused: outOfOverrides})

@@ -21,8 +21,14 @@ func (s *Shard) carry(from actor.Addr, d *shardpb.Detour) {
 		s.leader.hearDetour(d)
 	case !local && s.group.Leader() != "":
 		on := replication.Enclose(replication.Enclosed(d))
-		on.From, on.To, on.Near, on.Far, on.Crossed = d.From, d.To, d.Near, d.Far, true
-		on.Scout, on.PatienceMs, on.Found = d.Scout, d.PatienceMs, d.Found
+		on.From = d.From
+		on.To = d.To
+		on.Near = d.Near
+		on.Far = d.Far
+		on.Crossed = true
+		on.Scout = d.Scout
+		on.PatienceMs = d.PatienceMs
+		on.Found = d.Found
 		s.env.Send(s.env.Self().At(s.group.Leader()), on)
 	}
 }

@@ -119,7 +119,8 @@ func (s *Shard) trimReleased() {
 	if !short || freed <= snapshot/2 || snapshot > s.disk.Free {
 		return
 	}
-	then, view := ledger.Bare{Ledger: ledger.New(s.ledger.Region(), s.Cluster, new(ledger.History), 0)}, s.ledger.Dedupe().View()
+	then := ledger.Bare{Ledger: ledger.New(s.ledger.Region(), s.Cluster, new(ledger.History), 0)}
+	view := s.ledger.Dedupe().View()
 	s.group.TrimUnmarked(index, then, func(w io.Writer) error { return ledger.WriteSnapshot(w, then.Snapshot(), view) }, s.forgetting(closed))
 }
 

@@ -22,26 +22,39 @@ func (s *Shard) publishStatus() {
 		}
 		return
 	}
-	group, l := s.group.Status(), s.ledger
+	group := s.group.Status()
+	l := s.ledger
 	logBytes, _, snapshotBytes := s.log.Bytes(0)
-	status.Leader, status.Voters, status.Learners, status.WaitingFor = group.Leader, group.Voters, group.Learners, group.WaitingFor
-	if status.LostEntries = group.LostEntries; s.log.Damaged() {
+	status.Leader = group.Leader
+	status.Voters = group.Voters
+	status.Learners = group.Learners
+	status.WaitingFor = group.WaitingFor
+	status.LostEntries = group.LostEntries
+	if s.log.Damaged() {
 		status.DamagedOn = []string{self.Node}
 	}
 	if group.AheadAlone {
 		status.AheadAlone = self.Node
 	}
-	if status.LaterHistoryOn = group.LaterHistories; len(group.LaterHistories) > 0 {
+	status.LaterHistoryOn = group.LaterHistories
+	if len(group.LaterHistories) > 0 {
 		status.EarlierHistoryOn = []string{self.Node}
 	} else if len(group.EarlierHistories) > 0 {
-		status.EarlierHistoryOn, status.LaterHistoryOn = group.EarlierHistories, []string{self.Node}
+		status.EarlierHistoryOn = group.EarlierHistories
+		status.LaterHistoryOn = []string{self.Node}
 	}
-	status.ClosedMs, status.TwinClosedMs, status.TrimmedMs = int64(l.Closed()), int64(l.TwinClosed()), int64(s.history.Extent().Trimmed)
-	status.LogBytes, status.DedupeBytes = uint64(logBytes+snapshotBytes), uint64(l.Dedupe().Bytes())
+	status.ClosedMs = int64(l.Closed())
+	status.TwinClosedMs = int64(l.TwinClosed())
+	status.TrimmedMs = int64(s.history.Extent().Trimmed)
+	status.LogBytes = uint64(logBytes + snapshotBytes)
+	status.DedupeBytes = uint64(l.Dedupe().Bytes())
 	status.BacklogBytes = uint64(s.history.AcceptedAfter(l.TwinSaw()))
-	status.IdentityClashes, status.LastClash = l.Clashes(), l.LastClash()
-	status.EventsAccepted, status.EventsMerged = l.Accepted(), l.Merged()
-	status.PolicyVersion, status.PolicyConflict = l.Register().Policy().Version, l.Register().Conflict()
+	status.IdentityClashes = l.Clashes()
+	status.LastClash = l.LastClash()
+	status.EventsAccepted = l.Accepted()
+	status.EventsMerged = l.Merged()
+	status.PolicyVersion = l.Register().Policy().Version
+	status.PolicyConflict = l.Register().Conflict()
 	status.CapsInForce = uint32(l.Register().InForce(l.Closed()))
 	describeFindings(l, status)
 	s.describeTime(status)
@@ -63,13 +76,16 @@ var phaseNames = map[shardpb.Phase]string{shardpb.Phase_PHASE_PAIRING: "pairing"
 
 // describeFindings adds to a status what the log has recorded of the regions' agreement.
 func describeFindings(l *ledger.Ledger, status *apiv1.ShardStatus) {
-	status.ComparedMs, status.DifferingRanges = l.Verdict().GetComparedMs(), l.Verdict().GetDiffering()
-	status.OverriddenMs, status.TwinOverriddenMs = l.Pairing().GetOverriddenAt(), l.Pairing().GetTwinOverriddenAt()
+	status.ComparedMs = l.Verdict().GetComparedMs()
+	status.DifferingRanges = l.Verdict().GetDiffering()
+	status.OverriddenMs = l.Pairing().GetOverriddenAt()
+	status.TwinOverriddenMs = l.Pairing().GetTwinOverriddenAt()
 	status.EventsLeftOut = l.Pairing().GetLeftOut()
 	status.Unconfirmed = l.Recovery().GetStage() != recovery.Refused && l.Integrity().AwaitsTwin()
 	differs := [2]bool{l.Verdict().GetInEast(), l.Verdict().GetInWest()}
 	var forgot [2]shardpb.Loss
-	forgot[l.Region()], forgot[l.Region().Twin()] = l.Pairing().GetForgot(), l.Pairing().GetTwinForgot()
+	forgot[l.Region()] = l.Pairing().GetForgot()
+	forgot[l.Region().Twin()] = l.Pairing().GetTwinForgot()
 	for r := range event.Region(2) {
 		switch forgot[r] {
 		case shardpb.Loss_LOSS_EVENTS:
