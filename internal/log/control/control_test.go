@@ -50,12 +50,9 @@ func (o *tested) greeting() *shardpb.Greeting {
 func (o *tested) lease(t *testing.T) *leasepb.Proposal {
 	o.Renew(holder, &leasepb.Renewal{Session: 1, Seq: 1, Node: holder.Node, Bids: []*leasepb.Bid{{Range: 0}}})
 	o.propose(Standing{}, false)
-	o.log.Commit(t)
-	held := o.Applied.Ownership().Snapshot().Holdings
-	if len(held) != 1 {
-		t.Fatalf("the leases are %v", held)
-	}
-	return &leasepb.Proposal{StampMs: int64(o.Tip.Closed()), ZonesSeen: o.Applied.Ownership().ZonesDigest(), Steps: []*leasepb.Step{{Term: held[0].Term, Seq: 1}}}
+	sessions := o.log.Commit(t)
+	grant := o.Grant(sessions[0], o.Applied.Closed(), false).Body.(*leasepb.Grant)
+	return &leasepb.Proposal{StampMs: grant.Stamp, ZonesSeen: grant.ZonesDigest, Steps: []*leasepb.Step{{Term: grant.Holdings[0].Term, Seq: 1}}}
 }
 
 func TestOnlyTheHoldersNextStepPassesTheFence(t *testing.T) {

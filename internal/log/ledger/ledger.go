@@ -35,7 +35,7 @@ type Ledger struct{ State }
 // State is the outcome of the committed entries.
 //
 // Invariants:
-//   - Within an incarnation, every entry with a commit time has a later one than the entries before it (asserted by Head).
+//   - Within an incarnation, commit times rise, and the offset in the twin's log never goes back (both asserted by Head).
 //   - On a leader the dedupe table, the holdings and the survey also include the entries in flight, so that each entry is
 //     judged as if the earlier ones were committed. Nothing else runs ahead. Ledger.TakeBack undoes the identities.
 type State struct {

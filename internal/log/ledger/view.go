@@ -39,6 +39,9 @@ func (h *Head) Propose(e *shardpb.Entry) {
 	if e.Closed > 0 && event.Millis(e.Closed) <= h.tip.closed {
 		panic(fmt.Sprintf("ledger: commit time %d doesn't follow %d", e.Closed, h.tip.closed))
 	}
+	if event.Millis(e.TwinClosed) < h.tip.twinClosed && !h.tip.StartsOver(e) {
+		panic(fmt.Sprintf("ledger: the twin's offset goes back from %d to %d", h.tip.twinClosed, e.TwinClosed))
+	}
 	if e.Closed == 0 && len(e.Accepted)+len(e.Merged)+len(e.Steps) > 0 {
 		panic("ledger: an entry has events or prices, and no commit time")
 	}

@@ -210,9 +210,6 @@ func (m *Merger) Merge(e *shardpb.Entry, steps []*leasepb.Step) (merged *shardpb
 	if c := m.reconciler.study; c == nil || c.theirs != theirs || m.reconciler.busy {
 		panic("replication: an entry is merged before its comparison is complete")
 	}
-	if theirs.Closed < e.TwinClosed {
-		panic(fmt.Sprintf("replication: the twin's offset goes back from %d to %d", e.TwinClosed, theirs.Closed))
-	}
 	m.queue[0] = nil
 	m.queue = m.queue[1:]
 	m.queuedBytes -= Size(theirs)

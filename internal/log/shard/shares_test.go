@@ -121,10 +121,7 @@ func fillCheckpoints(t *testing.T, age time.Duration, rounds int) {
 func TestAClientNearsItsShareOfTheCheckpointsAsFastAsTheyAreMade(t *testing.T) {
 	const room, each = 2 << 20, 2000
 	takenAtOnce := func(every time.Duration) (batches int) {
-		w := newTwins(t, 1)
-		for _, n := range w.nodes[east] {
-			n.CheckpointEvery = every
-		}
+		w := newTwins(t, 1, func(w *twins) { w.checkpointEvery = every })
 		w.reportDisks(east, 0, room)
 		for ; batches < 100; batches++ {
 			rider := func(i int) event.Event {
@@ -147,7 +144,7 @@ func TestOneFullDiskAmongTheRangesRefusesNobody(t *testing.T) {
 	l := w.leader(east)
 	local := *l.view.Local
 	local.Members = make([]plan.Member, plan.Copies)
-	l.view = &plan.View{Local: &local, Twin: l.view.Twin}
+	l.setView(&plan.View{Local: &local, Twin: l.view.Twin})
 	w.reportDisk(east, "full", 1<<20, -1)
 	w.reportDisk(east, "roomy", 1<<20, 1<<30)
 	w.wantTaken(east, "modest", span("m", 0, 10))

@@ -36,6 +36,8 @@ type twins struct {
 	nodes   [2][]*testNode
 	cut     bool
 	founded bool // the logs have paired once
+
+	checkpointEvery time.Duration
 }
 
 type testNode struct {
@@ -67,7 +69,7 @@ func newTwins(t testing.TB, seed uint64, options ...func(*twins)) *twins {
 func (w *twins) start(n *testNode) {
 	w.Start(n.addr, func(env actor.Env) actor.Actor {
 		n.Shard = New(env, Config{Cluster: &w.cluster, FS: n.disk, Dir: "/log/0", Wall: env.Now, Memory: func() budget.Memory { return w.memory }, Tuning: w.tuning,
-			Mark: n.mark[:], Quoteless: func(s *leasepb.Step) bool { return len(s.Body) == 0 }})
+			CheckpointEvery: w.checkpointEvery, Mark: n.mark[:], Quoteless: func(s *leasepb.Step) bool { return len(s.Body) == 0 }})
 		return n.Shard
 	})
 	p := &plan.Plan{Shards: slices.Repeat([]plan.Shard{{Nodes: names, Founders: names}}, w.cluster.Shards)}
