@@ -8,7 +8,7 @@ times a minute, so most of a backlog is repetition, and merging it by cell befor
 
 ## The two ways
 
-**Replay** (`internal/log/shard/ship.go`) sends the log's own bytes, exactly as it does for live traffic.
+**Replay** (`internal/log/replication/shipper.go`) sends the log's own bytes, exactly as it does for live traffic.
 
 **Deltas** (commit 1f73e95, `internal/log/shard/backlog_trial_test.go`; removed in 54b4fec) merge a stretch of one shard's log into
 checkpoint pieces: for each cell its totals, its counts by second, and each actor's first and last sighting. To stay exact it needs three things more:
@@ -179,7 +179,7 @@ The peak that was left after these was [reads standing in line on a busy machine
 ## No fixed speed
 
 3.3 times real time was too slow where cores were idle, and too fast where they weren't. Since b2d3624 the rate grows or shrinks with the room that the region reports: the busiest node's cores up to four fifths,
-the ranges' lag, and the longest wait for a commit (`internal/log/shard/backlog.go`). It has a floor of 0.6 times the log's own rate, or a machine that something else keeps busy would stay partial for hours.
+the ranges' lag, and the longest wait for a commit (`internal/log/replication/backlog.go`). It has a floor of 0.6 times the log's own rate, or a machine that something else keeps busy would stay partial for hours.
 The floor has a price. Six two-core machines that the full load alone kept three quarters busy drained 0.3 s a second, with acks at up to 440 ms and reads at up to 3.4 s.
 
 [The runs](runs/catch-up.md) have the rest. On 20 one-core machines at half their capacity, acks stayed under a quarter of a second through every drain. But a drain now goes at the pace of the slowest machine,

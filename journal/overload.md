@@ -12,7 +12,7 @@ to its own with `GOMAXPROCS=1`, but other programs took a fifth to a half of it.
 
 | cause | what answers it |
 |---|---|
-| A shard took all that came until it heard of a lag of 1 s, by when it had taken many seconds of work. | `shard/throttle.go` accepts a multiple of the recent rate, which falls as the delay grows. |
+| A shard took all that came until it heard of a lag of 1 s, by when it had taken many seconds of work. | `ingest/throttle.go` accepts a multiple of the recent rate, which falls as the delay grows. |
 | Go shares the CPU equally among goroutines, so thousands of handlers starved the logs' heartbeats. | `gateway/turn.go` parks requests in lines, with one turn a core. A line that stands for a second sends away whoever has waited 200 ms, before the body is decoded. |
 | With no leader, each waiting request carried its events to all three replicas ten times a second, which kept there from being one. This is why it didn't end. | `gateway/rebuff.go` lets one refusal answer for all requests for 50 ms. |
 | Refusing a small request costs about as much as serving it, so quick retries are a load of their own. | `gateway/damper.go` holds refusals when they are many, and slows new connections. `Retry-After` grows when even refusing is slow. The client keeps few requests out ([its window](client-overload.md)). |

@@ -7,7 +7,7 @@ The patches had grown to six fields of `Pairing`: traded leads, traded floors an
 ## What was built
 
 Each raise has a fixed stride, which clears what the twin can have used unheard: 1 for a handover, 8 by the witness's leave, 16 for an operator's takeover, and 32 for the floor of a new life or a rebuild.
-`internal/ownership/lease/terms.go` has the arithmetic, and `internal/log/shard/terms.go` the conditions. A search of the first draft broke it five ways, and each condition is the repair of one:
+`internal/ownership/lease/terms.go` has the arithmetic, and `internal/log/control/terms.go` the conditions. A search of the first draft broke it five ways, and each condition is the repair of one:
 
 | condition | without it |
 |---|---|

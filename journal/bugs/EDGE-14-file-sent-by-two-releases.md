@@ -12,7 +12,7 @@ While the twin was last heard at version 1 or 2, a region lists nothing, and a f
 
 **Fix, where it comes second.** The old program asks nothing, so the cluster must refuse it. If a file has such records, and an event for a free seq, `send` reserves its every page and then asks once more. It reserves them again every 10 s.
 At first it reserved before it asked. So a file that was given a live sender's source by mistake was refused, and yet shut that sender out for `--max-age`: `TestAFileThatAddsNothingLeavesItsSourceToItsSender`.
-A reserved page takes new events only from batches that say `reserved`, which the old program's don't. A reservation is a span in the page's log, and so crosses the link and expires as events do (`internal/log/shard/reserve.go`).
+A reserved page takes new events only from batches that say `reserved`, which the old program's don't. A reservation is a span in the page's log, and so crosses the link and expires as events do (`internal/log/ingest/reserve.go`).
 A mark on the stored batches would not do, since a mapping may skip a whole page. Nor would filling the gaps, since a mended record needs its seq in both regions.
 
 **Cost.** A call in the API and one between nodes. About half a second for each `send`, a call for each 65,536 records, and up to three more readings of a file that was sent before.

@@ -16,7 +16,7 @@
 
 **Two nodes, or all.** They got there by a cut. Events are refused in time, but prices and empty entries go on, and nothing was trimmed until the twin's whole backlog had been merged. No fixed amount of room is enough for that, least of all beside a twin with larger disks.
 
-The log was kept only to compare its events with the twin's. But the twin makes the same comparison as it merges ours, and where it finds no clash, our dedupe records give the same verdicts as our copies. So (`internal/log/shard/release.go`):
+The log was kept only to compare its events with the twin's. But the twin makes the same comparison as it merges ours, and where it finds no clash, our dedupe records give the same verdicts as our copies. So (`internal/log/replication/release.go`):
 
 - A receipt says how far the twin has merged the log without a clash with an entry that we have yet to merge. Neither side says or believes that in a doubt, until [what was logged again has crossed](LOAD-7-released-before-the-repeats-crossed.md), or if either has lost entries.
 - The leader puts that in its entries, and a replica that is short of room trims to there, if the checkpoints are past it. Each region's merging makes room for the other's. The ledger at that point is found by reading the log again, so it works after a restart.

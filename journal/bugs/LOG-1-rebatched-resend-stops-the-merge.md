@@ -6,7 +6,7 @@
 
 **Cause.** Each of the twin's batches was compared with its first copies by itself, so once those outgrew the cache, every batch read the same entries again. All of that was one step of the leader's, and its successor began at the same place.
 
-**Fix.** A `study` (log/shard/study.go) first looks up all spans of the twin's entry, and then compares them in the order of our log, which is read once. It stops when it has used `Tuning.StepWork`, and goes on in the next entry;
+**Fix.** A `study` (log/replication/comparison.go) first looks up all spans of the twin's entry, and then compares them in the order of our log, which is read once. It stops when it has used `Tuning.StepWork`, and goes on in the next entry;
 the twin's entry is merged when it is complete. So a shape that is costly delays the watermark, and not the log, as did [LOG-10](LOG-10-scattered-resends-slow-the-merge.md).
 Nothing stored has changed. A region that was stuck at 03d6772 drained 10 s after it alone was upgraded, and both regions counted each event once.
 

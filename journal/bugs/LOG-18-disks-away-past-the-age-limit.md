@@ -8,7 +8,7 @@ Such disks return dormant, and are refused.
 
 A region that was put on a backup while the twin heard nothing later looks like one that lost power. That gap is declared only if the first disks return.
 
-**What is done.** It is no longer silent, and deletes nothing: see `internal/log/shard/leftout.go`. Status says before the rebuild how many events can't be shipped, and every replica keeps its log's files as `*.astray`.
+**What is done.** It is no longer silent, and deletes nothing: see `internal/log/recovery/tail.go`. Status says before the rebuild how many events can't be shipped, and every replica keeps its log's files as `*.astray`.
 The number is an upper bound, as the twin may have had some. Those files take the disk that the log took, until an operator deletes them, so a rebuild on a full disk may have to wait for that. A replica that restarts before it has trimmed that entry sets its files aside again. No command reads them.
 
 **Why no fix can exist.** Take two runs. In one, a sender resends those events while the disks are away, as the runbook tells it to. In the other it sends as many others, with the same cells and times.

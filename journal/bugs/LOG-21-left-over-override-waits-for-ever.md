@@ -14,6 +14,6 @@ So status says `the disks hold two histories of the log`, with the next step. On
 **Cost.** The disk of an override that the region has done without now needs an operator, but for that case. Until then status is degraded, and a node with such a replica can't be removed while it runs.
 If the plan gives that node the log, the log runs on one replica fewer, and waits if another restarts.
 
-**Not done.** The two histories are not merged unless the operator abandons the earlier side once more. Short of that, what only the later one holds doesn't count unless it is resent, and the operator who empties that node gives it up. The replica would have to hand it to the twin, as a superseded log does in `internal/log/shard/salvage.go`. Only a leader does that, and this replica can't be elected.
+**Not done.** The two histories are not merged unless the operator abandons the earlier side once more. Short of that, what only the later one holds doesn't count unless it is resent, and the operator who empties that node gives it up. The replica would have to hand it to the twin, as a superseded log does in `internal/log/recovery/tail.go`. Only a leader does that, and this replica can't be elected.
 
 **Tests.** `TestWhatOnlyALeftOverOverrideHoldsIsNotGivenUpUnasked` and `TestALeftOverOverrideRetiresOnAnEmptyDisk` in internal/log/quorum. `TestStatusNamesAnOverrideThatIsLeftOver` and `TestAnOldDiskFromAnOverrideKeepsWhatNeverCrossed` in internal/log/shard.

@@ -12,7 +12,7 @@
 **Fix.**
 
 1. A log that is `unheard` may lack prices, as one that is unconfirmed may. The history's watermarks stay where the twin last confirmed it, and the gateway asks the twin. A scan is refused unless its span ends before there.
-2. An operator's word passes over terms as the witness's does, for all the time since the twin last confirmed the log. See `internal/log/shard/terms.go`.
+2. An operator's word passes over terms as the witness's does, for all the time since the twin last confirmed the log. See `internal/log/control/terms.go`.
    No epoch recurs then. But those of disks from before a rebuild or a move of a zone are lower than the ones that followed it, as after any restore.
 3. A superseded log that is told to drain stops publishing, recalls its own records as in [ROW-10](ROW-10-rebuild-drops-the-twins-lost-prices.md), and sends the pages with its salvage.
    It takes all that the twin never confirmed. If there are none, it asks no range.

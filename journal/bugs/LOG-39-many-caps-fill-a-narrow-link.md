@@ -9,7 +9,7 @@ Those runs change a cap or the policy about every 2 s. On a new cluster the faul
 So every shipment of the backlog carries every record, and that keeps the link lagging. The test shows this with 500 caps, and drains without them. That the runs had the same cause is inferred: their traffic was not measured.
 
 **Fix.** A shipment carries the changes to the register that its own entries hold, as it does their events. So the twin passes no commit time without its changes (P30), and no digest is needed for that.
-Alone, that would make an emergency cap wait behind a backlog. So each change is also sent ahead, once: see `shard/bulletin.go`.
+Alone, that would make an emergency cap wait behind a backlog. So each change is also sent ahead, once: see `replication/register.go`.
 The whole register crosses once after a rewind, if the twin's digest is unknown, and once more if the digests still differ after 5 s in which both regions were level and nothing changed.
 
 **Not chosen.** Sending only what has changed since the last shipment, and nothing with the entries. A late copy of an older shipment can fill the gap that a lost one leaves, so there is no rewind, and the twin passes a cap's commit time without the cap.

@@ -13,7 +13,7 @@ our events between its last confirmation and there are logged again as `Reshippe
 - The twin drops repeats by its identities, so neither region forgets any until the repeats have crossed. A long cut or outage thus loses nothing.
 
 The survivor may go on for longer than `--max-age`, and the twin would then have forgotten which of those events were resent. So from when it hears of an override, it spares the identities of all event times that the given-up entries could have:
-see `internal/log/shard/spared.go`. It does so until that log is on three disks and in no doubt, or is rebuilt. Later identities expire as usual.
+see `internal/log/recovery/findings.go`. It does so until that log is on three disks and in no doubt, or is rebuilt. Later identities expire as usual.
 
 **What is not shipped again.** Prices that the twin passed over. The override gave them up, and the twin has since answered for that time without them; the promises except them.
 And events that a survivor took in a cut by a slow clock, if they were truly over a minute past the age limit. The twin may have had them and forgotten before there was any override to hear of. That is open as [LOG-3](LOG-3-override-with-a-slow-clock.md).

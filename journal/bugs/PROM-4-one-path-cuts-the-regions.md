@@ -4,7 +4,7 @@
 
 **Cause.** A log shipped only from its leader straight to the twin's leader.
 
-**Fix.** `internal/log/shard/detour.go`. A leader that isn't heard sends scouts by way of its followers and the twin's. If they keep coming and nothing else does, the twin's leader sends one back,
+**Fix.** `internal/log/replication/router.go`. A leader that isn't heard sends scouts by way of its followers and the twin's. If they keep coming and nothing else does, the twin's leader sends one back,
 and the first goes that way until a knock between them is answered. Status names the two nodes, in a notice.
 
 The first form of this took a slow path for a broken one. On a narrow link, probes on idle connections overtook the shipments, which looked like a gap, and the copies filled the link: a backlog that fitted through in 9 s never drained.

@@ -4,7 +4,7 @@
 
 **Cause.** Until such a log hears the twin, this is a restart in a cut, in which it must take events. Nothing shipped them afterwards.
 
-**Fix.** `internal/log/shard/salvage.go`. A log that its twin refuses takes no more events, caps or policies. If the twin's greeting shows a later rebuild than any that the log knows of, it is *superseded*:
+**Fix.** `internal/log/recovery/tail.go`. A log that its twin refuses takes no more events, caps or policies. If the twin's greeting shows a later rebuild than any that the log knows of, it is *superseded*:
 it sends the twin its register, and all its events that were never confirmed, without being asked. The twin merges them as that region's, and its identities drop those that it has, so the sending can begin again at any time.
 `region rebuild` now works on these disks. A superseded log counts as drained only once the twin has committed it all.
 

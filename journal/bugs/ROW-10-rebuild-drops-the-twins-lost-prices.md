@@ -7,7 +7,7 @@ The same goes if the rebuilt region had lost events, and its twin only prices.
 
 **Fix.**
 
-- Before a log drains, its leader asks each replica of each of its ranges for the twin's records from the twin's hole, a page at a time. That takes no lease, so a region that abstains takes part. See `internal/log/shard/handback.go`.
+- Before a log drains, its leader asks each replica of each of its ranges for the twin's records from the twin's hole, a page at a time. That takes no lease, so a region that abstains takes part. See `internal/log/recovery/prices.go`.
 - The pages go in the log, as steps with no term. So they are shipped, replayed and waited for like any step, and no replica of the twin has to answer.
 - The twin stores a page beside its segments and rewrites nothing. A reader finds each record in the segment that covers its original commit time, unless that has the step already. So cursors keep their meaning, and a page may come twice. See `internal/pricing/history/returned.go`.
 - Both replicas are asked, as one may have read a step that both regions' logs then lost. One that is silent for ten seconds is done without, but only if the other has given all.

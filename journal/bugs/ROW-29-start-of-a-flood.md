@@ -18,4 +18,4 @@ That cost the flooder 18% of its events. A large honest sender that starts from 
 
 **To try.** Have an address that opens many connections owe for their handshakes, as a flow does for its refusals, and give a flow's requests in progress a window before the node is starved.
 
-**Shown by** `TestTheStartOfAFloodMakesNoReadPartial` in internal/log/shard, whose node doesn't notice in time that it is starved.
+**Shown by** `TestTheStartOfAFloodMakesNoReadPartial` in internal/log/ingest, whose node doesn't notice in time that it is starved.

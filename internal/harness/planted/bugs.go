@@ -20,7 +20,7 @@ var unconfirmed = Bug{"a read isn't confirmed", "ownership/lease/confirm.go",
 var Bugs = []Bug{
 	{"ack before fsync", "log/wal/segment.go",
 		"t.file.SyncData()", "error(nil)", "lost:"},
-	{"no cross-region dedupe", "log/replication/study.go",
+	{"no cross-region dedupe", "log/replication/comparison.go",
 		"!rc.fromTwin(r) && r.Stamp <= known })", "!rc.fromTwin(r) })", "invented:"},
 	{"distinct counts summed", "state/window/distinct.go",
 		"l.record(min(at, last), actorTally(s.slot, role, -1))", "", "(invented|lost): .* (drivers|riders)"},

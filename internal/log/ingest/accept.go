@@ -96,7 +96,7 @@ func (st *Stage) timely(spans []event.Span, commit event.Millis) bool {
 // If spans are left, the request waits for another entry, and ack is nil.
 func (st *Stage) acceptSpans(e *shardpb.Entry, request *Append, until int) (judged int, ack *Reply) {
 	at := request.begun
-	tab := st.budgets.openTab(request.Client)
+	q := st.budgets.openQuota(request.Client)
 	if at == nil {
 		at = &progress{Reply: Reply{done: request.Done}, left: make([]int, len(request.Spans))}
 		for i := range at.left {
@@ -106,7 +106,7 @@ func (st *Stage) acceptSpans(e *shardpb.Entry, request *Append, until int) (judg
 	for ; len(at.left) > 0 && st.Applied.Dedupe().Work() < until; at.left = at.left[1:] {
 		i := at.left[0]
 		known := at.Duplicates
-		st.acceptSpan(e, &request.Spans[i], &tab, &at.Reply)
+		st.acceptSpan(e, &request.Spans[i], &q, &at.Reply)
 		if at.Duplicates > known {
 			if at.DuplicatesBySpan == nil {
 				at.DuplicatesBySpan = make([]uint32, len(request.Spans))
@@ -115,9 +115,9 @@ func (st *Stage) acceptSpans(e *shardpb.Entry, request *Append, until int) (judg
 		}
 		judged += ledger.Weigh(&request.Spans[i])
 	}
-	st.budgets.closeTab(&tab, event.Millis(e.Closed))
-	at.Accepted += int(tab.used.events)
-	at.refused = cmp.Or(at.refused, tab.refused)
+	st.budgets.closeQuota(&q, event.Millis(e.Closed))
+	at.Accepted += int(q.used.events)
+	at.refused = cmp.Or(at.refused, q.refused)
 	if len(at.left) > 0 {
 		if request.begun == nil {
 			slices.SortStableFunc(at.left, func(i, j int) int { return ledger.ComparePages(&request.Spans[i], &request.Spans[j]) })
@@ -135,24 +135,24 @@ func (st *Stage) acceptSpans(e *shardpb.Entry, request *Append, until int) (judg
 var ErrBeingMerged error = refusal.New(refusal.Unavailable, "the other region has some of these events, which are being merged just now; resend them")
 
 // store adds a span of new events to an entry, unless that would have the merge start over.
-func (st *Stage) store(e *shardpb.Entry, tab *tab, key dedupe.Key, s *event.Span) {
+func (st *Stage) store(e *shardpb.Entry, q *quota, key dedupe.Key, s *event.Span) {
 	if st.isContended(s) {
-		tab.refused = cmp.Or(tab.refused, ErrBeingMerged)
+		q.refused = cmp.Or(q.refused, ErrBeingMerged)
 		return
 	}
-	st.budgets.store(e, tab, key, s)
+	st.budgets.store(e, q, key, s)
 }
 
-func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, tab *tab, ack *Reply) {
+func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, q *quota, ack *Reply) {
 	key := dedupe.KeyOf(s.Source, s.FirstSeq)
 	if s.Count == 0 {
-		st.reserve(e, tab, key)
+		st.reserve(e, q, key)
 		return
 	}
 	overlaps := st.Applied.Dedupe().Overlaps(key, s)
 	barred := !s.Reserved && st.reserved(key, event.Millis(e.Closed))
 	if overlaps == nil && !barred {
-		st.store(e, tab, key, s)
+		st.store(e, q, key, s)
 		return
 	}
 	events, _ := event.DecodeBlock(nil, s.Block)
@@ -168,7 +168,7 @@ func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, tab *tab, ack *Repl
 				ack.Err = cmp.Or(ack.Err, errReserved(s.Source))
 				continue
 			}
-			st.store(e, tab, key, new(event.NewSpan(s.Source, first, events[from:to])))
+			st.store(e, q, key, new(event.NewSpan(s.Source, first, events[from:to])))
 		case dedupe.Duplicate:
 			ack.Duplicates += to - from
 		case dedupe.Reused:

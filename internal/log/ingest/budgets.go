@@ -134,8 +134,8 @@ func (a *accountant) savingRounds() int64 {
 	return max(int64(cmp.Or(a.config.CheckpointEvery, timing.Checkpoint)/timing.Report), 2)
 }
 
-// tab is what one request has used, and what it may, while its spans are accepted.
-type tab struct {
+// quota is what one request has used, and what it may, while its spans are accepted.
+type quota struct {
 	client  admission.Client
 	used    usage
 	limit   [budget.Stores]int64
@@ -143,8 +143,8 @@ type tab struct {
 	cuts    int   // spans that were made for that
 }
 
-func (a *accountant) openTab(client admission.Client) tab {
-	t := tab{client: client}
+func (a *accountant) openQuota(client admission.Client) quota {
+	t := quota{client: client}
 	rooms := a.rooms()
 	left := func(store budget.Store) int64 {
 		held := a.holding(store, client)
@@ -169,7 +169,9 @@ func growth(charged budget.Amounts, store budget.Store) int64 {
 }
 
 // spent reports whether the request may add no more to a store.
-func (t *tab) spent(store budget.Store) bool { return growth(t.used.charged, store) >= t.limit[store] }
+func (t *quota) spent(store budget.Store) bool {
+	return growth(t.used.charged, store) >= t.limit[store]
+}
 
 // These don't name other clients, as status does.
 var (
@@ -180,9 +182,9 @@ var (
 	errNoCheckpoints = refusal.New(refusal.DiskFull, "this client has used up its share of the disk for checkpoints; resend later")
 )
 
-// store adds a span of new events to an entry, as far as the tab allows. A resend of
+// store adds a span of new events to an entry, as far as the quota allows. A resend of
 // what is stored doesn't come here, and so is answered whatever its client holds.
-func (a *accountant) store(e *shardpb.Entry, t *tab, key dedupe.Key, s *event.Span) {
+func (a *accountant) store(e *shardpb.Entry, t *quota, key dedupe.Key, s *event.Span) {
 	used := &t.used
 	add := func(s *event.Span) {
 		e.Accepted = a.record(e.Accepted, t, key, s, event.Millis(e.Closed))
@@ -203,8 +205,8 @@ func (a *accountant) store(e *shardpb.Entry, t *tab, key dedupe.Key, s *event.Sp
 	}
 }
 
-// record appends a span to an entry's spans, remembers its identities, and charges the tab for both.
-func (a *accountant) record(spans []byte, t *tab, key dedupe.Key, s *event.Span, commit event.Millis) []byte {
+// record appends a span to an entry's spans, remembers its identities, and charges the quota for both.
+func (a *accountant) record(spans []byte, t *quota, key dedupe.Key, s *event.Span, commit event.Millis) []byte {
 	longer := ledger.AppendSpan(spans, s)
 	t.used.charged[budget.Identities] += int64(a.Applied.Dedupe().Cost(key))
 	t.used.charged[budget.Disk] += int64(len(longer) - len(spans))
@@ -213,7 +215,7 @@ func (a *accountant) record(spans []byte, t *tab, key dedupe.Key, s *event.Span,
 }
 
 // allowsSpan reports whether there is room to log one more, and notes the refusal if there isn't.
-func (t *tab) allowsSpan() bool {
+func (t *quota) allowsSpan() bool {
 	switch {
 	case t.spent(budget.Identities):
 		t.refused = errNoIdentities
@@ -225,7 +227,7 @@ func (t *tab) allowsSpan() bool {
 	return false
 }
 
-func (a *accountant) closeTab(t *tab, at event.Millis) {
+func (a *accountant) closeQuota(t *quota, at event.Millis) {
 	if t.used == (usage{}) {
 		return
 	}

@@ -87,9 +87,9 @@ func (k *knownCells) take(answer *feedpb.KnownCells, now time.Duration) {
 	}
 }
 
-// admit reports whether an event for a cell may be stored, and puts a new cell on the tab. While the
+// admit reports whether an event for a cell may be stored, and puts a new cell on the q. While the
 // range's set is missing or full, each event that it doesn't know is taken for a new cell.
-func (k *knownCells) admit(t *tab, cell event.Cell) bool {
+func (k *knownCells) admit(t *quota, cell event.Cell) bool {
 	r := &k.ranges[cell.Range(len(k.ranges))]
 	if r.Has(cell) {
 		return true
@@ -112,7 +112,7 @@ func (k *knownCells) admit(t *tab, cell event.Cell) bool {
 }
 
 // sift passes store a span, or if some of its events are for cells that its client has no room for, each run of the others.
-func (k *knownCells) sift(t *tab, s *event.Span, store func(*event.Span)) {
+func (k *knownCells) sift(t *quota, s *event.Span, store func(*event.Span)) {
 	k.events, _ = event.DecodeBlock(k.events[:0], s.Block)
 	k.glimpses = k.glimpses[:0]
 	for i := range k.events {

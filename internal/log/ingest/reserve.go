@@ -28,15 +28,15 @@ func (st *Stage) slots(now event.Millis) (first, last uint64) {
 	return uint64(oldest / reservationSlot), uint64(latest / reservationSlot)
 }
 
-func (st *Stage) reserve(e *shardpb.Entry, tab *tab, page dedupe.Key) {
+func (st *Stage) reserve(e *shardpb.Entry, q *quota, page dedupe.Key) {
 	_, slot := st.slots(event.Millis(e.Closed))
 	s := event.NewSpan(reservationSource(page), slot, []event.Event{{Time: event.Millis(slot) * reservationSlot}})
 	switch key := dedupe.KeyOf(s.Source, slot); {
 	case st.Applied.Dedupe().Overlaps(key, &s) != nil:
 	case st.isContended(&s):
-		tab.refused = cmp.Or(tab.refused, ErrBeingMerged)
-	case tab.allowsSpan():
-		e.Accepted = st.budgets.record(e.Accepted, tab, key, &s, event.Millis(e.Closed))
+		q.refused = cmp.Or(q.refused, ErrBeingMerged)
+	case q.allowsSpan():
+		e.Accepted = st.budgets.record(e.Accepted, q, key, &s, event.Millis(e.Closed))
 	}
 }
 

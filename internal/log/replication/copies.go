@@ -25,7 +25,7 @@ const (
 	bytesPerWork        = 16
 )
 
-// copies caches spans of our log while the twin's new ones are compared with them. A resend
+// copies caches spans of this log while the twin's new ones are compared with them. A resend
 // may be cut into 50,000 spans, and many of the twin's entries may need the same one of ours.
 type copies struct {
 	spans map[copyID]*ownCopy
@@ -62,7 +62,7 @@ func copyOf(s *event.Span, r dedupe.Record) copyID {
 	return copyID{r.Stamp, s.Source, s.FirstSeq>>event.PageBits<<event.PageBits | uint64(r.First), r.Size(), r.Digest}
 }
 
-// compare raises the verdicts of the twin's events that one of our records covers.
+// compare raises the verdicts of the twin's events that one of this log's records covers.
 func (rc *reconciler) compare(s *twinSpan, r dedupe.Record, verdicts []dedupe.Verdict) error {
 	theirs := s.events
 	id := copyOf(&s.Span, r)
@@ -86,7 +86,7 @@ func (rc *reconciler) compare(s *twinSpan, r dedupe.Record, verdicts []dedupe.Ve
 	return nil
 }
 
-// compareWithRecord is for events that the twin had, and lost with an abandoned replica, after we trimmed our copy.
+// compareWithRecord is for events that the twin had, and lost with an abandoned replica, after this log trimmed its copy.
 // A digest doesn't say which events of a batch were changed, and those that were not must count once.
 // So only those count again that are sure to be others, and the clash is reported in any case.
 func (s *twinSpan) compareWithRecord(r dedupe.Record, verdicts []dedupe.Verdict) {
@@ -102,7 +102,7 @@ func (s *twinSpan) compareWithRecord(r dedupe.Record, verdicts []dedupe.Verdict)
 	s.unclear = s.unclear || differs && !slices.Contains(verdicts[from:to], dedupe.Reused)
 }
 
-// ownEvents reads a span of our log that a region accepted.
+// ownEvents reads a span of this log that a region accepted.
 func (rc *reconciler) ownEvents(id copyID, accepted event.Region) (_ []event.Event, err error) {
 	if rc.own.bytes > rc.CopiesBytes {
 		rc.makeRoom()
@@ -146,7 +146,7 @@ func (rc *reconciler) makeRoom() {
 	}
 }
 
-// coming returns the identities of up to so many events, of the entries that wait behind the one under study.
+// coming returns the identities of up to so many events, of the entries that wait behind the one under comparison.
 func (rc *reconciler) coming(events int) ledger.SeqSet {
 	set := ledger.SeqSet{}
 	add := func(s *event.Span) error {
@@ -165,7 +165,7 @@ func (rc *reconciler) coming(events int) ledger.SeqSet {
 	return set
 }
 
-// readCopies caches the spans that a region accepted, of our entry at a commit time.
+// readCopies caches the spans that a region accepted, of this log's entry at a commit time.
 func (rc *reconciler) readCopies(stamp event.Millis, accepted event.Region) error {
 	rc.entriesRead++
 	e, err := rc.EntryAt(stamp)

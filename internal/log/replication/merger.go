@@ -207,7 +207,7 @@ func (m *Merger) compareNext() (*shardpb.Shipped, error) {
 // Merge moves the entry that Next or NextCopy returned into e, with its steps as this log is to keep them.
 func (m *Merger) Merge(e *shardpb.Entry, steps []*leasepb.Step) (merged *shardpb.Merged, clashed bool) {
 	theirs := m.queue[0]
-	if c := m.reconciler.study; c == nil || c.theirs != theirs || m.reconciler.busy {
+	if c := m.reconciler.comparison; c == nil || c.theirs != theirs || m.reconciler.busy {
 		panic("replication: an entry is merged before its comparison is complete")
 	}
 	m.queue[0] = nil
@@ -246,8 +246,8 @@ func (m *Merger) End(e *shardpb.Entry) {
 // Contended returns the identities of a comparison that has run out of work in this step, or nil.
 // Accepting one would restart the comparison, so a sender could otherwise keep it from ever ending.
 func (m *Merger) Contended() ledger.SeqSet {
-	if rc := &m.reconciler; rc.busy && rc.study != nil {
-		return rc.study.lookedUp()
+	if rc := &m.reconciler; rc.busy && rc.comparison != nil {
+		return rc.comparison.lookedUp()
 	}
 	return nil
 }

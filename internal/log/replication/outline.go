@@ -23,7 +23,7 @@ const (
 	spansPerWork = 64 // of an outline, as it is searched
 )
 
-// outline says where the spans that a region accepted lie in one of our entries, in little more than two bytes for each.
+// outline says where the spans that a region accepted lie in one of this log's entries, in little more than two bytes for each.
 // With it a copy costs the same to find however large its entry is, and however the twin's resends are scattered.
 type outline struct {
 	parts []part

@@ -13,17 +13,17 @@ import (
 // reconciler decides what each of the twin's events is to this log: new, an echo
 // of one that it has, or a clash with one. It is why an event that both regions took counts once.
 //
-// The twin's entry is merged whole, in one of ours. But it can't be refused, and judging it may take
-// seconds, so that is done first, by a study that goes on over as many of the leader's steps as it needs.
+// The twin's entry is merged whole, in one entry of this log. But it can't be refused, and judging it may take
+// seconds, so that is done first, by a comparison that goes on over as many of the leader's steps as it needs.
 type reconciler struct {
 	*ledger.View
 	Config
-	inbox    *inbox // only read, to see which copies will be needed
-	own      copies
-	outlines map[outlineID]*outline // of the entries that have been read
-	study    *study                 // of the twin's next entry
-	work     int                    // what is left of Config.StepWork
-	busy     bool                   // the work ran out in this step
+	inbox      *inbox // only read, to see which copies will be needed
+	own        copies
+	outlines   map[outlineID]*outline // of the entries that have been read
+	comparison *comparison            // of the twin's next entry
+	work       int                    // what is left of Config.StepWork
+	busy       bool                   // the work ran out in this step
 
 	entriesRead int
 }
@@ -37,20 +37,20 @@ func (rc *reconciler) beginStep() {
 func (rc *reconciler) forget() {
 	rc.own = copies{}
 	rc.outlines = nil
-	rc.study = nil
+	rc.comparison = nil
 }
 
-// reconcile adds the spans of the twin's entry to merged, once its study is complete.
+// reconcile adds the spans of the twin's entry to merged, once its comparison is complete.
 func (rc *reconciler) reconcile(e *shardpb.Entry, merged *shardpb.Merged) {
-	for i := range rc.study.spans {
-		s := &rc.study.spans[i]
+	for i := range rc.comparison.spans {
+		s := &rc.comparison.spans[i]
 		clashes := e.Clashes
 		rc.reconcileSpan(e, merged, s)
 		if e.Clashes > clashes {
 			merged.ClashesWith = max(merged.ClashesWith, int64(s.latest))
 		}
 	}
-	rc.study = nil
+	rc.comparison = nil
 }
 
 func (rc *reconciler) reconcileSpan(e *shardpb.Entry, merged *shardpb.Merged, s *twinSpan) {
@@ -70,7 +70,7 @@ func (rc *reconciler) reconcileSpan(e *shardpb.Entry, merged *shardpb.Merged, s 
 	}
 }
 
-// settle merges a span of the twin's, given a verdict for each event if we may have accepted any too. Each event that
+// settle merges a span of the twin's, given a verdict for each event if this region may have accepted any too. Each event that
 // equals our own is an echo. One that differs was acknowledged like ours, so it counts as well, and the clash is reported.
 //
 // The span stays whole, and its block says which events are echoes. Cut wherever the

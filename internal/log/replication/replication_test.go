@@ -162,17 +162,17 @@ func TestARouterKeepsADetourUntilTheDirectWayAnswers(t *testing.T) {
 // The west's entry has the odd seqs of many pages, and the east is given the even ones while it studies that.
 func TestWhatIsTakenDuringAStudyIsCheckedAgainstItCheaply(t *testing.T) {
 	const sources, each = 20, 500
-	st := new(study)
+	c := new(comparison)
 	var ours []byte
 	for s := range sources {
 		for i := range each {
-			st.spans = append(st.spans, twinSpan{Span: ledgertest.Span(fmt.Sprint(s), 2*i+1, 2*i+2)})
-			st.spans[st.looked].key, st.looked = dedupe.KeyOf(fmt.Sprint(s), 0), st.looked+1
+			c.spans = append(c.spans, twinSpan{Span: ledgertest.Span(fmt.Sprint(s), 2*i+1, 2*i+2)})
+			c.spans[c.looked].key, c.looked = dedupe.KeyOf(fmt.Sprint(s), 0), c.looked+1
 			ours = ledger.AppendSpan(ours, new(ledgertest.Span(fmt.Sprint(s), 2*i, 2*i+1)))
 		}
 	}
 	rc := new(reconciler)
-	rc.study = st
+	rc.comparison = c
 	quickest := func(work func()) time.Duration {
 		least := time.Hour
 		for range 20 {
@@ -186,8 +186,8 @@ func TestWhatIsTakenDuringAStudyIsCheckedAgainstItCheaply(t *testing.T) {
 	naming := quickest(func() {
 		_ = ledger.EachSpan(ours, func(s *event.Span) error { dedupe.KeyOf(s.Source, s.FirstSeq); return nil })
 	})
-	if rc.study == nil || checking > 8*naming {
-		t.Errorf("checking took %v, where finding the spans' keys takes %v; the study goes on: %v", checking, naming, rc.study != nil)
+	if rc.comparison == nil || checking > 8*naming {
+		t.Errorf("checking took %v, where finding the spans' keys takes %v; the comparison goes on: %v", checking, naming, rc.comparison != nil)
 	}
 }
 

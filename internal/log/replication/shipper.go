@@ -46,7 +46,7 @@ type Shipper struct {
 	twinLag      event.Millis  // how far the twin's ranges are behind acked
 	twinReleased event.Millis  // see release.go
 	ackedAt      time.Duration // when acked last moved
-	bulletin     bulletin
+	registerPush registerPush
 	lending      lending
 
 	receiptAt, probedAt, rewoundAt time.Duration
@@ -87,7 +87,7 @@ func (s *Shipper) TwinRegister() uint64 { return s.twinRegister }
 func (s *Shipper) HearRegister(digest uint64) { s.twinRegister = digest }
 
 // ResendRegister has the next shipment carry every record that the twin may lack.
-func (s *Shipper) ResendRegister() { s.bulletin = bulletin{} }
+func (s *Shipper) ResendRegister() { s.registerPush = registerPush{} }
 
 // HearReceipt takes a receipt of a twin that this log exchanges with, and reports whether more may be shipped.
 func (s *Shipper) HearReceipt(node string, r *shardpb.Receipt) bool {
@@ -111,14 +111,14 @@ func (s *Shipper) HearReceipt(node string, r *shardpb.Receipt) bool {
 	s.twinReleased = event.Millis(r.Released)
 	s.receiptAt = now
 	s.lending.wanted = cmp.Or(r.Wanted, s.lending.wanted)
-	s.bulletin.audit(s.twinRegister, s.acked, s.Applied.LevelWithTwin(), now)
+	s.registerPush.audit(s.twinRegister, s.acked, s.Applied.LevelWithTwin(), now)
 	return true
 }
 
 func (s *Shipper) rewind(to event.Millis) {
 	s.sent = to
 	s.rewoundAt = s.Uptime()
-	s.bulletin = bulletin{}
+	s.registerPush = registerPush{}
 	s.rewinds++
 }
 
@@ -188,7 +188,7 @@ func (s *Shipper) seal(shipment *shardpb.Shipment) {
 	}
 	shipment.Rewinds = s.rewinds
 	s.sent = event.Millis(shipment.Through)
-	ahead := s.bulletin.next(s.Applied.Register(), s.twinRegister, s.Region, s.sent, s.Uptime())
+	ahead := s.registerPush.next(s.Applied.Register(), s.twinRegister, s.Region, s.sent, s.Uptime())
 	shipment.Register = register.Distinct(register.Append(shipment.Register, ahead))
 	shipment.Archived = s.lending.next(s.Applied.Archive(), s.acked, s.sent)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // mustCross reports whether an entry has events or prices of this region, or changes caps or policy.
-// After an override every range makes a claim, even if it has no price to give.
+// After an unclean election every range makes a claim, even if it has no price to give.
 func (s *Shard) mustCross(e *shardpb.Entry) bool {
 	prices := func(step *leasepb.Step) bool {
 		return lease.IsReturned(step) || s.Quoteless == nil || !s.Quoteless(step)

@@ -854,15 +854,15 @@ type Pairing struct {
 	TwinIntactThrough int64 `protobuf:"varint,23,opt,name=twin_intact_through,json=twinIntactThrough,proto3" json:"twin_intact_through,omitempty"`
 	// The region leaves pricing to its twin, which has events that this log has lost, and is heard.
 	Abstains bool `protobuf:"varint,22,opt,name=abstains,proto3" json:"abstains,omitempty"`
-	// How many of this log's events the twin may lack, and can't take for their age: see shard/leftout.go.
+	// How many of this log's events the twin may lack, and can't take for their age: see recovery/tail.go.
 	LeftOut uint64 `protobuf:"varint,85,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
-	// This log is refused, and the twin has taken its events and caps up to this commit time: see shard/salvage.go.
+	// This log is refused, and the twin has taken its events and caps up to this commit time: see recovery/tail.go.
 	SalvagedThrough int64 `protobuf:"varint,86,opt,name=salvaged_through,json=salvagedThrough,proto3" json:"salvaged_through,omitempty"`
-	// Identities of events at these times are not forgotten, since the twin was overridden: see shard/spared.go.
+	// Identities of events at these times are not forgotten, since the twin was overridden: see recovery/findings.go.
 	Spared []*Stretch `protobuf:"bytes,51,rep,name=spared,proto3" json:"spared,omitempty"`
 	// The log has started over, or has been refused. Its data is the twin's, so it founds nothing with one that is empty too.
 	AwaitsRefill bool `protobuf:"varint,70,opt,name=awaits_refill,json=awaitsRefill,proto3" json:"awaits_refill,omitempty"`
-	// The end of the twin's hole, once the log holds all that the ranges have of it: see shard/handback.go.
+	// The end of the twin's hole, once the log holds all that the ranges have of it: see recovery/prices.go.
 	HandedBack int64 `protobuf:"varint,71,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
 	// When forgot was last cleared by the twin's rebuild. The prices that it handed back are in entries before that.
 	MendedAt int64 `protobuf:"varint,72,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
@@ -1314,11 +1314,11 @@ type Shipment struct {
 	Seed  *Seed `protobuf:"bytes,7,opt,name=seed,proto3" json:"seed,omitempty"`
 	// How often the sender has gone back. A gap makes the twin refuse all that is on its way, and by this the sender heeds only the first refusal.
 	Rewinds uint32 `protobuf:"varint,9,opt,name=rewinds,proto3" json:"rewinds,omitempty"`
-	// The changes to the register in those entries, and any later ones that go ahead of a backlog: see shard/bulletin.go.
+	// The changes to the register in those entries, and any later ones that go ahead of a backlog: see replication/register.go.
 	Register *registerpb.Records `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	// Some of what Receipt.wanted asked for.
 	Archived []*registerpb.Archived `protobuf:"bytes,23,rep,name=archived,proto3" json:"archived,omitempty"`
-	// Unless zero, one of the two logs is refused, and the number is for its receipt: see shard/salvage.go.
+	// Unless zero, one of the two logs is refused, and the number is for its receipt: see recovery/tail.go.
 	Salvage       uint64 `protobuf:"varint,21,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1613,7 +1613,7 @@ type Receipt struct {
 	Salvaged uint64 `protobuf:"varint,21,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	// How many of that shipment's events were too old to be taken.
 	LeftOut uint64 `protobuf:"varint,80,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
-	// Entries up to here are merged, and have no clash with any that their sender has yet to merge. See shard/release.go.
+	// Entries up to here are merged, and have no clash with any that their sender has yet to merge. See replication/release.go.
 	Released int64 `protobuf:"varint,130,opt,name=released,proto3" json:"released,omitempty"`
 	// Caps and policies that the sender's prices name, and that it doesn't have.
 	Wanted        *registerpb.Names `protobuf:"bytes,23,opt,name=wanted,proto3" json:"wanted,omitempty"`

@@ -1278,7 +1278,7 @@ type Step struct {
 	// Words about its cells, for their neighbours in its own region: see feed.Notice.
 	Notices []byte `protobuf:"bytes,8,opt,name=notices,proto3" json:"notices,omitempty"`
 	// Unless empty, this is no step of a holder's, but a page of the twin's own history that the twin
-	// has lost: see shard/handback.go. It has no term and no body. From cluster version 3.
+	// has lost: see recovery/prices.go. It has no term and no body. From cluster version 3.
 	Returned      []byte `protobuf:"bytes,9,opt,name=returned,proto3" json:"returned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

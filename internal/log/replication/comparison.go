@@ -10,17 +10,17 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
 
-// study holds one of the twin's entries against this log. First it looks up every span, and then it
-// compares them with the copies that it found, in the order of our log, which is thus read once.
+// comparison holds one of the twin's entries against this log. First it looks up every span, and then it
+// compares them with the copies that it found, in the order of this log, which is thus read once.
 //
-// Our own events go on being accepted meanwhile. A study holds only for as long as none of those
+// This region's events go on being accepted meanwhile. A comparison holds only for as long as none of those
 // shares a seq with a span that has been looked up: see Merger.Contended and noteProposed.
-type study struct {
+type comparison struct {
 	theirs *shardpb.Shipped
 	spans  []twinSpan
 	looked int     // so many of spans have been looked up
 	sorted bool    // the others are in order of page
-	todo   []match // in order of our log, once all have been
+	todo   []match // in order of this log, once all have been
 
 	index   ledger.SeqSet // of the first spans, made only if it is asked for
 	indexed int
@@ -33,52 +33,52 @@ type twinSpan struct {
 
 	events []event.Event
 	// The verdicts by what the twin has shipped before, or nil. A refused log's
-	// salvage repeats the events that crossed unconfirmed, and any resends that it took for new.
+	// replayed tail repeats the events that crossed unconfirmed, and any resends that it took for new.
 	repeated []dedupe.Verdict
-	// The verdicts by what we accepted.
+	// The verdicts by what this region accepted.
 	contested []dedupe.Verdict
 	// unclear says that some of its events clash, and that nothing shows which.
 	unclear bool
-	// latest is the commit time of the last entry of ours that it meets.
+	// latest is the commit time of the last entry of this log that it meets.
 	latest event.Millis
 }
 
-// match is a record of ours that shares seqs with a span of the twin's.
+// match is a record of this log that shares seqs with a span of the twin's.
 type match struct {
 	dedupe.Record
 	span *twinSpan
 }
 
-func newStudy(theirs *shardpb.Shipped) (*study, error) {
-	st := &study{theirs: theirs}
+func newComparison(theirs *shardpb.Shipped) (*comparison, error) {
+	c := &comparison{theirs: theirs}
 	err := ledger.EachSpan(theirs.Spans, func(s *event.Span) error {
-		st.spans = append(st.spans, twinSpan{Span: *s, key: dedupe.KeyOf(s.Source, s.FirstSeq)})
+		c.spans = append(c.spans, twinSpan{Span: *s, key: dedupe.KeyOf(s.Source, s.FirstSeq)})
 		return nil
 	})
-	return st, err
+	return c, err
 }
 
-// prepare studies the twin's next entry for as long as this step allows, and reports whether it can be merged.
-// Only those of our own records that are later than known can be copies of its events.
+// prepare compares the twin's next entry for as long as this step allows, and reports whether it can be merged.
+// Only those of this log's records that are later than known can be copies of its events.
 func (rc *reconciler) prepare(theirs *shardpb.Shipped, known event.Millis) (ready bool, err error) {
-	if rc.study == nil || rc.study.theirs != theirs {
-		if rc.study, err = newStudy(theirs); err != nil {
+	if rc.comparison == nil || rc.comparison.theirs != theirs {
+		if rc.comparison, err = newComparison(theirs); err != nil {
 			return false, err
 		}
 	}
-	st := rc.study
-	for ; st.looked < len(st.spans) && rc.work > 0; st.looked++ {
-		rc.lookUp(&st.spans[st.looked], known)
-		if st.looked == len(st.spans)-1 {
-			slices.SortStableFunc(st.todo, compareMatches)
+	c := rc.comparison
+	for ; c.looked < len(c.spans) && rc.work > 0; c.looked++ {
+		rc.lookUp(&c.spans[c.looked], known)
+		if c.looked == len(c.spans)-1 {
+			slices.SortStableFunc(c.todo, compareMatches)
 		}
 	}
-	if st.looked < len(st.spans) && !st.sorted {
-		slices.SortStableFunc(st.spans[st.looked:], func(a, b twinSpan) int { return ledger.ComparePages(&a.Span, &b.Span) })
-		st.sorted = true
+	if c.looked < len(c.spans) && !c.sorted {
+		slices.SortStableFunc(c.spans[c.looked:], func(a, b twinSpan) int { return ledger.ComparePages(&a.Span, &b.Span) })
+		c.sorted = true
 	}
-	for ; len(st.todo) > 0 && rc.work > 0; st.todo = st.todo[1:] {
-		m := st.todo[0]
+	for ; len(c.todo) > 0 && rc.work > 0; c.todo = c.todo[1:] {
+		m := c.todo[0]
 		verdicts := m.span.contested
 		if rc.fromTwin(m.Record) {
 			verdicts = m.span.repeated
@@ -87,11 +87,11 @@ func (rc *reconciler) prepare(theirs *shardpb.Shipped, known event.Millis) (read
 			return false, err
 		}
 	}
-	rc.busy = st.looked < len(st.spans) || len(st.todo) > 0
+	rc.busy = c.looked < len(c.spans) || len(c.todo) > 0
 	return !rc.busy, nil
 }
 
-// compareMatches brings together those that need the same entry of ours, and the same span in it.
+// compareMatches brings together those that need the same entry of this log, and the same span in it.
 func compareMatches(a, b match) int {
 	if a.Stamp != b.Stamp {
 		return cmp.Compare(a.Stamp, b.Stamp)
@@ -116,31 +116,31 @@ func (rc *reconciler) lookUp(s *twinSpan, known event.Millis) {
 		s.repeated = make([]dedupe.Verdict, s.Count)
 	}
 	for _, r := range overlaps {
-		rc.study.todo = append(rc.study.todo, match{r, s})
+		rc.comparison.todo = append(rc.comparison.todo, match{r, s})
 		s.latest = max(s.latest, r.Stamp)
 	}
 }
 
 // lookedUp returns the identities of the spans that have been looked up.
-func (st *study) lookedUp() ledger.SeqSet {
-	if st.index == nil {
-		st.index = ledger.SeqSet{}
+func (c *comparison) lookedUp() ledger.SeqSet {
+	if c.index == nil {
+		c.index = ledger.SeqSet{}
 	}
-	for ; st.indexed < st.looked; st.indexed++ {
-		st.index.Add(&st.spans[st.indexed].Span)
+	for ; c.indexed < c.looked; c.indexed++ {
+		c.index.Add(&c.spans[c.indexed].Span)
 	}
-	return st.index
+	return c.index
 }
 
-// noteProposed drops the study if an entry's own spans have spoiled it.
+// noteProposed drops the comparison if an entry's own spans have spoiled it.
 func (rc *reconciler) noteProposed(e *shardpb.Entry) {
-	if rc.study == nil {
+	if rc.comparison == nil {
 		return
 	}
-	studied := rc.study.lookedUp()
+	compared := rc.comparison.lookedUp()
 	_ = ledger.EachSpan(e.Accepted, func(s *event.Span) error {
-		if studied.Meets(s) {
-			rc.study = nil
+		if compared.Meets(s) {
+			rc.comparison = nil
 		}
 		return nil
 	})
