@@ -64,7 +64,7 @@ func (o *Ownership) AcceptSteps(e *shardpb.Entry, paused bool) {
 		for _, s := range next.Steps {
 			if o.leases.Accepts(s, next.ZonesSeen) && o.leases.Timely(next.Proposal, commit) {
 				o.leases.Advance(s)
-				e.Steps = append(e.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: o.dated(s.Body, commit), Notices: s.Notices,
+				e.Steps = append(e.Steps, &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: o.dated(s.Body, commit), Notices: s.Notices, Summary: s.Summary,
 					Region: uint32(o.Region), CommitMs: e.Closed})
 			}
 		}
@@ -100,7 +100,7 @@ func (o *Ownership) TwinSteps(theirs *shardpb.Shipped, saw event.Millis) []*leas
 	}
 	steps := make([]*leasepb.Step, len(theirs.Steps))
 	for i, s := range theirs.Steps {
-		steps[i] = &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body, Returned: s.Returned,
+		steps[i] = &leasepb.Step{Range: s.Range, Term: s.Term, Seq: s.Seq, Body: s.Body, Returned: s.Returned, Summary: s.Summary,
 			Region: uint32(o.Region.Twin()), CommitMs: theirs.Closed, Overruled: overruled}
 	}
 	return steps

@@ -47,6 +47,9 @@ func stepsToShip(e *shardpb.Entry) []*leasepb.Step {
 	steps := make([]*leasepb.Step, len(e.Steps))
 	for i, s := range e.Steps {
 		steps[i] = lease.WithoutNotices(s)
+		if len(s.Summary) > 0 {
+			steps[i].Summary = s.Summary
+		}
 	}
 	return steps
 }

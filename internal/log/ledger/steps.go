@@ -16,7 +16,7 @@ const MaxStepBytesPerEntry = 4 << 20
 func WeighSteps(steps []*leasepb.Step) (bytes int) {
 	const stepOverhead = 32
 	for _, s := range steps {
-		bytes += stepOverhead + len(s.Body) + len(s.Notices) + len(s.Returned)
+		bytes += stepOverhead + len(s.Body) + len(s.Notices) + len(s.Summary) + len(s.Returned)
 	}
 	return bytes
 }
