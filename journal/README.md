@@ -10,6 +10,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [restart-rule](restart-rule.md) | How a replica returns on an old disk and loses nothing, and the flaws that modelling found |
 | [marks](marks.md) | How a crashed replica proves by its machine's memory that its disk is the latest |
 | [lives](lives.md) | Why a restarted log acknowledges nothing until its twin admits it, and which repairs that replaced |
+| [log-stages](log-stages.md) | How the leader was split into stages, and shown to behave as before |
 | [identity](identity.md) | What is remembered so that an event counts once |
 | [watermarks](watermarks.md) | Why commit time is both the position and the watermark |
 | [backlog](backlog.md) | Whether to drain a cut by replay, by pieces or own cells first, and how fast |
