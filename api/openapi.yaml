@@ -22,6 +22,17 @@ paths:
                   description: The seqs from 65,536 times this, and before the next multiple.
                   schema:
                     type: string
+                - name: skip
+                  in: query
+                  description: 'If count is given: only the batches that overlap so many of the page''s seqs, after its first `skip`.'
+                  schema:
+                    type: integer
+                    format: uint32
+                - name: count
+                  in: query
+                  schema:
+                    type: integer
+                    format: uint32
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'
@@ -1669,6 +1680,9 @@ components:
                     items:
                         $ref: '#/components/schemas/Gap'
                     description: As in Status, for this log and its twin.
+                leap_in_doubt_ms:
+                    type: string
+                    description: The log's time has leapt by so much, as after an outage of both regions, and multipliers are partial until events bear the new time.
                 twin_refused:
                     type: boolean
                     description: The other region's log is refused, so neither ships to the other. From the leader only.

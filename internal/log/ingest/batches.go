@@ -14,12 +14,12 @@ type Batches struct {
 	Through [2]event.Millis // by region, the commit time up to which none is missing
 }
 
-// Batches returns what the log remembers of the page that holds (source, seq).
-func (st *Stage) Batches(source string, seq uint64) (b Batches) {
+// Batches returns what the log remembers of count seqs from (source, seq), all in one page.
+func (st *Stage) Batches(source string, seq uint64, count int) (b Batches) {
 	b.Through[st.Region] = st.Tip.Closed()
 	b.Through[st.Region.Twin()] = st.Tip.TwinClosed()
-	page := event.Span{Summary: event.Summary{Count: 1 << event.PageBits}}
+	asked := event.Span{FirstSeq: seq, Summary: event.Summary{Count: count}}
 	oldest := st.Tip.Closed() - ledger.Millis(st.Cluster.MaxAge) - ledger.AgeSlack
-	b.Records = slices.DeleteFunc(st.Applied.Dedupe().Overlaps(dedupe.KeyOf(source, seq), &page), func(r dedupe.Record) bool { return r.Latest < oldest })
+	b.Records = slices.DeleteFunc(st.Applied.Dedupe().Overlaps(dedupe.KeyOf(source, seq), &asked), func(r dedupe.Record) bool { return r.Latest < oldest })
 	return b
 }

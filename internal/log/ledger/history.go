@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -166,6 +167,19 @@ func (h *History) ClosedAt(index uint64) event.Millis {
 
 // AcceptedAfter returns the size of what this region accepted after t.
 func (h *History) AcceptedAfter(t event.Millis) int64 { return h.VolumeAfter(t).Bytes }
+
+// AcceptedWithin narrows (after, through] to the entries with events or steps of this region. If there are none, it returns zeros.
+func (h *History) AcceptedWithin(after, through event.Millis) (event.Millis, event.Millis) {
+	rest := h.AcceptedAfter(through)
+	all := h.AcceptedAfter(after)
+	if all <= rest {
+		return 0, 0
+	}
+	firstWithAtMost := func(bytes int64) event.Millis {
+		return after + event.Millis(sort.Search(int(through-after), func(i int) bool { return h.AcceptedAfter(after+event.Millis(i)) <= bytes }))
+	}
+	return firstWithAtMost(all-1) - 1, firstWithAtMost(rest)
+}
 
 // VolumeAfter measures the entries after t.
 func (h *History) VolumeAfter(t event.Millis) Volume {

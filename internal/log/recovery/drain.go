@@ -118,7 +118,8 @@ func (s *Stage) Prepare(order *shardpb.Order, in Inputs, b Backlog, ahead bool, 
 }
 
 // StartOver returns the entry that empties the log. The leases and zones stay, so that terms go on rising. Replication must be reset.
-func (s *Stage) StartOver() *shardpb.Entry {
+// acked is how far the twin has merged the log.
+func (s *Stage) StartOver(acked event.Millis) *shardpb.Entry {
 	s.Logger().Warn("starting the log over, to be rebuilt from the other region")
 	last := s.Tip.Pairing()
 	next := &shardpb.Pairing{Incarnation: s.Rand().Uint64() | 1, TwinIncarnation: last.TwinIncarnation, OverrideEra: last.OverrideEra, AwaitsRefill: true}
@@ -127,6 +128,10 @@ func (s *Stage) StartOver() *shardpb.Entry {
 	s.returns = priceReturn{}
 	s.peer.pairing = nil
 	s.forgetFindings()
-	s.life.StartOver(s.Exchanging())
+	var drainedThrough event.Millis
+	if s.Exchanging() {
+		drainedThrough = acked
+	}
+	s.life.StartOver(drainedThrough)
 	return &shardpb.Entry{Pairing: next}
 }

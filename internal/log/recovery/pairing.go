@@ -87,6 +87,7 @@ func (s *Stage) Hear(node string, g *shardpb.Greeting, received event.Millis) bo
 	s.noteSuccessor(node, g)
 	if s.peer.superseded {
 		s.life.Refuse(&recoverypb.Refusal{LacksOwnEvents: true})
+		s.life.DeclarePassedOver(g.Recovery, testedLog{s.View, received})
 	}
 	if !paired(ours, theirs) {
 		return false

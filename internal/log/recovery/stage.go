@@ -49,12 +49,15 @@ type Inputs struct {
 	Received   event.Millis  // how far the twin's log has come in, merged or not
 }
 
-// NewStage returns the Stage of a new leader. life and minorities are those of an Election.
-func NewStage(view *ledger.View, life, minorities uint64, elections ledger.Elections) *Stage {
+// Origin is what Raft knows of how the log's life began. The fields are those of an Election.
+type Origin struct{ Life, Minorities, Rollbacks uint64 }
+
+// NewStage returns the Stage of a new leader.
+func NewStage(view *ledger.View, origin Origin, elections ledger.Elections) *Stage {
 	s := &Stage{View: view, settings: view.Cluster.Fingerprint(), ledAt: view.Uptime()}
 	s.judge = s.newJudge(view.Tip.Verdict())
-	s.life = Lead(view.Tip.Recovery(), Election{Region: view.Region, Life: life, Overridden: elections.NewTo(view.Tip.Pairing()),
-		Minorities: minorities, Closed: view.Tip.Closed(), Uptime: view.Uptime()})
+	s.life = Lead(view.Tip.Recovery(), Election{Region: view.Region, Life: origin.Life, Overridden: elections.NewTo(view.Tip.Pairing()),
+		Minorities: origin.Minorities, Rollbacks: origin.Rollbacks, Closed: view.Tip.Closed(), Uptime: view.Uptime()})
 	return s
 }
 
@@ -91,10 +94,10 @@ type testedLog struct {
 
 func (l testedLog) Lacks(commit event.Millis) bool { return l.History.Lacks(commit) }
 
-func (l testedLog) Owes(after, through event.Millis) bool {
+func (l testedLog) Owed(after, through event.Millis) (event.Millis, event.Millis) {
 	// A rebuilt twin has the earlier entries from this region's checkpoints.
 	after = max(after, l.Applied.TwinSaw(), event.Millis(l.Applied.Pairing().GetTwinRebuiltAt()))
-	return l.History.AcceptedAfter(after) > l.History.AcceptedAfter(through)
+	return l.History.AcceptedWithin(after, through)
 }
 
 func (l testedLog) NeedsOfTwin(through event.Millis) bool {

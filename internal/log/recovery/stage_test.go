@@ -24,7 +24,7 @@ func admitted(t *testing.T, region event.Region) *leader {
 	e := log.Next()
 	e.Recovery = &recoverypb.State{Life: pairing.Incarnation, Stage: Admitted, Record: &recoverypb.Record{Life: pairing.TwinIncarnation}}
 	log.Append(t, e)
-	return &leader{NewStage(log.View, pairing.Incarnation, 0, ledger.Elections{}), log}
+	return &leader{NewStage(log.View, Origin{Life: pairing.Incarnation}, ledger.Elections{}), log}
 }
 
 func (l *leader) greet(twin *leader) bool { return twin.Hear("a", l.Greeting(0, ledger.Latest{}), 0) }
@@ -57,7 +57,7 @@ func TestTheEntryThatRecordsAnUncleanElectionMarksTheHole(t *testing.T) {
 	east.log.Append(t, confirmed)
 	before := east.Tip.Pairing()
 	unclean := ledger.Elections{Unclean: 1, Era: 4}
-	east.Stage = NewStage(east.View, 50, 0, unclean)
+	east.Stage = NewStage(east.View, Origin{Life: 50}, unclean)
 	e := east.commit(t, unclean)
 	if p := e.Pairing; p.GetOverriddenAt() != e.Closed || p.GetIntactThrough() != confirmed.TwinSaw || before.OverriddenAt != 0 {
 		t.Fatalf("the entry has %v, and the earlier one %v", p, before)
@@ -91,7 +91,7 @@ func TestALogStartsOverOnlyOnceTheTwinHasAllOfIt(t *testing.T) {
 	if p := east.Prepare(startOver, Inputs{}, b, false, 3); !p.StartOver {
 		t.Fatalf("a drained log gives %+v", p)
 	}
-	if e := east.StartOver(); !east.Tip.StartsOver(e) || !e.Pairing.AwaitsRefill {
+	if e := east.StartOver(b.Acked); !east.Tip.StartsOver(e) || !e.Pairing.AwaitsRefill {
 		t.Fatalf("the log starts over with %v", e)
 	}
 }

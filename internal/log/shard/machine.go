@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
@@ -18,12 +20,13 @@ import (
 func (s *Shard) Restore(snapshot []byte) error {
 	s.marks = nil
 	s.since = s.env.Uptime()
+	s.lastSeen = s.since
 	return s.ledger.Restore(snapshot)
 }
 
 // Apply implements quorum.State.
 func (s *Shard) Apply(c quorum.Committed) error {
-	s.lastSeen = c.Seen
+	s.lastSeen = cmp.Or(c.Seen, s.group.OpenedSeen())
 	if c.Current {
 		defer s.history.NoteCurrent()
 	}

@@ -76,7 +76,7 @@ func (l *leader) prepareRebuild(order *shardpb.Order) (done bool, refused string
 }
 
 func (l *leader) startOver() {
-	e := l.recovery.StartOver()
+	e := l.recovery.StartOver(l.shipper.Acked())
 	l.merger.Reset(0)
 	l.shipper.Reset()
 	l.ownership.DropOffers()

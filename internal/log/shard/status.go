@@ -59,6 +59,7 @@ func (s *Shard) publishStatus() {
 	describeFindings(l, status)
 	s.describeTime(status)
 	status.Life = fmt.Sprintf("%016x", l.Recovery().GetLife())
+	status.LeapInDoubtMs = l.Leap().GetByMs()
 	status.Gaps = l.Recovery().GetGaps()
 	status.Resumed = l.Recovery().GetStage() == recovery.Resumed
 	status.Pairing = phaseNames[l.Pairing().GetPhase()]

@@ -16,7 +16,7 @@ const vouchSlack = timing.Overloaded
 
 // vouchedLessUptime is where a new leader takes over from the last.
 func (s *Shard) vouchedLessUptime() event.Millis {
-	return s.ledger.WatermarkBound() - millis(max(s.lastSeen, s.since))
+	return s.ledger.WatermarkBound() - millis(s.lastSeen)
 }
 
 // vouch notes in an entry how far it is past that.
