@@ -10,6 +10,7 @@ import (
 
 // This file decides when a log's terms rise; ownership/lease/terms.go has by how much. Counters alone keep epochs in order.
 // Where no log has run throughout, the disks may be a backup of any age, so a new term is also no lower than the time of day.
+// A restore clears every such term but another restore's: see zone.RestoreTermAt.
 
 // NeedsAfter is why a region that has been down refuses a takeover that names no term.
 const NeedsAfter = "this region has been down since it last heard the other, which may have taken over meanwhile; " +
@@ -154,7 +155,10 @@ func (o *Ownership) Resume(e *shardpb.Entry, s Standing) {
 func (o *Ownership) TakeOver(e *shardpb.Entry, order *shardpb.Order, s Standing) {
 	change := o.change()
 	change.TakeOver = true
-	change.After = max(change.After, order.GetAfterTerm(), uint32(o.restoreFloor(e, s)))
+	change.After = max(change.After, order.GetAfterTerm())
+	if o.afterOutage(s) {
+		change.After = max(change.After, uint32(zone.TermAt(event.Millis(e.Closed))))
+	}
 	o.Resume(e, s)
 }
 
@@ -166,19 +170,15 @@ func (o *Ownership) HandOver(zone uint64, s Standing) {
 }
 
 // RenewForRebuild raises every zone past the terms of a twin that is being replaced.
-func (o *Ownership) RenewForRebuild(e *shardpb.Entry, s Standing) {
+func (o *Ownership) RenewForRebuild(e *shardpb.Entry, order *shardpb.Order, s Standing) {
+	after := min(zone.Term(order.GetAfterTerm()), zone.MaxCarried)
+	if o.afterOutage(s) {
+		after = max(after, zone.RestoreTermAt(event.Millis(e.Closed)))
+	}
 	change := o.change()
 	change.TwinRebuilt = true
-	change.Life = uint32(o.nextFloor(o.restoreFloor(e, s)))
+	change.Life = uint32(o.nextFloor(after))
 	change.Renew = true
 	// Until the twin opens, neither the twin nor the witness can give support, and the twin can take nothing over.
 	o.byOperator = true
-}
-
-// restoreFloor returns the term of the time of day if this log may be a restored backup, and otherwise zero.
-func (o *Ownership) restoreFloor(e *shardpb.Entry, s Standing) zone.Term {
-	if !o.afterOutage(s) {
-		return 0
-	}
-	return zone.TermAt(event.Millis(e.Closed))
 }

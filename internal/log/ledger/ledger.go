@@ -61,14 +61,8 @@ type State struct {
 	// The rest is local to this process.
 	accepted, merged uint64
 	takeover         zone.Term
-	sightings        Sightings
+	youngest         event.Millis
 	dedupeBlock      int
-}
-
-// Sightings is what applied entries have shown about the time of day.
-type Sightings struct {
-	Leapt    event.Millis // the longest step between two entries
-	Youngest event.Millis // the latest time of an event
 }
 
 // New returns a Ledger that must be restored before use. dedupeBlock is the records in a sealed block of identities, or zero for the usual number.
@@ -124,11 +118,11 @@ func (l *State) Merged() uint64 { return l.merged }
 // Takeover returns the term of the last operator's takeover that this process has applied.
 func (l *State) Takeover() zone.Term { return l.takeover }
 
-// TakeSightings returns the sightings since the last call.
-func (l *Ledger) TakeSightings() Sightings {
-	seen := l.sightings
-	l.sightings = Sightings{}
-	return seen
+// TakeYoungest returns the latest time of the events that were added since the last call, or zero.
+func (l *Ledger) TakeYoungest() event.Millis {
+	youngest := l.youngest
+	l.youngest = 0
+	return youngest
 }
 
 // TakeBack forgets the identities of the entries that a deposed leader had in flight.
@@ -169,7 +163,7 @@ func (l *State) Add(key dedupe.Key, s *event.Span, accepted event.Region, stamp 
 	if IsReservation(s) { // which counts nothing, and is dated by no sender
 		return
 	}
-	l.sightings.Youngest = max(l.sightings.Youngest, s.Latest)
+	l.youngest = max(l.youngest, s.Latest)
 	if accepted != l.region {
 		l.merged += uint64(s.Count)
 	}
@@ -178,9 +172,6 @@ func (l *State) Add(key dedupe.Key, s *event.Span, accepted event.Region, stamp 
 // Enter applies all of an entry but its identities and charges, which a leader has applied as it proposed.
 // It returns the lease sessions that are due a grant.
 func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, err error) {
-	if l.closed != 0 {
-		l.sightings.Leapt = max(l.sightings.Leapt, event.Millis(e.Closed)-l.closed)
-	}
 	if e.Register != nil { // one with no commit time goes with the next
 		l.lastAmended = max(event.Millis(e.Closed), l.closed+1)
 	}

@@ -24,21 +24,20 @@ type shownTime struct {
 
 // Timekeeper is the node's clock, which judges a step back by what the logs have seen.
 type Timekeeper interface {
-	Leapt(by event.Millis)
+	Logged(t event.Millis)
 	Stamped(t event.Millis)
 }
 
-// testify also tells of a leap that is being held, so that it ends once the clocks are put right.
 func (s *Shard) testify() {
-	seen := s.ledger.TakeSightings()
+	youngest := s.ledger.TakeYoungest()
 	if s.Timekeeper == nil {
 		return
 	}
-	if leapt := max(seen.Leapt, s.clocksTime()-s.now()); leapt > timing.Partial {
-		s.Timekeeper.Leapt(leapt)
+	if s.ledger.Closed() != 0 {
+		s.Timekeeper.Logged(s.ledger.Closed())
 	}
-	if seen.Youngest != 0 {
-		s.Timekeeper.Stamped(seen.Youngest)
+	if youngest != 0 {
+		s.Timekeeper.Stamped(youngest)
 	}
 }
 

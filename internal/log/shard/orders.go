@@ -105,7 +105,7 @@ func (l *leader) carryOutOrders(e *shardpb.Entry) {
 			l.recovery.Resume(l.recoveryInputs(), o.LatestDisks)
 		case *shardpb.Order_RebuildTwin:
 			if l.recovery.TwinStartedOver() {
-				l.adoptTwin(e)
+				l.adoptTwin(e, o.Order)
 			}
 		}
 	}

@@ -53,8 +53,8 @@ func (l *leader) commitCopies() {
 }
 
 // adoptTwin begins, in an entry, the rebuild of a twin that has started again from nothing.
-func (l *leader) adoptTwin(e *shardpb.Entry) {
-	l.ownership.RenewForRebuild(e, l.standing())
+func (l *leader) adoptTwin(e *shardpb.Entry, order *shardpb.Order) {
+	l.ownership.RenewForRebuild(e, order, l.standing())
 	l.recovery.Adopt(e, l.recoveryInputs())
 	l.merger.Reset(event.Millis(e.TwinClosed))
 	l.shipper.Reset()
