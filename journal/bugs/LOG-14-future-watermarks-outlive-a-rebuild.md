@@ -7,7 +7,7 @@ Events that it acknowledged afterwards had commit times before those watermarks,
 
 **Cause.** The cure for [LOG-5](LOG-5-clocks-ahead-at-start.md) sets commit time back, and nothing can take back a watermark.
 
-**Fix.** `log/shard/vouch.go`. A region's own watermark goes no further than 1 s past the twin's last entry, plus the time that its replicas have seen pass since. So it keeps moving in a cut, but takes no leap that the twin's log hasn't.
+**Fix.** `log/shard/bound.go`. A region's own watermark goes no further than 1 s past the twin's last entry, plus the time that its replicas have seen pass since. So it keeps moving in a cut, but takes no leap that the twin's log hasn't.
 A rebuilt log opens no sooner than 3 s after its twin adopted it. The hold of [LOG-13](LOG-13-forgotten-override-in-a-cut.md) is not enough: it ends when the twin is heard, whatever the clocks read, and needs a restart.
 
 **Cost.** One field in an entry and in a snapshot, from version 3, and one in the feed's `Integrity`. A rebuild of a tiny region takes up to 3 s longer.

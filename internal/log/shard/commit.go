@@ -47,7 +47,7 @@ func (l *leader) commit() {
 	p.acks = l.acceptEvents(e)
 
 	// 3. How far the commit time can be trusted as a watermark.
-	l.vouch(p, now)
+	l.boundWatermark(p, now)
 	l.noteLeap(p, now)
 
 	// 4. Who may publish: the twin's zones, the admission of lives, operators' orders, and then the support for all that.
