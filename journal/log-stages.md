@@ -1,15 +1,27 @@
 # The log's stages
 
-**The problem.** `log/shard` had doubled in size with the work on recovery. Its `leader` embedded nine structs and the whole `Shard`, so any of its 174 methods could touch any of about 150 fields,
+**The problem.** `log/shard` had doubled in size with the work on recovery. Its `leader` embedded nine structs and the whole `Shard`, so any of its 174 methods could touch any of its 101 fields or the shard's,
 and `commit` passed one entry through 21 calls whose order was written down only as "must follow" in four comments. A change to intake could break recovery, and no part had a test that ran without six Raft replicas.
 
 ## What was built
 
 One package for the replicated state (`ledger`), four stages, and a driver. [ARCHITECTURE.md](../ARCHITECTURE.md#the-logs-stages) has the result.
 
-COUNTS
+| | before | after |
+|---|--:|--:|
+| Methods on `leader` | 174 | 70 |
+| Its fields, with embedded ones and without `Shard`'s | 101 | 27 |
+| Files with its methods | 28 | 12 |
+| Lines in `shard` | 7,467 | 2,702 |
+| in `ledger`, `ingest`, `replication`, `control` | | 1,380, 1,543, 1,453, 873 |
+| in `recovery` | 517 | 1,846 |
+| Assertions, in all of those | 9 | 29 |
+| Assignments of the form `a, b = x, y` | 184 | 10 |
+| Tests that run a stage or the ledger without Raft | about 25 | 51 |
 
-The code grew by a quarter. That is imports, comments on what is now exported, the lists of invariants, one assignment to a line, and the structs that carry facts from one stage to another.
+"Before" is 0fb95cb6, and "after" has about 100 lines of fixes that were made meanwhile. The largest type is now `recovery.Stage`, with 72 methods, and the plan's 1,100 lines for `shard` were missed.
+
+The code grew by over a fifth. That is imports, comments on what is now exported, the lists of invariants, one assignment to a line, and the structs that carry facts from one stage to another.
 
 ## The choices
 
@@ -23,11 +35,11 @@ The code grew by a quarter. That is imports, comments on what is now exported, t
 
 ## How it was checked
 
-The simulator already digested every message and disk write of a seed, with its time. `scripts/same-traces COMMIT` compares those digests. SEEDS
+The simulator already digested every message and disk write of a seed, with its time. `scripts/same-traces COMMIT` compares those digests. 300 seeds were identical, before and after.
 
-Two things had to be kept for that, and would have passed every other test:
+Two things had to be kept for that:
 
-- **`quorum.Group.Time` is not pure.** It starts the wait for a leap when it is first called. So a fact that needs the time can't be gathered for every message, only where it was used before.
+- **`quorum.Group.Time` is not pure,** as reading it showed. It starts the wait for a leap when it is first called. So a fact that needs the time can't be gathered for every message, only where it was used before.
 - **A refusal's text is part of a message.** Rewording one changed 5 of 300 traces, which was the only difference in the first comparison. It was put back, and changed in a commit of its own.
 
 Two planted bugs met new assertions, which stop the node before any judge can speak. One is now planted just after the assertion, and the other together with the assertion's removal.

@@ -104,7 +104,7 @@ var Bugs = []Bug{
 	{"every election continues the life", "log/quorum/life.go",
 		"case mostNodes(c.rosters, inTouch):", "case mostNodes(c.rosters, inTouch) || true:", "not dormant:"},
 	{"a life never lapses", "log/quorum/life.go",
-		"if !g.inTouch() {", "if true {", "not dormant:"},
+		"if !g.inTouch() ||", "if true ||", "not dormant:"},
 	{"a mark isn't compared with the disk", "log/quorum/mark.go",
 		"!held || header.Term != m.Last.Term || g.currentMark().State != m.State", "!held && header.Term != header.Term", "lost:"},
 	{"a crash ends the life", "log/quorum/mark.go",
