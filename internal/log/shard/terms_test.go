@@ -18,7 +18,7 @@ func (w *twins) takeOver(r event.Region, after *uint32) zone.Term {
 		w.Tell(w.leader(r).env.Self(), order)
 		w.Run(timing.Heartbeat)
 	}
-	return w.leader(r).ledger.ownership.TopZoneTerm()
+	return w.leader(r).ledger.Ownership().TopZoneTerm()
 }
 
 func (w *twins) eachNode(r event.Region, do func(*testNode)) {
@@ -69,7 +69,7 @@ func TestARestorePassesTheTermThatItIsGiven(t *testing.T) {
 	w.Run(5 * time.Second)
 	w.reportCheckpoints(east)
 	order := &shardpb.Order{Id: 1, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}, AfterTerm: new(uint32(after))}
-	if !w.insist(east, order, func() bool { return w.leader(east).ledger.ownership.TopZoneTerm() > after }) {
-		t.Fatalf("the term is %d, and must pass %d", w.leader(east).ledger.ownership.TopZoneTerm(), after)
+	if !w.insist(east, order, func() bool { return w.leader(east).ledger.Ownership().TopZoneTerm() > after }) {
+		t.Fatalf("the term is %d, and must pass %d", w.leader(east).ledger.Ownership().TopZoneTerm(), after)
 	}
 }
