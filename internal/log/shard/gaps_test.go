@@ -27,10 +27,10 @@ func (w *twins) acknowledged(s event.Span) (commit event.Millis) {
 func (w *twins) wantGapAt(lost event.Millis) {
 	w.t.Helper()
 	if l := w.admitted(east); !declares(l, lost) {
-		w.t.Fatalf("the east has lost what it acknowledged at %d, and declares %v", lost, l.ledger.recovery.Gaps)
+		w.t.Fatalf("the east has lost what it acknowledged at %d, and declares %v", lost, l.ledger.Recovery().Gaps)
 	}
 	if w.settle(); !declares(w.leader(west), lost) {
-		w.t.Errorf("the west's watermark has passed %d, and it declares %v", lost, w.leader(west).ledger.recovery.Gaps)
+		w.t.Errorf("the west's watermark has passed %d, and it declares %v", lost, w.leader(west).ledger.Recovery().Gaps)
 	}
 }
 
@@ -90,7 +90,7 @@ func TestOneOldDiskInAPowerCutLeavesNoGap(t *testing.T) {
 		old = nil
 	}
 	w.startAll(east)
-	if declared := w.admitted(east).ledger.recovery.Gaps; len(declared) > 0 {
+	if declared := w.admitted(east).ledger.Recovery().Gaps; len(declared) > 0 {
 		t.Errorf("nothing was lost, and the east declares %v", declared)
 	}
 }
@@ -173,9 +173,9 @@ func TestAfterCrashesInACutARegionsOwnWatermarkKeepsUp(t *testing.T) {
 		w.Run(20 * time.Second)
 		w.startAll(east)
 		w.send(east, []event.Span{span("s", round, round+1)})
-		acked := w.leader(east).ledger.closed
-		if w.Run(time.Second); w.leader(east).ledger.vouched() < acked {
-			t.Fatalf("the watermark is %d ms before an event that the east has acknowledged", acked-w.leader(east).ledger.vouched())
+		acked := w.leader(east).ledger.Closed()
+		if w.Run(time.Second); w.leader(east).ledger.WatermarkBound() < acked {
+			t.Fatalf("the watermark is %d ms before an event that the east has acknowledged", acked-w.leader(east).ledger.WatermarkBound())
 		}
 	}
 }
@@ -215,6 +215,6 @@ func TestLaterDisksThatReturnDeclareWhatTheTwinHasPassedOver(t *testing.T) {
 	w.wantDormant(east, apiv1.DormantRefused)
 	w.wantSalvaged(west, 5)
 	if twin := w.leader(west); !declares(twin, lost) || declares(twin, lost+timing.Partial) {
-		t.Errorf("the west had passed over an entry at %d, and declares %v", lost, twin.ledger.recovery.Gaps)
+		t.Errorf("the west had passed over an entry at %d, and declares %v", lost, twin.ledger.Recovery().Gaps)
 	}
 }
