@@ -18,7 +18,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/express"
-	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/log/ingest"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -100,7 +100,7 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 		}
 		if err != nil {
 			refused := public(v.refuse(err))
-			if refused.Wait = retryAfter(refused); v.routed && v.refused.Resource == shard.Intake {
+			if refused.Wait = retryAfter(refused); v.routed && v.refused.Resource == ingest.Intake {
 				refused.Wait = timing.Poll // the Go client narrows its window too, and a second would leave the log idle
 			}
 			v.release()
