@@ -1,11 +1,8 @@
 package admission
 
 import (
-	"cmp"
 	"math"
 	"time"
-
-	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -16,19 +13,21 @@ const (
 	writeDelay      = 2 * starvedDelay
 	overloadSamples = 2
 
-	// A limit moves by up to one part in gainDivisor in each sample, and down by up to deepestCut times as much.
-	gainDivisor, deepestCut = 10, 3
+	// In each sample a limit falls by one part in gainDivisor for each multiple of its target that the delay is over, up to deepestCut.
+	// It grows by the part growth when it is all the cores, and faster the smaller it is, so that nodes which share cores come to equal limits.
+	growth                  = 0.012
+	gainDivisor, deepestCut = 20, 8
 	// Reads or writes that take under blamelessShare of the node's CPU time are not the cause of an overload. No limit is under leastRate cores.
 	blamelessShare, leastRate = 0.15, 0.02
-	// Reads have surged once they are surgeFactor times the most that the node has lately served without starving.
-	surgeFactor = 1.3
+	// Reads have surged once they are surgeFactor times their mean over ordinaryMemory.
+	surgeFactor, ordinaryMemory = 1.3, time.Minute
 	// Writes may be writeSlack times what the logs take of them, so that the logs' queues stay full.
 	writeSlack = 1.2
 	// A limit is lifted once it has held nothing back for so long. Rates are averaged over as long.
 	settling = time.Second
 )
 
-// Sample is a node's signal of overload, and what it is judged by. There is one for each timing.Poll.
+// Sample is a node's signal of overload, and what it is judged by. There are ten a second.
 type Sample struct {
 	// Delay is how long a goroutine had to wait to run. The logs, the feed and every ack wait as long at each step.
 	Delay time.Duration
@@ -40,10 +39,11 @@ type Sample struct {
 
 // rates are a pacer's recent usage, in cores.
 type rates struct {
-	limit                 float64 // zero for none
-	spent, wasted, wanted float64
-	slack                 time.Duration // for how long the limit has held nothing back
-	late                  int           // samples in a row
+	cores         float64 // that the node has
+	limit         float64 // zero for none
+	spent, wasted float64
+	slack         time.Duration // for how long the limit has held nothing back
+	late          int           // samples in a row
 }
 
 func (r *rates) note(u usage, period time.Duration) {
@@ -51,7 +51,6 @@ func (r *rates) note(u usage, period time.Duration) {
 	average := func(mean *float64, used time.Duration) { *mean += (used.Seconds()/period.Seconds() - *mean) * weight }
 	average(&r.spent, u.spent)
 	average(&r.wasted, u.wasted)
-	average(&r.wanted, u.wanted)
 	if r.slack += period; u.binding {
 		r.slack = 0
 	}
@@ -68,7 +67,7 @@ func (r *rates) steer(s Sample, target time.Duration, spent float64) {
 	case limited && room < 0:
 		r.limit = max(min(r.limit, used)*gain, min(least, r.limit/gain))
 	case limited && r.slack == 0: // a limit that isn't reached has proved nothing
-		r.limit *= gain
+		r.limit *= math.Exp(room * min(growth/math.Sqrt(r.limit/r.cores), 2.0/gainDivisor))
 	case limited:
 	case r.late >= overloadSamples && r.spent > least:
 		r.limit, r.slack = max(used*gain, least), 0
@@ -79,23 +78,28 @@ func (r *rates) steer(s Sample, target time.Duration, spent float64) {
 
 // readLimit finds the rate of reads that leaves a node's other work on time.
 //
-// It can't tell who is using the cores. So it holds reads to a strict delay only if they have surged or the
-// ranges lag. A busy neighbour or a checkpoint costs no reads until the node starves, and then none that are few.
+// It can't tell who is using the cores. So it holds only the reads beyond the ordinary rate to a strict delay.
+// A busy neighbour or a checkpoint costs no others until the node starves or its ranges lag, and then none that are few.
 type readLimit struct {
 	rates
-	proven float64 // the most that has lately been served without starving
+	ordinary float64       // the mean of what was spent while there was no limit and little delay
+	calmFor  time.Duration // how much of ordinaryMemory that is the mean of
 }
 
 func (r *readLimit) observe(s Sample, u usage, period time.Duration) {
 	r.note(u, period)
-	target := starvedDelay
-	if s.Lagging || r.wanted > surgeFactor*r.proven {
+	spent, target := u.spent.Seconds()/period.Seconds(), starvedDelay
+	if r.limit == 0 && s.Delay < starvedDelay/2 {
+		r.calmFor = min(r.calmFor+period, max(ordinaryMemory, period))
+		r.ordinary += (spent - r.ordinary) * period.Seconds() / r.calmFor.Seconds()
+	}
+	switch surged := surgeFactor * r.ordinary; {
+	case s.Lagging || r.limit > surged:
 		target = strictDelay
+	case r.limit == 0 && r.spent > surged:
+		target = starvedDelay / 2
 	}
-	if r.proven *= 1 - min(period.Seconds()/timing.Lately.Seconds(), 1); s.Delay < starvedDelay {
-		r.proven = max(r.proven, r.spent)
-	}
-	r.steer(s, target, u.spent.Seconds()/period.Seconds())
+	r.steer(s, target, spent)
 }
 
 // writeLimit keeps a node from decoding events which the logs will only refuse, and from
@@ -106,7 +110,12 @@ func (w *writeLimit) observe(s Sample, u usage, period time.Duration) {
 	w.note(u, period)
 	useful := max(w.spent-w.wasted, 0)
 	wasting := u.wasted > 0 && (w.limit > 0 || w.spent > writeSlack*useful) && s.Delay > strictDelay
-	if w.steer(s, writeDelay, u.spent.Seconds()/period.Seconds()); wasting {
-		w.limit, w.slack = max(min(writeSlack*useful, cmp.Or(w.limit, math.Inf(1))), leastRate), 0
+	w.steer(s, writeDelay, u.spent.Seconds()/period.Seconds())
+	switch {
+	case w.late > 0 && w.limit > 0:
+	case wasting:
+		w.limit, w.slack = max(writeSlack*useful, leastRate), 0
+	case u.binding && u.wasted == 0 && s.Delay < starvedDelay: // the logs have room again
+		w.limit *= writeSlack
 	}
 }

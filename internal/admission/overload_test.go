@@ -85,7 +85,7 @@ func TestTooManyReadsLeaveTheNodeOnTimeAndCostOnlyTheExcess(t *testing.T) {
 			time.Sleep(7 * time.Second)
 			late := reads.slow.Load() // the last are late, as no newer ones push them out
 			m.requests.Wait()
-			if served, worst := (reads.served.Load()-early)/8, time.Duration(m.worst.Load()); served < capacity*7/10 || worst > 2*strictDelay {
+			if served, worst := (reads.served.Load()-early)/8, time.Duration(m.worst.Load()); served < capacity*7/10 || worst >= starvedDelay {
 				t.Errorf("times %d: served %d reads a second, with delays up to %v", factor, served, worst)
 			}
 			if late > reads.served.Load()/50 || writes.refused.Load()+writes.slow.Load() > 0 || !m.Overloaded() {

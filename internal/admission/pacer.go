@@ -29,20 +29,19 @@ type pacer struct {
 	// Since the last call of drain, in nanoseconds: what was charged, and the part of that which ended in a refusal.
 	spent, wasted atomic.Int64
 
-	mu         sync.Mutex
-	rate       float64 // cores
-	credit     time.Duration
-	earnedAt   time.Time
-	clients    Fair[backlog]
-	timed      bool          // a timer will call release
-	turnedAway time.Duration // the cost of what was, since the last call of drain
+	mu       sync.Mutex
+	rate     float64 // cores
+	credit   time.Duration
+	earnedAt time.Time
+	clients  Fair[backlog]
+	timed    bool // a timer will call release
+	heldBack bool // some request was turned away since the last call of drain
 }
 
 // usage is what a pacer has seen in one period.
 type usage struct {
 	spent, wasted time.Duration
-	wanted        time.Duration // spent, and what was turned away
-	binding       bool          // the limit has held some request back
+	binding       bool // the limit has held some request back
 }
 
 // await reports whether a request may start, once it is its turn.
@@ -77,7 +76,7 @@ func (p *pacer) admit(f Flow, cost time.Duration) {
 }
 
 func (p *pacer) turnAway(w *waiter) {
-	p.turnedAway += w.cost
+	p.heldBack = true
 	close(w.slot)
 }
 
@@ -164,8 +163,7 @@ func (p *pacer) drain() usage {
 			waiting = waiting || len(l.waiters) > 0
 		}
 	}
-	u := usage{spent: time.Duration(p.spent.Swap(0)), wasted: time.Duration(p.wasted.Swap(0)), binding: waiting || p.turnedAway > 0}
-	u.wanted = u.spent + p.turnedAway
-	p.turnedAway = 0
+	u := usage{spent: time.Duration(p.spent.Swap(0)), wasted: time.Duration(p.wasted.Swap(0)), binding: waiting || p.heldBack}
+	p.heldBack = false
 	return u
 }

@@ -209,9 +209,9 @@ func printBench(out io.Writer, r *bench.Report) {
 	}
 	if gates.flush(); len(r.Trials) > 0 {
 		fmt.Fprintln(out)
-		trials := newTable(out, "EXCESS OF", "TIMES", "CAPACITY/S", "OFFERED/S", "SERVED/S", "GOODPUT SHARE", "ACK P99 MS", "WATERMARK MS")
+		trials := newTable(out, "EXCESS OF", "TIMES", "CAPACITY/S", "OFFERED/S", "SERVED/S", "GOODPUT SHARE", "ACK P99 MS", "WATERMARK MS", "SENDERS LATE MS")
 		for _, t := range r.Trials {
-			trials.row(t.Of, t.Factor, int(t.Capacity), int(t.Offered), int(t.Served), t.GoodputShare, t.AckP99, t.MaxWatermark)
+			trials.row(t.Of, t.Factor, int(t.Capacity), int(t.Offered), int(t.Served), t.GoodputShare, t.AckP99, t.MaxWatermark, t.SenderLagP99)
 		}
 		trials.flush()
 	}

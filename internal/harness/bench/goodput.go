@@ -20,7 +20,8 @@ type TrialFigures struct {
 	CellsShare   float64 `json:"cells_share"`   // cells answered, over those just before
 	AckP99       float64 `json:"ack_p99_ms"`
 	MaxWatermark float64 `json:"max_watermark_age_ms"`
-	Afterwards   []Gate  `json:"afterwards"` // the steady targets, from 5 s after the excess
+	SenderLagP99 float64 `json:"sender_lag_p99_ms"` // which every other time includes
+	Afterwards   []Gate  `json:"afterwards"`        // the steady targets, from 5 s after the excess
 }
 
 func (a *analysis) reportTrials(r *Report) {
@@ -54,7 +55,7 @@ func (a *analysis) trialFigures(trial Trial) TrialFigures {
 	return TrialFigures{Of: trial.Of, Factor: trial.Factor, Capacity: rate(served, trial.Before), Offered: rate(offered, trial.During), Served: worst(served),
 		GoodputShare: min(share(func(t Tally) float64 { return float64(t.Acked[0]) }), share(func(t Tally) float64 { return float64(t.Acked[1]) })),
 		CellsShare:   share(func(t Tally) float64 { return float64(t.Cells) }),
-		AckP99:       during.AckP99, MaxWatermark: max(during.MaxWatermark, during.MaxPriceAge),
+		SenderLagP99: during.SenderLagP99, AckP99: during.AckP99, MaxWatermark: max(during.MaxWatermark, during.MaxPriceAge),
 		Afterwards: steadyGates(a.figures(within(trial.During.To+1), within(trial.During.To+recoverySlots)))}
 }
 

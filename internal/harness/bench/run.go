@@ -256,7 +256,7 @@ func (r *run) showProgress(ctx context.Context) {
 		if lag := r.lag.Load(); lag > 0 {
 			line += fmt.Sprintf("   watermark %d ms old", lag)
 		}
-		for _, name := range []metric{ackTime, readTime, freshFar, priceTime} {
+		for _, name := range []metric{ackTime, readTime, freshFar, priceTime, senderLag} {
 			if p99 := r.meter.recent(name, lately); p99 > 0 {
 				line += fmt.Sprintf("   %s p99 %.0f ms", name, milliseconds(p99))
 			}

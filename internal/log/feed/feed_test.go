@@ -248,7 +248,7 @@ func TestARangeThatHasYetToServeKeepsTheLogButHoldsUpNoSender(t *testing.T) {
 		for _, node := range []string{"a", "b", "c"} {
 			tracker.Observe(node, &feedpb.Progress{ValidForMs: 1000, Saved: saved}, s.Now()+behind, s.Uptime())
 		}
-		if lag, kept := tracker.Assess(incarnation, s.Uptime()); (lag >= behind) != serving || kept > s.Now() {
+		if lag, kept := tracker.Assess(incarnation, s.Uptime()); (lag.Worst >= behind) != serving || kept > s.Now() {
 			t.Errorf("serving %v: the lag is %d ms, and the log is kept from %d ms after the ranges", serving, lag, kept-s.Now())
 		}
 	}
@@ -336,7 +336,7 @@ func TestTheLogIsKeptForALoadThatOutlastsItsCheckpointButNotForEver(t *testing.T
 			tracker.Observe(node, &feedpb.Progress{ValidForMs: 1000, Saved: at(head)}, head, 0)
 		}
 		tracker.Observe("d", &feedpb.Progress{ValidForMs: 1000, Saved: at(from), Loading: at(from)}, head, 0)
-		if lag, got := tracker.Assess(incarnation, time.Second); got != want || lag != 0 {
+		if lag, got := tracker.Assess(incarnation, time.Second); got != want || lag.Worst != 0 {
 			t.Errorf("at %d the log may go up to %d, not %d, and lags by %d", head, got, want, lag)
 		}
 	}
@@ -349,7 +349,7 @@ func TestANewLeaderDoesNotTakeACopyThatIsCatchingUpForAnOverload(t *testing.T) {
 		applied := []*feedpb.Cursor{{At: Position{Incarnation: incarnation, Closed: head - behind}.proto(), Ranges: []uint32{0}}}
 		tracker.Observe(node, &feedpb.Progress{Seq: uint64(now), ValidForMs: 3000, Applied: applied}, head, now)
 		lag, _ := tracker.Assess(incarnation, now)
-		return lag
+		return lag.Worst
 	}
 	if lag := lagAfter("new", 5000, time.Second); lag != 0 {
 		t.Errorf("before the range's other replica could report, the lag is %d ms", lag)
@@ -359,6 +359,21 @@ func TestANewLeaderDoesNotTakeACopyThatIsCatchingUpForAnOverload(t *testing.T) {
 	}
 	if lag := lagAfter("old", 100, 3*time.Second); lag != 100 {
 		t.Errorf("with a level replica, the lag is %d ms", lag)
+	}
+}
+
+func TestALagIsBroadOnceMoreThanAQuarterOfTheRangesHaveIt(t *testing.T) {
+	const head, behind = 10_000, 3000
+	for lagging, broad := range map[int]event.Millis{1: 0, 2: 0, 3: behind} {
+		tracker, all := NewTracker(&settings.Cluster{Ranges: 8}), []uint32{0, 1, 2, 3, 4, 5, 6, 7}
+		for _, node := range []string{"a", "b"} {
+			tracker.Observe(node, &feedpb.Progress{ValidForMs: 3000, Applied: []*feedpb.Cursor{
+				{At: Position{Incarnation: incarnation, Closed: head - behind}.proto(), Ranges: all[:lagging]},
+				{At: Position{Incarnation: incarnation, Closed: head}.proto(), Ranges: all[lagging:]}}}, head, time.Second)
+		}
+		if lag, _ := tracker.Assess(incarnation, time.Second); lag != (Lag{Worst: behind, Broad: broad}) {
+			t.Errorf("with %d of 8 ranges behind, the lag is %+v", lagging, lag)
+		}
 	}
 }
 

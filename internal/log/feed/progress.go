@@ -158,10 +158,18 @@ func (t *Tracker) Observe(node string, p *feedpb.Progress, head event.Millis, no
 	}
 }
 
-// Assess returns how far the slowest range lags, going by its better replica,
+// Lag is how far the ranges are behind a log, each going by its better replica.
+type Lag struct {
+	Worst event.Millis
+	// Broad is the lag that more than a quarter of the ranges have reached. Fewer are the
+	// trouble of a few nodes, which the other ranges and the senders shouldn't share.
+	Broad event.Millis
+}
+
+// Assess returns how far the ranges lag,
 // and the commit time up to which no reader needs the log: every range has
 // checkpoints past it on plan.Copies disks (but see ThirdCopyLag), and none is still reading or loading before it.
-func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpointed event.Millis) {
+func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag Lag, checkpointed event.Millis) {
 	const unknown = event.Millis(1 << 62)
 	maps.DeleteFunc(t.nodes, func(_ string, h heard) bool { return now > h.until })
 	lags, best := slices.Repeat([]event.Millis{unknown}, t.ranges), make([][plan.Copies]event.Millis, t.ranges)
@@ -187,12 +195,16 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag, checkpoint
 			}
 		})
 	}
+	var counting []event.Millis
 	for r := range t.ranges {
 		checkpointed = min(checkpointed, t.saved(best[r]))
 		// Senders shouldn't wait for a range that was stopped for long, and now replays the log.
 		if lags[r] < timing.Replaying && (readers[r] > 1 || now >= t.canvassed) {
-			lag = max(lag, lags[r])
+			counting = append(counting, max(lags[r], 0))
 		}
+	}
+	if slices.Sort(counting); len(counting) > 0 {
+		lag = Lag{Worst: counting[len(counting)-1], Broad: counting[len(counting)-1-len(counting)/4]}
 	}
 	return lag, checkpointed
 }

@@ -133,21 +133,17 @@ func (s *Stage) RefuseAll(why error) Effects {
 
 // Twin is the state of replication, as far as intake depends on it.
 type Twin struct {
-	Merges   bool          // the twin is linked, and has lately merged some of this log
-	Behind   time.Duration // how far the twin's windows are behind this log
-	Received event.Millis  // how far the twin's log has come in, merged or not
+	Merges bool          // the twin is linked, and has lately merged some of this log
+	Behind time.Duration // how far the twin's windows are behind this log
 }
 
 // Regulate sets the pace of intake for one beat, and refuses requests if that leaves too many waiting.
 func (s *Stage) Regulate(delay ledger.Delay, twin Twin) Effects {
 	usual := s.UsualBytes()
 	s.throttle.ceiling = s.twinLimit.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), s.throttle.strict > 0, twin.Merges, twin.Behind)
-	p := pressure{lag: time.Duration(delay.Lag) * time.Millisecond, commitWait: delay.CommitWait, usualBytes: usual, average: s.twinLimit.average,
+	p := pressure{worstLag: time.Duration(delay.WorstLag) * time.Millisecond, lag: time.Duration(delay.Lag) * time.Millisecond, commitWait: delay.CommitWait, usualBytes: usual,
 		queued: s.heldBack, shared: s.waiting.shared(), busy: s.config.Busy.Share() >= actor.BusyEnough}
 	if next := s.next(); next != nil && !s.throttle.earned() && !s.modest(next.Client) {
-		twinBehindHere := s.Tip.Closed() - s.Tip.TwinClosed()
-		// A flood gives way to a short backlog from the twin, which the flood is likely to have caused. The backlog of a cut takes too long.
-		p.twinWaits = twinBehindHere < timing.Replaying && twin.Received-s.Tip.TwinClosed() > timing.Lagging
 		p.hogging = next.Backlog.bytes
 		p.strained = s.Readers.Strained(s.Tip.Pairing().GetIncarnation())
 	}

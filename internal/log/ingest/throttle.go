@@ -17,17 +17,18 @@ const (
 	// For this long after an overload, a calm is taken for a lull in it.
 	warySpan = 10 * time.Second
 
-	// Against a flood, intake stops once the lag is strictTo above the least that it has been,
+	// Against a flood the gain is strictGain at most, and zero once the lag is strictTo above the least that it has been,
 	// which is forgotten at one part in lagDrift of the passing time. A flood is over after strictSpan.
-	strictTo, strictSpan, lagDrift = time.Duration(timing.Late) * time.Millisecond, timing.Report, 100
-	strainedGain                   = 0.25
+	// News of a lag takes half a second, so on a steeper slope the rate would swing, and the ranges idle at each trough.
+	strictGain, strainedGain       = 1.25, 0.25
+	strictTo, strictSpan, lagDrift = overloadDelay, timing.Report, 100
 
-	// The usual rate is that of the last usualSpan, but at least leastUsualRate bytes a second.
+	// The usual rate is that of the last usualSpan. A cold shard starts as if that had been leastUsualRate bytes a second.
 	usualSpan      = ledger.UsualSpan
 	leastUsualRate = 1 << 20
 	// A small region takes seconds to digest a step to that. So beside other clients
 	// the least is firstStep more than twice the usual rate, and gets there in about two seconds.
-	// A flood that has filled the cores has left less than there was, and gets no such step.
+	// In an overload there is no such step.
 	firstStep = leastUsualRate / 16
 	// An equal part of trickle, in bytes a second, is too little to be the cause of a lag.
 	trickle = leastUsualRate / 4
@@ -35,11 +36,12 @@ const (
 	overdraftSpan, shareSpan = time.Second, 2 * time.Second
 	peakMemory               = 30 * time.Second
 
-	// In an overload the twin's events are sure of twinShare times our own rate. Beyond
-	// that they are paced like ours, but ease off sooner, so that ours gain on them.
-	twinShare    = 2
-	twinHandicap = 300 * time.Millisecond
-	twinMemory   = usualSpan / 2 // of the moving average that is their usual rate
+	// While events wait and nothing lags, the rate climbs to the highest that has been held in climbSpan. A lag undoes that in retreatSpan.
+	climbSpan, retreatSpan = 2 * time.Second, 500 * time.Millisecond
+	// A region's ordinary rate is its mean over ordinaryMemory outside overloads, and may be exceeded by ordinarySlack.
+	ordinaryMemory, ordinarySlack = 10 * time.Second, 1.2
+
+	twinMemory = usualSpan / 2 // of the moving average that is the usual rate of the twin's events
 
 	// A queue that has stood for standingAfter is cut to what standingWait will take.
 	standingAfter, standingWait = time.Second, 300 * time.Millisecond
@@ -49,8 +51,12 @@ const (
 //
 // News of a lag takes half a second to arrive, and a log can take in a minute's
 // work in that time. So a shard accepts only a multiple of what it has been
-// accepting, and the multiple falls as the delay grows. In an overload the two
-// settle where the multiple is one, which is at capacity, whatever that is.
+// accepting, and the multiple, or gain, falls as the delay grows. In an overload the two
+// settle where the gain is one, which is at capacity, whatever that is. A stall would leave
+// nothing to multiply, so the throttle also remembers the highest rate held, and climbs back to that.
+//
+// A few lagging ranges can only keep intake from growing. The ordinary rate has caused no lag
+// before, so it is cut only when the commits or many ranges are behind. The few go partial by themselves.
 //
 // The pace is kept at the cost of whoever takes the most. A modest client passes
 // while the bucket is empty, and the others wait until that too has been earned.
@@ -63,7 +69,7 @@ const (
 //
 // The twin's events load the ranges like our own. If they were always merged at
 // once, a flood there would leave nothing for senders here. So in an overload
-// they are rationed, and the rest stays in the twin's log as a backlog.
+// one rate is found for both and divided, and the rest stays in the twin's log as a backlog.
 type throttle struct {
 	rate, usual float64       // bytes a second, as weigh counts them
 	taken       float64       // the usual rate, however small
@@ -78,70 +84,50 @@ type throttle struct {
 	delayed     bool    // the delay is past calmDelay
 	ceiling     float64 // on the rate, unless zero; see twinLimit
 
+	held    float64 // the greatest load without a delay, fading over timing.Lately
+	climbed float64 // the part of the way from the load to held that is being tried
+
+	ordinary, twinOrdinary float64
+	calmFor                time.Duration // how much of ordinaryMemory those are the mean of
+
 	twinUsual, twinCredit float64
+	twinWaits             time.Duration // until the twin's events are no longer taken to be waiting
 }
 
 // pressure is what a shard knows of its load.
 type pressure struct {
-	lag, commitWait time.Duration
-	usualBytes      int64   // accepted in the last usualSpan
-	average         float64 // bytes a second, over minutes
-	queued          bool    // requests are being held back
-	hogging         int     // the bytes of those, if they wait for credit and are of the client that takes the most
-	strained        bool    // the ranges are about to stop for their checkpoints
-	twinWaits       bool    // its recent events have come, and aren't merged
-	shared          bool    // there are other clients
-	busy            bool    // the node has no cores to spare, which it knows sooner than of a lag
+	worstLag   time.Duration // of any range
+	lag        time.Duration // of many: see feed.Lag
+	commitWait time.Duration
+	usualBytes int64 // accepted in the last usualSpan
+	queued     bool  // requests are being held back
+	hogging    int   // the bytes of those, if they wait for credit and are of the client that takes the most
+	strained   bool  // the ranges are about to stop for their checkpoints
+	shared     bool  // there are other clients
+	busy       bool  // the node has no cores to spare, which it knows sooner than of a lag
 }
 
 // beat moves the throttle on by one beat. Time is counted in beats, so a stall
 // of the whole process neither earns credit nor makes a queue look old.
 func (t *throttle) beat(period time.Duration, p pressure) {
-	delay := max(p.lag, p.commitWait)
-	t.delayed = delay > calmDelay
-	t.wary -= period
-	if t.standing >= standingAfter || delay > overloadDelay {
-		t.wary = warySpan
-	}
-	// A sender that is alone may try how much the region can take, and so start fast from cold.
-	harmful := t.wary > 0 || t.strict > 0 || p.shared && (t.delayed || float64(p.hogging) > t.rate*standingAfter.Seconds())
-	t.strict -= period
-	if p.hogging > 0 && harmful {
-		t.strict = strictSpan
-	}
-	t.leastLag = min(t.leastLag+period/lagDrift, p.lag)
-	gain := float64(boldGain)
-	usual := float64(p.usualBytes) / usualSpan.Seconds()
-	if t.delayed || t.wary > 0 {
-		gain = eased(delay)
-	}
-	twinGain := gain // what the twin has stored must come anyway, and a flood here needn't
-	if t.strict > 0 {
-		gain = min(gain, waryGain*max(0, 1-float64(p.lag-t.leastLag)/float64(strictTo)))
-		// After an outage every sender has a queue, and passes for a flood. The twin gets only what is beyond their average.
-		if p.strained || p.twinWaits && usual > p.average {
-			gain = min(gain, strainedGain)
-		}
-	}
-	least := float64(leastUsualRate)
-	if p.shared && p.busy && t.strict > 0 {
-		least = firstStep
-	} else if p.shared {
-		least = min(least, firstStep+2*usual)
-	}
-	t.taken = usual
-	t.usual = max(usual, leastUsualRate)
-	t.rate = gain * max(usual, least)
+	t.taken = float64(p.usualBytes) / usualSpan.Seconds()
+	t.usual = max(t.taken, leastUsualRate)
 	t.peak = max(t.usual+t.twinUsual, t.peak-t.peak*period.Seconds()/peakMemory.Seconds())
+	t.classify(period, p)
+	gain := t.gain(p)
+	t.remember(period, p, gain)
+
+	var twinRate float64
+	t.rate, twinRate = t.rates(p, gain)
 	if t.ceiling > 0 {
 		t.rate = min(t.rate, t.ceiling)
 	}
 	t.credit = ledger.Earn(t.credit, t.rate, period)
 	t.overdrawn = max(0, t.overdrawn-t.rate*period.Seconds())
 	t.trickled = max(0, t.trickled-t.rate*period.Seconds())
-
+	t.twinCredit = ledger.Earn(t.twinCredit, twinRate, period)
 	t.twinUsual -= t.twinUsual * period.Seconds() / twinMemory.Seconds()
-	t.twinCredit = ledger.Earn(t.twinCredit, max(twinShare*twinGain*usual, eased(delay+twinHandicap)*max(t.twinUsual, leastUsualRate)), period)
+	t.twinWaits = max(t.twinWaits-period, 0)
 
 	switch {
 	case !p.queued:
@@ -151,16 +137,122 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	}
 }
 
+// classify decides whether there is an overload, and a flood.
+func (t *throttle) classify(period time.Duration, p pressure) {
+	delay := max(p.worstLag, p.commitWait)
+	t.delayed = delay > calmDelay
+	t.wary = max(t.wary-period, 0)
+	if t.standing >= standingAfter || delay > overloadDelay {
+		t.wary = warySpan
+	}
+	// A sender that is alone may try how much the region can take, and so start fast from cold.
+	harmful := t.wary > 0 || t.strict > 0 || p.shared && (t.delayed || float64(p.hogging) > t.rate*standingAfter.Seconds())
+	t.strict = max(t.strict-period, 0)
+	if p.hogging > 0 && harmful {
+		t.strict = strictSpan
+	}
+	t.leastLag = min(t.leastLag+period/lagDrift, p.worstLag)
+}
+
+func (t *throttle) gain(p pressure) float64 {
+	gain := float64(boldGain)
+	if t.delayed || t.wary > 0 || t.full(p) {
+		gain = eased(max(p.worstLag, p.commitWait))
+	}
+	if t.strict > 0 || t.wary > 0 && t.twinWaits > 0 {
+		gain = min(gain, strict(p.worstLag-t.leastLag))
+	}
+	return gain
+}
+
+// full reports whether the cores are taken, and this shard's events may be why.
+func (t *throttle) full(p pressure) bool { return p.busy && t.taken > 2*firstStep }
+
 func eased(delay time.Duration) (gain float64) {
 	return waryGain * min(1, max(0, float64(easeTo-delay))/float64(easeTo-easeFrom))
 }
 
+func strict(lag time.Duration) (gain float64) {
+	return strictGain * max(0, 1-float64(lag)/float64(strictTo))
+}
+
+// remember keeps the highest rate held and the ordinary ones.
+func (t *throttle) remember(period time.Duration, p pressure, gain float64) {
+	t.held -= t.held * period.Seconds() / timing.Lately.Seconds()
+	if !t.delayed {
+		t.held = max(t.held, t.load())
+	}
+	if roomy := gain > (1+strictGain)/2 && !t.delayed; roomy && (p.queued || t.twinWaits > 0) {
+		t.climbed = min(t.climbed+period.Seconds()/climbSpan.Seconds(), 1)
+	} else if roomy { // the usual rate takes over
+		t.climbed = max(t.climbed-period.Seconds()/usualSpan.Seconds(), 0)
+	} else {
+		t.climbed = max(t.climbed-period.Seconds()/retreatSpan.Seconds(), 0)
+	}
+	if !t.delayed && t.standing == 0 && t.strict == 0 {
+		t.calmFor = min(t.calmFor+period, ordinaryMemory)
+		weight := period.Seconds() / t.calmFor.Seconds()
+		t.ordinary += (t.taken - t.ordinary) * weight
+		t.twinOrdinary += (t.twinUsual - t.twinOrdinary) * weight
+	}
+}
+
+// rates returns those of our own events and of the twin's. The twin's counts only from a delay on.
+func (t *throttle) rates(p pressure, gain float64) (own, twin float64) {
+	held, least := t.held, float64(firstStep)
+	if !p.shared {
+		held = max(held, leastUsualRate)
+	}
+	climb := min(gain, 1) * t.climbed * max(held-t.load(), 0)
+	total := gain*max(t.load(), least) + climb
+	// The ordinary rates give way only to a delay of the commits or of many ranges.
+	sure := ordinarySlack * min(eased(max(p.lag, p.commitWait)), 1)
+	if t.strict > 0 {
+		sure = min(sure, strict(p.lag-t.leastLag))
+	}
+	if p.lag < p.worstLag {
+		total = max(total, sure*(t.ordinary+t.twinOrdinary))
+	}
+	own, twin = t.divide(total, p.queued)
+	if t.wary == 0 {
+		switch {
+		case t.full(p):
+		case !p.shared:
+			least = leastUsualRate
+		case t.strict == 0:
+			least = min(leastUsualRate, firstStep+2*t.taken)
+		}
+		own = gain*max(t.taken, least) + climb
+		if p.lag < p.worstLag {
+			own = max(own, sure*t.ordinary)
+		}
+	}
+	if t.strict > 0 && p.strained { // what the twin has stored must come anyway, and a flood here needn't
+		own = min(own, max(strainedGain*t.taken, firstStep))
+	}
+	return own, twin
+}
+
+// divide gives each region half of a rate, or up to three quarters if its ordinary rate needs that, and also what the other leaves.
+func (t *throttle) divide(total float64, ownWaits bool) (own, twin float64) {
+	beyondHalf := func(ordinary float64) float64 { return max(ordinarySlack*ordinary-total/2, 0) }
+	ownShare := total/2 + min(max(beyondHalf(t.ordinary)-beyondHalf(t.twinOrdinary), -total/4), total/4)
+	ownNeeds, twinNeeds := ownShare, total-ownShare
+	if !ownWaits {
+		ownNeeds = min(ownNeeds, t.taken)
+	}
+	if t.twinWaits == 0 {
+		twinNeeds = min(twinNeeds, t.twinUsual)
+	}
+	return total - twinNeeds, total - ownNeeds
+}
+
 // merge reports whether so many of the twin's bytes may be merged now, and if so counts them.
 func (t *throttle) merge(bytes int) bool {
-	// While a flood here is held to the first sign of a lag, there is room for the twin until there is a delay.
-	if t.wary > 0 && bytes > 0 && (t.strict <= 0 || t.delayed) {
+	if (t.wary > 0 || t.delayed) && bytes > 0 {
 		if t.twinCredit <= 0 {
-			if t.delayed { // the flood goes on
+			t.twinWaits = timing.Heartbeat
+			if t.delayed { // the twin floods
 				t.wary = warySpan
 			}
 			return false

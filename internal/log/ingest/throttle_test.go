@@ -18,8 +18,8 @@ type plant struct {
 	entered          []int // the same, with what was merged
 	lags             []time.Duration
 	applied, refused int
-	average          int // bytes a second
-	twinWaits        bool
+	backlog          int           // of the twin's bytes
+	fewLag           time.Duration // of a few ranges, whatever is taken
 	shared, busy     bool
 }
 
@@ -43,15 +43,20 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 		if offered < p.flood { // and so is modest
 			hogging = 0
 		}
-		p.beat(timing.Beat, pressure{lag: p.lags[len(p.lags)-newsBeats], usualBytes: int64(total - p.accepted[last-int(usualSpan/timing.Beat)]),
-			average: float64(p.average), queued: p.waiting > 0, hogging: hogging, twinWaits: p.twinWaits, shared: p.shared, busy: p.busy})
+		heard := p.lags[len(p.lags)-newsBeats]
+		p.beat(timing.Beat, pressure{lag: heard, worstLag: max(heard, p.fewLag), usualBytes: int64(total - p.accepted[last-int(usualSpan/timing.Beat)]),
+			queued: p.waiting > 0, hogging: hogging, shared: p.shared, busy: p.busy})
 		p.waiting += offered / beatsPerSecond
 		excess := max(0, p.waiting-p.room())
 		taken := min(p.waiting-excess, max(0, int(p.credit)))
 		p.spend(taken)
 		p.waiting, p.refused, p.accepted = p.waiting-excess-taken, p.refused+excess, append(p.accepted, total+taken)
-		if p.merge(p.flood / beatsPerSecond) {
-			p.merged += p.flood / beatsPerSecond
+		p.backlog += p.flood / beatsPerSecond
+		for entry := p.flood / beatsPerSecond; entry > 0 && p.backlog > 0 && p.merge(entry); p.backlog -= entry {
+			if p.merged += entry; p.wary == 0 { // the merger's own pace
+				p.backlog -= entry
+				break
+			}
 		}
 		p.entered = append(p.entered, total+taken+p.merged)
 		p.applied = min(p.applied+p.capacity/beatsPerSecond, total+taken+p.merged)
@@ -115,16 +120,79 @@ func TestAFloodInTheTwinLeavesRoomForOurOwnSenders(t *testing.T) {
 	}
 }
 
-func TestTheTwinsShortBacklogHoldsIntakeToItsAverageAndNoLower(t *testing.T) {
+// own returns the bytes a second that are accepted from this region's senders in a run.
+func (p *plant) own(d time.Duration, offered int) (rate int, worst time.Duration) {
+	before := p.accepted[len(p.accepted)-1]
+	_, worst = p.run(d, offered)
+	return int(float64(p.accepted[len(p.accepted)-1]-before) / d.Seconds()), worst
+}
+
+func TestFloodsInBothRegionsLeaveOurOwnSendersWhatTheyHad(t *testing.T) {
+	for _, capacity := range []int{1 << 20, 16 << 20} {
+		p := newPlant(capacity)
+		p.flood = capacity * 45 / 100
+		p.run(time.Minute, p.flood)
+		held := p.flood
+		p.flood *= 3
+		p.busy = true
+		for range 3 {
+			if rate, lag := p.own(10*time.Second, p.flood); rate < held*85/100 || lag >= timing.Fresh {
+				t.Errorf("capacity %d: took %d a second after %d, and lagged by %v", capacity, rate, held, lag)
+			}
+		}
+	}
+}
+
+func TestAStallsBacklogOfTheTwinDrainsBesideAFloodHere(t *testing.T) {
 	const usual = 16 << 20
 	p := newPlant(4 * usual)
+	p.flood = usual
 	p.run(time.Minute, usual)
-	p.capacity, p.average = 0, usual
+	p.capacity = 0
 	p.run(3*time.Second, usual) // the ranges replay after a restart
-	p.capacity, p.twinWaits = 4*usual, true
-	p.run(20*time.Second, 3*usual)
-	if rate, _ := p.run(20*time.Second, 3*usual); rate < usual*9/10 || rate > usual*11/10 {
-		t.Errorf("it takes %.2f times its average", float64(rate)/usual)
+	p.capacity = 4 * usual
+	if rate, _ := p.own(15*time.Second, 5*usual); rate < usual || p.backlog > usual/4 {
+		t.Errorf("it takes %.2f times its usual rate, and %d bytes of the twin's wait", float64(rate)/usual, p.backlog)
+	}
+}
+
+func TestAFewLaggingRangesStopNothingButGrowth(t *testing.T) {
+	const usual = 8 << 20
+	p := newPlant(10 * usual)
+	p.flood = usual
+	p.run(time.Minute, usual)
+	p.fewLag, p.refused, p.backlog = 5*time.Second, 0, 0
+	if p.run(time.Minute, usual); p.refused > 0 || p.waiting > usual/10 || p.backlog > usual/10 {
+		t.Errorf("refused %d bytes; %d of ours wait, and %d of the twin's", p.refused, p.waiting, p.backlog)
+	}
+	if rate, _ := p.own(time.Minute, 5*usual); rate < usual || rate > usual*3/2 {
+		t.Errorf("of a flood, it takes %.2f times its usual rate", float64(rate)/usual)
+	}
+}
+
+func TestIntakeIsBackAtWhatItHeldSoonAfterAStall(t *testing.T) {
+	const capacity, usual = 64 << 20, 48 << 20
+	for _, shared := range []bool{false, true} {
+		p := newPlant(capacity)
+		p.run(time.Minute, usual)
+		p.capacity, p.shared = 0, shared
+		p.run(20*time.Second, usual)
+		p.capacity = capacity
+		p.run(5*time.Second, usual)
+		if rate, lag := p.own(time.Second, usual); rate < usual*95/100 || lag > overloadDelay {
+			t.Errorf("5 s after the stall it takes %.2f of what it did, and lags by %v", float64(rate)/usual, lag)
+		}
+	}
+}
+
+func TestWhatWasHeldBeforeDoesNotOverloadARegionThatHasShrunk(t *testing.T) {
+	const capacity = 64 << 20
+	p := newPlant(capacity)
+	p.run(time.Minute, capacity*3/4)
+	p.capacity = capacity / 4
+	p.run(15*time.Second, capacity*3/4)
+	if rate, lag := p.run(time.Minute, capacity*3/4); rate < p.capacity*85/100 || lag > timing.Fresh*3/4 {
+		t.Errorf("it takes %.2f of the capacity, and lags by %v", float64(rate)/float64(p.capacity), lag)
 	}
 }
 
@@ -222,5 +290,17 @@ func TestAFloodThatIsHeldHereLeavesTheTwinFresh(t *testing.T) {
 	}
 	if p.capacity = 0; p.run(time.Hour, 2*usual) {
 		t.Error("held back ordinary traffic for a twin that has stalled")
+	}
+}
+
+// The flood's handshakes and refusals take most of a small region's cores, just as its first events are let in.
+func TestTheStartOfAFloodMakesNoReadPartial(t *testing.T) {
+	const capacity = 512 << 10
+	p := newPlant(capacity)
+	p.shared = true
+	p.run(10*time.Second, capacity/10)
+	p.capacity = capacity / 4
+	if _, lag := p.run(15*time.Second, 10*capacity); lag >= timing.Fresh {
+		t.Errorf("the ranges fell %v behind", lag)
 	}
 }

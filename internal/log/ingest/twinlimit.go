@@ -3,12 +3,14 @@ package ingest
 import (
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
-	// The twin is falling behind once its windows are this much further back than they have been. A flood gets half of that.
-	twinSlack = timing.Fresh
+	// The twin is falling behind once its windows are this much further back than they have been. For a flood, what
+	// counts is anything over twinJitter, by which the periods of shipping and merging move that in a calm.
+	twinSlack, twinJitter = timing.Fresh, calmDelay
 	// Intake is then held to twinLimitGain times its average over twinLimitMemory.
 	twinLimitGain   = 2
 	twinLimitMemory = timing.Lately
@@ -28,7 +30,7 @@ type twinLimit struct {
 
 // beat returns the most bytes a second that may be accepted, or zero for no limit.
 //
-// Intake that is already being held back as a flood gives way to the twin's first sign of a lag, as it does to ours.
+// Intake that is already being held back as a flood gives way to the twin's first sign of a lag, as it does to ours, down to a little over its average.
 func (l *twinLimit) beat(period time.Duration, usual float64, flood, merging bool, behind time.Duration) (ceiling float64) {
 	if l.age == 0 {
 		l.excused = behind
@@ -43,10 +45,10 @@ func (l *twinLimit) beat(period time.Duration, usual float64, flood, merging boo
 		counted = min(usual, ordinary)
 	}
 	l.average += (counted - l.average) * period.Seconds() / l.age.Seconds()
-	switch slack := 1 - float64(behind-l.excused)/float64(twinSlack); {
-	case merging && flood:
-		return max(ordinary, usual*waryGain*(2*slack-1))
-	case merging && slack <= 0:
+	switch lag := behind - l.excused; {
+	case merging && flood && ledger.Millis(lag) < timing.Replaying: // beyond that, the flood is not what ails the twin
+		return max(ordinarySlack*l.average, firstStep, usual*strict(max(lag-twinJitter, 0)))
+	case merging && lag >= twinSlack:
 		return ordinary
 	}
 	return 0

@@ -99,8 +99,9 @@ type Disk struct {
 
 // Delay is how far the region is behind its log.
 type Delay struct {
-	Lag        event.Millis  // of the ranges, beyond what is ordinary
-	CommitWait time.Duration // of the oldest entry in flight
+	// How far many ranges lag, and how far the slowest does, beyond what is ordinary: see feed.Lag.
+	Lag, WorstLag event.Millis
+	CommitWait    time.Duration // of the oldest entry in flight
 }
 
 // Elections counts a log's unclean elections, and names the era of the last.

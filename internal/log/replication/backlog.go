@@ -101,7 +101,7 @@ func (b *backlog) timeLeft() time.Duration {
 // PaceBacklog sets the rate of a backlog for one beat.
 func (m *Merger) PaceBacklog(delay ledger.Delay) {
 	usual := float64(m.UsualBytes()) / ledger.UsualSpan.Seconds()
-	s := strain{lag: time.Duration(delay.Lag) * time.Millisecond, commitWait: delay.CommitWait, least: max(leastShare*usual, leastDrain/float64(m.Cluster.Shards)),
+	s := strain{lag: time.Duration(delay.WorstLag) * time.Millisecond, commitWait: delay.CommitWait, least: max(leastShare*usual, leastDrain/float64(m.Cluster.Shards)),
 		behind: time.Duration(m.Tip.Closed()-m.Tip.TwinClosed()) * time.Millisecond, queued: len(m.queue) > 0}
 	if m.backlog.draining {
 		s.busy = max(m.Readers.Busy(), m.config.Busy.Share())

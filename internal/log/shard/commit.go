@@ -148,7 +148,7 @@ func (l *leader) propose(p *proposal) {
 func (l *leader) mergeTwin(p *proposal, elapsed time.Duration) error {
 	// Two regions that each filled their windows in a cut would not fit in one. Room comes back as events age.
 	room := l.roomToMerge()
-	if !l.merger.Begin(p.Entry, elapsed, l.lag, room < 0 || l.ingest.WindowsFull()) {
+	if !l.merger.Begin(p.Entry, elapsed, l.lag.Broad, room < 0 || l.ingest.WindowsFull()) {
 		return nil
 	}
 	defer l.merger.End(p.Entry)

@@ -20,7 +20,7 @@ func (l *leader) agreesWithTwin() bool {
 }
 
 func (l *leader) delay() ledger.Delay {
-	delay := ledger.Delay{Lag: l.lag}
+	delay := ledger.Delay{Lag: l.lag.Broad, WorstLag: l.lag.Worst}
 	if len(l.proposed) > 0 {
 		delay.CommitWait = l.env.Uptime() - l.proposed[0].at
 	}

@@ -132,7 +132,7 @@ func (l *leader) sendReceipt(to actor.Addr, restart bool, rewinds uint32) {
 	if l.ledger.Pairing() == nil {
 		return
 	}
-	r := l.merger.Receipt(l.lag)
+	r := l.merger.Receipt(l.lag.Worst)
 	r.Restart = restart
 	r.Rewinds = rewinds
 	r.Wanted = l.registrar.TakeWanted()
