@@ -62,6 +62,7 @@ type State struct {
 	accepted, merged uint64
 	takeover         zone.Term
 	youngest         event.Millis
+	leapt            event.Millis
 	dedupeBlock      int
 }
 
@@ -118,6 +119,13 @@ func (l *State) Merged() uint64 { return l.merged }
 // Takeover returns the term of the last operator's takeover that this process has applied.
 func (l *State) Takeover() zone.Term { return l.takeover }
 
+// TakeLeap returns the longest step between two entries since the last call.
+func (l *Ledger) TakeLeap() event.Millis {
+	leapt := l.leapt
+	l.leapt = 0
+	return leapt
+}
+
 // TakeYoungest returns the latest time of the events that were added since the last call, or zero.
 func (l *Ledger) TakeYoungest() event.Millis {
 	youngest := l.youngest
@@ -172,6 +180,9 @@ func (l *State) Add(key dedupe.Key, s *event.Span, accepted event.Region, stamp 
 // Enter applies all of an entry but its identities and charges, which a leader has applied as it proposed.
 // It returns the lease sessions that are due a grant.
 func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, err error) {
+	if l.closed != 0 {
+		l.leapt = max(l.leapt, event.Millis(e.Closed)-l.closed)
+	}
 	if e.Register != nil { // one with no commit time goes with the next
 		l.lastAmended = max(event.Millis(e.Closed), l.closed+1)
 	}

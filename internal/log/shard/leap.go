@@ -24,17 +24,19 @@ type shownTime struct {
 
 // Timekeeper is the node's clock, which judges a step back by what the logs have seen.
 type Timekeeper interface {
-	Logged(t event.Millis)
+	Leapt(by event.Millis)
 	Stamped(t event.Millis)
 }
 
+// testify also tells of a leap that is being held, so that it ends once the clocks are put right.
 func (s *Shard) testify() {
+	taken := s.ledger.TakeLeap()
 	youngest := s.ledger.TakeYoungest()
 	if s.Timekeeper == nil {
 		return
 	}
-	if s.ledger.Closed() != 0 {
-		s.Timekeeper.Logged(s.ledger.Closed())
+	if leapt := max(taken, s.clocksTime()-s.now()); leapt > timing.Partial {
+		s.Timekeeper.Leapt(leapt)
 	}
 	if youngest != 0 {
 		s.Timekeeper.Stamped(youngest)

@@ -131,9 +131,9 @@ func (c *Steady) Adjust() {
 		if !c.mayReturn(now) {
 			c.left = reading{offset: steady, at: now}
 		}
-		c.inStep, steady = now, median
+		c.inStep, steady, c.leapt = now, median, c.leapt+step
 	case step > 0 && c.unopposed(median, wall) && c.mayReturn(now) && agree(median, c.left.offset):
-		c.inStep, steady, c.left = now, median, reading{}
+		c.inStep, steady, c.leapt, c.left = now, median, c.leapt+step, reading{}
 	case step > 0 && c.refutes(steady, median, now):
 	// A time that was never seconded may be one that the region's machines started with, and have since put right.
 	case (!c.seconded || step > 0 && stood > max(remembered, step/confirmedShare)) && c.confirmed(median, wall):

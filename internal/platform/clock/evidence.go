@@ -6,12 +6,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// When all machines step back, either they have gone wrong, or they were wrong and have been put right. The clocks can't tell which.
-// A node that keeps the old time calls its prices partial. One that follows is behind its logs, and serves nothing.
+// When all machines step back, either they have gone wrong, or they were wrong and have been put right. To keep the old
+// time costs nothing in the one case, and in the other prices a crowd by empty windows. The clocks can't tell which.
 
 // evidence is what the node's logs and gateway have seen of the time.
 type evidence struct {
-	logged event.Millis // the latest commit time of any log here
+	leapt time.Duration // the longest leap that a log has taken, or been asked to, since an event bore the node's time
 	// The time of the youngest event in this period and the last, so that no late one stands alone at the turn.
 	senders [2]reading
 	period  time.Duration // when this one began
@@ -19,11 +19,11 @@ type evidence struct {
 	left    reading       // the time before the last correction, which may have been none; zero if we are back at it
 }
 
-// Logged notes a commit time that a log has reached.
-func (c *Steady) Logged(t event.Millis) {
+// Leapt notes that a log's time has leapt forward, as after an outage or on clocks that are ahead.
+func (c *Steady) Leapt(by event.Millis) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.logged = max(c.logged, t)
+	c.leapt = max(c.leapt, time.Duration(by)*time.Millisecond)
 }
 
 // Stamped notes the time of an event that has just come.
@@ -33,6 +33,7 @@ func (c *Steady) Stamped(t event.Millis) {
 	defer c.mu.Unlock()
 	if agree(now.offset, time.Duration(c.offset.Load())) {
 		c.keptAt = now.at
+		c.leapt = 0
 	}
 	if now.at-c.period > remembered {
 		c.senders, c.period = [2]reading{now, c.senders[0]}, now.at
@@ -51,8 +52,8 @@ func (e *evidence) youngest(now time.Duration) (offset time.Duration) {
 	return offset
 }
 
-// corrects reports whether a step back is to be followed at once: if the youngest events bear the new time,
-// or if none is later and no log has passed that time, as while a leap is held. To follow then costs nothing.
+// corrects reports whether a step back looks like the end of an error. Senders that side with either time
+// decide. Without any, it does if it only undoes a leap that no sender has borne out.
 func (e *evidence) corrects(from, to, now time.Duration) bool {
 	tolerance := max(agreement, (from-to)/confirmedShare)
 	switch senders := e.youngest(now); {
@@ -61,7 +62,7 @@ func (e *evidence) corrects(from, to, now time.Duration) bool {
 	case senders > to-tolerance:
 		return true
 	}
-	return e.logged != 0 && int64(e.logged) < (to+now+agreement).Milliseconds()
+	return e.leapt > 0 && from-to < e.leapt+agreement
 }
 
 // refutes reports whether senders go on bearing the very time that a step forward would leave, and none bears the new one.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -13,26 +14,26 @@ import (
 func TestAStepBackIsFollowedAtOnceIfItLooksLikeACorrection(t *testing.T) {
 	const step, none = time.Hour, time.Duration(1)
 	for name, c := range map[string]struct {
-		logs, senders time.Duration // how far each is past the new time
-		remotes       int
-		followed      bool
+		leapt, senders time.Duration
+		remotes        int
+		followed       bool
 	}{
-		"the logs have not leapt":             {-time.Minute, none, 2, true},
-		"the logs have not leapt, in a cut":   {-time.Minute, none, 0, true},
-		"nor have they, and some are late":    {-time.Minute, -step / 2, 2, true},
-		"the senders had that time all along": {step, 0, 2, true},
-		"nothing speaks for it":               {step, none, 2, false},
+		"it undoes a leap":                    {step + 10*time.Second, none, 2, true},
+		"it undoes a leap, in a cut":          {step, none, 0, true},
+		"the senders had that time all along": {0, 0, 2, true},
+		"it undoes a leap, and some are late": {step, -step / 2, 2, true},
+		"nothing speaks for it":               {0, none, 2, false},
 		"it is longer than the outage was":    {step / 2, none, 2, false},
-		"the senders keep the old time":       {-time.Minute, step, 2, false},
-		"the senders replay old events":       {step, -step / 2, 2, false},
-		"the senders are less late than that": {step, step / 5, 2, false},
+		"the senders keep the old time":       {2 * step, step, 2, false},
+		"the senders replay old events":       {0, -step / 2, 2, false},
+		"the senders are less late than that": {0, step / 5, 2, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench([6]time.Duration{step, step, step, step, step, step})
 			b.remotes = c.remotes
+			b.Leapt(event.Millis(c.leapt.Milliseconds()))
 			b.expect(t, time.Minute, step)
 			b.wrong = [6]time.Duration{}
-			b.Logged(event.Millis(b.machine(0).Add(c.logs).UnixMilli()))
 			if c.senders != none {
 				b.Stamped(event.Millis(b.machine(0).Add(c.senders).UnixMilli()))
 			}
@@ -48,17 +49,17 @@ func TestAStepBackIsFollowedAtOnceIfItLooksLikeACorrection(t *testing.T) {
 func TestAStepBackThatTheOtherRegionOpposesIsNoCorrection(t *testing.T) {
 	b := newBench([6]time.Duration{})
 	b.remotes = 2
-	b.Logged(b.Now() - 3600_000)
+	b.Leapt(event.Millis(time.Hour.Milliseconds()))
 	b.expect(t, time.Minute, 0)
 	b.wrong = [6]time.Duration{-time.Minute, -time.Minute, -time.Minute, -time.Minute}
 	b.expect(t, time.Minute, 0)
 }
 
-// stepsBack returns a bench whose logs have yet to follow an outage of an hour, once its machines have gone back ten minutes.
+// stepsBack returns a bench whose logs have seen an outage of an hour, once its machines have gone back ten minutes.
 func stepsBack(t *testing.T, remotes int) *bench {
 	b := newBench([6]time.Duration{})
 	b.remotes = remotes
-	b.Logged(b.Now() - 3600_000)
+	b.Leapt(event.Millis(time.Hour.Milliseconds()))
 	b.expect(t, time.Minute, 0)
 	for i := range b.wrong {
 		b.wrong[i] = -10 * time.Minute
@@ -68,11 +69,22 @@ func stepsBack(t *testing.T, remotes int) *bench {
 
 // A node that follows it is behind its logs, and serves nothing.
 func TestAWrongStepBackIsNotFollowedThoughTheClusterOnceWasDown(t *testing.T) {
-	b := stepsBack(t, 2)
-	b.Logged(b.Now()) // the logs have caught up
-	if b.expect(t, patience-time.Minute, 0); b.SteppedBack() != 600_000 {
-		t.Errorf("prices would be partial by %d ms", b.SteppedBack())
+	bug, b := known.Bug(t, "LOG-30"), stepsBack(t, 2)
+	b.run(remembered)
+	if off := b.offBy(); off != 0 {
+		bug.Errorf("the clock is off by %v", off)
 	}
+}
+
+// The senders have since fallen silent.
+func TestAWrongStepBackIsNotFollowedOnceAnEventHasBorneTheOutageOut(t *testing.T) {
+	b := stepsBack(t, 2)
+	wrong := b.wrong
+	b.wrong = [6]time.Duration{}
+	b.Stamped(b.Now())
+	b.expect(t, time.Minute, 0)
+	b.wrong = wrong
+	b.expect(t, patience-time.Minute, 0)
 }
 
 // The machines were an hour ahead and are put right, but for that of one sender in seven. The nodes keep their time, and prices are partial.
@@ -80,7 +92,7 @@ func TestACorrectionIsDeclaredWhileOneSenderKeepsTheWrongTime(t *testing.T) {
 	const step = time.Hour
 	b := newBench([6]time.Duration{step, step, step, step, step, step})
 	b.remotes = 2
-	b.Logged(b.Now())
+	b.Leapt(event.Millis(step.Milliseconds()))
 	if b.expect(t, time.Minute, step); b.SteppedBack() != 0 {
 		t.Errorf("before any step it tells of one of %d ms", b.SteppedBack())
 	}
