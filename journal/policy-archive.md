@@ -38,4 +38,4 @@ The history can name a policy for 135 minutes, so the limit is 64 MiB.
 - A price travels in its range's shard, and its policy in shard 0. In a drain the price may come first, and the lookup is `unavailable` until the policy has; a cap is not found until then.
 - What an earlier release has already dropped is gone.
 
-**Tests.** `TestThePolicyAndCapThatAPriceNamesAreFoundAfterManyLargeOnes` in test, `TestExactlyThePoliciesThatPricesNameAreKeptForGood` in internal/harness/sim, and `archive_test.go` in internal/settings/register and internal/log/shard.
+**Tests.** `TestThePolicyAndCapThatAPriceNamesAreFoundAfterManyLargeOnes` in test, `TestExactlyThePoliciesThatPricesNameAreKeptForGood` in internal/harness/sim, and `archive_test.go` in internal/policy/register and internal/log/shard.

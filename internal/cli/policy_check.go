@@ -16,9 +16,9 @@ import (
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/event/grid"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/settings"
-	"github.com/twinsurge/twinsurge/internal/settings/register"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 const (
@@ -84,7 +84,7 @@ func bookFor(ctx context.Context, c *client.Client, policy *apiv1.Policy) (*rule
 	if err != nil {
 		return nil, err
 	}
-	return register.Book(policy, caps, cluster)
+	return register.Book(policy, caps, cluster.ForPolicy())
 }
 
 // cellsOf returns all the cells in some areas.

@@ -22,8 +22,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 func publication(cell event.Cell, epoch lease.Epoch, version uint64, value rule.Tenths) (p board.Publication) {

@@ -14,9 +14,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/settings/register"
-	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 )
 
 // pricing serves the calls about caps and the policy, by way of the log that keeps them.
@@ -158,7 +158,7 @@ func (p *pricing) amend(ctx context.Context, request *registerpb.Request) (*regi
 	if p.node.view.Load() == nil {
 		return nil, gateway.ErrNoPlan
 	}
-	if err := register.Check(request, p.node.Cluster); err != nil {
+	if err := register.Check(request, p.node.Cluster.ForPolicy()); err != nil {
 		return nil, err
 	}
 	reply, err := p.ask(request)

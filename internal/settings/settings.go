@@ -11,7 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
 // Cluster is what every node of both regions must agree on. Flags seed it when
@@ -51,6 +51,11 @@ func (c *Cluster) Home(zone event.Cell) event.Region {
 // Grid returns the cells that the cluster counts.
 func (c *Cluster) Grid() event.Grid {
 	return event.Grid{Resolution: c.Resolution, Products: c.Products}
+}
+
+// ForPolicy returns the settings that caps and policies depend on.
+func (c *Cluster) ForPolicy() *rule.Cluster {
+	return &rule.Cluster{Ranges: c.Ranges, Resolution: c.Resolution, Products: c.Products, PingLife: c.PingLife, PriceHistory: c.PriceHistory, Price: c.Price}
 }
 
 // Fingerprint differs whenever the settings do.

@@ -11,4 +11,4 @@ To hold two caps under one ID would have changed the merge. A node of the last r
 
 **Cost.** None. While shard 0's leaders in both regions still run the last release, the bug remains.
 
-**Test.** `TestBothCapsOfOneIDHoldAfterACut` in internal/settings/register.
+**Test.** `TestBothCapsOfOneIDHoldAfterACut` in internal/policy/register.

@@ -14,4 +14,4 @@ Fewer policies are listed if most of their rules have no areas. The limit on ear
 
 What these limits drop now moves to [the archive](../policy-archive.md).
 
-**Tests.** `TestAPolicyThatCostsTooMuchIsRefusedButStillPricedBy`, `TestStepsKeepFewLargePoliciesAlive`, `TestPoliciesOfEmptyRulesTakeLittleMemory` and `TestPoliciesWithTooManyRulesAreForgottenByEveryCopy` in internal/settings/register.
+**Tests.** `TestAPolicyThatCostsTooMuchIsRefusedButStillPricedBy`, `TestStepsKeepFewLargePoliciesAlive`, `TestPoliciesOfEmptyRulesTakeLittleMemory` and `TestPoliciesWithTooManyRulesAreForgottenByEveryCopy` in internal/policy/register.

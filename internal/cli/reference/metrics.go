@@ -17,8 +17,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway"
 	"github.com/twinsurge/twinsurge/internal/node/metrics"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/settings"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 func metricsPage(families []*dto.MetricFamily) string {

@@ -16,7 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
 )
 
 // partialAfterMs is the age of a watermark from which reads are partial.

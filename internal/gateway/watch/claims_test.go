@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 // A stream would keep the surge of a cell that went unnoted, if a takeover ended it.

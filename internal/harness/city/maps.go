@@ -11,7 +11,7 @@ import (
 	"github.com/uber/h3-go/v4"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/settings/register"
-	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 )
 
 // keptPolicies returns the versions that a region lists.

@@ -11,7 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 )
 
 var holder = actor.Addr{Node: "a", Service: actor.Lease}

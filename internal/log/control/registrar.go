@@ -9,9 +9,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/settings/register"
-	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -47,7 +47,7 @@ type Request struct {
 
 // NewRegistrar returns the Registrar of a new leader.
 func NewRegistrar(view *ledger.View) *Registrar {
-	return &Registrar{View: view, draft: view.Tip.Register(), archivist: register.NewArchivist(view.Applied.Archive(), view.Cluster)}
+	return &Registrar{View: view, draft: view.Tip.Register(), archivist: register.NewArchivist(view.Applied.Archive(), view.Cluster.ForPolicy())}
 }
 
 // Digest returns that of the register as the next entry will leave it.
@@ -72,7 +72,7 @@ func (r *Registrar) Wants(order *shardpb.Order) bool {
 
 // Submit has an order that the Registrar Wants wait for an entry, or refuses it as invalid. now is the log's time.
 func (r *Registrar) Submit(from actor.Addr, order *shardpb.Order, now event.Millis) []ledger.Message {
-	if err := register.Screen(order.GetRegister(), r.Cluster); err != nil {
+	if err := register.Screen(order.GetRegister(), r.Cluster.ForPolicy()); err != nil {
 		reply := &registerpb.Reply{Reason: string(refusal.Invalid), Message: strings.ToValidUTF8(err.Error(), "?")}
 		return []ledger.Message{{To: from, Body: &shardpb.Outcome{Id: order.Id, Done: true, Reply: reply}}}
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
-	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 )
 
 // response answers a Pull. Within a node it is passed as it is, uncopied.

@@ -17,7 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/wire"
-	"github.com/twinsurge/twinsurge/internal/settings/register"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
 )
 
 // History finds a replica's committed entries by commit time. It implements

@@ -18,8 +18,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/wire"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/settings"
-	"github.com/twinsurge/twinsurge/internal/settings/register"
 )
 
 // AgeSlack is how much more lenient a shard is about an event's age than the gateway. The gateway goes by

@@ -5,8 +5,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
-	"github.com/twinsurge/twinsurge/internal/settings/register"
-	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 

@@ -1,6 +1,6 @@
 package board
 
-import "github.com/twinsurge/twinsurge/internal/settings/rule"
+import "github.com/twinsurge/twinsurge/internal/policy/rule"
 
 // receipts holds a Board's in one block, which the collector needn't walk. Each is a byte for its room, one for its
 // length, and then that room. Its place is where its length lies, so that zero can stand for none.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/event/grid"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board/boardpb"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 // Rings holds the own targets that one region's log has announced for a range's cells and for their neighbours.

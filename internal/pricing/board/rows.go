@@ -7,8 +7,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board/boardpb"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 // The packed form of quotes, in steps and in checkpoints. docs/formats/prices.md describes it.

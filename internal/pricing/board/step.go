@@ -10,8 +10,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board/boardpb"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 // Step is what a range's holder publishes at one tick.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
 // Price is a cell and its multiplier.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 // One history loses a stretch of the east's steps, and is given more than that, twice. It must then read as the whole one does, from any Cursor.

@@ -9,10 +9,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
-	"github.com/twinsurge/twinsurge/internal/settings/register"
-	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 

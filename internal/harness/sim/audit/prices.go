@@ -8,8 +8,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 // Prices judges multipliers as they are read. A simulated read takes no time,

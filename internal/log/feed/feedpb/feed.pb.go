@@ -9,7 +9,7 @@ package feedpb
 import (
 	v1 "github.com/twinsurge/twinsurge/api/v1"
 	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
-	registerpb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	registerpb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"

@@ -11,7 +11,7 @@ import (
 	recoverypb "github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	witnesspb "github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
-	registerpb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	registerpb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/settings"
-	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -55,7 +55,7 @@ func (c *census) needOf(record *pb.Archived) (most need) {
 // So nothing is dropped for time that passes in a cut or an outage.
 type Archivist struct {
 	archive *Archive
-	cluster *settings.Cluster
+	cluster *rule.Cluster
 	change  *pb.ArchiveChange // for the next entry
 
 	open, last   census                // last has an answer for every range, unless it is zero
@@ -63,7 +63,7 @@ type Archivist struct {
 }
 
 // NewArchivist returns an Archivist that has yet to take a census.
-func NewArchivist(archive *Archive, cluster *settings.Cluster) *Archivist {
+func NewArchivist(archive *Archive, cluster *rule.Cluster) *Archivist {
 	return &Archivist{archive: archive, cluster: cluster}
 }
 

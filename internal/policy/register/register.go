@@ -21,7 +21,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 )
 
 // Shard is the log shard that keeps the register.

@@ -1007,7 +1007,7 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\x04past\x18\x04 \x01(\v2\x19.twinsurge.register.NamesR\x04past\x1a=\n" +
 	"\x0fWatermarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01BFZDgithub.com/twinsurge/twinsurge/internal/settings/register/registerpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01BDZBgithub.com/twinsurge/twinsurge/internal/policy/register/registerpbb\x06proto3"
 
 var (
 	file_twinsurge_register_register_proto_rawDescOnce sync.Once

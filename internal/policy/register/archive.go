@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 )
 
 // recordOverhead is about how much memory an archived record takes beside its encoded bytes.

@@ -10,11 +10,10 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/policy/formula"
+	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/settings"
-	"github.com/twinsurge/twinsurge/internal/settings/formula"
-	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 const (
@@ -43,18 +42,18 @@ func ParseCapID(text string) (uint64, error) {
 }
 
 // Check refuses a request that is wrong whatever the register holds.
-func Check(request *pb.Request, cluster *settings.Cluster) error {
+func Check(request *pb.Request, cluster *rule.Cluster) error {
 	return check(request, cluster, formula.Compile)
 }
 
 // Screen is Check for the log's leader, which has no time to compile a target. The node that took the request has done that.
-func Screen(request *pb.Request, cluster *settings.Cluster) error {
+func Screen(request *pb.Request, cluster *rule.Cluster) error {
 	return check(request, cluster, func(string, bool) (*rule.Formula, error) { return new(rule.Formula), nil })
 }
 
 type compiler func(text string, freeDrivers bool) (*rule.Formula, error)
 
-func check(request *pb.Request, cluster *settings.Cluster, compile compiler) (err error) {
+func check(request *pb.Request, cluster *rule.Cluster, compile compiler) (err error) {
 	switch call := request.GetCall().(type) {
 	case *pb.Request_SetCap:
 		in := call.SetCap
@@ -79,7 +78,7 @@ func check(request *pb.Request, cluster *settings.Cluster, compile compiler) (er
 	return nil
 }
 
-func parseCap(in *apiv1.Cap, cluster *settings.Cluster) (c rule.Cap, err error) {
+func parseCap(in *apiv1.Cap, cluster *rule.Cluster) (c rule.Cap, err error) {
 	if c.Max, err = rule.TenthsOf(in.Max); err != nil {
 		return c, fmt.Errorf("max: %w", err)
 	} else if c.Max < rule.Par {
@@ -91,7 +90,7 @@ func parseCap(in *apiv1.Cap, cluster *settings.Cluster) (c rule.Cap, err error) 
 	return c, err
 }
 
-func parseRules(in []*apiv1.Rule, cluster *settings.Cluster, compile compiler) (clauses []rule.Clause, _ error) {
+func parseRules(in []*apiv1.Rule, cluster *rule.Cluster, compile compiler) (clauses []rule.Clause, _ error) {
 	compiled := targets{}
 	for i, r := range in {
 		c, err := parseRule(r, cluster)
@@ -109,7 +108,7 @@ func parseRules(in []*apiv1.Rule, cluster *settings.Cluster, compile compiler) (
 // targets holds one policy's formulas, by their text.
 type targets map[string]*rule.Formula
 
-func (t targets) formula(text string, cluster *settings.Cluster, compile compiler) (_ *rule.Formula, err error) {
+func (t targets) formula(text string, cluster *rule.Cluster, compile compiler) (_ *rule.Formula, err error) {
 	if t[text] != nil {
 		return t[text], nil
 	} else if len(t) == maxTargets {
@@ -121,7 +120,7 @@ func (t targets) formula(text string, cluster *settings.Cluster, compile compile
 	return t[text], nil
 }
 
-func parseRule(in *apiv1.Rule, cluster *settings.Cluster) (c rule.Clause, err error) {
+func parseRule(in *apiv1.Rule, cluster *rule.Cluster) (c rule.Clause, err error) {
 	c.Rule = cluster.Price
 	if in.Max != nil {
 		if c.Max, err = rule.TenthsOf(*in.Max); err != nil {
@@ -152,7 +151,7 @@ func parseRule(in *apiv1.Rule, cluster *settings.Cluster) (c rule.Clause, err er
 	return c, err
 }
 
-func parseScope(areas []string, name string, cluster *settings.Cluster) (s rule.Scope, err error) {
+func parseScope(areas []string, name string, cluster *rule.Cluster) (s rule.Scope, err error) {
 	if name != "" {
 		product, err := cluster.Products.Find(name)
 		if err != nil {
@@ -164,7 +163,7 @@ func parseScope(areas []string, name string, cluster *settings.Cluster) (s rule.
 	return s, err
 }
 
-func parseAreas(in []string, cluster *settings.Cluster) (areas []event.Cell, _ error) {
+func parseAreas(in []string, cluster *rule.Cluster) (areas []event.Cell, _ error) {
 	for i, text := range in {
 		area, err := event.ParseCell(text)
 		if err != nil {
@@ -178,7 +177,7 @@ func parseAreas(in []string, cluster *settings.Cluster) (areas []event.Cell, _ e
 }
 
 // bookBy indexes the policy and the caps that are in force at a commit time.
-func (r *Register) bookBy(at event.Millis, cluster *settings.Cluster, compile compiler) (*rule.Book, error) {
+func (r *Register) bookBy(at event.Millis, cluster *rule.Cluster, compile compiler) (*rule.Book, error) {
 	inForce := r.Caps(at)
 	book, err := index(r.Policy(), inForce, cluster, compile)
 	if err == nil {
@@ -188,7 +187,7 @@ func (r *Register) bookBy(at event.Millis, cluster *settings.Cluster, compile co
 }
 
 // recall indexes a policy that is kept, or for any other version the default.
-func (r *Register) recall(version uint64, cluster *settings.Cluster) *rule.Book {
+func (r *Register) recall(version uint64, cluster *rule.Cluster) *rule.Book {
 	policy := new(apiv1.Policy)
 	if i := slices.IndexFunc(r.Policies(), func(p *apiv1.Policy) bool { return p.Version == version }); i >= 0 {
 		policy = r.policies[i]
@@ -217,7 +216,7 @@ func (r *Register) past() (past rule.Past) {
 }
 
 // Book indexes a policy and some caps, or names the first mistake in them.
-func Book(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *settings.Cluster) (*rule.Book, error) {
+func Book(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *rule.Cluster) (*rule.Book, error) {
 	if err := Check(&pb.Request{Call: &pb.Request_PutPolicy{PutPolicy: &apiv1.PutPolicyRequest{Rules: in.Rules}}}, cluster); err != nil {
 		return nil, err
 	}
@@ -225,7 +224,7 @@ func Book(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *settings.Cluster) (*r
 }
 
 // index doesn't hold a policy to the limits of Check, since an earlier release may have stored it.
-func index(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *settings.Cluster, compile compiler) (_ *rule.Book, err error) {
+func index(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *rule.Cluster, compile compiler) (_ *rule.Book, err error) {
 	policy := rule.Policy{Version: in.Version}
 	if policy.Clauses, err = parseRules(in.Rules, cluster, compile); err != nil {
 		return nil, err

@@ -4,11 +4,10 @@ import (
 	"math"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/policy/formula"
+	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/settings"
-	"github.com/twinsurge/twinsurge/internal/settings/formula"
-	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -68,7 +67,7 @@ func (c *Copy) NoSuchPolicy(version uint64, here event.Region) error {
 // Reader is a Copy that keeps a rule.Source up to date. A cap runs out by the
 // log's time, so a node's wrong clock can't end it early.
 type Reader struct {
-	cluster *settings.Cluster
+	cluster *rule.Cluster
 	source  *rule.Source
 	copy    Copy
 
@@ -79,7 +78,7 @@ type Reader struct {
 }
 
 // NewReader returns a Reader that has yet to be updated.
-func NewReader(cluster *settings.Cluster, source *rule.Source) *Reader {
+func NewReader(cluster *rule.Cluster, source *rule.Source) *Reader {
 	return &Reader{cluster: cluster, source: source}
 }
 

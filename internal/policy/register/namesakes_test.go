@@ -7,13 +7,13 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/policy/formula"
+	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/settings"
-	"github.com/twinsurge/twinsurge/internal/settings/formula"
-	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
-func (r *Register) book(at event.Millis, cluster *settings.Cluster) (*rule.Book, error) {
+func (r *Register) book(at event.Millis, cluster *rule.Cluster) (*rule.Book, error) {
 	return r.bookBy(at, cluster, formula.Compile)
 }
 
@@ -57,7 +57,7 @@ func TestBothCapsOfOneIDHoldAfterACut(t *testing.T) {
 		if slices.Sort(want); !slices.Equal(got, want) || regions[0].Digest() != regions[1].Digest() {
 			t.Fatalf("seed %d: want caps of %v; the east has %v, and the west %v", seed, want, regions[0].Caps(0), regions[1].Caps(0))
 		}
-		if book, err := regions[0].book(100, new(settings.Default())); err != nil || len(want) > 0 && book.For(0x892a100d2c3ffff).Ceiling.Float() != want[0] {
+		if book, err := regions[0].book(100, new(settings.Default()).ForPolicy()); err != nil || len(want) > 0 && book.For(0x892a100d2c3ffff).Ceiling.Float() != want[0] {
 			t.Fatalf("seed %d: the lowest of %v doesn't hold: %v", seed, want, err)
 		}
 		for _, highest := range maxima {

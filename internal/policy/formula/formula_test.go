@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
 const defaultPrice = "(3.0*riders_60 + 2.0*riders_300 + riders_900 + 30.0) / (3.0*drivers_60 + 2.0*drivers_300 + drivers_900 + 30.0)"

@@ -6,7 +6,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 )
 
 // Append adds later records of the same log to some that the caller owns, and returns those. Either may be nil.

@@ -9,10 +9,10 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
-	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -131,7 +131,7 @@ func TestABadRequestIsRefusedByItsField(t *testing.T) {
 		"rules[0].weights ": putPolicy(1, nil, &apiv1.Rule{Weights: []uint32{0, 0, 0}}),
 		"rules[0].areas[0]": putPolicy(1, nil, &apiv1.Rule{Areas: []string{"downtown"}}),
 	} {
-		if err := Check(request, new(settings.Default())); refusal.ReasonOf(err) != refusal.Invalid || !strings.HasPrefix(err.Error(), field) {
+		if err := Check(request, new(settings.Default()).ForPolicy()); refusal.ReasonOf(err) != refusal.Invalid || !strings.HasPrefix(err.Error(), field) {
 			t.Errorf("want %q, got %v", field, err)
 		}
 	}
@@ -142,7 +142,7 @@ func TestARequestThatCannotBeMarshalledIsRefused(t *testing.T) {
 	byNobody := liftCap(CapID(1))
 	byNobody.By = "\xff"
 	for _, request := range []*pb.Request{setCap(&apiv1.SetCapRequest{Id: CapID(1), Max: 2, Reason: "temp\xeate"}), byNobody} {
-		if err := Check(request, new(settings.Default())); refusal.ReasonOf(err) != refusal.Invalid {
+		if err := Check(request, new(settings.Default()).ForPolicy()); refusal.ReasonOf(err) != refusal.Invalid {
 			t.Errorf("%v: got %v, want a refusal", request, err)
 		}
 	}
@@ -151,7 +151,7 @@ func TestARequestThatCannotBeMarshalledIsRefused(t *testing.T) {
 func TestAReaderEndsACapByTheLogsTimeAndNeverGoesBack(t *testing.T) {
 	r, _ := (*Register)(nil).Amend(setCap(&apiv1.SetCapRequest{Id: CapID(7), Max: 1.5, Areas: []string{cell}, UntilMs: 300}), Stamp{Commit: 100})
 	source := new(rule.Source)
-	reader, at := NewReader(new(settings.Default()), source), event.Cell(0x892a100d2c3ffff)
+	reader, at := NewReader(new(settings.Default()).ForPolicy(), source), event.Cell(0x892a100d2c3ffff)
 	late := (*Register)(nil).UpdateFor(reader.Have(), 99, 99)
 	reader.Update(r.UpdateFor(reader.Have(), 100, 40))
 	capped, through := source.Current()

@@ -7,16 +7,16 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 const nestedTarget = "[[[[[2.0]]]]][0][0][0][0][0]"
 
 // An earlier release may have stored one.
 func TestAPolicyThatCostsTooMuchIsRefusedButStillPricedBy(t *testing.T) {
-	cluster := new(settings.Default())
+	cluster := new(settings.Default()).ForPolicy()
 	for _, rules := range [][]*apiv1.Rule{slices.Repeat([]*apiv1.Rule{{}}, 100_000), {{Target: new(nestedTarget)}}} {
 		if err := Check(putPolicy(1, nil, rules...), cluster); refusal.ReasonOf(err) != refusal.Invalid {
 			t.Errorf("a policy of %d rules: got %v, want a refusal", len(rules), err)
@@ -30,7 +30,7 @@ func TestAPolicyThatCostsTooMuchIsRefusedButStillPricedBy(t *testing.T) {
 }
 
 func TestTheLeaderCompilesNoTarget(t *testing.T) {
-	cluster, request := new(settings.Default()), putPolicy(1, nil, &apiv1.Rule{Target: new(strings.Repeat("trips_60+", 99) + "1.0")})
+	cluster, request := new(settings.Default()).ForPolicy(), putPolicy(1, nil, &apiv1.Rule{Target: new(strings.Repeat("trips_60+", 99) + "1.0")})
 	if n := testing.AllocsPerRun(1, func() { Screen(request, cluster) }); n > 100 {
 		t.Errorf("it took %.0f allocations", n)
 	}
@@ -38,7 +38,7 @@ func TestTheLeaderCompilesNoTarget(t *testing.T) {
 
 func TestACapHasNoTargetCompiledAgain(t *testing.T) {
 	source := new(rule.Source)
-	reader := NewReader(new(settings.Default()), source)
+	reader := NewReader(new(settings.Default()).ForPolicy(), source)
 	formulaOf := func(r *Register, closed event.Millis) *rule.Formula {
 		reader.Update(r.UpdateFor(reader.Have(), closed, closed))
 		book, _ := source.Current()

@@ -10,7 +10,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
+	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 )
 
 // These are about how much memory a rule and an area take once parsed, beside their encoded bytes.

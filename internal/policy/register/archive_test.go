@@ -11,9 +11,9 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
-	pb "github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
 )
 
 const minute, hour event.Millis = 60_000, 3_600_000
@@ -28,7 +28,7 @@ type keeper struct {
 func newKeeper() *keeper {
 	cluster := settings.Default()
 	cluster.Ranges = 2
-	return &keeper{Archivist: NewArchivist(new(Archive), &cluster), now: hour}
+	return &keeper{Archivist: NewArchivist(new(Archive), cluster.ForPolicy()), now: hour}
 }
 
 func (k *keeper) become(next *Register, incoming *pb.Records) {
