@@ -151,7 +151,7 @@ var dormancyReasons = map[string]string{
 	apiv1.DormantSettling:    "this region's log has just restarted, and waits until no earlier life of it can be running",
 	apiv1.DormantVoters:      "this region's log is on one disk, and waits for a second",
 	apiv1.DormantTwin:        "this region's log has restarted, and can't reach the other region to prove its history",
-	apiv1.DormantTwinRefused: "this region's log has restarted, and the other region must be rebuilt before it can vouch for that",
+	apiv1.DormantTwinRefused: "this region's log has restarted, and the other region must be rebuilt before it can confirm this one's history",
 	apiv1.DormantAdmission:   "this region's log has restarted, and waits for the other region to admit it",
 	apiv1.DormantClock:       "this region's log has restarted, and waits for its clocks to pass the other region's time",
 }
