@@ -103,6 +103,14 @@ func (r Region) rotated() Region {
 	return r
 }
 
+// upIn leaves out the nodes that a status calls down. One that is only cut off would hide the others' reason for a refusal behind its own.
+func (r Region) upIn(status *apiv1.Status) Region {
+	r.URLs = slices.DeleteFunc(slices.Clone(r.URLs), func(url string) bool {
+		return slices.ContainsFunc(status.Nodes, func(n *apiv1.NodeStatus) bool { return n.Url == url && !n.Up })
+	})
+	return r
+}
+
 // at returns a way to those URLs and no others.
 func (r Region) at(urls ...string) Region { return Region{URLs: urls, HTTP: r.HTTP} }
 

@@ -115,7 +115,7 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, after uint32, p
 		if status.NeedsRebuild && Emptied(status) {
 			_, err = ask(ctx, c[lost.Twin()], node.RebuildTwin, &apiv1.RebuildTwinRequest{AfterTerm: after})
 		} else if status.NeedsRebuild {
-			_, err = ask(ctx, c[lost], node.StartOver, &apiv1.StartOverRequest{})
+			_, err = ask(ctx, c[lost].upIn(status), node.StartOver, &apiv1.StartOverRequest{})
 		}
 		switch paired := pairing["paired"]; {
 		case err != nil:

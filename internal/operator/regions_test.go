@@ -54,10 +54,11 @@ func (nodes nodesByHost) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answer.Result(), nil
 }
 
-// obedient takes every order. It is in good health from a StartOver on.
+// obedient takes every order, unless it has an objection to a StartOver. It is in good health from one on.
 type obedient struct {
 	apiv1connect.UnimplementedAdminHandler
-	status *apiv1.Status
+	status    *apiv1.Status
+	objection string
 }
 
 func (o *obedient) GetStatus(context.Context, *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.Status], error) {
@@ -69,6 +70,9 @@ func (o *obedient) AbandonReplicas(context.Context, *connect.Request[apiv1.Aband
 }
 
 func (o *obedient) StartOver(context.Context, *connect.Request[apiv1.StartOverRequest]) (*connect.Response[apiv1.StartOverResponse], error) {
+	if o.objection != "" {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New(o.objection))
+	}
 	o.status = &apiv1.Status{Shards: []*apiv1.ShardStatus{{Role: "leader", Pairing: "paired"}}}
 	return connect.NewResponse(&apiv1.StartOverResponse{}), nil
 }
@@ -97,6 +101,22 @@ func TestARebuildGoesPastAnAbandonedNodeThatIsCutOff(t *testing.T) {
 		defer cancel()
 		if err := cluster.Rebuild(ctx, event.East, 0, nil); err != nil {
 			t.Fatal(err)
+		}
+	})
+}
+
+func TestARebuildThatMustWaitGivesTheSurvivorsReason(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		abandoned, survivor := dormantNode(apiv1.DormantTwin), dormantNode(apiv1.DormantRefused)
+		abandoned.objection = "status doesn't say that this region needs a rebuild"
+		survivor.objection = "start or add nodes first"
+		survivor.status.Nodes = []*apiv1.NodeStatus{{Url: "http://abandoned"}, {Url: "http://survivor", Up: true}}
+		nodes := nodesByHost{"abandoned": abandoned, "survivor": survivor}
+		cluster := Cluster{{URLs: []string{"http://survivor", "http://abandoned"}, HTTP: &http.Client{Transport: nodes}}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute+time.Millisecond)
+		defer cancel()
+		if err := cluster.Rebuild(ctx, event.East, 0, nil); err == nil || !strings.Contains(err.Error(), survivor.objection) {
+			t.Fatalf("got %v", err)
 		}
 	})
 }
