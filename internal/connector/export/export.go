@@ -13,7 +13,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
-	"github.com/twinsurge/twinsurge/internal/log/gaps"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 )
 
 const (

@@ -2,8 +2,8 @@ package feed
 
 import (
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
-	"github.com/twinsurge/twinsurge/internal/log/gaps"
 )
 
 // Integrity is what a log knows of entries that it has lost. Its commit times go on
