@@ -35,12 +35,13 @@ The code grew by over a fifth. That is imports, comments on what is now exported
 
 ## How it was checked
 
-The simulator already digested every message and disk write of a seed, with its time. `scripts/same-traces COMMIT` compares those digests. 300 seeds were identical, before and after.
+The simulator already digested every message and disk write of a seed, with its time. `scripts/same-traces COMMIT` compares those digests. All of 300 seeds had the same digest at e5723117 as at 4c8287d8, the last commit before the split.
+The 25 planted bugs in these packages that run in simulated time were all still caught. In four seeds, the shard and its stages allocated 4.63 million objects against 4.60, and 277 MB against 275 (sampled profiles).
 
 Two things had to be kept for that:
 
 - **`quorum.Group.Time` is not pure,** as reading it showed. It starts the wait for a leap when it is first called. So a fact that needs the time can't be gathered for every message, only where it was used before.
-- **A refusal's text is part of a message.** Rewording one changed 5 of 300 traces, which was the only difference in the first comparison. It was put back, and changed in a commit of its own.
+- **A refusal's text is part of a message.** Rewording one changed 5 of the first 292 traces, and nothing else differed. It was put back, and changed in a commit of its own.
 
 Two planted bugs met new assertions, which stop the node before any judge can speak. One is now planted just after the assertion, and the other together with the assertion's removal.
 
@@ -49,3 +50,8 @@ Two planted bugs met new assertions, which stop the node before any judge can sp
 - The ledger's `State` hands out the dedupe table, the holdings and the lease table by pointer. `ingest` and `replication` are meant to write the first two ahead of the commit; nothing but convention keeps a stage from writing the third.
 - The rules for wrong clocks (`time.go`, `leap.go`, `unseen.go`, `dissent.go`, `bound.go`) are still in `shard`. They run on followers too and read Raft's voters, so they are no stage of a leader. They could be a package of their own.
 - Messages and stored records keep their field names (`salvage`, `overridden_at`, `unvouched`), so the code around them uses both words.
+
+## The policy's folder
+
+`register`, `rule` and `formula` moved from `settings` to `policy`. The move alone would have made a circle of folders: `settings` holds the default rule, and the register read `settings.Cluster`.
+The register now takes `rule.Cluster`, the six settings that it needs.
