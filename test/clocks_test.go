@@ -68,7 +68,13 @@ func TestBothRegionsThatRanAheadRefuseOnceTheClocksAreRight(t *testing.T) {
 		c.setClocks(region, 2*time.Hour)
 	}
 	c.start(append(c.names(east), c.names(west)...)...)
-	c.waitUntilHealthy()
+	for _, region := range regions {
+		eventually(t, "nothing is amiss in the "+region+" but the leap", func() error {
+			var s struct{ Problems []map[string]string }
+			err := get(c.any(region)+"/v1/status", &s)
+			return unless(len(s.Problems) == 1 && strings.Contains(s.Problems[0]["what"], "the last leap of 2h"), "status says %v: %v", s, err)
+		})
+	}
 	for _, region := range regions {
 		c.setClocks(region, 0)
 	}

@@ -493,6 +493,9 @@ func TestASteadySurgeIsSmoothedRightlyThroughALongStorm(t *testing.T) {
 					}
 					r.blow(90 * time.Second)
 				}
+				for _, n := range r.nodes() { // nothing ends a freeze early, and a log may rightly wait for that node
+					r.pass(n.FrozenFor())
+				}
 			})
 			if result.Err != nil {
 				t.Error(result.Err)

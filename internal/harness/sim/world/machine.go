@@ -87,10 +87,19 @@ func (m *Machine) LosePower() {
 // Freeze stops the whole process for d. Its clocks go on.
 func (m *Machine) Freeze(d time.Duration) {
 	if m.process != nil {
+		m.process.thaws = max(m.process.thaws, m.world.now+d)
 		for _, e := range m.process.envs {
 			e.stall(d)
 		}
 	}
+}
+
+// FrozenFor returns how much longer the process stays frozen.
+func (m *Machine) FrozenFor() time.Duration {
+	if m.process == nil {
+		return 0
+	}
+	return max(m.process.thaws-m.world.now, 0)
 }
 
 // Suspend is Freeze for the whole machine, whose monotonic clock stands still meanwhile.
@@ -115,6 +124,8 @@ func (m *Machine) Stall(service actor.Service, d time.Duration) {
 
 // Process is one life of a node.
 type Process struct {
+	thaws time.Duration // when the last freeze ends
+
 	// OnExit is called once the process has ended.
 	OnExit func()
 
