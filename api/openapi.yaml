@@ -1055,6 +1055,21 @@ components:
                 disk_stalled_ms:
                     type: string
                     description: How long a write to its disk has hung, now or just before. Zero unless that is over 10 s.
+                slow_sync_ms:
+                    type: string
+                    description: The quickest of its latest disk syncs, if for 2 s or more each has taken half a second. Otherwise zero.
+                run_delay_ms:
+                    type: string
+                    description: How long its last 20 timers waited to run, on average. No single wait counts for more than half a second.
+                slow:
+                    type: string
+                    description: |-
+                        Unless empty, it leads, prices and feeds only where no other node can. "stalls", "disk" or "lags" says what is
+                         wrong now, and "probation" that it was lately slow.
+                streams:
+                    type: integer
+                    description: The streams of multipliers that it serves.
+                    format: uint32
         Policy:
             type: object
             properties:
@@ -1146,6 +1161,9 @@ components:
                     description: 'If it serves: the size of its history of prices, and the time before which that has expired, or zero.'
                 history_expired_ms:
                     type: string
+                reads:
+                    type: string
+                    description: The windows and multipliers that this copy has answered since it was loaded.
             description: One node's copy of a range.
         RangeStatus:
             type: object

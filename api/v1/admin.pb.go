@@ -596,6 +596,15 @@ type NodeStatus struct {
 	RefusedClients []*RefusedClient `protobuf:"bytes,18,rep,name=refused_clients,json=refusedClients,proto3" json:"refused_clients,omitempty"`
 	// How long a write to its disk has hung, now or just before. Zero unless that is over 10 s.
 	DiskStalledMs int64 `protobuf:"varint,37,opt,name=disk_stalled_ms,json=diskStalledMs,proto3" json:"disk_stalled_ms,omitempty"`
+	// The quickest of its latest disk syncs, if for 2 s or more each has taken half a second. Otherwise zero.
+	SlowSyncMs int64 `protobuf:"varint,310,opt,name=slow_sync_ms,json=slowSyncMs,proto3" json:"slow_sync_ms,omitempty"`
+	// How long its last 20 timers waited to run, on average. No single wait counts for more than half a second.
+	RunDelayMs int64 `protobuf:"varint,311,opt,name=run_delay_ms,json=runDelayMs,proto3" json:"run_delay_ms,omitempty"`
+	// Unless empty, it leads, prices and feeds only where no other node can. "stalls", "disk" or "lags" says what is
+	// wrong now, and "probation" that it was lately slow.
+	Slow string `protobuf:"bytes,312,opt,name=slow,proto3" json:"slow,omitempty"`
+	// The streams of multipliers that it serves.
+	Streams       uint32 `protobuf:"varint,313,opt,name=streams,proto3" json:"streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +768,34 @@ func (x *NodeStatus) GetRefusedClients() []*RefusedClient {
 func (x *NodeStatus) GetDiskStalledMs() int64 {
 	if x != nil {
 		return x.DiskStalledMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSlowSyncMs() int64 {
+	if x != nil {
+		return x.SlowSyncMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRunDelayMs() int64 {
+	if x != nil {
+		return x.RunDelayMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSlow() string {
+	if x != nil {
+		return x.Slow
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetStreams() uint32 {
+	if x != nil {
+		return x.Streams
 	}
 	return 0
 }
@@ -1554,8 +1591,10 @@ type RangeCopy struct {
 	// If it serves: the size of its history of prices, and the time before which that has expired, or zero.
 	HistoryBytes     uint64 `protobuf:"varint,50,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	HistoryExpiredMs int64  `protobuf:"varint,51,opt,name=history_expired_ms,json=historyExpiredMs,proto3" json:"history_expired_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The windows and multipliers that this copy has answered since it was loaded.
+	Reads         uint64 `protobuf:"varint,310,opt,name=reads,proto3" json:"reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeCopy) Reset() {
@@ -1689,6 +1728,13 @@ func (x *RangeCopy) GetHistoryBytes() uint64 {
 func (x *RangeCopy) GetHistoryExpiredMs() int64 {
 	if x != nil {
 		return x.HistoryExpiredMs
+	}
+	return 0
+}
+
+func (x *RangeCopy) GetReads() uint64 {
+	if x != nil {
+		return x.Reads
 	}
 	return 0
 }
@@ -2497,7 +2543,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
-	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xee\x04\n" +
+	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xe4\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -2522,7 +2568,13 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\vmax_version\x18\x1e \x01(\rR\n" +
 	"maxVersion\x12D\n" +
 	"\x0frefused_clients\x18\x12 \x03(\v2\x1b.twinsurge.v1.RefusedClientR\x0erefusedClients\x12&\n" +
-	"\x0fdisk_stalled_ms\x18% \x01(\x03R\rdiskStalledMsJ\x04\b\x10\x10\x11\"x\n" +
+	"\x0fdisk_stalled_ms\x18% \x01(\x03R\rdiskStalledMs\x12!\n" +
+	"\fslow_sync_ms\x18\xb6\x02 \x01(\x03R\n" +
+	"slowSyncMs\x12!\n" +
+	"\frun_delay_ms\x18\xb7\x02 \x01(\x03R\n" +
+	"runDelayMs\x12\x13\n" +
+	"\x04slow\x18\xb8\x02 \x01(\tR\x04slow\x12\x19\n" +
+	"\astreams\x18\xb9\x02 \x01(\rR\astreamsJ\x04\b\x10\x10\x11\"x\n" +
 	"\rRefusedClient\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
@@ -2606,7 +2658,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\aallowed\x18\x06 \x01(\x03R\aallowed\"T\n" +
 	"\vRangeStatus\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12/\n" +
-	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\xb5\x04\n" +
+	"\x06copies\x18\x02 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06copies\"\xcc\x04\n" +
 	"\tRangeCopy\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -2628,7 +2680,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"on_standby\x18\x14 \x01(\bR\tonStandby\x12#\n" +
 	"\rhistory_bytes\x182 \x01(\x04R\fhistoryBytes\x12,\n" +
-	"\x12history_expired_ms\x183 \x01(\x03R\x10historyExpiredMs\"'\n" +
+	"\x12history_expired_ms\x183 \x01(\x03R\x10historyExpiredMs\x12\x15\n" +
+	"\x05reads\x18\xb6\x02 \x01(\x04R\x05reads\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
 	"\x12RemoveNodeResponse\"%\n" +

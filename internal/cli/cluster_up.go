@@ -35,6 +35,7 @@ Flags after -- go to every node.`,
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&up.config.Nodes, "nodes", local.DefaultNodes, "nodes in each region of a new cluster")
+	flags.IntVar(&up.config.Domains, "domains", 0, "failure domains to spread each region's nodes over, in a new cluster (default: none are named)")
 	flags.DurationVar(&up.config.RTT, "rtt", local.DefaultRTT, "the round trip between the regions")
 	flags.BoolVar(&up.config.Witness, "witness", false, "also run a witness, so that a dead region is taken over by itself")
 	flags.BoolVar(&up.detach, "detach", false, "return when every node is ready, and leave the cluster running")
@@ -48,6 +49,9 @@ Flags after -- go to every node.`,
 		}
 		if up.config.Nodes < plan.Copies {
 			return fmt.Errorf("--nodes must be at least %d: a region keeps everything on that many", plan.Copies)
+		}
+		if up.config.Domains < 0 {
+			return fmt.Errorf("--domains can't be %d", up.config.Domains)
 		}
 		up.config.Dir, up.config.NodeFlags = string(*dir), args
 		if !flags.Changed("rtt") {
@@ -90,7 +94,8 @@ func (up *clusterUp) runDetached(ctx context.Context, cmd *cobra.Command) error 
 	if err != nil {
 		return err
 	}
-	args := []string{"cluster", "up", "--supervise", "--dir", up.config.Dir, "--nodes", fmt.Sprint(up.config.Nodes), fmt.Sprint("--witness=", up.config.Witness)}
+	args := []string{"cluster", "up", "--supervise", "--dir", up.config.Dir, "--nodes", fmt.Sprint(up.config.Nodes), fmt.Sprint("--witness=", up.config.Witness),
+		fmt.Sprint("--domains=", up.config.Domains)}
 	if up.config.RTT != 0 {
 		args = append(args, "--rtt", up.config.RTT.String())
 	}

@@ -60,6 +60,9 @@ func (g *Gateway) SetView(v *plan.View) {
 	g.routing.Store(&next)
 }
 
+// Streams counts the streams of multipliers that the node serves, by which the planner weighs it.
+func (g *Gateway) Streams() int64 { return g.watches.Subscribers() }
+
 // fits reports whether p places every shard and range.
 func (g *Gateway) fits(p *plan.Plan) bool {
 	return p != nil && len(p.Shards) == g.Cluster.Shards && len(p.Ranges) == g.Cluster.Ranges
@@ -85,21 +88,22 @@ func (g *Gateway) place(region event.Region, p *plan.Plan, old placement) placem
 			next.peers[m.Name] = g.newPeer(region, m.Name, addr)
 		}
 	}
-	down, warming := map[*peer]bool{}, map[string]bool{}
+	down, slow, warming := map[*peer]bool{}, map[*peer]bool{}, map[string]bool{}
 	for _, m := range p.Members {
 		warming[m.Name] = m.Warming
 		down[next.peers[m.Name]] = (m.Down || m.Warming) && next.peers[m.Name] != g.self
+		slow[next.peers[m.Name]] = m.Slow != ""
 	}
 	fill := func(choices, old []choice, i int, names []string) {
-		for _, wantDown := range []bool{false, true} {
+		for _, want := range []struct{ down, slow bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 			for _, name := range names {
-				if p := next.peers[name]; p != nil && down[p] == wantDown {
+				if p := next.peers[name]; p != nil && down[p] == want.down && slow[p] == want.slow {
 					choices[i].planned = append(choices[i].planned, p)
 				}
 			}
 		}
 		if old != nil {
-			if leader := old[i].leader.Load(); leader != nil && next.peers[leader.name] == leader && !down[leader] {
+			if leader := old[i].leader.Load(); leader != nil && next.peers[leader.name] == leader && !down[leader] && !slow[leader] {
 				choices[i].leader.Store(leader)
 			}
 		}

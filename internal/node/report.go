@@ -21,7 +21,8 @@ import (
 func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy) {
 	status := &apiv1.NodeStatus{Cores: uint32(n.cores.All()), CpuSeconds: cores.Used().Seconds(), SampledMs: int64(n.clock.Now()),
 		WanSentBytes: n.wan.sent.Load(), Messages: n.mesh.Messages(), DiskUsedBytes: n.disk.used(n.Dir, n.clock.Uptime()),
-		DiskStalledMs: n.stalls.stalled().Milliseconds(), MachineBusy: n.machine.busy(n.clock.Uptime())}
+		DiskStalledMs: n.stalls.stalled().Milliseconds(), MachineBusy: n.machine.busy(n.clock.Uptime()),
+		SlowSyncMs: n.stalls.slowSyncs().Milliseconds(), RunDelayMs: n.delays.Mean().Milliseconds(), Streams: uint32(n.gateway.Streams())}
 	now := time.Now()
 	for _, r := range n.gateway.Admission.Refusals.List(now) {
 		status.RefusedClients = append(status.RefusedClients, &apiv1.RefusedClient{Client: string(r.Client), Resource: r.Resource,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -19,6 +20,40 @@ type stallWatch struct {
 	next     uint64
 	begun    map[uint64]time.Duration // the calls under way
 	lastSlow struct{ took, ended time.Duration }
+	streak   slowStreak
+}
+
+// slowStreak is the syncs that have ended since the last quick one. A large file is slow to
+// sync on any disk, so only a disk on which none is quick counts as slow.
+type slowStreak struct{ began, ended, quickest time.Duration }
+
+// slowSyncs returns the quickest of the latest syncs, if each was slow for timing.Fresh or more, and otherwise zero.
+// A call that hangs counts as stalled does.
+func (w *stallWatch) slowSyncs() time.Duration {
+	hung := w.stalled()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if s := w.streak; s.ended-s.began >= timing.Fresh && w.now()-s.ended < timing.Gone {
+		return s.quickest
+	}
+	return hung
+}
+
+// endSync is end for a sync.
+func (w *stallWatch) endSync(call uint64) {
+	defer w.end(call)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	began, now := w.begun[call], w.now()
+	switch s := &w.streak; {
+	case now-began < planner.SlowSync:
+		*s = slowStreak{}
+	case s.quickest == 0 || began-s.ended > timing.Gone:
+		*s = slowStreak{began: began, ended: now, quickest: now - began}
+	default:
+		s.ended = now
+		s.quickest = min(s.quickest, now-began)
+	}
 }
 
 func watchStalls(disk vfs.FS, now func() time.Duration) *stallWatch {
@@ -90,11 +125,11 @@ func (f watchedFile) Write(p []byte) (int, error) {
 }
 
 func (f watchedFile) Sync() error {
-	defer f.watch.end(f.watch.begin())
+	defer f.watch.endSync(f.watch.begin())
 	return f.File.Sync()
 }
 
 func (f watchedFile) SyncData() error {
-	defer f.watch.end(f.watch.begin())
+	defer f.watch.endSync(f.watch.begin())
 	return f.File.SyncData()
 }

@@ -1565,6 +1565,8 @@ type Member struct {
 	Cold          bool                   `protobuf:"varint,13,opt,name=cold,proto3" json:"cold,omitempty"`
 	Reads         uint32                 `protobuf:"varint,14,opt,name=reads,proto3" json:"reads,omitempty"`
 	Marked        uint32                 `protobuf:"varint,15,opt,name=marked,proto3" json:"marked,omitempty"`
+	Slow          string                 `protobuf:"bytes,16,opt,name=slow,proto3" json:"slow,omitempty"`
+	SlowSpells    uint32                 `protobuf:"varint,17,opt,name=slow_spells,json=slowSpells,proto3" json:"slow_spells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1686,6 +1688,20 @@ func (x *Member) GetReads() uint32 {
 func (x *Member) GetMarked() uint32 {
 	if x != nil {
 		return x.Marked
+	}
+	return 0
+}
+
+func (x *Member) GetSlow() string {
+	if x != nil {
+		return x.Slow
+	}
+	return ""
+}
+
+func (x *Member) GetSlowSpells() uint32 {
+	if x != nil {
+		return x.SlowSpells
 	}
 	return 0
 }
@@ -2024,7 +2040,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"under_load\x18\t \x01(\bR\tunderLoad\x12\x16\n" +
 	"\x06raised\x18\n" +
 	" \x01(\rR\x06raised\x12\x1a\n" +
-	"\bfounding\x18\v \x01(\bR\bfounding\"\xdd\x02\n" +
+	"\bfounding\x18\v \x01(\bR\bfounding\"\x92\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1b\n" +
@@ -2038,7 +2054,10 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\rspeed_percent\x18\f \x01(\rR\fspeedPercent\x12\x12\n" +
 	"\x04cold\x18\r \x01(\bR\x04cold\x12\x14\n" +
 	"\x05reads\x18\x0e \x01(\rR\x05reads\x12\x16\n" +
-	"\x06marked\x18\x0f \x01(\rR\x06markedJ\x04\b\v\x10\fJ\x04\b\n" +
+	"\x06marked\x18\x0f \x01(\rR\x06marked\x12\x12\n" +
+	"\x04slow\x18\x10 \x01(\tR\x04slow\x12\x1f\n" +
+	"\vslow_spells\x18\x11 \x01(\rR\n" +
+	"slowSpellsJ\x04\b\v\x10\fJ\x04\b\n" +
 	"\x10\v\"i\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +

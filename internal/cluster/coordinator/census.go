@@ -78,7 +78,8 @@ func (s *census) observe(r *pb.SyncRequest, size int) error {
 func (s *census) plannerReport(r *pb.SyncRequest) planner.Report {
 	return planner.Report{Member: decodeMember(r.Report.GetMember()), Version: r.Report.Following, Cores: int(r.Report.Node.GetCores()),
 		Busy: r.Report.Node.GetMachineBusy(), Stopping: r.Report.Stopping, ReserveUsed: s.reserveUsed(r.Report.Node),
-		Shards: r.Report.Shards, Ranges: r.Report.Ranges}
+		RunDelay: time.Duration(r.Report.Node.GetRunDelayMs()) * time.Millisecond, SlowSync: time.Duration(r.Report.Node.GetSlowSyncMs()) * time.Millisecond,
+		Streams: int(r.Report.Node.GetStreams()), Shards: r.Report.Shards, Ranges: r.Report.Ranges}
 }
 
 // refuseNamesake is final only once the holder has reported again. Until then it may be dead, and this its successor.
@@ -127,11 +128,14 @@ func (s *census) next(current *plan.Plan) (next *plan.Plan, settled bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, size := s.now(), max(len(s.entries), len(edition{plan: current}.members()))
+	maps.DeleteFunc(s.entries, func(_ string, e censusEntry) bool { return !s.isFresh(e, size) })
 	if now-s.lastRound > planner.Pace(size)+planner.Interval(size) {
 		s.planner = planner.New(s.cfg, now)
+		for _, e := range s.entries { // or a planner that is always late could never find its own node slow
+			s.planner.Observe(s.plannerReport(e.SyncRequest), e.at)
+		}
 	}
 	s.lastRound = now
-	maps.DeleteFunc(s.entries, func(_ string, e censusEntry) bool { return !s.isFresh(e, size) })
 	return s.planner.Next(current, now)
 }
 
@@ -211,5 +215,5 @@ func (s *census) etcdNodes(members []plan.Member) []registry.Node {
 }
 
 func etcdNode(m plan.Member, r *pb.SyncRequest) registry.Node {
-	return registry.Node{Name: m.Name, Wanted: m.Coordinator, Heard: r != nil, Boot: r.GetBoot(), URL: r.GetEtcdUrl(), ID: r.GetEtcdId()}
+	return registry.Node{Name: m.Name, Wanted: m.Coordinator, Slow: m.Slow != "", Heard: r != nil, Boot: r.GetBoot(), URL: r.GetEtcdUrl(), ID: r.GetEtcdId()}
 }

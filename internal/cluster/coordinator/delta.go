@@ -115,12 +115,12 @@ func membersByName(p *plan.Plan) map[string]plan.Member {
 func encodeMember(m plan.Member) *pb.Member {
 	return &pb.Member{Name: m.Name, Url: m.URL, PeerAddr: m.PeerAddr, WanAddr: m.WANAddr, Domain: m.Domain,
 		Down: m.Down, Warming: m.Warming, Cold: m.Cold, SpeedPercent: m.SpeedPercent, Reads: uint32(m.Reads), Marked: uint32(m.Marked),
-		Draining: m.Draining, Coordinator: m.Coordinator}
+		Draining: m.Draining, Coordinator: m.Coordinator, Slow: string(m.Slow), SlowSpells: m.SlowSpells}
 }
 
 func decodeMember(m *pb.Member) plan.Member {
 	return plan.Member{Name: m.GetName(), URL: m.GetUrl(), PeerAddr: m.GetPeerAddr(), WANAddr: m.GetWanAddr(), Domain: m.GetDomain(),
 		Down: m.GetDown(), Warming: m.GetWarming(), Cold: m.GetCold(), SpeedPercent: m.GetSpeedPercent(),
 		Reads: format.Version(m.GetReads()), Marked: format.Version(m.GetMarked()),
-		Draining: m.GetDraining(), Coordinator: m.GetCoordinator()}
+		Draining: m.GetDraining(), Coordinator: m.GetCoordinator(), Slow: plan.Slowness(m.GetSlow()), SlowSpells: m.GetSlowSpells()}
 }

@@ -79,7 +79,8 @@ func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled boo
 	if reply.Planner.GetName() != c.self.Name {
 		c.followEtcdRole(ctx, reply)
 	}
-	return reply.Settled, nil
+	suspect := time.Duration(request.Report.Node.RunDelayMs)*time.Millisecond > planner.Stalling/3 // its next report may show it slow
+	return reply.Settled && !suspect, nil
 }
 
 func (c *Coordinator) report() *pb.Report {

@@ -39,7 +39,7 @@ type term struct {
 func (c *Coordinator) newTerm(generation *pb.Generation, store *registry.Term, embedded *registry.Embedded) *term {
 	return &term{c: c, store: store, etcd: embedded, problems: map[string]*apiv1.Problem{},
 		planner: &pb.Planner{Name: c.self.Name, Addr: c.self.Addr, Generation: generation},
-		census: newCensus(planner.Config{Shards: c.cfg.Cluster.Shards, Ranges: c.cfg.Cluster.Ranges,
+		census: newCensus(planner.Config{Region: c.cfg.Region, Shards: c.cfg.Cluster.Shards, Ranges: c.cfg.Cluster.Ranges,
 			Expect: c.cfg.Expect, ReplaceAfter: c.cfg.ReplaceAfter, LogReplicas: c.cfg.LogReplicas, Self: c.self.Name}, c.cfg.DiskReserve)}
 }
 

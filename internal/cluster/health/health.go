@@ -89,6 +89,7 @@ func (a *assessment) listNodes() {
 		}
 		n.Name, n.Url, n.Domain, n.Roles = m.Name, m.URL, m.Domain, roles[m.Name]
 		n.Up, n.Draining, n.SpeedPercent, n.MaxVersion = r != nil, m.Draining, m.SpeedPercent, uint32(m.Reads)
+		n.Slow = string(m.Slow)
 		a.status.Nodes = append(a.status.Nodes, n)
 	}
 }

@@ -57,6 +57,8 @@ func (a *assessment) findProblems() {
 		a.checkRanges()
 		a.checkNodes()
 		a.checkAilments()
+		a.checkSlow()
+		a.checkExposure()
 		a.checkSaved()
 		a.checkLag()
 		a.checkBudgets()

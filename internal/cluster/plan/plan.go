@@ -47,6 +47,9 @@ type Member struct {
 	Cold     bool   // warming, and yet to serve all the ranges for which it is preferred
 	Draining bool   // being removed
 
+	Slow       Slowness // unless empty: ask it last, and let it lead and publish only where no other node can
+	SlowSpells uint32   // how often it has lately been put on probation
+
 	SpeedPercent uint32 // of its machine under load, against the region's usual; zero unless it was found slow
 
 	Reads  format.Version // the highest cluster version that it would accept
@@ -54,6 +57,20 @@ type Member struct {
 
 	Coordinator bool // one of the few that run etcd, and may be the planner
 }
+
+// Slowness says why a member is on probation.
+type Slowness string
+
+// All but Probation are symptoms that the member shows now.
+const (
+	Stalls    Slowness = "stalls"    // its process is kept from running
+	SlowDisk  Slowness = "disk"      // every sync is slow
+	Lags      Slowness = "lags"      // its replicas trail the other replicas of their ranges
+	Probation Slowness = "probation" // it shows no symptom, but lately did
+)
+
+// Ailing reports whether the member is slow now, and so can't be counted on to stand in for another.
+func (m *Member) Ailing() bool { return m.Slow != "" && m.Slow != Probation }
 
 // Speed returns how much one of the member's cores does, against the region's usual.
 func (m *Member) Speed() float64 {

@@ -26,22 +26,25 @@ func (p *Plan) Outpaced(s event.Shard, node string) bool {
 	})
 }
 
-// Succession returns a log's placement with its Nodes in the order in which they should lead,
-// which puts last those that are warming, and names those that are down.
-func (p *Plan) Succession(s event.Shard) (wish Shard, down []string) {
-	var ready, warming []string
+// Succession returns a log's placement with its Nodes in the order in which they should lead, which puts last
+// those that are warming or on probation. It also names those that are down or on probation, which should not lead at all.
+func (p *Plan) Succession(s event.Shard) (wish Shard, unfit []string) {
+	var ready, later, ailing []string
 	for _, node := range p.Shards[s].Nodes {
 		m, _ := p.Member(node)
-		if m.Warming {
-			warming = append(warming, node)
-		} else {
+		switch {
+		case m.Ailing():
+			ailing = append(ailing, node)
+		case m.Warming || m.Slow != "":
+			later = append(later, node)
+		default:
 			ready = append(ready, node)
 		}
-		if m.Down {
-			down = append(down, node)
+		if m.Down || m.Slow != "" {
+			unfit = append(unfit, node)
 		}
 	}
 	wish = p.Shards[s]
-	wish.Nodes = append(ready, warming...)
-	return wish, down
+	wish.Nodes = slices.Concat(ready, later, ailing)
+	return wish, unfit
 }

@@ -21,8 +21,8 @@ type tier struct {
 	groups   []*group
 	fixed    []*group // those of them that an earlier tier has placed
 	from, to int
-	swapTo   int    // a node in slots [to, swapTo) can take the duty by trading places
-	budget   budget // nil if the duty moves only by such trades, which copy nothing
+	swapTo   int  // a node in slots [to, swapTo) can take the duty by trading places
+	copies   bool // false if the duty moves only by such trades, which copy nothing
 	// spareFirst makes a move of slot 0 the last of equals.
 	spareFirst bool
 	// farApart keeps a group's nodes further apart than neighbours, where that costs no balance.
@@ -36,6 +36,7 @@ type tier struct {
 
 type balancer struct {
 	tier
+	round    *round
 	load     []float64  // per core, by node index
 	held     [][]*group // by node index; may list groups that have since moved
 	lightest []*node    // the open nodes, in order of load
@@ -51,8 +52,11 @@ func (r *round) balance(t tier) {
 		return
 	}
 	b := r.newBalancer(t)
-	if t.budget != nil {
+	if t.copies {
 		b.repair()
+	}
+	if r.inOutage && !r.window.ordered {
+		return
 	}
 	if r.listening() && r.current.Version > 0 && len(r.heard) < len(r.nodes) {
 		return
@@ -60,7 +64,7 @@ func (r *round) balance(t tier) {
 	if slices.ContainsFunc(r.open, func(n *node) bool { return n.Warming }) {
 		return // it has better things to do, and the loads that it reports are not its real ones
 	}
-	if t.budget != nil {
+	if t.copies {
 		b.separate()
 	}
 	for b.level() {
@@ -68,9 +72,9 @@ func (r *round) balance(t tier) {
 }
 
 func (r *round) newBalancer(t tier) *balancer {
-	b := &balancer{tier: t, load: make([]float64, len(r.nodes)), held: make([][]*group, len(r.nodes)),
+	b := &balancer{tier: t, round: r, load: make([]float64, len(r.nodes)), held: make([][]*group, len(r.nodes)),
 		lightest: slices.Clone(r.open), gap: wideGap, run: r.run()}
-	if r.current.Version == 0 || r.rerated || moving(r.current) {
+	if r.current.Version == 0 || r.rerated || moving(r.current) || r.window.busy {
 		b.gap = narrowGap
 	}
 	var total, others, cores, places float64
@@ -115,18 +119,20 @@ func (b *balancer) sort() {
 	})
 }
 
-// repair fills the slots that are empty or whose node must go: silent nodes'
-// first, as those copies are already missing.
+// repair fills the slots that are empty or whose node must go: first of what is
+// on one disk, and then silent nodes', as those copies are already missing.
 func (b *balancer) repair() {
-	for _, silentOnly := range []bool{true, false} {
+	for _, due := range []func(g *group, old *node) bool{
+		func(g *group, old *node) bool { return old.absent && g.endangered() },
+		func(_ *group, old *node) bool { return old.evicted && old.Down },
+		func(_ *group, old *node) bool { return old.evicted },
+	} {
 		for _, g := range b.groups {
 			for slot := b.from; slot < min(b.to, len(g.slots)); slot++ {
-				old := g.slots[slot]
-				if old != nil && (!old.evicted || g.repairs == 0 || silentOnly && !old.Down) {
+				if old := g.slots[slot]; old != nil && (g.repairs == 0 || !due(g, old)) || b.shut(g) {
 					continue
 				}
-				if n := b.replacement(g, slot); n != nil {
-					b.move(g, slot, n)
+				if n := b.replacement(g, slot); n != nil && b.move(g, slot, n) {
 					g.repairs--
 				}
 			}
@@ -135,7 +141,7 @@ func (b *balancer) repair() {
 }
 
 // replacement looks for a node that adds no risk, and settles for less
-// only if the region has none, not because those that it has are busy.
+// only if the region has none. A slow node is better than that, and than no copy.
 func (b *balancer) replacement(g *group, slot int) *node {
 	best := math.MaxInt
 	for _, n := range b.lightest {
@@ -146,14 +152,14 @@ func (b *balancer) replacement(g *group, slot int) *node {
 	if best == math.MaxInt {
 		return nil
 	}
-	return b.taker(g, slot, best)
+	return cmp.Or(b.taker(g, slot, best, well), b.taker(g, slot, best, func(*node) bool { return true }))
 }
 
 // separate moves copies away from others that they may fail with.
 func (b *balancer) separate() {
 	for _, g := range b.groups {
-		for slot := min(b.to, len(g.slots)) - 1; slot >= b.from && g.idle && b.risk(g.slots) > 0; slot-- {
-			if n := b.taker(g, slot, b.risk(g.slots)-1); n != nil {
+		for slot := min(b.to, len(g.slots)) - 1; slot >= b.from && g.idle && !b.shut(g) && b.risk(g.slots) > 0; slot-- {
+			if n := b.taker(g, slot, b.risk(g.slots)-1, well); n != nil {
 				b.move(g, slot, n)
 			}
 		}
@@ -168,7 +174,9 @@ func (b *balancer) level() (moved bool) {
 			continue
 		}
 		if g, n := b.bestMove(donor); g != nil {
-			b.move(g, g.slotOf(donor), n)
+			if !b.move(g, g.slotOf(donor), n) {
+				return false
+			}
 			b.gap, moved = narrowGap, true
 		}
 	}
@@ -180,7 +188,7 @@ func (b *balancer) level() (moved bool) {
 // overloaded by anything short of the wide gap.
 func (b *balancer) leastGap(donor *node) float64 {
 	if b.hot[donor.index] {
-		return narrowGap * b.mean
+		return narrowGap / 2 * b.mean
 	}
 	return b.gap * b.mean
 }
@@ -195,12 +203,12 @@ func (b *balancer) bestMove(donor *node) (best *group, to *node) {
 		if !g.idle || slot < b.from || slot >= b.to || slices.Contains(b.fixed, g) {
 			continue
 		}
-		n := b.taker(g, slot, b.risk(g.slots))
+		n := b.taker(g, slot, b.risk(g.slots), trusted)
 		if n == nil {
 			continue
 		}
 		from, onto, shed := b.load[donor.index], b.load[n.index], g.weight/b.cores(donor)
-		if from-onto <= b.leastGap(donor) || b.budget != nil && onto >= b.mean {
+		if from-onto <= b.leastGap(donor) || b.copies && onto >= b.mean {
 			continue
 		}
 		gain := min(shed, from-onto-g.weight/b.cores(n))
@@ -211,23 +219,22 @@ func (b *balancer) bestMove(donor *node) (best *group, to *node) {
 	return best, to
 }
 
-// taker returns the lightest node that can take a slot now and leave the group
+func well(n *node) bool { return !n.Ailing() }
+
+func trusted(n *node) bool { return n.Slow == "" }
+
+// taker returns the lightest fit node that can take a slot and leave the group
 // at no more than that risk. One that has the data already is preferred, and of
 // others that are equally light, one that is farApart.
-func (b *balancer) taker(g *group, slot, risk int) *node {
-	suits := func(n *node) bool {
-		return b.budget == nil || (g.unborn() || b.budget.allows(n)) && b.riskWith(g, slot, n) <= risk
-	}
-	if b.budget != nil && !g.changed && !b.budget.allows(g.sources...) {
-		return nil
-	}
+func (b *balancer) taker(g *group, slot, risk int, fit func(*node) bool) *node {
+	suits := func(n *node) bool { return fit(n) && (!b.copies || b.riskWith(g, slot, n) <= risk) }
 	var insider *node
 	for _, n := range g.between(b.to, b.swapTo) {
 		if n != nil && n.open && suits(n) && (insider == nil || b.load[n.index] < b.load[insider.index]) {
 			insider = n
 		}
 	}
-	if b.budget == nil {
+	if !b.copies {
 		return insider
 	}
 	var best *node
@@ -244,16 +251,21 @@ func (b *balancer) taker(g *group, slot, risk int) *node {
 	return cmp.Or(best, insider)
 }
 
-func (b *balancer) move(g *group, slot int, to *node) {
+// shut reports whether the window is known to admit no move of g, so that none need be looked for.
+func (b *balancer) shut(g *group) bool { return b.round.deferred && !b.round.admits(g) }
+
+// move reports whether the window let it.
+func (b *balancer) move(g *group, slot int, to *node) bool {
+	if !b.round.take(g, b.copies) {
+		return false
+	}
 	if from := g.slots[slot]; from != nil {
 		b.load[from.index] -= g.weight / b.cores(from)
 	}
 	b.load[to.index] += g.weight / b.cores(to)
 	b.held[to.index] = append(b.held[to.index], g)
 	b.sort()
-	if b.budget != nil {
-		b.budget.charge(g, to)
-	}
 	put(g.slots, slot, to)
 	g.changed, g.idle = true, g.unborn()
+	return true
 }

@@ -71,15 +71,16 @@ func (r *round) replicaCosts(shard *group, leader float64) []float64 {
 
 // work returns what each node has to do, against all range replicas.
 func (r *round) work() []float64 {
-	ranges := r.rangeGroups(make(budget, len(r.nodes)))
-	work, all := r.duties(r.shardGroups(make(budget, len(r.nodes))), 0), totalWeight(ranges)
+	ranges := r.rangeGroups()
+	work, all := r.duties(r.shardGroups(), 0), eventWeight(ranges)
 	for _, g := range ranges {
 		for _, n := range g.slots[:replicas] {
-			work[n.index] += g.weight / all
+			work[n.index] += (g.weight - g.reads) / all
 		}
+		work[g.slots[0].index] += g.reads / all
 	}
-	for i := range work {
-		work[i] += idleWork * (1 + logShare(len(r.nodes))) / float64(len(r.nodes))
+	for i, n := range r.nodes {
+		work[i] += n.streamWeight()/all + idleWork*(1+logShare(len(r.nodes)))/float64(len(r.nodes))
 	}
 	return work
 }
@@ -89,6 +90,14 @@ func (r *round) bulky(ranges []*group) []*group {
 	all := totalWeight(ranges)
 	least := max(all/float64(2*len(r.nodes)), bulkyWeight*all/float64(replicas*len(ranges)))
 	return slices.DeleteFunc(slices.Clone(ranges), func(g *group) bool { return g.weight < least })
+}
+
+// eventWeight is totalWeight without the reads, which add nothing to what logs cost.
+func eventWeight(ranges []*group) (all float64) {
+	for _, g := range ranges {
+		all += replicas * (g.weight - g.reads)
+	}
+	return all
 }
 
 // totalWeight is that of all the ranges' replicas.

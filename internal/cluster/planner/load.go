@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -19,6 +20,11 @@ const (
 	// that a trickle of events moves nothing.
 	idleRate  = 100
 	idleShare = 0.25
+
+	// Answering for one cell costs as much as counting this many events, and a stream as much as this many a second.
+	eventsPerRead, eventsPerStream = 20, 2000
+	// So few reads a second of a range, or streams from a node, move nothing.
+	idleReads, idleStreams = 100, 50
 )
 
 // load is what one range has been measured to cost.
@@ -27,6 +33,30 @@ type load struct {
 	at     time.Duration
 	rate   float64 // events a second
 	memory float64
+
+	reads  float64 // a second, at all its replicas together
+	readAt time.Duration
+}
+
+// countReads takes in what one copy has answered between two reports.
+func (l *load) countReads(before, after *apiv1.RangeCopy, now time.Duration) {
+	l.reads *= math.Exp(-max(now-l.readAt, 0).Seconds() / smoothing.Seconds())
+	l.readAt = now
+	if after.GetReads() > before.GetReads() {
+		l.reads += float64(after.GetReads()-before.GetReads()) / smoothing.Seconds()
+	}
+}
+
+// readWeight is in events a second. Each replica is weighed with all of the range's reads, which
+// it gets once the other is lost. So a placement that is level leaves room for any failure domain's loss.
+func (l *load) readWeight() float64 { return eventsPerRead * max(l.reads-idleReads, 0) }
+
+// streamWeight is what a node's streams cost, in events a second.
+func (n *node) streamWeight() float64 {
+	if n.report == nil {
+		return 0
+	}
+	return eventsPerStream * float64(max(n.report.Streams-idleStreams, 0))
 }
 
 // observe ignores copies that are catching up: they run faster than the traffic.
@@ -39,10 +69,13 @@ func (l *load) observe(c *apiv1.RangeCopy, now time.Duration) {
 		elapsed := float64(now - l.at)
 		rate = l.rate + (rate-l.rate)*elapsed/(elapsed+float64(smoothing))
 	}
-	*l = load{known: true, at: now, rate: rate, memory: float64(c.GetMemoryBytes())}
+	l.known = true
+	l.at = now
+	l.rate = rate
+	l.memory = float64(c.GetMemoryBytes())
 }
 
-// weigh returns the weight of one replica of each range, in events a second.
+// weigh returns the weight of one replica of each range, in events a second, without its reads.
 func weigh(loads []load) []float64 {
 	weights := make([]float64, len(loads))
 	var total, known float64

@@ -24,8 +24,14 @@ type round struct {
 	nodes         []*node // as next.Members
 	open          []*node // those that may be given more
 	byName        map[string]*node
-	rerated       bool // a machine's speed has changed in this round
-	rebuilding    bool // the region is being refilled from its twin
+	rerated       bool          // a machine's speed has changed in this round
+	rebuilding    bool          // the region is being refilled from its twin
+	inOutage      bool          // see outage
+	pullEvery     time.Duration // how often replicas read the logs
+	lagging       bool          // a log or a replica lags now, or did a moment ago
+	room          float64       // what is left of the window
+	copying       bool          // a move is under way
+	deferred      bool          // a move is due that has to wait for the window
 }
 
 // node is a member as one round sees it.
@@ -35,8 +41,11 @@ type node struct {
 	numbered     int    // see rankByNumber
 	report       *heard // nil if it has been silent
 	cores        float64
-	open         bool // it may be given more
-	evicted      bool // all that it holds must go elsewhere
+	open         bool          // it may be given more
+	evicted      bool          // all that it holds must go elsewhere
+	absent       bool          // it has been silent for long enough to be replaced
+	trail        time.Duration // how far most of its replicas are behind the best of their ranges, so that a log's pause cancels out
+	returned     bool          // it was down until this round
 }
 
 func (pl *Planner) newRound(current *plan.Plan, now time.Duration) *round {
@@ -52,22 +61,30 @@ func (pl *Planner) newRound(current *plan.Plan, now time.Duration) *round {
 		}
 	}
 	r.rankByNumber()
-	replace := !r.outage()
+	r.judgeLag()
+	r.judgeSlowness()
+	r.inOutage = r.outage()
 	for _, n := range r.nodes {
-		n.evicted = n.Draining || replace && r.dead(*n.Member, now)
+		n.absent = r.dead(*n.Member, now)
+		n.evicted = n.Draining || n.absent && !r.inOutage
 	}
 	r.evictUnfit()
 	return r
 }
 
-// evictUnfit replaces the nodes that can't save as if they were dead, if there are enough that can.
+// unfit reports whether a running node has been slow, or unable to save, for long enough to be replaced.
+func (r *round) unfit(n *node) bool {
+	return r.unable(n.report) || n.Slow != "" && n.report.ailedAt-n.report.slowSince > r.cfg.ReplaceAfter
+}
+
+// evictUnfit replaces the unfit nodes as if they were dead, if there are enough others.
 func (r *round) evictUnfit() {
-	fit := slices.DeleteFunc(slices.Clone(r.open), func(n *node) bool { return r.unfit(n.report) })
+	fit := slices.DeleteFunc(slices.Clone(r.open), r.unfit)
 	if len(fit) < plan.Copies || r.current.Version == 0 || widespread(len(r.open)-len(fit), len(r.open)) {
 		return
 	}
 	for _, n := range r.open {
-		if r.unfit(n.report) {
+		if r.unfit(n) {
 			n.open, n.evicted = false, true
 		}
 	}
@@ -101,6 +118,7 @@ func (r *round) admit() {
 		}
 		r.next.Members = append(r.next.Members, plan.Member{Name: name})
 		r.next.Removed = without(r.next.Removed, name)
+		r.window.ordered = r.current.Version > 0
 	}
 	slices.SortFunc(r.next.Members, func(a, b plan.Member) int { return cmp.Compare(a.Name, b.Name) })
 }
@@ -114,6 +132,7 @@ func (r *round) refresh(n *node) {
 	said := n.report.Member
 	n.URL, n.PeerAddr, n.WANAddr, n.Domain = said.URL, said.PeerAddr, said.WANAddr, said.Domain
 	n.Reads, n.Marked = said.Reads, said.Marked
+	n.returned = n.Down && !n.report.Stopping
 	n.Down, n.Warming = n.report.Stopping, r.rebuilding || r.warming(n)
 	n.Cold = r.rebuilding || n.Warming && r.lacksPreferred(n)
 	n.cores = float64(max(n.report.Cores, 1))
@@ -149,17 +168,19 @@ func (r *round) lacksPreferred(n *node) bool {
 	})
 }
 
-// outage reports whether so many nodes are down that the likelier cause is the
-// network, or the planner itself. Replacing them would bury the rest in copies.
+// outage reports whether more nodes are down than the region is sized to lose: over a third, and not just one failure domain.
+// The rest may have no room for their share, so only what is left on a single disk is copied.
 func (r *round) outage() bool {
 	holders := holders(r.current)
-	down := 0
+	down, domains := 0, map[string]bool{}
 	for _, n := range r.nodes {
 		if n.Down && !n.Draining && holders[n.Name] {
 			down++
+			domains[n.Domain] = true
 		}
 	}
-	return widespread(down, len(holders))
+	oneDomain := len(domains) == 1 && !domains[""] && 2*down <= len(holders)
+	return widespread(down, len(holders)) && !oneDomain
 }
 
 func widespread(failed, all int) bool { return failed > 1 && 3*failed > all }
@@ -249,7 +270,7 @@ func (r *round) settled() bool {
 			return false
 		}
 	}
-	return !moving(r.current)
+	return !moving(r.current) && !r.copying && !r.deferred
 }
 
 // arriving reports whether the node has a replica that is not yet of use. Such

@@ -17,39 +17,45 @@ import (
 // copy as soon as it is told to. So it shows any step that the planner takes
 // too early, which real nodes would hide by refusing.
 type region struct {
-	t        testing.TB
-	cfg      Config
-	rng      *rand.Rand
-	now      time.Duration
-	planner  *Planner
-	plan     *plan.Plan
-	settled  bool
-	machines map[string]*machine
-	named    int
-	domains  int
-	label    func(*machine, int) // renames a new machine, given its number
-	rates    []float64
-	noise    float64
-	lease    []string   // by range
-	voters   [][]string // by shard, the leader first
-	copied   int        // copies begun since the first plan
+	t         testing.TB
+	cfg       Config
+	rng       *rand.Rand
+	now       time.Duration
+	planner   *Planner
+	plan      *plan.Plan
+	settled   bool
+	machines  map[string]*machine
+	named     int
+	domains   int
+	label     func(*machine, int) // renames a new machine, given its number
+	rates     []float64
+	readRates []float64 // by range; the lease holder answers them
+	noise     float64
+	lease     []string   // by range
+	voters    [][]string // by shard, the leader first
+	copied    int        // copies begun since the first plan
 }
 
 type machine struct {
 	plan.Member
-	cores          int
-	busy           float64
-	dead, stopping bool
-	reported       time.Duration
-	following      *plan.Plan
-	copies         map[int]*modelCopy
+	cores              int
+	busy               float64
+	runDelay, slowSync time.Duration
+	behind             time.Duration // how far its replicas trail the logs
+	streams            int
+	reads              map[int]float64 // answered so far, by range
+	dead, stopping     bool
+	reported           time.Duration
+	following          *plan.Plan
+	copies             map[int]*modelCopy
 }
 
 type modelCopy struct{ storedAt, servingAt time.Duration } // servingAt is zero on a keeper
 
 func newRegion(t testing.TB, nodes, shards, ranges int, options ...func(*region)) *region {
 	w := &region{t: t, cfg: Config{Shards: shards, Ranges: ranges, Expect: nodes}, rng: rand.New(rand.NewPCG(1, 2)),
-		machines: map[string]*machine{}, rates: make([]float64, ranges), lease: make([]string, ranges), voters: make([][]string, shards)}
+		machines: map[string]*machine{}, rates: make([]float64, ranges), readRates: make([]float64, ranges),
+		lease: make([]string, ranges), voters: make([][]string, shards)}
 	for _, option := range options {
 		option(w)
 	}
@@ -65,7 +71,7 @@ func name(i int) string { return fmt.Sprintf("n%03d", i) }
 func (w *region) add(count int) {
 	for range count {
 		w.named++
-		m := &machine{Member: plan.Member{Name: name(w.named)}, cores: 1, copies: map[int]*modelCopy{}}
+		m := &machine{Member: plan.Member{Name: name(w.named)}, cores: 1, copies: map[int]*modelCopy{}, reads: map[int]float64{}}
 		if w.domains > 0 {
 			m.Domain = fmt.Sprint("rack", w.named%w.domains)
 		}
@@ -121,7 +127,7 @@ func (w *region) step() {
 }
 
 func (w *region) report(m *machine) Report {
-	r := Report{Member: m.Member, Cores: m.cores, Busy: m.busy, Stopping: m.stopping}
+	r := Report{Member: m.Member, Cores: m.cores, Busy: m.busy, Stopping: m.stopping, RunDelay: m.runDelay, SlowSync: m.slowSync, Streams: m.streams}
 	if m.following != nil {
 		r.Version = m.following.Version
 	}
@@ -135,19 +141,24 @@ func (w *region) report(m *machine) Report {
 		}
 		if w.serves(m.Name, i) {
 			status.State, status.EventsPerS = serving, w.rates[i]*(1+w.noise*(2*w.rng.Float64()-1))
+			status.Watermarks = &apiv1.Watermarks{East: w.commitTime() - m.behind.Milliseconds()}
 		}
 		if w.lease[i] == m.Name {
 			status.PublisherTerm = 1
+			m.reads[i] += w.readRates[i] * Pace(len(w.machines)).Seconds()
 		}
+		status.Reads = uint64(m.reads[i])
 		r.Ranges = append(r.Ranges, status)
 	}
 	for i, voters := range w.voters {
 		if len(voters) > 0 && voters[0] == m.Name && w.quorate(voters) {
-			r.Shards = append(r.Shards, &apiv1.ShardStatus{Shard: uint32(i), Role: leader, Voters: slices.Clone(voters), ClosedMs: int64(w.now)})
+			r.Shards = append(r.Shards, &apiv1.ShardStatus{Shard: uint32(i), Role: leader, Voters: slices.Clone(voters), ClosedMs: w.commitTime()})
 		}
 	}
 	return r
 }
+
+func (w *region) commitTime() int64 { return (time.Hour + w.now).Milliseconds() }
 
 func (w *region) alive(name string) bool { return !w.machines[name].dead }
 

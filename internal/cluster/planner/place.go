@@ -6,9 +6,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 )
 
-// A source can feed this many times the copies that a target can take in.
-const sourceFanOut = 4
-
 // place starts the moves that are due, one kind of duty after another, with
 // those that the later ones depend on first.
 //
@@ -17,13 +14,13 @@ const sourceFanOut = 4
 // and ranges sit together; among hundreds it is more than a share, and those
 // nodes get no ranges.
 func (r *round) place() {
-	logBudget := make(budget, len(r.nodes))
-	shards := r.shardGroups(logBudget)
+	shards, ranges := r.shardGroups(), r.rangeGroups()
+	r.openWindow(slices.Concat(shards, ranges))
 	size := r.logReplicas()
 	for _, g := range shards {
 		g.resize(size)
 	}
-	r.balance(tier{groups: shards, budget: logBudget, to: plan.MaxLogReplicas, swapTo: plan.MaxLogReplicas, spareFirst: true, farApart: true,
+	r.balance(tier{groups: shards, copies: true, to: plan.MaxLogReplicas, swapTo: plan.MaxLogReplicas, spareFirst: true, farApart: true,
 		overhead: func(n *node, _ float64) float64 {
 			if n.Coordinator && len(r.nodes) >= LargeRegion {
 				return 1
@@ -41,7 +38,7 @@ func (r *round) place() {
 	if r.current.Version == 0 || r.rerated {
 		r.balance(leaders)
 	}
-	ranges := r.placeRanges(r.duties(shards, leaderSlack))
+	r.placeRanges(ranges, r.duties(shards, leaderSlack))
 	if !moving(r.current) && !anyChanged(shards) && !anyChanged(ranges) {
 		r.balance(leaders)
 	}
@@ -52,17 +49,14 @@ func (r *round) place() {
 
 // placeRanges shares out the ranges among nodes that have other duties. The bulky
 // go first, as if there were no others, which then make room.
-func (r *round) placeRanges(duties []float64) []*group {
-	budget := make(budget, len(r.nodes))
-	ranges := r.rangeGroups(budget)
-	bulky, all := r.bulky(ranges), totalWeight(ranges)
-	others := func(n *node, total float64) float64 { return duties[n.index] * total }
-	r.balance(tier{groups: bulky, budget: budget, to: replicas, swapTo: plan.Copies,
-		overhead: func(n *node, _ float64) float64 { return others(n, all) }})
-	r.balance(tier{groups: ranges, fixed: bulky, budget: budget, to: replicas, swapTo: plan.Copies, overhead: others})
-	r.balance(tier{groups: ranges, budget: budget, from: replicas, to: plan.Copies, swapTo: plan.Copies, overhead: others, light: true})
+func (r *round) placeRanges(ranges []*group, duties []float64) {
+	bulky, events := r.bulky(ranges), eventWeight(ranges)
+	others := func(n *node, _ float64) float64 { return duties[n.index]*events + n.streamWeight() }
+	r.balance(tier{groups: bulky, copies: true, to: replicas, swapTo: plan.Copies, overhead: others})
+	r.balance(tier{groups: ranges, fixed: bulky, copies: true, to: replicas, swapTo: plan.Copies, overhead: others})
+	r.balance(tier{groups: ranges, copies: true, from: replicas, to: plan.Copies, swapTo: plan.Copies, light: true,
+		overhead: func(n *node, total float64) float64 { return duties[n.index] * total }})
 	r.balance(tier{groups: ranges, to: 1, swapTo: replicas, light: true})
-	return ranges
 }
 
 func anyChanged(groups []*group) bool {
@@ -83,13 +77,15 @@ func eachChanged(groups []*group, assign func(i int, names []string)) {
 
 // A group is the places of one shard or range.
 type group struct {
-	slots   []*node // as they will be once its move, if any, is done
-	sources []*node // the nodes that may have its data; none in a first plan
-	weight  float64
-	cost    float64 // the share of a node's budget that copying it takes
-	repairs int     // evicted nodes that may still be replaced in this round
-	idle    bool    // healthy and at rest, so it may be moved merely for balance
-	changed bool
+	slots    []*node // as they will be once its move, if any, is done
+	sources  []*node // the nodes that may have its data; none in a first plan
+	weight   float64
+	reads    float64 // the part of weight that is reads
+	cost     float64 // the share of the window that moving it takes
+	underWay bool    // it is being copied. A move that waits for a silent node isn't, and so blocks no other
+	repairs  int     // evicted nodes that may still be replaced in this round
+	idle     bool    // healthy and at rest, so it may be moved merely for balance
+	changed  bool
 }
 
 func (r *round) newGroup(listed, goal []string) *group {
@@ -135,6 +131,17 @@ func (r *round) resolve(names []string) []*node {
 // unborn reports whether the group has no data yet, so that placing it is free.
 func (g *group) unborn() bool { return len(g.sources) == 0 }
 
+// endangered reports whether the group's data is on one running node alone, and would stay so.
+func (g *group) endangered() bool {
+	running := 0
+	for _, n := range g.slots {
+		if n != nil && !n.Down {
+			running++
+		}
+	}
+	return running < 2 && !g.unborn()
+}
+
 func (g *group) slotOf(n *node) int { return slices.Index(g.slots, n) }
 
 func (g *group) allOpen() bool {
@@ -151,24 +158,4 @@ func put(slots []*node, slot int, n *node) {
 		slots[other] = slots[slot]
 	}
 	slots[slot] = n
-}
-
-// A budget is the share of each node's capacity for copying that is in use, by
-// index. A move that waits for a silent node uses none, and so blocks no other.
-type budget []float64
-
-func (b budget) charge(g *group, targets ...*node) {
-	if g.unborn() {
-		return
-	}
-	for _, n := range targets {
-		b[n.index] += g.cost
-	}
-	for _, n := range g.sources {
-		b[n.index] += g.cost / sourceFanOut
-	}
-}
-
-func (b budget) allows(nodes ...*node) bool {
-	return !slices.ContainsFunc(nodes, func(n *node) bool { return b[n.index] >= 1 })
 }

@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -24,9 +25,10 @@ const diskFullFrom = 7.0 / 8
 
 // Config is what a planner is told once.
 type Config struct {
+	Region         event.Region
 	Shards, Ranges int
 	Expect         int           // nodes to wait for before the first plan; at least plan.Copies
-	ReplaceAfter   time.Duration // how long a node may be silent, or unable to save, and keep its share
+	ReplaceAfter   time.Duration // how long a node may be silent, slow or unable to save, and keep its share
 	LogReplicas    int           // of each log, while there are nodes enough; zero to go by the region's size
 	Self           string        // the node that the planner runs on, if any
 }
@@ -40,6 +42,9 @@ type Report struct {
 	Stopping bool    // it is about to stop for a while, and should lead nothing
 	// ReserveUsed is how much of its disk's reserve is taken: 0 while that is whole, and 1 once the disk is full.
 	ReserveUsed float64
+	RunDelay    time.Duration // how long its timers have lately waited to run
+	SlowSync    time.Duration // the quickest of its latest syncs, if all were slow
+	Streams     int
 	Shards      []*apiv1.ShardStatus
 	Ranges      []*apiv1.RangeCopy
 }
@@ -52,12 +57,16 @@ type Planner struct {
 	watched time.Duration // since when the machines' effort has been summed
 	heard   map[string]*heard
 	loads   []load // by range
+
+	window   window
+	pardoned time.Duration // when a probation last ended
 }
 
 // heard is a report, indexed.
 type heard struct {
 	Report
 	effort
+	record
 	at      time.Duration
 	savedAt time.Duration // when it could last save, as far as this planner has heard
 	copies  map[int]*apiv1.RangeCopy
@@ -69,7 +78,8 @@ func New(cfg Config, now time.Duration) *Planner {
 	if cfg.ReplaceAfter == 0 {
 		cfg.ReplaceAfter = DefaultReplaceAfter
 	}
-	return &Planner{cfg: cfg, since: now, swept: now, watched: now, heard: map[string]*heard{}, loads: make([]load, cfg.Ranges)}
+	return &Planner{cfg: cfg, since: now, swept: now, watched: now, heard: map[string]*heard{}, loads: make([]load, cfg.Ranges),
+		window: window{size: leastWindow, resized: now, admitted: now}}
 }
 
 // Pace is the least time between one node's reports, and between plans. It
@@ -86,16 +96,22 @@ func DownAfter(members int) time.Duration { return Interval(members) * 5 / 2 }
 
 // Observe records a report.
 func (pl *Planner) Observe(r Report, now time.Duration) {
-	h := &heard{Report: r, effort: effort{restless: now}, at: now, savedAt: now, copies: make(map[int]*apiv1.RangeCopy, len(r.Ranges))}
+	h := &heard{Report: r, effort: effort{restless: now}, record: record{slowSince: now, ailedAt: now}, at: now, savedAt: now,
+		copies: make(map[int]*apiv1.RangeCopy, len(r.Ranges))}
+	last := pl.heard[r.Member.Name]
 	for _, c := range r.Ranges {
 		if i := int(c.GetRange()); i < len(pl.loads) {
 			h.copies[i] = c
 			pl.loads[i].observe(c, now)
+			if last != nil && last.copies[i] != nil {
+				pl.loads[i].countReads(last.copies[i], c, now)
+			}
 		}
 	}
-	if last := pl.heard[r.Member.Name]; last != nil {
+	if last != nil {
+		h.record = last.record
 		h.effort = last.effort.next(h, now-last.at)
-		if h.cannotSave() || pl.unfit(last) && h.ReserveUsed > 0 {
+		if h.cannotSave() || pl.unable(last) && h.ReserveUsed > 0 {
 			h.savedAt = last.savedAt
 		}
 	}
@@ -122,6 +138,7 @@ func (pl *Planner) Next(current *plan.Plan, now time.Duration) (next *plan.Plan,
 	r.advanceRanges()
 	r.place()
 	r.dismissDrained()
+	r.closeWindow()
 	if !samePlacement(current, r.next) {
 		return r.next, false
 	}
@@ -176,9 +193,9 @@ func (r *Report) cannotSave() bool {
 	return r.ReserveUsed > diskFullFrom || slices.ContainsFunc(r.Shards, stopped)
 }
 
-// unfit reports whether a node has been unable to save for long enough to be replaced. It stays so
+// unable reports whether a node has been unable to save for long enough to be replaced. It stays so
 // until its reserve is whole, or it would be given back each copy that it had made room by dropping.
-func (pl *Planner) unfit(h *heard) bool { return h != nil && h.at-h.savedAt > pl.cfg.ReplaceAfter }
+func (pl *Planner) unable(h *heard) bool { return h != nil && h.at-h.savedAt > pl.cfg.ReplaceAfter }
 
 func samePlacement(a, b *plan.Plan) bool {
 	return a.UnderLoad == b.UnderLoad && slices.Equal(a.Members, b.Members) && slices.Equal(a.Removed, b.Removed) &&

@@ -171,14 +171,23 @@ func TestAnOverdueReportFinishesNoMove(t *testing.T) {
 	}
 }
 
-func TestAnOutageMovesNothing(t *testing.T) {
+func TestAnOutageCopiesOnlyWhatIsOnOneDisk(t *testing.T) {
 	w := newRegion(t, 9, 4, 64)
 	for i := 1; i <= 4; i++ {
 		w.machines[name(i)].dead = true
 	}
+	before, alone := w.plan, w.onOneDisk()
 	w.run(3 * time.Minute)
-	if w.copied > 0 {
-		t.Fatalf("%d copies", w.copied)
+	if len(alone) == 0 || w.copied != len(alone) || len(w.onOneDisk()) > 0 {
+		t.Fatalf("%d copies, for %d ranges on one disk, of which %d are left", w.copied, len(alone), len(w.onOneDisk()))
+	}
+	for i, g := range w.plan.Ranges {
+		if !slices.Contains(alone, i) && !g.Equal(before.Ranges[i]) {
+			t.Errorf("range %d has moved", i)
+		}
+	}
+	if !reflect.DeepEqual(before.Shards, w.plan.Shards) {
+		t.Error("a log has moved")
 	}
 }
 

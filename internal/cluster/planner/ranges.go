@@ -18,10 +18,6 @@ const (
 const (
 	replicas = 2 // of a range's three holders; the last is its keeper
 
-	// A node takes in this many ranges at once. It fetches and loads them only as fast as its cores
-	// allow, and in smaller batches it would wait for each other's steps and replay the log for each.
-	maxIncomingRanges = 128
-
 	// A report is overdue once it is this late.
 	reportSlack = timing.Silence / 2
 )
@@ -140,21 +136,21 @@ func (r *round) recallStrays(i int, strays []string) {
 }
 
 // rangeGroups describes the ranges to the balancer.
-func (r *round) rangeGroups(b budget) []*group {
+func (r *round) rangeGroups() []*group {
 	weights := weigh(r.loads)
 	groups := make([]*group, len(r.next.Ranges))
 	for i, g := range r.next.Ranges {
 		listed := slices.Concat(g.Replicas, g.Keepers)
 		gr := r.newGroup(listed, g.Goal)
-		gr.weight, gr.cost = weights[i], 1.0/maxIncomingRanges
+		gr.reads = r.loads[i].readWeight()
+		gr.weight = weights[i] + gr.reads
+		gr.cost = 1 / float64(len(groups))
 		if slices.ContainsFunc(gr.sources, func(n *node) bool { return n.report != nil }) {
 			gr.repairs = plan.Copies
 		}
 		gr.idle = g.Goal == nil && gr.allOpen() &&
 			!slices.ContainsFunc(g.Replicas, func(name string) bool { return r.copyOn(name, i).GetState() != serving })
-		if g.Goal != nil && gr.allHeard() && !slices.ContainsFunc(gr.slots, (*node).lost) {
-			b.charge(gr, r.resolve(r.unready(i))...)
-		}
+		gr.underWay = g.Goal != nil && gr.allHeard() && !slices.ContainsFunc(gr.slots, (*node).lost)
 		groups[i] = gr
 	}
 	return groups

@@ -17,9 +17,6 @@ const (
 // stopped reports whether a replica has failed, and has not been able to open its log since.
 func stopped(s *apiv1.ShardStatus) bool { return s.GetRole() == joining && s.GetRefusing() != "" }
 
-// A node takes in this many logs at once.
-const maxIncomingShards = 2
-
 // The log moves its own replicas: the plan names the nodes wanted, and lists
 // the others as leaving until the log's leader says that it has dropped them.
 func (r *round) advanceShards() {
@@ -76,21 +73,20 @@ func (r *round) assignShard(i int, nodes []string) {
 
 // shardGroups describes the shards to the balancer. A shard changes one replica
 // at a time, and none while it has no leader.
-func (r *round) shardGroups(b budget) []*group {
+func (r *round) shardGroups() []*group {
 	groups := make([]*group, len(r.next.Shards))
 	for i, l := range r.leaders() {
 		s := r.next.Shards[i]
 		g := r.newGroup(s.Nodes, nil)
-		g.weight, g.cost = 1, 1.0/maxIncomingShards
+		g.weight = 1
+		g.cost = logsCost / float64(min(len(groups), len(r.nodes)))
 		atRest := len(s.Leaving) == 0 && allVote(s, l)
 		g.idle = atRest && g.allOpen()
 		lost := slices.ContainsFunc(g.sources, (*node).lost)
 		if l != nil && (atRest || lost) {
 			g.repairs = 1
 		}
-		if len(s.Leaving) > 0 && g.allHeard() && !lost {
-			b.charge(g, r.resolve(without(s.Nodes, l.GetVoters()...))...)
-		}
+		g.underWay = l != nil && !allVote(s, l) && g.allHeard()
 		groups[i] = g
 	}
 	return groups

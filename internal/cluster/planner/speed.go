@@ -69,7 +69,7 @@ func (e *effort) measure(speed float64) {
 func (e effort) busy() float64 { return max(e.worked/max(e.elapsed, 1), 0.01) }
 
 // rateMachines compares the machines after each ratingSpan. Copying makes a node
-// busy, and one rating would lead to the next, so only time without it counts.
+// busy, and one rating would lead to the next, so only time without it counts, or lag.
 //
 // A small region is not rated. Its median says little, nearly every node must hold logs, and what presses
 // it is a passing thing such as a backlog, to which moving ranges would only add.
@@ -82,7 +82,7 @@ func (r *round) rateMachines() {
 	}
 	copying := movers(r.current)
 	for _, n := range r.open {
-		if copying[n.Name] || n.report.arriving() {
+		if r.lagging || copying[n.Name] || n.report.arriving() {
 			n.report.worked, n.report.elapsed = 0, 0
 		}
 	}

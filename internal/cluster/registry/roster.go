@@ -20,6 +20,7 @@ const joinTimeout = 15 * time.Second
 type Node struct {
 	Name   string
 	Wanted bool // the plan makes it a coordinator
+	Slow   bool // it is on probation, and should not be the planner
 	Heard  bool // it has reported lately; the rest is from that report
 	Boot   uint64
 	URL    string
@@ -101,16 +102,22 @@ func (m *member) Step(nodes []Node, done *bool) (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timing.Failover)
 	defer cancel()
 	server, members := m.etcd.Server, m.etcd.Server.Cluster().Members()
-	var sound []uint64 // the voters that are running and wanted
+	var sound, quick []uint64 // the voters that are running and wanted; those of them that aren't slow
 	for _, p := range members {
 		if n := find(nodes, p.Name); n.Wanted && n.runs(p) && !p.IsLearner {
 			sound = append(sound, uint64(p.ID))
+			if !n.Slow {
+				quick = append(quick, uint64(p.ID))
+			}
 		}
 	}
 	for _, p := range members {
 		n, id := find(nodes, p.Name), uint64(p.ID)
 		switch {
 		case id == m.id():
+			if n.Slow && len(quick) > 0 {
+				return server.MoveLeader(ctx, id, quick[0])
+			}
 			if !n.Wanted && len(sound) > 0 {
 				return server.MoveLeader(ctx, id, sound[0])
 			}

@@ -33,6 +33,7 @@ type Config struct {
 	Dir       string
 	Binary    string            // twinsurge; this executable if empty
 	Nodes     int               // in each region; DefaultNodes if zero
+	Domains   int               // failure domains that each region's nodes are spread over; none are named if zero
 	RTT       time.Duration     // between the regions; DefaultRTT if zero, none if negative
 	NodeFlags []string          // added to every node's command line
 	NodeEnv   []string          // added to every node's environment, as KEY=value
@@ -53,6 +54,7 @@ const (
 type Node struct {
 	Name       string `json:"name"`
 	Region     string `json:"region"`
+	Domain     string `json:"domain,omitempty"`
 	URL        string `json:"url"`
 	PID        int    `json:"pid"` // of its last process, if it isn't running
 	DataDir    string `json:"data_dir"`
@@ -176,7 +178,7 @@ func (config Config) prepared() (_ Config, err error) {
 func (config Config) layout() (*layout, error) {
 	l, err := loadLayout(config.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		l = &layout{dir: config.Dir, Cluster: identity.NewName().String(), Unfounded: true, Founders: cmp.Or(config.Nodes, DefaultNodes)}
+		l = &layout{dir: config.Dir, Cluster: identity.NewName().String(), Unfounded: true, Founders: cmp.Or(config.Nodes, DefaultNodes), Domains: config.Domains}
 	} else if err != nil {
 		return nil, err
 	}
@@ -225,7 +227,8 @@ func (c *Cluster) enrol(region event.Region, count int) ([]*member, error) {
 		}
 		c.link.Forward(wan, region, ports.peer())
 		c.layout.Named[region]++
-		members = append(members, &member{Name: fmt.Sprintf("%s-%d", region, c.layout.Named[region]), Region: region, Ports: ports})
+		members = append(members, &member{Name: fmt.Sprintf("%s-%d", region, c.layout.Named[region]), Region: region, Ports: ports,
+			Domain: c.layout.emptiestDomain(region, members)})
 	}
 	c.layout.Members = append(c.layout.Members, members...)
 	slices.SortStableFunc(c.layout.Members, func(a, b *member) int { return cmp.Compare(a.Region, b.Region) })

@@ -24,6 +24,7 @@ type layout struct {
 	Unfounded bool          `json:"unfounded,omitempty"` // the directory is new, and init has yet to succeed
 	RTT       time.Duration `json:"rtt_ns"`
 	Founders  int           `json:"founders"` // the nodes that each region began with
+	Domains   int           `json:"domains,omitempty"`
 	NodeFlags []string      `json:"node_flags"`
 	Faults    bool          `json:"faults"`
 	Named     [2]int        `json:"named"` // names given out in each region; none is used twice
@@ -38,6 +39,7 @@ type layout struct {
 type member struct {
 	Name   string       `json:"name"`
 	Region event.Region `json:"region"`
+	Domain string       `json:"domain,omitempty"`
 	Ports  portBlock    `json:"first_port"`
 	PID    int          `json:"pid"` // of its latest process
 
@@ -84,6 +86,22 @@ func (l *layout) everyone() []*member {
 	return append(slices.Clip(l.Members), l.Witness)
 }
 
+// emptiestDomain returns the failure domain for a region's next node, counting some that are not yet members.
+func (l *layout) emptiestDomain(region event.Region, joining []*member) (emptiest string) {
+	sizes := map[string]int{}
+	for _, m := range slices.Concat(l.Members, joining) {
+		if m.Region == region {
+			sizes[m.Domain]++
+		}
+	}
+	for i := range l.Domains {
+		if domain := fmt.Sprint("domain-", i+1); i == 0 || sizes[domain] < sizes[emptiest] {
+			emptiest = domain
+		}
+	}
+	return emptiest
+}
+
 func (l *layout) find(name string) (*member, error) {
 	var names []string
 	for _, m := range l.everyone() {
@@ -97,7 +115,7 @@ func (l *layout) find(name string) (*member, error) {
 
 func (l *layout) describe(m *member) Node {
 	n := Node{
-		Name: m.Name, Region: m.Region.String(), URL: "http://" + m.Ports.client(),
+		Name: m.Name, Region: m.Region.String(), Domain: m.Domain, URL: "http://" + m.Ports.client(),
 		Peer: m.Ports.peer(), WAN: m.Ports.wan(), PID: m.PID, Running: m.process.running(), Retired: m.process.succeeded(),
 		DataDir: filepath.Join(l.dir, "data", m.Name),
 		Log:     filepath.Join(l.dir, "logs", m.Name+".log"),
@@ -141,6 +159,9 @@ func (l *layout) arguments(m *member) []string {
 		"--expect", fmt.Sprint(min(l.Founders, len(join)))}
 	if l.Witness != nil {
 		args = append(args, "--witness", l.Witness.Ports.witnessFrom(m.Region))
+	}
+	if m.Domain != "" {
+		args = append(args, "--domain", m.Domain)
 	}
 	if l.Faults {
 		args = append(args, "--faults", n.FaultsFile)

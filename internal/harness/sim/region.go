@@ -89,7 +89,7 @@ func (g *region) coordinate() {
 	r := g.run
 	if g.seat == nil || !g.seat.Running() || g.seat.apart() {
 		g.seat = world.Pick(r.World, g.present()...)
-		g.planner = planner.New(planner.Config{Shards: r.shape.cluster.Shards, Ranges: r.shape.cluster.Ranges,
+		g.planner = planner.New(planner.Config{Region: g.id, Shards: r.shape.cluster.Shards, Ranges: r.shape.cluster.Ranges,
 			Expect: min(r.shape.nodes, len(g.present())) * 9 / 10, ReplaceAfter: r.shape.replaceAfter, LogReplicas: r.shape.logReplicas, Self: g.seat.Name}, r.Elapsed())
 	}
 	if !g.seat.Running() || g.seat.apart() || g.outages > 0 {

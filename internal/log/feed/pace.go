@@ -77,13 +77,15 @@ func rankReplicas(p *plan.Plan, s event.Shard, self string, pace int) []string {
 	spared := func(node string) bool {
 		return len(p.Members) >= plan.RolesApartFrom && (node == leader || !crowded && p.Outpaced(s, node))
 	}
-	const own, usual, lastResort, down = 0, 1, 2, 3
+	const own, usual, lastResort, slow, down = 0, 1, 2, 3, 4
 	rank := func(node string) int {
 		switch member, _ := p.Member(node); {
 		case node == self && !spared(node):
 			return own
 		case node != self && member.Down:
 			return down
+		case node != self && member.Slow != "":
+			return slow
 		case !crowded && spared(node):
 			return lastResort
 		}

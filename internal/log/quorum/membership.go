@@ -31,6 +31,7 @@ type membership struct {
 	greeted     time.Duration
 	emptiedAs   uint64        // the ID that it took when it was dismissed
 	unsteady    time.Duration // when the preferred leader was last seen unfit
+	steadyIn    uint64        // the term in which that is being watched
 }
 
 type stranger struct {
@@ -231,8 +232,13 @@ func (g *Group) successors() []string {
 // passLeadership hands over to the best node that comes before this one.
 func (g *Group) passLeadership() {
 	stuck := g.diskStuck()
+	if term := g.raft.BasicStatus().GetTerm(); term != g.steadyIn { // the last leader may have had a later plan
+		g.steadyIn = term
+		g.unsteady = max(g.unsteady, g.env.Uptime())
+	}
 	for _, node := range g.successors() {
-		urgent := stuck || g.diskLow && !g.lowOnDisk(node)
+		relieves := slices.Contains(g.down, g.env.Self().Node) && !slices.Contains(g.down, node)
+		urgent := stuck || relieves || g.diskLow && !g.lowOnDisk(node)
 		if node == g.env.Self().Node && !stuck {
 			break
 		}

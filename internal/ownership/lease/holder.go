@@ -217,6 +217,10 @@ func (h *Holder) rank(r event.Range, fitness Fitness) uint32 {
 	if h.candidacyStale() {
 		fitness = Lagging
 	}
+	if self, _ := h.view.Local.Member(h.env.Self().Node); self.Slow != "" { // after any replica that doesn't lag
+		fitness = max(fitness, Recovering)
+		place = -1
+	}
 	if place < 0 || place >= places || fitness == Lagging { // nothing is gained by moving between replicas that lag
 		place = places - 1
 	}

@@ -55,6 +55,7 @@ func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
 	if edition.Book == nil {
 		return board.Publication{}, errNoLease
 	}
+	locked.CountRead()
 	now := p.env.Now()
 	p.enter(id, r, locked, tenure)
 	q, next, known := r.inForce(cell, now)

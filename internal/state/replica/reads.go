@@ -79,6 +79,7 @@ func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
 		r.mu.Unlock()
 		return errStrayed
 	}
+	r.reads++
 	into.Watermarks, into.Lacking = r.watermarks(h.region), r.lacksEvents()
 	into.Scope = r.scope(h.region, into.Watermarks.Least()-h.gapsMatterFor())
 	finish := r.windows.Read(cell, end, &into.Reading)
@@ -179,6 +180,7 @@ func (h *Host) describe(report checkpoint.Report) *apiv1.RangeCopy {
 		defer r.mu.Unlock()
 		if loaded = !r.stopped; loaded {
 			out.EventsPerS, out.MemoryBytes = r.eventRate, uint64(r.memoryBytes())
+			out.Reads = r.reads
 		}
 		if level = loaded && r.serving; level {
 			marks := r.reached(h.region)

@@ -47,6 +47,7 @@ type running struct {
 	retired   bool             // it has moved away, and serves only a little longer
 	applied   uint64           // events since ratedAt
 	eventRate float64
+	reads     uint64 // windows and multipliers answered, by which the planner weighs it
 
 	// Guarded by mu.
 	windows *window.Range

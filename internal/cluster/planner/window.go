@@ -1,0 +1,102 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// All of a region's moves share one congestion window, since copying is work that live traffic must spare,
+// and most of it falls due when nodes have just been lost. Sizes are in shares of the region's ranges.
+const (
+	// The window starts at leastWindow, and grows by as much in each widenEvery that moves wait for it and nothing lags.
+	leastWindow, widenEvery = 1.0 / 16, timing.Housekeeping
+	// An operator's change of the nodes starts with wholeWindow. In batches, each would replay the logs anew.
+	wholeWindow = 1 + logsCost
+	// logsCost is what moving a replica of every log takes.
+	logsCost = 0.5
+	// Lag that lasts this long may be one that only moves can end, so leastWindow is let through.
+	longestDeferral = timing.Restart
+)
+
+// window is what the planner remembers of it. A new planner starts with the least.
+type window struct {
+	size      float64
+	resized   time.Duration
+	admitted  time.Duration // when a move last began, or none was waiting
+	calmFrom  time.Duration // the region counts as lagging until then
+	deferring bool          // the last round had to leave a move for later
+	busy      bool          // moves have been made since the region was last settled
+	ordered   bool          // a node has been added or is being removed, and its moves are not over
+}
+
+// openWindow decides how much may begin in this round. Lag halves the window at each report, and admits only what an operator has ordered.
+func (r *round) openWindow(groups []*group) {
+	w := &r.window
+	var used float64
+	for _, g := range groups {
+		if g.underWay {
+			used += g.cost
+		}
+	}
+	r.copying = used > 0
+	w.ordered = w.ordered || slices.ContainsFunc(r.nodes, func(n *node) bool { return n.Draining })
+	size := w.size
+	switch waited := r.now - w.resized; {
+	case r.lagging:
+		if waited >= Interval(len(r.nodes)) {
+			size = max(size/2, leastWindow)
+		}
+	case w.ordered && !w.deferring:
+		size = wholeWindow
+	case w.ordered && waited >= Interval(len(r.nodes)):
+		size = min(2*size, wholeWindow)
+	case w.deferring && waited >= widenEvery:
+		size = min(size+leastWindow, wholeWindow)
+	}
+	if size != w.size || !w.deferring && !r.lagging {
+		w.size = size
+		w.resized = r.now
+	}
+	if !r.lagging || w.ordered {
+		r.room = w.size - used
+	}
+	if w.deferring && r.now-w.admitted >= longestDeferral {
+		r.room = max(r.room, leastWindow)
+	}
+}
+
+// admits lets a first placement through, which copies nothing, and a copy of what is on one disk, which can't wait.
+func (r *round) admits(g *group) bool {
+	const rounding = 1e-9
+	return r.room > rounding || g.unborn() || g.changed || g.endangered()
+}
+
+// take asks for room to change a group's placement. A change that copies nothing only has to wait for lag to end.
+func (r *round) take(g *group, copies bool) bool {
+	if !r.admits(g) && (copies || r.lagging) {
+		r.deferred = true
+		return false
+	}
+	if copies && !g.changed && !g.unborn() {
+		r.room -= g.cost
+	}
+	r.window.admitted = r.now
+	r.window.busy = r.window.busy || !g.unborn()
+	return true
+}
+
+// closeWindow ends a round. What the window had grown to says nothing about the next occasion.
+func (r *round) closeWindow() {
+	w := &r.window
+	if w.deferring = r.deferred; r.deferred {
+		return
+	}
+	w.admitted = r.now
+	if samePlacement(r.current, r.next) && r.settled() {
+		w.size = leastWindow
+		w.busy = false
+		w.ordered = false
+	}
+}
