@@ -7,7 +7,6 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -65,14 +64,13 @@ func (r *round) measureReplicas() (least time.Duration) {
 	return least
 }
 
-// allowing adds to a lag what the region's pace of pulls explains.
+// allowing adds to a lag what the region's size explains: the more nodes, the less often each reads the logs.
 func (r *round) allowing(lag event.Millis) time.Duration {
-	return duration(lag) + r.pullEvery - timing.Poll
+	return duration(lag) + time.Duration(min(len(r.nodes)/12, 4))*timing.Poll
 }
 
 // judgeLag finds whether one log trails another, or a replica the logs.
 func (r *round) judgeLag() {
-	r.pullEvery = feed.Round(r.current)
 	replicas := r.measureReplicas()
 	slowest, quickest := time.Duration(math.MaxInt64), unknownLead
 	for _, n := range r.open {

@@ -24,14 +24,13 @@ type round struct {
 	nodes         []*node // as next.Members
 	open          []*node // those that may be given more
 	byName        map[string]*node
-	rerated       bool          // a machine's speed has changed in this round
-	rebuilding    bool          // the region is being refilled from its twin
-	inOutage      bool          // see outage
-	pullEvery     time.Duration // how often replicas read the logs
-	lagging       bool          // a log or a replica lags now, or did a moment ago
-	room          float64       // what is left of the window
-	copying       bool          // a move is under way
-	deferred      bool          // a move is due that has to wait for the window
+	rerated       bool    // a machine's speed has changed in this round
+	rebuilding    bool    // the region is being refilled from its twin
+	inOutage      bool    // see outage
+	lagging       bool    // a log or a replica lags now, or did a moment ago
+	room          float64 // what is left of the window
+	copying       bool    // a move is under way
+	deferred      bool    // a move is due that has to wait for the window
 }
 
 // node is a member as one round sees it.

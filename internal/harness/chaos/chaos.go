@@ -164,7 +164,7 @@ func (r *run) attack(ctx context.Context) error {
 	starting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	cluster, err := local.Up(starting, local.Config{
-		Dir: filepath.Join(r.Dir, "cluster"), Binary: r.Binary, Faults: true, Witness: r.Witness,
+		Dir: filepath.Join(r.Dir, "cluster"), Binary: r.Binary, Faults: true, Domains: failureDomains, Witness: r.Witness,
 		NodeFlags: flags,
 	})
 	if err != nil {

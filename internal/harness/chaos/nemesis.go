@@ -71,6 +71,8 @@ var kinds = map[string]kind{
 	"kill":              {start: (*nemesis).kill, stage: 7},
 	"long_outage":       {start: (*nemesis).longOutage, stage: 7},
 	"power_loss":        {start: (*nemesis).powerLoss, stage: 7},
+	"lost_domain":       {start: (*nemesis).lostDomain, stage: 8, claims: goodCopies | theLink, solo: true},
+	"slow_node":         {start: (*nemesis).slowNode, stage: 8, claims: theLink | theNetwork, solo: true},
 	"full_etcd":         {start: (*nemesis).fullEtcd, stage: 8, solo: true},
 	"damaged_etcd":      {start: (*nemesis).damagedEtcd, stage: 8, solo: true},
 	"region_clock_jump": {start: (*nemesis).regionClockJump, stage: 8, solo: true},

@@ -54,6 +54,7 @@ const (
 	AcrossCut        Rule = "across_cut"
 	Paused           Rule = "paused"
 	Stale            Rule = "stale"
+	Spread           Rule = "spread"
 	Unexercised      Rule = "unexercised"
 )
 
@@ -73,6 +74,8 @@ type Verdict struct {
 	// ReadsChecked counts each cell of each answer, multipliers included.
 	ReadsChecked int64 `json:"reads_checked"`
 	CellReads    int64 `json:"cell_reads"`
+	// SurvivorCalls were owed a whole answer though other nodes were lost or slow.
+	SurvivorCalls int64 `json:"survivor_calls"`
 	// ExactReads are the cell reads for which the record allowed one answer only.
 	ExactReads int64 `json:"exact_reads"`
 	// ExactFreeReads is the same for those with free drivers.
@@ -221,6 +224,7 @@ func (c *Checker) judge(call *record.Call) {
 		return
 	}
 	c.checkProgress(call)
+	c.checkSurvivor(call)
 	switch {
 	case call.Send != nil:
 		c.checkSend(call)

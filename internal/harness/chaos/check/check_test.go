@@ -71,6 +71,18 @@ var doctorings = []struct {
 	{"a cell that has never published has the inputs of the present", kept, func(s *story) { s.unpublished(50); s.unpublished(500).Demand = 120 }},
 	{"a clash is reported", kept, func(s *story) { s.clash(); s.clashes = 1 }},
 
+	{"a slow node is partial", kept, func(s *story) {
+		s.under(record.Conditions{Mode: record.Faulty, Impaired: []string{s.read.Node, s.unanswered.Node}})
+		setWatermark(s.read, 1000, true)
+	}},
+
+	{"a slow node makes another partial", Spread, func(s *story) {
+		s.under(record.Conditions{Mode: record.Faulty, Impaired: []string{s.unanswered.Node}})
+		setWatermark(s.read, 1000, true)
+	}},
+	{"a lost domain keeps another node from answering", Spread, func(s *story) {
+		s.under(record.Conditions{Mode: record.Faulty, Impaired: []string{"east-7", "east-8"}})
+	}},
 	{"an acknowledged event is missing", Lost, func(s *story) { cellOf(s.read).Totals.RideRequest--; cellOf(s.read).Shards.East.RideRequest-- }},
 	{"a late event misses its window", Lost, func(s *story) { cellOf(s.read).Windows[1].Counts.RideRequest-- }},
 	{"a fare is short", Lost, func(s *story) { cellOf(s.read).Windows[2].Counts.FareCents-- }},

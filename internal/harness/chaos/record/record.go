@@ -98,6 +98,8 @@ type Conditions struct {
 	Lost string `json:"lost,omitempty"`
 	// Wiped names a region whose disks are all destroyed, and its last publications with them.
 	Wiped string `json:"wiped,omitempty"`
+	// Impaired names a lost failure domain's nodes, or a slow node, while nothing else is wrong and the 5 s that this may cost are over.
+	Impaired []string `json:"impaired,omitempty"`
 	// Moves counts the moves of a zone that the round has ordered.
 	Moves int `json:"moves,omitempty"`
 	// Note names the faults, for people.

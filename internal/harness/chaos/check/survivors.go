@@ -1,0 +1,28 @@
+package check
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+)
+
+// checkSurvivor holds a node to whole answers while only others are lost or slow. A client that
+// is told to wait has its answer, but may not be told so for longer than MaxPause.
+func (c *Checker) checkSurvivor(call *record.Call) {
+	spared := func(c record.Conditions) bool { return len(c.Impaired) > 0 && !slices.Contains(c.Impaired, call.Node) }
+	if isStream(call) || !c.timeline.throughout(call.Start, call.End, spared) {
+		return
+	}
+	c.verdict.SurvivorCalls++
+	partial := call.Read != nil && slices.ContainsFunc(call.Read.Answers, func(got record.Cell) bool { return got.Partial }) ||
+		call.Price != nil && slices.ContainsFunc(call.Price.Answers, func(got record.Multiplier) bool { return got.Partial })
+	switch {
+	case partial:
+		c.blame(call, Spread, "a %s was partial", workOf(call))
+	case !Served(call) && call.Status != http.StatusTooManyRequests || len(notOwned(call)) > 0:
+		c.blame(call, Spread, "a %s ended in %d %s %s %v", workOf(call), call.Status, call.Reason, call.Message, refusedOf(call))
+	default:
+		c.track(call, nodeWork{call.Node, workOf(call)}, Served(call), c.timeline.at(call.End).At)
+	}
+}
