@@ -33,3 +33,30 @@ func TestADiskThatHangsShowsUntilItHasKeptUpForAWhile(t *testing.T) {
 		t.Error("it still shows")
 	}
 }
+
+func TestADiskIsSlowOnlyWhileNoSyncIsQuick(t *testing.T) {
+	var now, takes time.Duration
+	delay := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync {
+			now += takes
+		}
+		return nil
+	})
+	watch := watchStalls(errorfs.Wrap(vfs.NewMem(), delay), func() time.Duration { return now })
+	f, err := watch.Create("segment", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const quick = time.Millisecond
+	for i, step := range []struct{ takes, want time.Duration }{
+		{time.Second, 0}, {quick, 0}, {time.Second, 0}, {time.Second, time.Second}, {3 * time.Second, time.Second}, {quick, 0}, {3 * time.Second, 3 * time.Second},
+	} {
+		takes = step.takes
+		if err := f.Sync(); err != nil || watch.slowSyncs() != step.want {
+			t.Fatalf("after sync %d: %v, not %v (%v)", i, watch.slowSyncs(), step.want, err)
+		}
+	}
+	if now += time.Minute; watch.slowSyncs() != 0 {
+		t.Error("a disk that has long been idle is still slow")
+	}
+}

@@ -123,7 +123,7 @@ func (b *balancer) sort() {
 // on one disk, and then silent nodes', as those copies are already missing.
 func (b *balancer) repair() {
 	for _, due := range []func(g *group, old *node) bool{
-		func(g *group, old *node) bool { return old.absent && g.endangered() },
+		func(g *group, old *node) bool { return old.absent && g.endangered },
 		func(_ *group, old *node) bool { return old.evicted && old.Down },
 		func(_ *group, old *node) bool { return old.evicted },
 	} {

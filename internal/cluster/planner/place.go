@@ -77,15 +77,16 @@ func eachChanged(groups []*group, assign func(i int, names []string)) {
 
 // A group is the places of one shard or range.
 type group struct {
-	slots    []*node // as they will be once its move, if any, is done
-	sources  []*node // the nodes that may have its data; none in a first plan
-	weight   float64
-	reads    float64 // the part of weight that is reads
-	cost     float64 // the share of the window that moving it takes
-	underWay bool    // it is being copied. A move that waits for a silent node isn't, and so blocks no other
-	repairs  int     // evicted nodes that may still be replaced in this round
-	idle     bool    // healthy and at rest, so it may be moved merely for balance
-	changed  bool
+	slots      []*node // as they will be once its move, if any, is done
+	sources    []*node // the nodes that may have its data; none in a first plan
+	weight     float64
+	reads      float64 // the part of weight that is reads
+	cost       float64 // the share of the window that moving it takes
+	underWay   bool    // it is being copied. A move that waits for a silent node isn't, and so blocks no other
+	repairs    int     // evicted nodes that may still be replaced in this round
+	idle       bool    // healthy and at rest, so it may be moved merely for balance
+	endangered bool    // its data is on one running node alone, and would stay so
+	changed    bool
 }
 
 func (r *round) newGroup(listed, goal []string) *group {
@@ -95,7 +96,15 @@ func (r *round) newGroup(listed, goal []string) *group {
 	}
 	if g.slots = r.resolve(goal); g.unborn() {
 		g.slots = make([]*node, plan.Copies)
+		return g
 	}
+	running := 0
+	for _, n := range g.slots {
+		if !n.Down {
+			running++
+		}
+	}
+	g.endangered = running < 2
 	return g
 }
 
@@ -130,17 +139,6 @@ func (r *round) resolve(names []string) []*node {
 
 // unborn reports whether the group has no data yet, so that placing it is free.
 func (g *group) unborn() bool { return len(g.sources) == 0 }
-
-// endangered reports whether the group's data is on one running node alone, and would stay so.
-func (g *group) endangered() bool {
-	running := 0
-	for _, n := range g.slots {
-		if n != nil && !n.Down {
-			running++
-		}
-	}
-	return running < 2 && !g.unborn()
-}
 
 func (g *group) slotOf(n *node) int { return slices.Index(g.slots, n) }
 

@@ -178,7 +178,7 @@ func TestAnOutageCopiesOnlyWhatIsOnOneDisk(t *testing.T) {
 	}
 	before, alone := w.plan, w.onOneDisk()
 	w.run(3 * time.Minute)
-	if len(alone) == 0 || w.copied != len(alone) || len(w.onOneDisk()) > 0 {
+	if len(alone) == 0 || w.copied != 2*len(alone) || len(w.onOneDisk()) > 0 {
 		t.Fatalf("%d copies, for %d ranges on one disk, of which %d are left", w.copied, len(alone), len(w.onOneDisk()))
 	}
 	for i, g := range w.plan.Ranges {

@@ -70,7 +70,7 @@ func (r *round) openWindow(groups []*group) {
 // admits lets a first placement through, which copies nothing, and a copy of what is on one disk, which can't wait.
 func (r *round) admits(g *group) bool {
 	const rounding = 1e-9
-	return r.room > rounding || g.unborn() || g.changed || g.endangered()
+	return r.room > rounding || g.unborn() || g.changed || g.endangered
 }
 
 // take asks for room to change a group's placement. A change that copies nothing only has to wait for lag to end.

@@ -132,7 +132,7 @@ func TestAnAddedNodeGetsItsShareUnderLag(t *testing.T) {
 	w.run(5 * time.Second)
 	w.add(1)
 	w.setLag(time.Second)
-	if most := w.mostMoves(time.Minute); float64(most) > leastWindow*float64(w.cfg.Ranges) {
+	if most := w.mostMoves(time.Minute); float64(most) > leastWindow*float64(w.cfg.Ranges)+float64(w.cfg.Shards) { // a log that is copied stays listed a while
 		t.Errorf("%d moves at once", most)
 	}
 	w.wantEven(12)

@@ -72,6 +72,9 @@ func (g *region) addNode() {
 	r := g.run
 	n := &server{region: g, Machine: r.AddMachine(fmt.Sprintf("%v-%d", g.id, len(g.nodes)+1), g.id, world.Pick(r.World, -maxDrift, 0, 0, maxDrift))}
 	n.ClockError, n.Disk.Latency = r.Between(-r.shape.skew, r.shape.skew), r.shape.disk
+	if r.shape.domains > 0 {
+		n.domain = fmt.Sprint("domain-", len(g.nodes)%r.shape.domains)
+	}
 	g.nodes = append(g.nodes, n)
 	r.After(r.Between(0, 300*ms), n.start)
 }
@@ -122,7 +125,8 @@ func (g *region) adopt(next *plan.Plan) {
 
 // exchange takes a node's report, and gives it the latest plans.
 func (g *region) exchange(n *server) {
-	report := planner.Report{Member: plan.Member{Name: n.Name}, Cores: 1, Shards: n.shards(), Ranges: n.RangeStatus(),
+	report := planner.Report{Member: plan.Member{Name: n.Name, Domain: n.domain}, Cores: 1, Shards: n.shards(), Ranges: n.RangeStatus(),
+		RunDelay: n.runDelay, SlowSync: n.Disk.Latency,
 		ReserveUsed: max(0, 1-float64(n.Disk.Free())/float64(g.run.shape.tuning.DiskReserve))}
 	view := &plan.View{Local: g.plan}
 	if n.told != nil {

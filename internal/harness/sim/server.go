@@ -19,6 +19,9 @@ type server struct {
 	region *region
 	*life
 
+	domain   string
+	runDelay time.Duration // what it tells the planner; scripts set it
+
 	view    *plan.View // cached on its disk
 	copies  []diskCopy
 	former  []diskCopy // from before its region was lost

@@ -21,6 +21,7 @@ type shape struct {
 	cluster         settings.Cluster
 	tuning          shard.Tuning
 	nodes           int // in each region, at first
+	domains         int // none are named if zero
 	logReplicas     int
 	witness         bool
 	checkpointEvery time.Duration

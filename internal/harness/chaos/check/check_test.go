@@ -77,7 +77,8 @@ var doctorings = []struct {
 	}},
 
 	{"a slow node makes another partial", Spread, func(s *story) {
-		s.under(record.Conditions{Mode: record.Faulty, Impaired: []string{s.unanswered.Node}})
+		s.under(record.Conditions{Mode: record.Faulty, Impaired: []string{"east-7"}})
+		s.unanswered.Node = "east-7"
 		setWatermark(s.read, 1000, true)
 	}},
 	{"a lost domain keeps another node from answering", Spread, func(s *story) {
