@@ -83,7 +83,7 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.StringVar(&f.policy, "policy", "", "a file with a policy to put first, in place of the cluster's")
 	flags.BoolVar(&f.Crowd, "crowd", false, "add the concert's crowd to another scenario")
 	flags.DurationVar(&f.FaultAt, "fault-at", 10*time.Second, "when the fault or the crowd comes, after the start")
-	flags.DurationVar(&f.FaultFor, "fault-for", 30*time.Second, "how long a node stays dead or frozen, or the overload lasts")
+	flags.DurationVar(&f.FaultFor, "fault-for", 30*time.Second, "how long a node or domain stays dead or frozen, or the overload lasts")
 	flags.Duration("cut", 0, "how long the cut lasts (default: half of --duration if that is given, else 10m)")
 	flags.DurationVar(&f.HealAt, "heal-at", 0, "when you will heal your cut, after the start (default: observe it)")
 	flags.Float64Var(&f.Overload, "overload", 0, "paused-owner's events a second (default: 8 times the rate of the fill, to be 3 times the capacity)")
@@ -91,7 +91,7 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 
 func (f *benchFlags) declarePlace(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.IntVar(&f.Nodes, "nodes", 3, "own cluster: nodes in each region")
+	flags.IntVar(&f.Nodes, "nodes", 3, "own cluster: nodes in each region; 9 in kill-domain")
 	flags.StringVar(&f.Dir, "dir", "", "own cluster: where to make its directory (default: the temporary one)")
 	flags.BoolVar(&f.Keep, "keep", false, "own cluster: leave its data and logs")
 	flags.StringArrayVar(&f.NodeFlags, "node-flag", nil, "own cluster: a flag for every node, such as --node-flag=--shards=8")
@@ -117,6 +117,9 @@ func (f *benchFlags) complete(cmd *cobra.Command) error {
 	}
 	if f.startAt != 0 {
 		f.StartAt = time.Unix(f.startAt, 0)
+	}
+	if f.Scenario == bench.KillDomain && !flags.Changed("nodes") {
+		f.Nodes = bench.DomainNodes
 	}
 	if f.Scenario == bench.LongCut && !flags.Changed("fault-for") {
 		if f.FaultFor, _ = flags.GetDuration("cut"); f.FaultFor == 0 && flags.Changed("duration") {

@@ -51,6 +51,7 @@ func (a *analysis) report() *Report {
 			r.DrainS = milliseconds(forever)
 		}
 	}
+	a.reportDomain(r)
 	if a.Load.Scenario == PausedOwner {
 		overload := a.figures(a.slotAt(a.Load.FaultAt+slotLength-1), a.slotAt(a.Load.FaultAt+a.Load.FaultFor))
 		capacity := max(overload.EventsPerS, r.FillPerS) // a cluster that collapses takes less than it can

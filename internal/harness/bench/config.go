@@ -27,12 +27,13 @@ const (
 	LongCut     = "long-cut"
 	PausedOwner = "paused-owner"
 	KillNode    = "kill-node"
+	KillDomain  = "kill-domain"
 	FreezeNode  = "freeze-node"
 	KillRegion  = "kill-region"
 )
 
 // Scenarios lists the scenarios.
-var Scenarios = []string{Steady, Concert, LongCut, PausedOwner, KillNode, FreezeNode, KillRegion}
+var Scenarios = []string{Steady, Concert, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion}
 
 // The ways in. ViaGRPC uses the schema's streams, and ViaUnary a call for each request.
 const (
@@ -116,6 +117,8 @@ func (c *Config) check() error {
 		return fmt.Errorf("steps need the steady scenario, and a duration that gives each a multiple of %v", worstOf)
 	case c.remote() && (len(c.URLs[0]) == 0 || len(c.URLs[1]) == 0):
 		return errors.New("give addresses in both regions, with --east and --west")
+	case c.Scenario == KillDomain && (c.remote() || c.Nodes < DomainNodes):
+		return fmt.Errorf("kill-domain needs a cluster of its own, with --nodes of %d or more", DomainNodes)
 	case c.Part < 0 || c.Part >= c.Parts:
 		return fmt.Errorf("parts are numbered from 0 to %d", c.Parts-1)
 	case c.Parts > 1 && (!c.remote() || c.StartAt.IsZero()):

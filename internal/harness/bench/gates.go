@@ -57,6 +57,8 @@ func gatesOf(r *Report) []Gate {
 			under("add_s", r.AddS, 60), under("remove_s", r.RemoveS, 60)), steadyGates(r.Figures)...)
 	case LongCut:
 		return append(append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("drain_s", r.DrainS, 60)), serviceGates(r.Figures)...)
+	case KillDomain:
+		return append(gates, domainGates(r)...)
 	case KillRegion:
 		return append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("restart_s", r.RestartS, 20))
 	case PausedOwner:

@@ -51,6 +51,7 @@ type Report struct {
 	AddS           float64 `json:"add_s"`
 	RemoveS        float64 `json:"remove_s"`
 	RestartS       float64 `json:"restart_s"`
+	LateS          float64 `json:"late_s,omitempty"` // in kill-domain, with answers partial or missing later than 5 s after a change
 	RecoveryS      float64 `json:"recovery_s"`
 	EpochChanges   int     `json:"epoch_changes"`
 	OverloadFactor float64 `json:"overload_factor,omitempty"` // what was due during the overload, over the most that was taken in any 10 s

@@ -112,8 +112,8 @@ func (r *run) startCluster(ctx context.Context) (remove func(), err error) {
 		return nil, err
 	}
 	r.say("starting a cluster in %s", dir)
-	r.cluster, err = local.Up(ctx, local.Config{Dir: dir, Binary: r.Binary, Nodes: r.Nodes, NodeFlags: r.nodeFlags(),
-		NodeCores: r.NodeCores, Faults: r.Scenario == PausedOwner, Progress: r.waiting})
+	r.cluster, err = local.Up(ctx, r.inDomains(local.Config{Dir: dir, Binary: r.Binary, Nodes: r.Nodes, NodeFlags: r.nodeFlags(),
+		NodeCores: r.NodeCores, Faults: r.Scenario == PausedOwner, Progress: r.waiting}))
 	if err != nil {
 		return nil, err
 	}

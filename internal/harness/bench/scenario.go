@@ -69,7 +69,7 @@ func (r *run) play(ctx context.Context) {
 	if !r.scripted() {
 		return
 	}
-	script := map[string]func(context.Context) error{Concert: r.playConcert, LongCut: r.playCut,
+	script := map[string]func(context.Context) error{Concert: r.playConcert, LongCut: r.playCut, KillDomain: r.playKillDomain,
 		PausedOwner: r.playPausedOwner, KillNode: r.playKill, FreezeNode: r.playFreeze, KillRegion: r.playKillRegion}[r.Scenario]
 	if sleepUntil(ctx, r.start().Add(r.FaultAt)) {
 		if err := script(ctx); err != nil && ctx.Err() == nil {

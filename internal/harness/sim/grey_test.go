@@ -41,7 +41,7 @@ func TestASlowLeaderLosesItsDutiesUntilItsProbationEnds(t *testing.T) {
 		},
 		"starved ranges": func(n *server, ails bool) {
 			if ails {
-				n.Stall(actor.State, 600*ms)
+				n.Stall(actor.State, 2*time.Second)
 			}
 		},
 	} {
