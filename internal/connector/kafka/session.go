@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,7 @@ const (
 	maxPollRecords = 50_000
 	sessionTimeout = 10 * time.Second // how long a dead connector's partitions wait for another
 	commitEvery    = time.Second
-	renewEvery     = time.Minute // Kafka keeps offsets for a week by default
+	renewWithin    = 20 * time.Minute // Kafka keeps offsets for a week by default
 )
 
 // session is a Source's reading of one life of its topic, for one cluster. When either changes, another begins.
@@ -29,6 +30,7 @@ type session struct {
 	group    string
 	life     life
 	starts   map[int32]int64 // where the partitions began when the session did
+	epochs   map[int32]int32 // and their leader epochs
 	newGroup bool            // it had read nothing of the topic, in this life or the last
 
 	kafka      *kgo.Client // for all but the group and its fetches
@@ -58,6 +60,10 @@ func (source *Source) runSession(ctx context.Context) error {
 		s.meters.truncations.Inc()
 		s.Logger.Warn("the topic was deleted and made anew; any records of the old one that were unread are lost", "topic", s.Topic)
 	}
+	// These can wait for long, and the lag is given meanwhile.
+	if err := whenReady(ctx, s.Logger, func() error { return s.names.settle(ctx, s.epochs) }); err != nil {
+		return err
+	}
 	if err := whenReady(ctx, s.Logger, func() error { return s.checkMembers(ctx) }); err != nil {
 		return err
 	}
@@ -70,7 +76,8 @@ func (s *session) prepare(ctx context.Context) error {
 		return err
 	}
 	s.life = lifeOf(metadata, s.Topic)
-	s.names = &names{admin: s.admin, prefix: s.Prefix, topic: s.Topic, life: s.life, store: groupPrefix + s.cluster, boundaries: map[int32]boundary{}}
+	s.names = &names{kafka: s.kafka, admin: s.admin, prefix: s.Prefix, topic: s.Topic, life: s.life, store: groupPrefix + s.cluster,
+		askCluster: s.askCluster, boundaries: map[int32]boundary{}}
 	s.group, s.names.earlierGroup = s.groups(s.cluster)
 	offsets, err := s.checkOffsets(ctx)
 	if err != nil {
@@ -78,11 +85,11 @@ func (s *session) prepare(ctx context.Context) error {
 	}
 	s.newGroup = len(offsets) == 0
 	s.starts = listOffsets(ctx, s.admin.ListStartOffsets, s.Topic)
-	epochs := map[int32]int32{}
+	s.epochs = map[int32]int32{}
 	for partition, detail := range metadata.Topics[s.Topic].Partitions {
-		epochs[partition] = detail.LeaderEpoch
+		s.epochs[partition] = detail.LeaderEpoch
 	}
-	return s.names.settle(ctx, epochs)
+	return nil
 }
 
 func (s *session) consume(ctx context.Context) error {
@@ -102,7 +109,11 @@ func (s *session) consume(ctx context.Context) error {
 	surveys := make(chan survey, 1)
 	background.Go(func() { every(ctx, commitEvery, func() { s.commit(ctx, consumer) }) })
 	background.Go(func() { every(ctx, metadataMaxAge, func() { s.offerSurvey(ctx, surveys) }) })
-	background.Go(func() { every(ctx, renewEvery, func() { s.renewNames(ctx) }) })
+	background.Go(func() {
+		for pause(ctx, rand.N(renewWithin)) == nil { // at random, so that connectors seldom meet at the lock
+			s.renewNames(ctx)
+		}
+	})
 	s.Logger.Info("reading", "topic", s.Topic, "group", s.group, "region", s.Cluster.Region())
 	for {
 		var surveyed survey
@@ -136,9 +147,9 @@ func (s *session) join(ctx context.Context) (*kgo.Client, error) {
 }
 
 func (s *session) renewNames(ctx context.Context) {
-	brief, cancel := context.WithTimeout(ctx, askTimeout)
+	brief, cancel := context.WithTimeout(ctx, sessionTimeout+askTimeout)
 	defer cancel()
-	if err := s.names.renew(brief); err != nil && ctx.Err() == nil {
+	if err := s.names.renew(brief); err != nil && !errors.Is(err, errLocked) && ctx.Err() == nil {
 		s.Logger.Warn("renewing the names of the sources", "error", err)
 	}
 }
@@ -192,7 +203,7 @@ func (s *session) heedFailure(failure kgo.FetchError) error {
 		s.positions.move(loss.Partition, kgo.EpochOffset{Epoch: loss.ResetToEpoch, Offset: loss.ResetTo})
 	case errors.Is(failure.Err, kerr.InconsistentGroupProtocol):
 		return fmt.Errorf("the group %s has members that don't feed this cluster: %w", s.group, errStartOver)
-	case errors.Is(failure.Err, errOthersGroup), client.ReasonOf(failure.Err) != "": // from resume
+	case errors.Is(failure.Err, errOthersGroup), errors.Is(failure.Err, errStartOver), client.ReasonOf(failure.Err) != "": // from resume
 		return failure.Err
 	case !errors.Is(failure.Err, context.DeadlineExceeded):
 		s.Logger.Warn("fetching", "partition", failure.Partition, "error", failure.Err)
