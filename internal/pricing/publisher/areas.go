@@ -25,6 +25,7 @@ func (p *Publisher) Survey(id event.Range, q *board.Query) (board.Survey, error)
 	r := locked.Prices().(*priced)
 	tenure := p.Leases.Tenure(id, r.load)
 	s := board.Survey{Term: tenure.Term, Zones: latestZones(r, tenure)}
+	locked.CountRead()
 	books := p.latestBooks().neededBy(r)
 	switch {
 	case !s.Zones.Shares(q.Area, p.Cluster.Home, p.region):

@@ -70,7 +70,7 @@ func (l Locked) Windows() *window.Range { return l.r.windows }
 // Prices have been given every step up to At.
 func (l Locked) Prices() Prices { return l.r.prices }
 
-// CountRead counts a multiplier that a client is given.
+// CountRead counts a client's read of a multiplier, or of an area.
 func (l Locked) CountRead() { l.r.reads++ }
 
 // At returns how far the range has read each shard.
