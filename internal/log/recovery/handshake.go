@@ -122,7 +122,7 @@ func (l *Life) lost(f Facts) gaps.List {
 	if replaced { // the other disks could go on, or follow a step of their clocks, for that long
 		through = max(through, began+event.Millis(timing.Lapse.Milliseconds()))
 	}
-	return gaps.Of(l.region, after, through)
+	return gaps.Lost(l.region, after, through)
 }
 
 // Awaits returns the first thing that keeps the twin from admitting this life, as one of the apiv1.Dormant values.
