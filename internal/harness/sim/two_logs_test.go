@@ -38,6 +38,7 @@ func TestTwoLogsOfOneRegionBecomeOne(t *testing.T) {
 		mend := r.Network.Sever(func(from, to *world.Machine) bool {
 			return from.Region == to.Region && (from == survivor.Machine) != (to == survivor.Machine)
 		})
+		r.pass(stride) // or a message that is on its way would tell the others of the override as they start
 		endOverride()
 		if r.pass(8 * time.Second); !leads(survivor) || !slices.ContainsFunc(others, leads) {
 			r.fail(errors.New("the two sides don't both lead"))
