@@ -19,8 +19,14 @@ func (b ChaosBug) edits() []Bug {
 	if slices.Contains(masked, b.Name) {
 		return []Bug{b.Bug, unconfirmed}
 	}
+	if b.Name == "a backlog that waits for room is called merged" {
+		return []Bug{b.Bug, unasserted}
+	}
 	return []Bug{b.Bug}
 }
+
+// unasserted removes an assertion that would stop the node before a judge could see the bug.
+var unasserted = Bug{"the twin's offset may go back", "log/ledger/view.go", "event.Millis(e.TwinClosed) < h.tip.twinClosed &&", "false &&", ""}
 
 // brief names the bugs that a run's first seconds make certain, but that only its last reads show.
 // Those need a cluster that has drained, and a longer run would only give a busy machine more time to fall behind.
@@ -57,8 +63,8 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a holder never finds its lease over", "ownership/lease/tenure.go",
 		"h.now().before(t.until)", "true", "went_back"}, "partition"},
 
-	{Bug{"an isolated region goes on publishing", "log/shard/leader.go",
-		"l.shorten(grant)", "", "went_back"}, "region_isolation"},
+	{Bug{"an isolated region goes on publishing", "log/control/ownership.go",
+		"o.shorten(grant)", "", "went_back"}, "region_isolation"},
 	{Bug{"a cut is taken for a death", "ownership/witness/support.go",
 		"s.fenced && s.wouldTakeOver(table, now)", "now-s.twinHeardAt > s.Period && table.TwinOwnsAny()", "taken_over"}, "cut cut_from_witness"},
 	{Bug{"the witness is slow to fence", "ownership/witness/witness.go",
@@ -70,8 +76,8 @@ var ChaosBugs = []ChaosBug{
 		"r.digest != u.Digest || at >= r.expires", "at >= r.expires", "policy_broken"}, "cut"},
 	{Bug{"a price comes down to a cap by steps", "pricing/board/quote.go",
 		"min(q.Value-stride, terms.Ceiling)", "q.Value - stride", "price_step"}, "cut"},
-	{Bug{"the twin's watermark passes its caps", "log/shard/ship.go",
-		"l.mergeRegister(msg.Register)", "if msg.Through/1000%16 == 0 { l.mergeRegister(msg.Register) }", "cap_broken"}, "cut"},
+	{Bug{"the twin's watermark passes its caps", "log/shard/twin.go",
+		"l.registrar.Merge(msg.Register)", "if msg.Through/1000%16 == 0 { l.registrar.Merge(msg.Register) }", "cap_broken"}, "cut"},
 	{Bug{"a cap waits for the link", "settings/register/copy.go",
 		"r.digest != u.Digest ||", "r.digest != u.Digest && u.Closed-u.TwinClosed <= 1000 ||", "cap_broken"}, "long_cut"},
 	{Bug{"a lifted cap still holds", "settings/register/terms.go",
@@ -84,13 +90,13 @@ var ChaosBugs = []ChaosBug{
 		"fn(&r)", `r.Receipt = ""; fn(&r)`, "history_lacks"}, "kill"},
 	{Bug{"a target is ignored", "settings/register/terms.go",
 		"c.Formula, err = compiled.formula(", "_, err = compiled.formula(", "price_stale"}, "kill"},
-	{Bug{"each region keeps its caps to itself", "log/shard/ship.go",
-		"l.mergeRegister(msg.Register)", "", "steering_diverged"}, ""},
+	{Bug{"each region keeps its caps to itself", "log/shard/twin.go",
+		"l.registrar.Merge(msg.Register)", "", "steering_diverged"}, ""},
 	{Bug{"a merge undoes a lifting", "settings/register/register.go",
 		"cmp.Or(unliftedLast,", "cmp.Or(-unliftedLast,", "steering_lost"}, "cut"},
 
-	{Bug{"a backlog that waits for room is called merged", "log/shard/merge.go",
-		"if !live && !l.backlog.allows() {", "if !live && !l.backlog.allows() { p.TwinClosed = int64(l.received)", "lost"}, "cut"},
+	{Bug{"a backlog that waits for room is called merged", "log/replication/merger.go",
+		"if !m.live() && !m.backlog.allows() {", "if !m.live() && !m.backlog.allows() { e.TwinClosed = int64(m.received)", "lost"}, "cut"},
 
 	{Bug{"a cap for one product holds all", "settings/register/terms.go",
 		"s.Product = &product", "_ = product", "price_stale"}, "kill"},
