@@ -79,7 +79,7 @@ func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled boo
 	if reply.Planner.GetName() != c.self.Name {
 		c.followEtcdRole(ctx, reply)
 	}
-	suspect := time.Duration(request.Report.Node.RunDelayMs)*time.Millisecond > planner.Stalling/3 // its next report may show it slow
+	suspect := time.Duration(request.Report.Node.RunDelayMs)*time.Millisecond > planner.Stalling/5 // its next report may show it slow
 	return reply.Settled && !suspect, nil
 }
 

@@ -161,8 +161,25 @@ func (t *term) publish(ctx context.Context, p *plan.Plan) error {
 	if err := t.store.Save(ctx, data); err != nil {
 		return err
 	}
+	t.logSlowness(t.c.local.latest(), p)
 	t.c.local.put(e)
 	return nil
+}
+
+func (t *term) logSlowness(before edition, p *plan.Plan) {
+	was := map[string]plan.Slowness{}
+	for _, m := range before.members() {
+		was[m.Name] = m.Slow
+	}
+	for _, m := range p.Members {
+		switch {
+		case m.Slow == was[m.Name]:
+		case m.Slow == "":
+			t.c.log.Info("a node's probation is over", "member", m.Name)
+		default:
+			t.c.log.Info("a node is on probation", "member", m.Name, "state", m.Slow, "spells", m.SlowSpells)
+		}
+	}
 }
 
 // keepKnocking calls on silent members and seeds. That is how a wiped node with

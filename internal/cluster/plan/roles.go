@@ -26,25 +26,40 @@ func (p *Plan) Outpaced(s event.Shard, node string) bool {
 	})
 }
 
+func (p *Plan) slow(node string) bool {
+	m, _ := p.Member(node)
+	return m.Slow != ""
+}
+
+// Relieved reports whether a node is on probation, and another of its group can take its place.
+// One that is about to stop is down in the plan, and hands its duties even to a slow node.
+func (p *Plan) Relieved(node string, group []string) bool {
+	return p.slow(node) && slices.ContainsFunc(group, func(name string) bool {
+		m, _ := p.Member(name)
+		return name != node && !m.Down
+	})
+}
+
 // Succession returns a log's placement with its Nodes in the order in which they should lead, which puts last
 // those that are warming or on probation. It also names those that are down or on probation, which should not lead at all.
 func (p *Plan) Succession(s event.Shard) (wish Shard, unfit []string) {
-	var ready, later, ailing []string
+	var ready, later, last []string
 	for _, node := range p.Shards[s].Nodes {
 		m, _ := p.Member(node)
+		relieved := p.Relieved(node, p.Shards[s].Nodes)
 		switch {
-		case m.Ailing():
-			ailing = append(ailing, node)
-		case m.Warming || m.Slow != "":
+		case relieved && m.Ailing(), m.Down && slices.ContainsFunc(p.Shards[s].Nodes, p.slow):
+			last = append(last, node)
+		case relieved, m.Warming:
 			later = append(later, node)
 		default:
 			ready = append(ready, node)
 		}
-		if m.Down || m.Slow != "" {
+		if m.Down || relieved {
 			unfit = append(unfit, node)
 		}
 	}
 	wish = p.Shards[s]
-	wish.Nodes = slices.Concat(ready, later, ailing)
+	wish.Nodes = slices.Concat(ready, later, last)
 	return wish, unfit
 }

@@ -15,8 +15,8 @@ import (
 //
 // A node without duties often looks well, so it stays on probation after its last symptom, twice as long at each relapse.
 const (
-	// Stalling is the mean wait to run from which a node is slow: more than two long pauses cause.
-	Stalling = timing.Poll / 2
+	// Stalling is the mean wait to run from which a node is slow: more than three long pauses cause.
+	Stalling = timing.Poll * 3 / 4
 	// SlowSync is the time for a sync from which a disk is slow.
 	SlowSync = timing.Silence / 2
 	// A symptom counts only if it is this many times that of the median node. What slows them all is overload, which no relief helps.
@@ -47,7 +47,7 @@ func (h *heard) noteTrail(trail, limit time.Duration) {
 		h.trail = 0
 		h.trailing = false
 	case h.trail == 0 || h.at-h.trailAt >= lagFor:
-		h.trailing = h.trail != 0 && trail > h.trail-h.trail/8
+		h.trailing = h.trail != 0 && trail > h.trail-lagFor/8
 		h.trail = trail
 		h.trailAt = h.at
 	}

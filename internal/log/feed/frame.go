@@ -113,7 +113,7 @@ type Sink interface {
 	DiskRoom() *feedpb.DiskRoom
 	// Serving reports whether r has caught up after its load.
 	Serving(r event.Range) bool
-	// CanWait reports whether r is still catching up after a load, while another node serves it.
+	// CanWait reports whether r is catching up after a load or a pause, while another node serves it.
 	CanWait(r event.Range) bool
 	// Busy is as actor.Busy.
 	Busy() float64

@@ -217,7 +217,7 @@ func (h *Holder) rank(r event.Range, fitness Fitness) uint32 {
 	if h.candidacyStale() {
 		fitness = Lagging
 	}
-	if self, _ := h.view.Local.Member(h.env.Self().Node); self.Slow != "" { // after any replica that doesn't lag
+	if h.view.Local.Relieved(h.env.Self().Node, h.view.Local.Ranges[r].Replicas) { // it comes after any replica that doesn't lag
 		fitness = max(fitness, Recovering)
 		place = -1
 	}

@@ -20,7 +20,15 @@ func (h *Host) noteWhoServes() {
 			m, ok := h.plan.Member(node)
 			return ok && node != h.node && !m.Down && (!m.Warming || !m.Cold && node == placed.Replicas[0])
 		}
-		h.servedElsewhere[id].Store((self.Warming || placed.Goal != nil) && slices.ContainsFunc(placed.Replicas, serves))
+		trusted := func(node string) bool {
+			m, _ := h.plan.Member(node)
+			return serves(node) && m.Slow == ""
+		}
+		relieved := self.Slow != "" && slices.ContainsFunc(placed.Replicas, trusted)
+		elsewhere := relieved || (self.Warming || placed.Goal != nil) && slices.ContainsFunc(placed.Replicas, serves)
+		if was := h.servedElsewhere[id].Swap(elsewhere); relieved && !was {
+			h.queuedAt[id] = h.env.Uptime()
+		}
 	}
 }
 
@@ -54,5 +62,16 @@ func (h *Host) canWait(id event.Range) func() bool {
 // Serving implements feed.Sink.
 func (s *sink) Serving(id event.Range) bool { return s.slots[id].Load().serving }
 
-// CanWait makes the replay that follows a load give way as the load did.
-func (s *sink) CanWait(id event.Range) bool { return !s.Serving(id) && (*Host)(s).canWait(id)() }
+// CanWait makes the replay that follows a load give way as the load did. So does that of a node
+// on probation with a backlog, as after a long pause, or a returning domain would take the cores of the logs that feed it.
+func (s *sink) CanWait(id event.Range) bool {
+	if !(*Host)(s).canWait(id)() {
+		return false
+	}
+	r := s.slots[id].Load()
+	if !r.serving {
+		return true
+	}
+	self, _ := s.plan.Member(s.node)
+	return self.Slow != "" && s.env.Now()-r.at.Least() > timing.Backlog
+}
