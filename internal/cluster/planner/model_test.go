@@ -31,9 +31,10 @@ type region struct {
 	rates     []float64
 	readRates []float64 // by range; the lease holder answers them
 	noise     float64
-	lease     []string   // by range
-	voters    [][]string // by shard, the leader first
-	copied    int        // copies begun since the first plan
+	lease     []string      // by range
+	voters    [][]string    // by shard, the leader first
+	copyTime  time.Duration // added to each step of a copy
+	copied    int           // copies begun since the first plan
 }
 
 type machine struct {
@@ -187,7 +188,7 @@ func (w *region) obey() {
 }
 
 func (w *region) obeyRange(i int, g plan.Range) {
-	delay := func() time.Duration { return time.Duration(100+w.rng.IntN(900)) * time.Millisecond }
+	delay := func() time.Duration { return w.copyTime + time.Duration(100+w.rng.IntN(900))*time.Millisecond }
 	for _, name := range slices.Concat(g.Replicas, g.Keepers) {
 		m := w.machines[name]
 		if m.dead {

@@ -10,7 +10,8 @@ import (
 // All of a region's moves share one congestion window, since copying is work that live traffic must spare,
 // and most of it falls due when nodes have just been lost. Sizes are in shares of the region's ranges.
 const (
-	// The window starts at leastWindow, and grows by as much in each widenEvery that moves wait for it and nothing lags.
+	// The window starts at leastWindow. It grows by as much in each widenEvery in which it turns over twice, and else shrinks.
+	// A move takes only the cores that live traffic leaves, so moves that end quickly show that there are some.
 	leastWindow, widenEvery = 1.0 / 16, timing.Housekeeping
 	// An operator's change of the nodes starts with wholeWindow. In batches, each would replay the logs anew.
 	wholeWindow = 1 + logsCost
@@ -24,6 +25,7 @@ const (
 type window struct {
 	size      float64
 	resized   time.Duration
+	begun     float64       // the moves since then
 	admitted  time.Duration // when a move last began, or none was waiting
 	calmFrom  time.Duration // the region counts as lagging until then
 	deferring bool          // the last round had to leave a move for later
@@ -52,12 +54,15 @@ func (r *round) openWindow(groups []*group) {
 		size = wholeWindow
 	case w.ordered && waited >= Interval(len(r.nodes)):
 		size = min(2*size, wholeWindow)
-	case w.deferring && waited >= widenEvery:
+	case w.deferring && waited >= widenEvery && w.begun >= 2*size:
 		size = min(size+leastWindow, wholeWindow)
+	case w.deferring && waited >= widenEvery:
+		size = max(size-leastWindow, leastWindow)
 	}
-	if size != w.size || !w.deferring && !r.lagging {
+	if size != w.size || !w.deferring && !r.lagging || r.now-w.resized >= widenEvery {
 		w.size = size
 		w.resized = r.now
+		w.begun = 0
 	}
 	if !r.lagging || w.ordered {
 		r.room = w.size - used
@@ -81,6 +86,7 @@ func (r *round) take(g *group, copies bool) bool {
 	}
 	if copies && !g.changed && !g.unborn() {
 		r.room -= g.cost
+		r.window.begun += g.cost
 	}
 	r.window.admitted = r.now
 	r.window.busy = r.window.busy || !g.unborn()

@@ -96,6 +96,16 @@ func TestALostDomainIsReplacedAndReturnsAFewMovesAtATime(t *testing.T) {
 	}
 }
 
+func TestMovesThatAreSlowDoNotWidenTheWindow(t *testing.T) {
+	w := newRegion(t, 9, 4, 64, racks(3))
+	w.copyTime = 5 * time.Second
+	w.setDomain("rack1", true)
+	w.run(DefaultReplaceAfter + time.Second)
+	if most := w.mostMoves(10 * time.Minute); float64(most) > 2*leastWindow*float64(w.cfg.Ranges) { // the logs' moves are quick, and widen it once
+		t.Errorf("%d moves at once", most)
+	}
+}
+
 func TestLagDefersMovesButNotForEver(t *testing.T) {
 	w := newRegion(t, 9, 4, 128, racks(3))
 	w.setDomain("rack1", true)

@@ -18,6 +18,8 @@ const (
 	DomainNodes, domains = 9, 3
 	// domainGrace is what the loss of a domain may cost, and its return.
 	domainGrace = 5 * time.Second
+	// domainSlack is how long before a change its effects may be dated, as a pause is dated from the last answer.
+	domainSlack event.Millis = 500
 )
 
 // inDomains gives a kill-domain cluster its failure domains. Unless the nodes' flags say otherwise, they replace a domain a third of the way through the fault.
@@ -83,14 +85,17 @@ func (a *analysis) reportDomain(r *Report) {
 	}
 	grace := event.Millis(domainGrace.Milliseconds())
 	for _, owed := range []Span{{a.Schedule.Start, a.Fault.From}, {a.Fault.From + grace, a.Fault.To}, {a.Fault.To + grace, a.Schedule.End}} {
+		lastOwed := owed.To - domainSlack
 		for _, partial := range a.Partial {
-			r.LateS += max(0, Span{max(owed.From, partial.From), min(owed.To, partial.To)}.length().Seconds())
+			r.LateS += max(0, Span{max(owed.From, partial.From), min(lastOwed, partial.To)}.length().Seconds())
 		}
-		// Slots are judged if they lie within the span, but for the moment that the fault's start is late by.
-		first := a.slotAt(Span{a.Schedule.Start, owed.From}.length() + slotLength - idlePoll*5)
-		for i := first; i < a.slotAt(Span{a.Schedule.Start, owed.To}.length()); i++ {
-			if a.worst(i, i+1, 100, multiplierAge, pricePause) >= partialAfterMs {
-				r.LateS += slotLength.Seconds()
+		for i := range a.Slots {
+			slot := a.span(i, i+1)
+			if slot.From < owed.From-domainSlack || slot.To > owed.To {
+				continue
+			}
+			if a.worst(i, i+1, 100, multiplierAge) >= partialAfterMs || slot.To <= lastOwed && a.worst(i, i+1, 100, pricePause) >= partialAfterMs {
+				r.LateS += slot.length().Seconds()
 			}
 		}
 	}
