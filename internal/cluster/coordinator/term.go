@@ -39,7 +39,7 @@ type term struct {
 func (c *Coordinator) newTerm(generation *pb.Generation, store *registry.Term, embedded *registry.Embedded) *term {
 	return &term{c: c, store: store, etcd: embedded, problems: map[string]*apiv1.Problem{},
 		planner: &pb.Planner{Name: c.self.Name, Addr: c.self.Addr, Generation: generation},
-		census: newCensus(planner.Config{Shards: c.cfg.Cluster.Shards, Ranges: c.cfg.Cluster.Ranges,
+		census: newCensus(planner.Config{Region: c.cfg.Region, Shards: c.cfg.Cluster.Shards, Ranges: c.cfg.Cluster.Ranges,
 			Expect: c.cfg.Expect, ReplaceAfter: c.cfg.ReplaceAfter, LogReplicas: c.cfg.LogReplicas, Self: c.self.Name}, c.cfg.DiskReserve)}
 }
 
@@ -161,8 +161,25 @@ func (t *term) publish(ctx context.Context, p *plan.Plan) error {
 	if err := t.store.Save(ctx, data); err != nil {
 		return err
 	}
+	t.logSlowness(t.c.local.latest(), p)
 	t.c.local.put(e)
 	return nil
+}
+
+func (t *term) logSlowness(before edition, p *plan.Plan) {
+	was := map[string]plan.Slowness{}
+	for _, m := range before.members() {
+		was[m.Name] = m.Slow
+	}
+	for _, m := range p.Members {
+		switch {
+		case m.Slow == was[m.Name]:
+		case m.Slow == "":
+			t.c.log.Info("a node's probation is over", "member", m.Name)
+		default:
+			t.c.log.Info("a node is on probation", "member", m.Name, "state", m.Slow, "spells", m.SlowSpells)
+		}
+	}
 }
 
 // keepKnocking calls on silent members and seeds. That is how a wiped node with
