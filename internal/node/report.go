@@ -22,7 +22,8 @@ import (
 func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy) {
 	status := &apiv1.NodeStatus{Cores: uint32(n.cores.All()), CpuSeconds: cores.Used().Seconds(), SampledMs: int64(n.clock.Now()),
 		WanSentBytes: n.wan.sent.Load(), Messages: n.mesh.Messages(), DiskUsedBytes: n.disk.used(n.Dir, n.clock.Uptime()),
-		DiskStalledMs: n.stalls.stalled().Milliseconds(), MachineBusy: n.machine.busy(n.clock.Uptime())}
+		DiskStalledMs: n.stalls.stalled().Milliseconds(), MachineBusy: n.machine.busy(n.clock.Uptime()),
+		SlowSyncMs: n.stalls.slowSyncs().Milliseconds(), RunDelayMs: n.delays.Mean().Milliseconds(), Streams: uint32(n.gateway.Streams())}
 	now := time.Now()
 	for _, r := range n.gateway.Admission.Refusals.List(now) {
 		status.RefusedClients = append(status.RefusedClients, &apiv1.RefusedClient{Client: string(r.Client), Resource: r.Resource,
@@ -40,9 +41,10 @@ func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.Range
 	return status, n.actors.ShardStatus(), n.actors.RangeStatus()
 }
 
-// observe passes the signal of overload to the admission control.
-func (n *node) observe(delay time.Duration, cores float64) {
-	n.gateway.Admission.Observe(admission.Sample{Delay: delay, Cores: cores, Lagging: n.actors.State.Lagging()})
+// observe passes the signal of overload to the admission control, and keeps it for the planner.
+func (n *node) observe(s cores.Sample) {
+	n.delays.Observe(s.Late)
+	n.gateway.Admission.Observe(admission.Sample{Delay: s.Delay, Cores: s.Used, Lagging: n.actors.State.Lagging()})
 }
 
 // busy counts a node as full whenever the admission control finds it overloaded, whatever its cores say.

@@ -71,7 +71,7 @@ func (r *run) play(ctx context.Context) {
 	if !r.scripted() {
 		return
 	}
-	script := map[string]func(context.Context) error{Concert: r.playConcert, LongCut: r.playCut, Overload: r.playOverload,
+	script := map[string]func(context.Context) error{Concert: r.playConcert, LongCut: r.playCut, KillDomain: r.playKillDomain, Overload: r.playOverload,
 		PausedOwner: r.playPausedOwner, KillNode: r.playKill, FreezeNode: r.playFreeze, KillRegion: r.playKillRegion}[r.Scenario]
 	if sleepUntil(ctx, r.start().Add(r.FaultAt)) {
 		if err := script(ctx); err != nil && ctx.Err() == nil {

@@ -7,8 +7,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/settings"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 )
 
 const ms = time.Millisecond
@@ -21,6 +21,7 @@ type shape struct {
 	cluster         settings.Cluster
 	tuning          shard.Tuning
 	nodes           int // in each region, at first
+	domains         int // none are named if zero
 	logReplicas     int
 	witness         bool
 	checkpointEvery time.Duration

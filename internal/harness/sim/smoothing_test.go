@@ -19,8 +19,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/settings/register/registerpb"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -492,6 +492,9 @@ func TestASteadySurgeIsSmoothedRightlyThroughALongStorm(t *testing.T) {
 						})
 					}
 					r.blow(90 * time.Second)
+				}
+				for _, n := range r.nodes() { // nothing ends a freeze early, and a log may rightly wait for that node
+					r.pass(n.FrozenFor())
 				}
 			})
 			if result.Err != nil {

@@ -3,10 +3,10 @@ package publisher
 import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -59,6 +59,7 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 	if edition.Book == nil {
 		return board.Publication{}, errNoLease
 	}
+	locked.CountRead()
 	now := p.env.Now()
 	p.enter(id, r, locked, tenure)
 	q, next, known := r.inForce(cell, now)
