@@ -73,6 +73,7 @@ var kinds = map[string]kind{
 	"power_loss":        {start: (*nemesis).powerLoss, stage: 7},
 	"lost_domain":       {start: (*nemesis).lostDomain, stage: 8, claims: goodCopies | theLink, solo: true},
 	"slow_node":         {start: (*nemesis).slowNode, stage: 8, claims: theLink | theNetwork, solo: true},
+	"stampede":          {start: (*nemesis).stampede, stage: 8, claims: theLink | theNetwork, solo: true, sparesLogs: true},
 	"full_etcd":         {start: (*nemesis).fullEtcd, stage: 8, solo: true},
 	"damaged_etcd":      {start: (*nemesis).damagedEtcd, stage: 8, solo: true},
 	"region_clock_jump": {start: (*nemesis).regionClockJump, stage: 8, solo: true},
@@ -184,7 +185,7 @@ func (n *nemesis) shuffle() {
 		// The commonest faults come up twice as often.
 		n.deck = append(Kinds(), "kill", "freeze", "power_loss", "cut", "partition", "old_disk", "add_node", "remove_node")
 		n.deck = slices.DeleteFunc(n.deck, func(name string) bool {
-			return kinds[name].witness && !n.Witness || name == "long_cut" && n.Duration < 4*n.MaxAge || (name == "long_outage" || name == "narrow_cut" || name == "wrong_clock_cut") && n.Duration < 10*time.Minute
+			return kinds[name].witness && !n.Witness || name == "long_cut" && n.Duration < 4*n.MaxAge || (name == "long_outage" || name == "narrow_cut" || name == "stampede" || name == "wrong_clock_cut") && n.Duration < 10*time.Minute
 		})
 	}
 	n.random.Shuffle(len(n.deck), func(i, j int) { n.deck[i], n.deck[j] = n.deck[j], n.deck[i] })

@@ -36,7 +36,9 @@ const (
 	overdraftSpan, shareSpan = time.Second, 2 * time.Second
 	peakMemory               = 30 * time.Second
 
-	// While events wait and nothing lags, the rate climbs to the highest that has been held in climbSpan. A lag undoes that in retreatSpan.
+	// While events wait and nothing lags, the rate climbs to the highest that has been held in climbSpan,
+	// and the gain by the part climbGain. A lag undoes that in retreatSpan.
+	climbGain              = 0.6
 	climbSpan, retreatSpan = 2 * time.Second, 500 * time.Millisecond
 	// A region's ordinary rate is its mean over ordinaryMemory outside overloads, and may be exceeded by ordinarySlack.
 	ordinaryMemory, ordinarySlack = 10 * time.Second, 1.2
@@ -116,6 +118,9 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	t.classify(period, p)
 	gain := t.gain(p)
 	t.remember(period, p, gain)
+	if gain < boldGain {
+		gain *= 1 + climbGain*t.climbed
+	}
 
 	var twinRate float64
 	t.rate, twinRate = t.rates(p, gain)

@@ -47,7 +47,8 @@ func (l *twinLimit) beat(period time.Duration, usual float64, flood, merging boo
 	l.average += (counted - l.average) * period.Seconds() / l.age.Seconds()
 	switch lag := behind - l.excused; {
 	case merging && flood && ledger.Millis(lag) < timing.Replaying: // beyond that, the flood is not what ails the twin
-		return max(ordinarySlack*l.average, firstStep, usual*strict(max(lag-twinJitter, 0)))
+		coldStart := leastUsualRate * (1 - float64(lag)/float64(2*twinJitter))
+		return max(ordinarySlack*l.average, firstStep, max(usual, coldStart)*strict(lag-twinJitter))
 	case merging && lag >= twinSlack:
 		return ordinary
 	}

@@ -225,6 +225,7 @@ func (c *Checker) judge(call *record.Call) {
 	}
 	c.checkProgress(call)
 	c.checkSurvivor(call)
+	c.checkStampede(call)
 	switch {
 	case call.Send != nil:
 		c.checkSend(call)

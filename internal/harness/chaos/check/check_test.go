@@ -76,6 +76,10 @@ var doctorings = []struct {
 		setWatermark(s.read, 1000, true)
 	}},
 
+	{"a stampede makes a read partial", Spread, func(s *story) {
+		s.under(record.Conditions{Mode: record.Faulty, Stampede: true})
+		setWatermark(s.read, 1000, true)
+	}},
 	{"a slow node makes another partial", Spread, func(s *story) {
 		s.under(record.Conditions{Mode: record.Faulty, Impaired: []string{"east-7"}})
 		s.unanswered.Node = "east-7"

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"net/http"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
@@ -15,12 +14,10 @@ func (c *Checker) checkSurvivor(call *record.Call) {
 		return
 	}
 	c.verdict.SurvivorCalls++
-	partial := call.Read != nil && slices.ContainsFunc(call.Read.Answers, func(got record.Cell) bool { return got.Partial }) ||
-		call.Price != nil && slices.ContainsFunc(call.Price.Answers, func(got record.Multiplier) bool { return got.Partial })
 	switch {
-	case partial:
+	case isPartial(call):
 		c.blame(call, Spread, "a %s was partial", workOf(call))
-	case !Served(call) && call.Status != http.StatusTooManyRequests || len(notOwned(call)) > 0:
+	case !Served(call) && !toldToWait(call) || len(notOwned(call)) > 0:
 		c.blame(call, Spread, "a %s ended in %d %s %s %v", workOf(call), call.Status, call.Reason, call.Message, refusedOf(call))
 	default:
 		c.track(call, nodeWork{call.Node, workOf(call)}, Served(call), c.timeline.at(call.End).At)
