@@ -101,7 +101,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	spawn(c.Addr(actor.Checkpoints, 0), func(env actor.Env) actor.Actor {
 		a.Checkpoints = checkpoint.NewManager(env, checkpoint.Config{Cluster: c.Cluster, FS: c.FS,
 			Dir: c.FS.PathJoin(c.Dir, checkpointDir), Interval: c.CheckpointEvery, Background: c.Background,
-			DiskReserve: c.Log.DiskReserve, ThirdCopyLag: c.thirdCopyLag()})
+			DiskReserve: c.Log.DiskReserve, LogBytes: a.logBytes, ThirdCopyLag: c.thirdCopyLag()})
 		return a.Checkpoints
 	})
 	rules, share := new(rule.Source), new(history.Share)
@@ -128,6 +128,13 @@ func (a *Actors) ShardStatus() (replicas []*apiv1.ShardStatus) {
 		}
 	}
 	return replicas
+}
+
+func (a *Actors) logBytes() (bytes int64) {
+	for _, status := range a.ShardStatus() {
+		bytes += int64(status.LogBytes)
+	}
+	return bytes
 }
 
 // RangeStatus describes the node's copies of ranges.

@@ -169,6 +169,40 @@ func TestANodeThatItsOwnDataHasFilledMendsByItself(t *testing.T) {
 	}
 }
 
+// As TestANodeThatItsOwnDataHasFilledMendsByItself, but neither has two nodes ahead of it.
+func TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves(t *testing.T) {
+	for name, full := range map[string]int{"two": 2, "all six": 6} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, smallDisks, func(r *run, east, west *region) {
+				heal := cutRegions(east, 0)
+				r.pass(time.Minute)
+				for _, n := range slices.Concat(east.nodes, west.nodes)[:full] {
+					n.Disk.Capacity = n.Disk.Used("")
+				}
+				r.pass(2 * time.Second)
+				heal()
+				if r.pass(time.Minute); r.unhealthy() != nil {
+					r.fail(fmt.Errorf("a minute after the cut, %w", r.unhealthy()))
+				}
+			})
+		})
+	}
+}
+
+// The east hears its twin all along, and so is not cut off. But nothing of its log can be trimmed.
+func TestARegionMendsAfterAOneWayCutThatOutlastsItsDisks(t *testing.T) {
+	scenario(t, 1, smallDisks, func(r *run, east, _ *region) {
+		for _, n := range east.nodes {
+			n.Disk.Capacity = 400 << 10
+		}
+		heal := cutOneWay(east, 0)
+		r.pass(200 * time.Second)
+		heal()
+		r.pass(time.Minute)
+		r.fail(r.unhealthy())
+	})
+}
+
 // However long the cut goes on, the log leaves the room that it will need to start again from a snapshot.
 func TestALogThatOutgrowsOneDiskIsTakenUpAgain(t *testing.T) {
 	scenario(t, 2, smallDisks, func(r *run, east, _ *region) {

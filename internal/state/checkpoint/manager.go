@@ -28,6 +28,7 @@ type Config struct {
 	Interval time.Duration // between checkpoints; 15 s. Every other period follows from it.
 
 	DiskReserve  int64         // bytes of the disk that are kept for rounds of checkpoints: see room.go
+	LogBytes     func() int64  // how much of the disk the node's logs take; may be nil
 	ThirdCopyLag time.Duration // that of the logs' feed.Tracker; zero is no limit
 
 	Background actor.Background // for commits between rounds
@@ -66,6 +67,7 @@ type Manager struct {
 	fetcher  fetcher
 	server   server
 	loan     loan
+	ballast  ballast
 	awaited  atomic.Int64
 }
 
@@ -138,11 +140,13 @@ func (c *Manager) background(work, done func()) {
 func (c *Manager) open() {
 	var s *store
 	var err error
+	var ballast int64
 	env, self := c.env, c.env.Self()
 	c.background(func() {
+		ballast = leftBallast(c.cfg.FS, c.ballastPath())
 		s, err = openStore(c.cfg.FS, c.cfg.Dir, c.cfg.Cluster, func() { env.Send(self, damageFound{}) })
 	}, func() {
-		if err != nil {
+		if c.ballast.bytes = ballast; err != nil {
 			c.env.Logger().Error("can't open the checkpoint store; will try again", "err", err)
 			c.env.After(c.patience, c.open)
 			return
@@ -244,6 +248,7 @@ func roleIn(placed plan.Range, node string) Role {
 }
 
 func (c *Manager) reconcile() {
+	defer c.tendBallast()
 	if c.store == nil || c.view == nil {
 		return
 	}

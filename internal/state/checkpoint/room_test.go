@@ -1,13 +1,13 @@
 package checkpoint
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 )
 
@@ -27,6 +27,29 @@ func (d sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 		return vfs.DiskUsage{}, vfs.ErrUnsupported
 	}
 	return vfs.DiskUsage{AvailBytes: uint64(max(d.of.room(), 0))}, nil
+}
+
+func (d sizedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	if err == nil && category == BallastCategory {
+		file = zeroFilled{file}
+	}
+	return file, err
+}
+
+// zeroFilled takes the room that it allocates, as a file in memory otherwise doesn't.
+type zeroFilled struct{ vfs.File }
+
+func (f zeroFilled) Preallocate(offset, length int64) error {
+	_, err := f.Write(make([]byte, offset+length))
+	return err
+}
+
+func (n *node) ballastBytes() int64 {
+	if info, err := n.disk.Stat(n.disk.PathJoin(testDir, ballastName)); err == nil {
+		return info.Size()
+	}
+	return 0
 }
 
 func (n *node) room() int64 {
@@ -100,16 +123,33 @@ func TestAKeeperWithLittleMoreRoomThanItsRoundsNeedSwitchesToo(t *testing.T) {
 
 // Each of two ranges takes about half the reserve.
 func TestAKeeperWithoutRoomForOneRangeSwitchesToo(t *testing.T) {
-	bug := known.Bug(t, "LOAD-2")
 	if !loseSource(t, 2, reserve*3/8) {
-		bug.Errorf("the keeper didn't turn to the other replica")
+		t.Errorf("the keeper didn't turn to the other replica")
+	}
+}
+
+func TestTheBallastOutlastsARestartAndIsTakenAgainOnceThereIsRoom(t *testing.T) {
+	g := heavyRig(t, 2)
+	keeper := g.node("c")
+	keeper.leave(reserve * 3 / 4)
+	keeper.restartOn(keeper.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}))
+	if g.Run(time.Second); keeper.ballastBytes() < reserve/4 {
+		t.Fatalf("after a restart the ballast is %d bytes", keeper.ballastBytes())
+	}
+	keeper.leave(0)
+	if g.Run(2 * time.Second); keeper.ballastBytes() != 0 {
+		t.Fatalf("a full disk has a ballast of %d bytes", keeper.ballastBytes())
+	}
+	keeper.leave(4 * reserve)
+	if g.Run(2 * interval); keeper.ballastBytes() < reserve/4 {
+		t.Fatalf("with room the ballast is %d bytes", keeper.ballastBytes())
 	}
 }
 
 func TestAKeeperSaysHowMuchRoomItWaitsFor(t *testing.T) {
 	g := heavyRig(t, 2)
 	keeper := g.node("c")
-	keeper.leave(reserve * 3 / 8)
+	keeper.leave(reserve*3/8 - keeper.ballastBytes())
 	g.node(keeper.manager.holding(0).source.Node).kill()
 	died := g.Now()
 	if g.Run(4 * interval); keeper.manager.Awaited() < reserve/4 {

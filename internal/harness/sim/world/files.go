@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 )
 
 const diskBytes = 1 << 40
@@ -60,14 +62,14 @@ func (m *mount) find(name string) (*inode, error) {
 	return n, nil
 }
 
-func (m *mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+func (m *mount) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	dir, err := m.find(path.Dir(name))
 	if err = errors.Join(err, m.mayGrow()); err != nil {
 		return nil, err
 	}
 	n := new(inode)
 	dir.change(rename{to: path.Base(name), file: n})
-	return &file{mount: m, inode: n}, nil
+	return &file{mount: m, inode: n, ballast: category == checkpoint.BallastCategory}, nil
 }
 
 func (m *mount) MkdirAll(name string, perm os.FileMode) error {
@@ -155,10 +157,11 @@ func (*mount) PathJoin(elem ...string) string { return path.Join(elem...) }
 
 type file struct {
 	vfs.File
-	mount  *mount
-	inode  *inode
-	offset int64
-	closed bool
+	mount   *mount
+	inode   *inode
+	offset  int64
+	closed  bool
+	ballast bool
 }
 
 func (f *file) Close() error {
@@ -201,7 +204,13 @@ func (f *file) Write(data []byte) (int, error) {
 	return len(data), err
 }
 
-func (f *file) Preallocate(int64, int64) error { return nil }
+// Preallocate takes room only for a ballast, as zeros. Any other file soon fills what it has allocated.
+func (f *file) Preallocate(offset, length int64) (err error) {
+	if f.ballast {
+		_, err = f.Write(make([]byte, offset+length))
+	}
+	return err
+}
 
 func (f *file) SyncData() error { return f.Sync() }
 

@@ -1,0 +1,98 @@
+package checkpoint
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// BallastCategory marks the one file that is allocated, and never written.
+const BallastCategory vfs.DiskWriteCategory = "ballast"
+
+const ballastName = "ballast"
+
+// ballast is an empty file that holds disk blocks for the day that they are needed.
+//
+// Everything that frees room takes room first: a new checkpoint lies beside the old one, and a log must commit before it is trimmed.
+// No threshold can keep that room from another program, but a file can. The file is taken only from above the reserve, and is
+// deleted when the disk is nearly full, or a copy waits for room.
+type ballast struct {
+	bytes  int64 // at least; 1 for a file that an earlier process left
+	busy   bool
+	tendAt time.Duration
+}
+
+func (c *Manager) ballastPath() string { return c.cfg.FS.PathJoin(c.cfg.Dir, ballastName) }
+
+// ballastWanted is room for the largest checkpoint here, or for a long log to begin its drain. What the last eighth of the reserve covers needs none.
+func (c *Manager) ballastWanted() (bytes int64) {
+	if drain := c.cfg.DiskReserve / 2; c.cfg.LogBytes != nil && c.cfg.LogBytes() > drain {
+		bytes = drain
+	}
+	for _, h := range c.holdings {
+		bytes = max(bytes, h.reported.Bytes)
+	}
+	if bytes <= c.cfg.DiskReserve/8 || c.cfg.DiskReserve == 0 {
+		return 0
+	}
+	return bytes
+}
+
+func (c *Manager) tendBallast() {
+	b, reserve := &c.ballast, c.cfg.DiskReserve
+	if b.busy || b.bytes == 0 && c.env.Uptime() < b.tendAt || b.bytes > 0 && !c.due(b.tendAt) {
+		return
+	}
+	b.tendAt = c.env.Uptime() + c.patience
+	wanted := c.ballastWanted()
+	if wanted == 0 && b.bytes == 0 {
+		return
+	}
+	spare := c.unclaimed() - reserve
+	switch needed := c.Awaited() > 0 || c.free() < reserve/8; {
+	case b.bytes > 0 && (needed || c.verified && wanted < b.bytes/4):
+		c.resizeBallast(0)
+	case !needed && b.bytes < wanted && spare > reserve/16:
+		c.resizeBallast(b.bytes + min(wanted+wanted/8-b.bytes, spare)) // with an eighth to grow in
+	case b.bytes > 0:
+		c.due(b.tendAt)
+	}
+}
+
+func (c *Manager) resizeBallast(bytes int64) {
+	var err error
+	fs, path := c.cfg.FS, c.ballastPath()
+	c.ballast.busy = true
+	c.background(func() {
+		if bytes == 0 {
+			err = fs.Remove(path)
+		} else {
+			err = allocate(fs, path, bytes)
+		}
+	}, func() {
+		c.ballast.busy = false
+		c.ballast.bytes = bytes
+		if err != nil {
+			c.env.Logger().Warn("can't resize the ballast file", "bytes", bytes, "err", err)
+			c.ballast.bytes = leftBallast(fs, path)
+			c.ballast.tendAt = c.env.Uptime() + c.cfg.Interval
+		}
+	})
+}
+
+// allocate replaces a file with one that has so many bytes of the disk. Its length stays zero, so a backup copies nothing.
+func allocate(fs vfs.FS, path string, bytes int64) error {
+	file, err := fs.Create(path, BallastCategory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Preallocate(0, bytes), file.Close())
+}
+
+func leftBallast(fs vfs.FS, path string) int64 {
+	if _, err := fs.Stat(path); err != nil {
+		return 0
+	}
+	return 1
+}
