@@ -57,5 +57,6 @@ The first trials' sender of identities is refused at 8.2M sources and 680 MiB, w
 Four faults that were listed here are mended: [the wrong client blamed](bugs/SEC-7-budgets-blame-the-wrong-client.md), [checkpoints](bugs/SEC-5-late-events-fill-disks.md) and
 [totals](bugs/ROW-20-cells-that-ever-existed.md) charged to nobody, and [a smaller twin](bugs/ROW-21-smaller-twin.md). Their files say what the estimates still miss.
 
+- [A flood in a cut](bugs/NEW-5-a-flood-in-a-cut-refuses-everyone.md) can still hold the merge up, if the cut is long and the windows were already well filled.
 - A region doesn't hear how full its twin's windows and disks are. If the twin has smaller machines, it holds back the merge to save them.
 - The simulator runs with no limits on memory.

@@ -1,6 +1,6 @@
 # LOAD-2: copies of checkpoints filled a disk to its last byte
 
-**Open.** Found at 03d6772. Copies no longer fill a disk, and the logs no longer take a keeper's room. But one that has none for even one range's checkpoint when its source dies can't switch.
+**Fixed.** Found at 03d6772. Copies no longer fill a disk, the logs no longer take a keeper's room, and a keeper holds room for one range's checkpoint in advance.
 
 **How it showed.** Half a minute after a node died, a survivor had 0 bytes free, with nothing sent, and its logs stopped. A rescale seemed to do the same.
 
@@ -17,17 +17,21 @@ Status warns of a node that couldn't copy again all that it keeps, and the sizin
 **Cost.** A move to a node without room waits until it has some. On a short disk a keeper takes minutes to switch, and the region may refuse events, and stop merging, meanwhile.
 A replaced checkpoint there stays readable for 3 s and not 15, so a slow copy from that node may have to ask again.
 
-**What is left.** A range's new checkpoint must fit beside its old one, above the last 64 MiB: the old one is one of the last two, and is of use only whole.
-A keeper that lacks that room already, and of which status has warned, holds up its region's logs until the dead node returns or it is given room.
+**What that left.** A range's new checkpoint must fit beside its old one, above the last 64 MiB: the old one is one of the last two, and is of use only whole.
+A keeper that lacked that room already held up its region's logs until the dead node returned or it was given room.
 In the package's rig, where the checkpoints are as large as the reserve, keepers of 4, 12 and 24 ranges switch with three eighths of it free. With a quarter they mostly can't follow even a source that lives.
 
-**Ways round it, none of which was built.**
+**The ballast.** That room can't be found afterwards, so a node takes it beforehand: an empty file with blocks allocated for its largest checkpoint (`ballast.go`). It deletes the file when a copy waits for room.
+One range's room is enough for all, since each switch frees the next one's. A higher threshold would have kept the room from events, but not from prices, merges or another program.
+A checkpoint under 64 MiB needs none. The cost is that much of the disk: with 128 ranges on three nodes, about 1% of the checkpoints.
+
+**Ways round it that were not built.**
 
 - The keeper gives up its old checkpoint first. That leaves one copy on the nodes that run, and the log behind it is gone.
 - It runs one range at a time from its own checkpoint. That takes memory that the sizing guide doesn't count, on one of the last two nodes, and a round for each range, while the logs grow.
 - The surviving replica goes on from the keeper's checkpoint. The range is then not served while it replays.
 - The two replicas cut the same pieces. They would have to cut at the same positions, where now they take turns.
 
-Unless a range is over 448 MiB, a keeper that is left so is into its reserve, and with a node dead its region refuses events whether it switches or not.
+A node takes its ballast only from above the reserve, so a disk that never had room for its data and one more range is simply too small. Status warns of it.
 
-**Test.** `room_test.go` in `internal/state/checkpoint`, where `TestAKeeperWithoutRoomForOneRangeSwitchesToo` shows what is left, and `TestMergingLeavesAFollowerTheRoomThatItsCopyWaitsFor` in `internal/log/shard`.
+**Test.** `room_test.go` in `internal/state/checkpoint`, where `TestAKeeperWithoutRoomForOneRangeSwitchesToo` needs the ballast, and `TestMergingLeavesAFollowerTheRoomThatItsCopyWaitsFor` in `internal/log/shard`.

@@ -1,6 +1,6 @@
 # LOAD-4: a node at 0 bytes could never free its own disk
 
-**Open.** Found at 03d6772, and fixed for one full node, and for a cut that outlasts the disks. Two nodes that get to their last bytes all the same still wait for an operator.
+**Fixed.** Found at 03d6772, and fixed in three steps: for one full node, for a cut that outlasts the disks, and for nodes that get to their last bytes all the same.
 
 **How it showed.** Eighteen minutes after the load had ended, a node that its own data had filled still had 0 bytes free, though the others held half as much.
 
@@ -28,12 +28,17 @@ On real processes, with 168 MiB of log and 175 MiB free on all six nodes at the 
 **What that costs.** In a cut that has filled the disks, prices stop with 256 MiB free, and not with 32, and so do operators' orders to that log. A finite disk can't log prices for ever, so they stop in either case; this way they start again by themselves. What is trimmed early is read once more.
 A twin that loses, by an override, what it had merged in such a drain can't be sent it again, and must be rebuilt; after an ordinary trim that is so too, but later. There are four new fields, of which `Entry.released` waits for version 3.
 
-**What is left.** If two of three nodes have no room to open their log, it has no majority, so nothing is trimmed and neither has two ahead of it. They wait until one is given room, and nothing is lost.
-Either could only make room by deleting one of the last two copies. `TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves` shows it, by taking their room away at once.
-Their own data gets them there only if the drain stands still for long, since a log that hears its twin doesn't rest:
+**Two nodes at their last bytes.** If two of three nodes have no room to open their log, it has no majority, so nothing is trimmed and neither has two ahead of it. Either could only make room by deleting one of the last two copies.
+There were two ways to get there.
+
+- Something else takes the room. No threshold can prevent that, so a node whose logs are over 256 MiB holds as much in [a ballast file](LOAD-2-copies-fill-the-reserve.md), and deletes it once under 64 MiB is free. That is the room with which a resting log begins its drain.
+- The drain stands still though the twin is heard, so the log didn't rest. A cut in one direction does that, and a new test of it left all three nodes at their last bytes for good.
+  Now a log that has too little room to merge also rests, unless the point to which it could be trimmed has moved within two rounds of checkpoints, or the twin's life has changed.
+
+**What is left** needs more disk, and no rule can supply it. The log then rests, nothing is lost, and it goes on when it is given room.
 
 - An identity was reused in the two regions, with more of the backlog between the two versions than there is room for. The copy is then kept, since dropping it could lose the other version.
-- The twin is heard and merges nothing, or one log has lost entries, or has events to ship again.
 - The snapshot, with the identities of the whole cut, is larger than the room that is left.
+- Another program goes on taking whatever is freed.
 
-**Test.** `TestANodeThatItsOwnDataHasFilledMendsByItself`, `TestALogThatOutgrowsOneDiskIsTakenUpAgain` and `TestRegionsMendAfterACutThatOutlastsTheirDisks` in `internal/harness/sim`, `release_test.go` in `internal/log/shard`, and `room_test.go` in `internal/log/wal`.
+**Test.** `TestANodeThatItsOwnDataHasFilledMendsByItself`, `TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves`, `TestARegionMendsAfterAOneWayCutThatOutlastsItsDisks`, `TestALogThatOutgrowsOneDiskIsTakenUpAgain` and `TestRegionsMendAfterACutThatOutlastsTheirDisks` in `internal/harness/sim`, `release_test.go` in `internal/log/shard`, and `room_test.go` in `internal/log/wal`.

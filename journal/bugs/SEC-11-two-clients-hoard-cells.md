@@ -1,6 +1,6 @@
 # SEC-11: Two clients together take nearly all the room for cells
 
-**Open.** It is what the fix of [SEC-7](SEC-7-budgets-blame-the-wrong-client.md) leaves. At 03d6772 one client could do it alone.
+**Fixed.** It is what the fix of [SEC-7](SEC-7-budgets-blame-the-wrong-client.md) leaves. At 03d6772 one client could do it alone.
 
 **How it shows.** One client makes cells until it is refused, and another sends an event for each every four minutes. After an hour they held 5,720 of 6,000, where two that each keep their own stop at 5,333.
 A third client's share is two thirds of what is free, so it shrinks with each round. No node runs out of memory, and status names the keeper.
@@ -21,7 +21,11 @@ Both are over the test's 5,400. The cells did then leave, and the two began agai
 - An honest client can't be told from the keeper. One that has its four fifths holds more than that once a cut heals or the room shrinks, and a busy service is charged for the cells that a quiet one makes.
   It would be refused the events of every cell that it has, which [the guide](../../docs/guides/sizing.md#budgets) rules out. That is worse than the bug, which refuses only new cells.
 
-**To try.** Keep a cell on its maker's account for as long as it stays. That refuses no event for a known cell. But the samples would need owners that outlast a leader,
-and a keeper could then have an honest maker refused in its place, as in SEC-7.
+**Fix.** A cell counts against its maker for as long as it stays (`budget/makers.go`). The sample of the cells in memory notes whose event began each stay, and a client is taken to hold the greater of what it keeps and what it has made.
+So the maker never gets a second share, and no event for a known cell is refused. While the store is over half full, the leader writes that sample to the log every minute and a half, so that a successor knows the makers.
+The twin is told of the largest by either measure.
 
-**Shown by** `TestOneClientKeepsNoMoreThanItsShareOfAnothersCellsAlive` in internal/log/shard.
+**Cost.** About 25 KB of each log in that time. A keeper can hold an honest maker's cells against it, which nothing can tell from the two working together. The maker is then refused new cells once those that it has made are two thirds of the room.
+Before, it was refused when they were all of it, along with everyone else.
+
+**Tests.** `TestOneClientKeepsNoMoreThanItsShareOfAnothersCellsAlive` and `TestCellsStayWithTheirMakerThroughChangesOfLeader` in internal/log/shard.

@@ -12,7 +12,7 @@ A leader also tells its twin who holds the most cells, or that client could make
 One client alone now stops at two thirds of the cells, as the guide always said. It used to get the first half free.
 
 **What the estimates miss.** Something that is kept alive is charged up to double in its first life, and again after a change of leader. A client that has stopped is charged less and less until its cells leave.
-With two tokens, one can make cells and the other keep them alive, since an event for a known cell is never refused. The second is then the one that is named. But it is not refused, and comes to hold more than its share, which is open as [SEC-11](SEC-11-two-clients-hoard-cells.md).
+With two tokens, one can make cells and the other keep them alive, since an event for a known cell is never refused. The two then came to hold more than their shares, which was [SEC-11](SEC-11-two-clients-hoard-cells.md).
 
 **Tests.** In internal/log/shard: `TestCellsThatAreKeptAliveStayCharged`, `TestWindowsAreHeldByWhoseEventsAreDearAndNotWhoseAreMany`, `TestAClientIsNotBlamedForWhatComesThroughOtherShards`,
 `TestACellThatComesThroughEveryShardCountsOnce` and `TestCellsThatAreKeptAliveInTheTwinAreHeldHereToo`. In internal/admission/budget: `TestASurveyCountsWhatIsDistinctForAsLongAsItIsKept`.

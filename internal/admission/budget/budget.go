@@ -33,7 +33,7 @@ func (s Store) String() string {
 
 // alpha is a half for what a cut can double: a client alone gets a third, and if it takes that in
 // both regions, the merge still leaves a third for others. Windows are most of a node's memory, so
-// one client must be able to use most of them, and there the merge can wait until events have aged out.
+// one client must be able to use most of them, and there an Escrow keeps room for the merge, as it does for cells.
 // Checkpoints are likewise most of a disk, but they must leave more: the logs and the waste in packs are on it too.
 var alpha = [Stores]float64{Identities: 0.5, Cells: 2, Windows: 2, Disk: 0.5, Checkpoints: 1.5}
 
@@ -108,8 +108,13 @@ func (m Memory) ForCellSets(cells int64) Room {
 }
 
 // ForWindows returns a node's room for windows, their cells included: three quarters of what the process itself leaves.
+// A machine that has no memory left grants no overdraft: see Room.WithOverdraft.
 func (m Memory) ForWindows(bytes int64) Room {
-	return m.room(bytes, max(m.Limit-processBytes, m.Limit/2)/4*3, 1)
+	room := m.room(bytes, max(m.Limit-processBytes, m.Limit/2)/4*3, 1)
+	if m.Available < 0 {
+		room.Free -= bytes / overdraftParts
+	}
+	return room
 }
 
 func (m Memory) room(used, limit, unitBytes int64) Room {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
@@ -58,6 +59,7 @@ type Survey struct {
 
 // Findings is what one Survey tells another with the same salt, so that each counts what a client sends through both.
 type Findings struct {
+	Client  admission.Client // who sent the events
 	Items   []uint64
 	Unsaved int64
 }
@@ -82,7 +84,7 @@ func mix(x uint64) uint64 {
 // Take returns what some events add, and notes it in found.
 func (s *Survey) Take(events []event.Event, now event.Millis, found *Findings) Amounts {
 	note := func(hash, kind uint64) {
-		if item := hash&^(itemKinds-1) | kind; s.use(item, nil, now) {
+		if item := hash&^(itemKinds-1) | kind; s.use(item, nil, found.Client, now) {
 			found.Items = append(found.Items, item)
 		}
 	}
@@ -128,19 +130,19 @@ func (s *Survey) Levels() (levels []uint32) {
 // Hear returns what another Survey's findings add to this one's.
 func (s *Survey) Hear(found Findings, levels []uint32, now event.Millis) Amounts {
 	for _, item := range found.Items {
-		s.use(item, levels, now)
+		s.use(item, levels, found.Client, now)
 	}
 	return s.settle(found.Unsaved)
 }
 
 // use reports whether anything is owed for an item.
-func (s *Survey) use(item uint64, levels []uint32, now event.Millis) bool {
+func (s *Survey) use(item uint64, levels []uint32, by admission.Client, now event.Millis) bool {
 	lives := func(sample int) float64 {
 		var level uint32
 		if sample < len(levels) {
 			level = min(levels[sample], 64)
 		}
-		return s.samples[sample].use(item, level, now)
+		return s.samples[sample].use(item, level, by, now)
 	}
 	kind := item % itemKinds
 	n, firsts := lives(sampleOf[kind]), 0.0
@@ -187,6 +189,6 @@ func (s *Survey) Recall(cells []uint64, level uint32) {
 		ever.sweep(0)
 	}
 	for _, cell := range cells {
-		ever.use(cell, level, 0)
+		ever.use(cell, level, Others, 0)
 	}
 }

@@ -1,0 +1,27 @@
+# NEW-5: One client's flood in a cut had everyone refused after the heal
+
+**Fixed.** Nothing was lost, and no answer was wrong.
+
+**How it showed.** In a cut, one client sent new riders to both regions until each refused it. After the heal a second client, sending one event a second, had 167 of 178 sends refused, and was told that it had used up its share. The drain stood still for 15 minutes.
+
+**Cause.** Each region granted two thirds of `windows`, as if the other took nothing. The merge needed four thirds, went on until nothing was free, and so took the room that the rule leaves for others. `cells` had the same fault.
+
+**Fix.** There are two parts, in `budget/escrow.go`.
+
+- While the twin's log is behind, a region takes the twin to grow as much as it has itself, and keeps that room. So each spends half of what was free, and one client gets two fifths in each, as it does when they are connected.
+  The room that is kept shrinks as the backlog is merged. The size at which the regions were last level is in the log, so a new leader grants no new half.
+- If the merge fills the windows all the same, clients that hold under a hundredth of them may overdraw by a sixteenth.
+
+| not chosen | why |
+|---|---|
+| A third for one client, as for `identities` | Windows are most of the memory, and the usual cluster has one client |
+| Count everything twice that is accepted in a cut | It needs no state, and the merge always fits. But when a region dies and its senders turn to the other, a cluster of the advised size would shed events after five minutes |
+| Stop the merge while some room is still free | With 16 equal clients or more, they would take that room and starve the merge for good |
+| Keep the twin's room by client | It tells a failover from a flood if senders share tokens. But every greeting would carry the twin's holdings |
+
+**Cost.** In a cut, a load that grows gets half of the room that it would have had. A takeover ends that, as the twin is then held to be dead.
+
+**What is left.** As the twin's earlier events age out, their room is granted here, since its senders may have moved. If they have not, and a flood takes that room in both regions, the merge waits up to 15 minutes for events to age.
+Reads are partial meanwhile, and large clients are refused; small ones go on. The same holds after a takeover from a twin that lives.
+
+**Tests.** `TestAFloodInACutLeavesRoomForTheMergeAndForOthers` and `TestASmallClientGoesOnThoughTheMergeHasFilledTheWindows` in internal/log/shard, and `TestAnEscrowKeepsRoomOnlyForGrowthThatIsYetToBeMerged` in internal/admission/budget.
