@@ -23,7 +23,7 @@ In the package's rig, where the checkpoints are as large as the reserve, keepers
 
 **The ballast.** That room can't be found afterwards, so a node takes it beforehand: an empty file with blocks allocated for its largest checkpoint (`ballast.go`). It deletes the file when a copy waits for room.
 One range's room is enough for all, since each switch frees the next one's. A higher threshold would have kept the room from events, but not from prices, merges or another program.
-A checkpoint under 64 MiB needs none. The cost is that much of the disk: with 128 ranges on three nodes, about 1% of the checkpoints.
+The reserve has 64 MiB of that already, so smaller checkpoints need none. The cost is that much of the disk: with 128 ranges on three nodes, about 1% of the checkpoints.
 
 **Ways round it that were not built.**
 

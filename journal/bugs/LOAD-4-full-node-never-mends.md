@@ -32,6 +32,7 @@ A twin that loses, by an override, what it had merged in such a drain can't be s
 There were two ways to get there.
 
 - Something else takes the room. No threshold can prevent that, so a node whose logs are over 256 MiB holds as much in [a ballast file](LOAD-2-copies-fill-the-reserve.md), and deletes it once under 64 MiB is free. That is the room with which a resting log begins its drain.
+  At first it was held however little was free, and a small disk that had mended then refused events for the ballast's sake. Now it is given up before events could need it.
 - The drain stands still though the twin is heard, so the log didn't rest. A cut in one direction does that, and a new test of it left all three nodes at their last bytes for good.
   Now a log that has too little room to merge also rests, unless the point to which it could be trimmed has moved within two rounds of checkpoints, or the twin's life has changed.
 

@@ -6,15 +6,15 @@
 
 **Cause.** A recount listed every sighting, and decoded each of the cell's records whole. Nothing bounded that, and half as many run at once as there are cores.
 
-**Fix.** A recount's memory no longer depends on the cell. It keeps each actor once, in a table that may take an eighth of a core's share of the memory (`window/ranking.go`).
+**Fix.** A recount's memory no longer depends on the cell. It keeps each actor once, in a table that may take a sixteenth of a core's share of the memory (`window/ranking.go`). One recount at a time may outgrow that, up to a sixteenth of the node's.
 If that overflows, it counts half of the hashes at a time, or a quarter, and reads the record once for each part. A record is decoded 64 KiB at a time. The stored format is unchanged.
 
 | not chosen | why |
 |---|---|
 | Charge a budget, and refuse | A crowd that fits in the windows could never be read |
-| One large table for the node, taken in turn | One client's crowd would hold every other's |
+| Only a share for each core | It was built first. The 14 million took 4.4 s on three cores, but would have needed 128 parts on 32 |
 | Spill sorted runs to disk | Reads would fail on a full disk |
 
-**Cost.** A crowd that doesn't fit is decoded several times. The windows' budget and the table both follow the memory, so the number of parts depends only on the cores.
+**Cost.** A crowd that doesn't fit is decoded several times. The windows' budget and the table both follow the memory, so there are never more than about 32 parts. Large reads wait for each other.
 
 **Test.** `TestAPastWindowOfACrowdIsCountedExactlyInItsShareOfMemory` in internal/state/window.

@@ -25,16 +25,18 @@ type ballast struct {
 
 func (c *Manager) ballastPath() string { return c.cfg.FS.PathJoin(c.cfg.Dir, ballastName) }
 
-// ballastWanted is room for the largest checkpoint here, or for a long log to begin its drain. What the last eighth of the reserve covers needs none.
+// ballastWanted is room for the largest checkpoint here, less the eighth of the reserve that the logs leave to copies anyway.
+// Beside long logs it is also enough to begin a drain, unless events might need that room: they leave the logs as much by themselves.
 func (c *Manager) ballastWanted() (bytes int64) {
-	if drain := c.cfg.DiskReserve / 2; c.cfg.LogBytes != nil && c.cfg.LogBytes() > drain {
-		bytes = drain
+	reserve := c.cfg.DiskReserve
+	if reserve == 0 {
+		return 0
 	}
 	for _, h := range c.holdings {
-		bytes = max(bytes, h.reported.Bytes)
+		bytes = max(bytes, h.reported.Bytes-reserve/8)
 	}
-	if bytes <= c.cfg.DiskReserve/8 || c.cfg.DiskReserve == 0 {
-		return 0
+	if drain := reserve / 2; c.cfg.LogBytes != nil && c.cfg.LogBytes() > drain && c.free() > 2*reserve-c.ballast.bytes {
+		bytes = max(bytes, drain)
 	}
 	return bytes
 }
@@ -51,8 +53,10 @@ func (c *Manager) tendBallast() {
 	}
 	spare := c.unclaimed() - reserve
 	switch needed := c.Awaited() > 0 || c.free() < reserve/8; {
-	case b.bytes > 0 && (needed || c.verified && wanted < b.bytes/4):
+	case b.bytes > 0 && needed:
 		c.resizeBallast(0)
+	case c.verified && b.bytes > wanted*3/2:
+		c.resizeBallast(wanted)
 	case !needed && b.bytes < wanted && spare > reserve/16:
 		c.resizeBallast(b.bytes + min(wanted+wanted/8-b.bytes, spare)) // with an eighth to grow in
 	case b.bytes > 0:

@@ -19,6 +19,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/rule"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
+	"github.com/twinsurge/twinsurge/internal/state/window"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -29,10 +30,7 @@ const (
 	parallelEvents = 16 << 10
 	// A frame that is younger than this gets two cores at most, however large.
 	keepingUp event.Millis = 150
-	// A read of a past window takes one part in recountsShare of a core's share of the memory. At most half of the cores run those.
-	recountsShare = 8
-
-	endOfTime = event.Millis(math.MaxInt64)
+	endOfTime              = event.Millis(math.MaxInt64)
 )
 
 // Config sets up a Host.
@@ -80,6 +78,7 @@ type Host struct {
 	region   event.Region
 	node     string
 	follower follower
+	recounts *window.RecountSpace
 
 	slots    []atomic.Pointer[running] // by range
 	running  []*running                // the same, without the gaps
@@ -114,6 +113,7 @@ func New(env actor.Env, cfg Config) *Host {
 		servedElsewhere: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
 		superseded: make([]atomic.Bool, cfg.Cluster.Ranges),
 		paces:      make([]pace, cfg.Cluster.Shards), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
+	h.recounts = newRecountSpace(&cfg)
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h), cfg.Rules)
 	return h
 }

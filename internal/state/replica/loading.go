@@ -114,8 +114,8 @@ func (h *Host) startLoad(m checkpoint.Load, priority int) {
 		if p.prices, p.err = h.cfg.Prices(prices, m.Disk); p.err == nil {
 			p.windows, p.err = window.Load(windows, m.Disk, spans, giveWay)
 		}
-		if p.err == nil && h.cfg.Memory != nil {
-			p.windows.LimitRecounts(h.cfg.Memory().Limit / recountsShare / int64(max(h.cfg.Cores, 1)))
+		if p.err == nil && h.recounts != nil {
+			p.windows.LimitRecounts(h.recounts)
 		}
 	}, func() {
 		h.loading[priority]--

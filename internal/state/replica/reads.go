@@ -57,6 +57,16 @@ func (h *Host) lockServing(id event.Range) *running {
 	return r
 }
 
+// newRecountSpace gives past windows a tenth of the node's memory: a sixteenth for one large read, and half of that for the others,
+// which run on half of the cores at most. It is nil if there are no limits.
+func newRecountSpace(cfg *Config) *window.RecountSpace {
+	if cfg.Memory == nil {
+		return nil
+	}
+	large := cfg.Memory().Limit / 16
+	return &window.RecountSpace{Each: large / int64(max(cfg.Cores, 1)), Large: large}
+}
+
 // diskRefusal explains the failure of the part of a read that needs the disk.
 func diskRefusal(id event.Range, err error) error {
 	switch {

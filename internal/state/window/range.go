@@ -42,8 +42,8 @@ type Range struct {
 	cuts    uint32 // the number of the next Cut
 	partial []Slot // cells whose totals lack those in the base
 
-	loaded       digest.Sum
-	recountBytes int64
+	loaded   digest.Sum
+	recounts *RecountSpace
 
 	swept    event.Second // the closed time when idle cells were last evicted
 	mayEvict func(Slot) bool
@@ -56,7 +56,7 @@ type Spans struct {
 }
 
 func newRange(disk Disk, spans Spans) *Range {
-	r := &Range{live: new(live), disk: disk, history: spans.History, cuts: 1, recountBytes: 32 << 20}
+	r := &Range{live: new(live), disk: disk, history: spans.History, cuts: 1, recounts: &RecountSpace{Each: 32 << 20}}
 	if spans.PingLife > 0 {
 		r.live.fleet = &fleet{life: spans.PingLife, origin: -near - spans.PingLife}
 	}

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"sync"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/state/window/arena"
@@ -12,12 +13,21 @@ const (
 	rankBits    = 30
 )
 
+// RecountSpace bounds the memory in which a node counts the actors of past windows. It is shared by the node's ranges.
+type RecountSpace struct {
+	Each  int64 // bytes that any recount may take
+	Large int64 // bytes for a recount that needs more, of which one runs at a time
+	turn  sync.Mutex
+}
+
 // ranking is a hash table of bounded size that keeps each actor's highest rank, in each of up to three sets.
 // It takes only the actors of one part of the hashes, and goes through the parts in order.
 type ranking struct {
 	table []ranked // with open addressing, at most three quarters full
 	used  int
 	most  int // places
+	space *RecountSpace
+	large bool // it has the space's turn
 
 	from       uint64 // the part's first hash
 	depth      uint   // how many high bits the part's hashes share
@@ -35,10 +45,21 @@ type ranked struct {
 
 func (r *ranked) hash() uint64 { return uint64(r.high)<<32 | uint64(r.low) }
 
-// limit begins a count that allocates at most so many bytes, with the tables that it outgrows.
-func (t *ranking) limit(bytes int64) {
-	t.most = max(int(bytes*3/4/int64(unsafe.Sizeof(ranked{}))), leastRanked)
+// placesIn returns the size of the largest table that fits in so many bytes, with the tables that it has outgrown.
+func placesIn(bytes int64) int {
+	return max(int(bytes*3/4/int64(unsafe.Sizeof(ranked{}))), leastRanked)
+}
+
+func (t *ranking) begin(space *RecountSpace) {
+	t.space = space
+	t.most = placesIn(space.Each)
 	t.table = make([]ranked, leastRanked)
+}
+
+func (t *ranking) end() {
+	if t.table = nil; t.large {
+		t.space.turn.Unlock()
+	}
 }
 
 // raise takes effect by the next flush.
@@ -91,6 +112,11 @@ func (t *ranking) put(r *ranked) {
 
 // grow goes to the next of the sizes that lie a factor of four apart, and end with the most.
 func (t *ranking) grow() {
+	if len(t.table) == t.most && placesIn(t.space.Large) > t.most {
+		t.space.turn.Lock()
+		t.large = true
+		t.most = placesIn(t.space.Large)
+	}
 	if t.overflowed = len(t.table) == t.most; t.overflowed {
 		return
 	}

@@ -48,7 +48,7 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 	}
 	if !inMemory {
 		rest.past, rest.pieces, rest.unsaved = true, r.pieces, r.unsaved.excerpt()
-		rest.recountBytes = r.recountBytes
+		rest.space = r.recounts
 		if r.live.fleet != nil {
 			rest.pingLife = r.live.fleet.life
 		}
@@ -56,8 +56,8 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 	return rest.finish
 }
 
-// LimitRecounts sets the most memory that the actors of one past window may take as they are counted.
-func (r *Range) LimitRecounts(bytes int64) { r.recountBytes = bytes }
+// LimitRecounts gives the range the memory in which to count past windows.
+func (r *Range) LimitRecounts(space *RecountSpace) { r.recounts = space }
 
 func (s *sums) window() Window {
 	return Window{Counts: countsOf((*piece.Counts)(s[:])), Drivers: s[actorsField+drivers], Riders: s[actorsField+riders]}
@@ -87,7 +87,7 @@ type diskRead struct {
 	unsaved  excerpt
 	pingLife event.Second
 
-	recountBytes int64
+	space *RecountSpace
 }
 
 func (d *diskRead) finish() error {
@@ -107,7 +107,7 @@ func (d *diskRead) finish() error {
 		return nil
 	}
 	count := &recount{end: d.end, pingLife: d.pingLife}
-	return count.run(d.recountBytes, d.into, func() error {
+	return count.run(d.space, d.into, func() error {
 		count.addLog(d.unsaved.chunks, d.slot)
 		return count.addPieces(d.disk, d.pieces, d.cell)
 	})

@@ -22,8 +22,9 @@ type recount struct {
 }
 
 // run fills in a Reading's windows and free drivers. read must add the whole record each time.
-func (c *recount) run(bytes int64, into *Reading, read func() error) error {
-	c.actors.limit(bytes)
+func (c *recount) run(space *RecountSpace, into *Reading, read func() error) error {
+	c.actors.begin(space)
+	defer c.actors.end()
 	for more := true; more; {
 		clear(c.counts[:])
 		if err := read(); err != nil {

@@ -30,7 +30,8 @@ func TestAPastWindowOfACrowdIsCountedExactlyInItsShareOfMemory(t *testing.T) {
 	r, events := crowded(t, 1_000_000, 300_000)
 	want := bruteForce(events, testCell(0), end)
 	want.FreeDrivers = freeByBruteForce(events, testCell(0), end, 120)
-	r.LimitRecounts(limit)
+	space := &RecountSpace{Each: limit / 8, Large: limit}
+	r.LimitRecounts(space)
 	var got Reading
 	finish := r.Read(testCell(0), end, &got)
 	var before, after runtime.MemStats
@@ -42,6 +43,9 @@ func TestAPastWindowOfACrowdIsCountedExactlyInItsShareOfMemory(t *testing.T) {
 	}
 	if took := after.TotalAlloc - before.TotalAlloc; took > limit+buffers {
 		t.Errorf("it took %d bytes, with a limit of %d", took, limit)
+	}
+	if !space.turn.TryLock() {
+		t.Error("it has kept its turn")
 	}
 }
 
