@@ -116,7 +116,8 @@ func newExportCommand() *cobra.Command {
 		Short: "Write the history of prices as Parquet",
 		Long: `Writes the publications of every cell and product to FILE, one row each, with the API's names for columns.
 ` + timeHelp + `
-It fails, though it leaves the file, if part of the span has expired or may be missing.
+It fails, though it leaves the file, if part of the span has expired or has yet to cross the link.
+A declared gap in the span is named on stderr.
 It refuses a span that has not ended.`,
 		Example: `  twinsurge export prices.parquet --from 30m --dir /tmp/surge
   duckdb -c "select cell, max(multiplier) from 'prices.parquet' group by cell"`,
@@ -146,6 +147,9 @@ It refuses a span that has not ended.`,
 			err = fmt.Errorf("the file lacks publications from before %s, which have expired", dateAndTime(int64(done.Expired)))
 		case done.Partial:
 			err = errors.New("the regions are not level, so the file may lack the latest publications; see 'twinsurge status'")
+		}
+		for _, gap := range done.Gaps {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The file may lack publications of %s from %s to %s, which is a declared gap.\n", gap.Region, dateAndTime(gap.AfterMs), dateAndTime(gap.ThroughMs))
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s publications to %s.\n", humanize.Comma(done.Rows), args[0])
 		return err

@@ -23,13 +23,13 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/link"
-	"github.com/twinsurge/twinsurge/internal/node"
 	"github.com/twinsurge/twinsurge/internal/operator"
 )
 
 // Config describes a cluster. If Dir holds one already, that one is resumed:
 // it keeps its nodes, and whatever else is left zero here.
 type Config struct {
+	Name      identity.Name // of a new cluster, or zero for a random one
 	Dir       string
 	Binary    string            // twinsurge; this executable if empty
 	Nodes     int               // in each region; DefaultNodes if zero
@@ -176,7 +176,7 @@ func (config Config) prepared() (_ Config, err error) {
 func (config Config) layout() (*layout, error) {
 	l, err := loadLayout(config.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		l = &layout{dir: config.Dir, Cluster: identity.NewName().String(), Unfounded: true, Founders: cmp.Or(config.Nodes, DefaultNodes)}
+		l = &layout{dir: config.Dir, Cluster: cmp.Or(config.Name, identity.NewName()).String(), Unfounded: true, Founders: cmp.Or(config.Nodes, DefaultNodes)}
 	} else if err != nil {
 		return nil, err
 	}
@@ -219,7 +219,7 @@ func (c *Cluster) launch(ctx context.Context) error {
 func (c *Cluster) enrol(region event.Region, count int) ([]*member, error) {
 	var members []*member
 	for range count {
-		ports, wan, err := claimFreeBlock()
+		ports, wan, err := claimFreeBlock(c.layout.dir)
 		if err != nil {
 			return nil, err
 		}
@@ -273,14 +273,13 @@ func (c *Cluster) shutDown() {
 	c.mu.Lock()
 	c.stopping = true
 	for _, m := range c.layout.everyone() {
-		process, marks := m.process, node.MarksPath(node.DefaultRunDir, c.layout.Cluster, m.Name)
-		nodes.Go(func() {
-			process.terminate()
-			os.Remove(marks) // a node that was killed has left them
-		})
+		nodes.Go(m.process.terminate)
 	}
 	c.mu.Unlock()
 	nodes.Wait()
+	c.mu.Lock()
+	c.layout.removeMarks(c.layout.Members...)
+	c.mu.Unlock()
 	for _, l := range c.links() {
 		l.Close()
 	}

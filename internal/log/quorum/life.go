@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -22,6 +23,8 @@ type Life struct {
 	// Minorities counts the overrides, up to the one that began this life, that gave up entries known to be
 	// committed, or in which most voters took no part with a log. It is a count so that no later life hides one.
 	Minorities uint64
+	// Rollbacks likewise counts the elections that needed no override, though a mark named an entry that no disk had any more.
+	Rollbacks uint64
 }
 
 // Life returns the log's life, by the entries applied. It never changes between Machine.Lead and Machine.Follow.
@@ -31,10 +34,12 @@ func (l Life) encode() *quorumpb.Life {
 	if l == (Life{}) {
 		return nil
 	}
-	return &quorumpb.Life{Id: l.ID, Cause: l.Cause, Minorities: l.Minorities}
+	return &quorumpb.Life{Id: l.ID, Cause: l.Cause, Minorities: l.Minorities, Rollbacks: l.Rollbacks}
 }
 
-func decodeLife(pb *quorumpb.Life) Life { return Life{pb.GetId(), pb.GetCause(), pb.GetMinorities()} }
+func decodeLife(pb *quorumpb.Life) Life {
+	return Life{pb.GetId(), pb.GetCause(), pb.GetMinorities(), pb.GetRollbacks()}
+}
 
 // contact is when a replica last heard from a quorum as one of its voters. The zero value is never.
 // It has two clocks, since a paused machine's uptime may stand still, and its time of day may be set back.
@@ -52,25 +57,56 @@ func (g *Group) contactNow() contact {
 func (g *Group) noteContact() {
 	if g.logRoster.votes(g.id) {
 		g.proof.contact = g.contactNow()
+		g.proof.lost = wal.ID{}
 	}
 }
 
 // inTouch reports whether this replica was a voter of a working log within timing.Lapse, and has forgotten nothing since.
 func (g *Group) inTouch() bool { return g.proof.contact != contact{} }
 
+// jump is a step of the machine's clock that would be a lapse if it were time that had passed, as in a pause. The zero value is none.
+type jump struct {
+	seenAt time.Duration
+	by     event.Millis
+}
+
+// ClockJumped returns the Uptime since which the replica has stood still, waiting for DismissJump.
+func (g *Group) ClockJumped() (since time.Duration, jumped bool) {
+	return g.jump.seenAt, g.jump.by != 0
+}
+
+// DismissJump is for an owner that has evidence, from after the jump, that the time has not passed.
+func (g *Group) DismissJump() {
+	if g.inTouch() {
+		g.proof.contact.Wall += g.jump.by
+	}
+	g.jump = jump{}
+}
+
 // checkLapse ends the vote of a replica that has been out of touch for long enough that an operator may have replaced its log.
 // It comes before every message and tick. The new ID also voids the messages that queued up while the process was frozen.
-func (g *Group) checkLapse() {
-	if !g.inTouch() {
-		return
-	}
+//
+// If only the time of day says so, the replica first stands still for timing.Silence, and takes no message or tick.
+func (g *Group) checkLapse() (standsStill bool) {
 	now, then := g.contactNow(), g.proof.contact
-	if now.SinceBoot-then.SinceBoot < timing.Lapse && int64(now.Wall-then.Wall) < timing.Lapse.Milliseconds() {
-		return
+	ran, passed := now.SinceBoot-then.SinceBoot, now.Wall-then.Wall
+	if !g.inTouch() || ran < timing.Lapse && int64(passed) < timing.Lapse.Milliseconds() {
+		g.jump = jump{}
+		return false
 	}
+	if ran < timing.Lapse {
+		if g.jump.by == 0 {
+			g.jump = jump{seenAt: g.env.Uptime(), by: passed - event.Millis(ran.Milliseconds())}
+		}
+		if g.env.Uptime()-g.jump.seenAt < timing.Silence {
+			return true
+		}
+	}
+	g.jump = jump{}
 	g.env.Logger().Warn("this replica has heard from no quorum for too long, or its clock has jumped; it must be admitted again", "limit", timing.Lapse)
 	g.proof = proof{formerIDs: slices.Insert(g.proof.formerIDs, 0, g.id)}
 	g.becomeStranger(raft.None)
+	return false
 }
 
 // lifeAfter returns the life that a campaign begins, or the zero Life if the log's present one goes on.
@@ -78,7 +114,7 @@ func (g *Group) lifeAfter(c *campaign) Life {
 	electors := g.respondents(c)
 	inTouch := func(m member) bool { return electors[m.node].GetInTouch() }
 	hasLog := func(m member) bool { return electors[m.node] != nil && !electors[m.node].Empty }
-	next := Life{ID: g.freshID(), Minorities: g.life.Minorities}
+	next := Life{ID: g.freshID(), Minorities: g.life.Minorities, Rollbacks: g.life.Rollbacks}
 	switch {
 	case c.override():
 		next.Cause = quorumpb.Cause_CAUSE_OVERRIDDEN
@@ -93,6 +129,9 @@ func (g *Group) lifeAfter(c *campaign) Life {
 		next.Cause = quorumpb.Cause_CAUSE_LAPSED
 	default:
 		next.Cause = quorumpb.Cause_CAUSE_RESTARTED
+		if electors.haveLostAfter(c.last) {
+			next.Rollbacks++
+		}
 	}
 	return next
 }

@@ -30,64 +30,70 @@ type Facts struct {
 	Received event.Millis
 }
 
-// Terms keeps the zone terms of one life above those of the lives before it. Each call goes with the entry that will hold the new State.
-type Terms interface {
-	// Propose returns the floor that this life asks for.
-	Propose() uint32
-	// Record takes the floor of the twin's new life.
-	Record(floor uint32)
-	// Open is called as this life is admitted.
-	Open(overridden bool)
+// Terms is what one Step asks of the zone terms, so that those of each life lie above those of the lives before it.
+// The changes must go in the entry that holds the new State, in the order of these fields.
+type Terms struct {
+	Recorded  bool // the twin's new life has been recorded, with TwinFloor
+	TwinFloor uint32
+	Proposed  bool // this life has asked for the floor that Step was given
+	Opened    bool // this life has been admitted
+	Unclean   bool // and it began with an unclean election
 }
 
 // Step moves the handshake on, both as the twin's recorder and as its applicant. It is called for each entry.
-func (l *Life) Step(f Facts, terms Terms) {
+// floor is the lowest zone term that this life would ask for.
+func (l *Life) Step(f Facts, floor uint32) (terms Terms) {
 	if l.state.Stage == Refused { // its record of the twin may be out of date too
-		return
+		return terms
 	}
 	if l.mayRecord(f) {
-		terms.Record(l.twin.Request.TermFloor)
+		terms.Recorded = true
+		terms.TwinFloor = l.twin.Request.TermFloor
 		l.change(func(s *recoverypb.State) { s.Record = &recoverypb.Record{Life: l.twin.Life, AtMs: int64(f.Now)} })
 	}
 	if l.Awaits(f) != apiv1.DormantAdmission {
-		return
+		return terms
 	}
 	if l.recordedByTwin() {
-		l.open(f, terms)
+		l.open(f, &terms)
 	} else {
-		l.request(terms)
+		l.request(floor, &terms)
 	}
+	return terms
 }
 
 // mayRecord relies on Heeds for the silence of the life that is replaced.
 func (l *Life) mayRecord(f Facts) bool {
-	record, request := l.state.Record, l.twin.GetRequest()
+	record := l.state.Record
+	request := l.twin.GetRequest()
 	return request != nil && l.hearsTwin(f) && l.twin.Life != record.GetLife() && !record.GetOutdated() &&
 		request.Succeeds == record.GetLife() && int64(f.Received) <= request.Position
 }
 
 // request is also for an admitted life, if the twin has lost the entry that recorded it, or is being rebuilt.
-func (l *Life) request(terms Terms) {
-	succeeds, position := l.twin.Record.GetLife(), l.twin.Position
+func (l *Life) request(floor uint32, terms *Terms) {
+	succeeds := l.twin.Record.GetLife()
+	position := l.twin.Position
 	if r := l.state.Request; r != nil && r.Succeeds == succeeds && r.Position >= position {
 		return
 	}
 	request := &recoverypb.Request{Succeeds: succeeds, Position: position}
 	if l.state.Stage != Admitted {
-		request.TermFloor = terms.Propose()
+		request.TermFloor = floor
+		terms.Proposed = true
 	}
 	l.change(func(s *recoverypb.State) { s.Request = request })
 }
 
-func (l *Life) open(f Facts, terms Terms) {
+func (l *Life) open(f Facts, terms *Terms) {
 	if l.state.Stage != Admitted {
-		terms.Open(l.state.Overridden)
+		terms.Opened = true
+		terms.Unclean = l.state.Overridden
 	} else if l.state.Request == nil {
 		return
 	}
-	lostDisks := f.Refilling && f.Closed == 0 && !l.state.Drained
-	if l.state.Stage == Dormant && (l.state.Overridden || lostDisks) {
-		l.Declare(gaps.Of(l.region, event.Millis(l.twin.Position), max(f.Closed, event.Millis(l.twin.NowMs))))
+	if l.state.Stage != Admitted {
+		l.Declare(l.lost(f))
 	}
 	l.change(func(s *recoverypb.State) {
 		s.Stage = Admitted
@@ -95,10 +101,35 @@ func (l *Life) open(f Facts, terms Terms) {
 		s.Request = nil
 		s.Overridden = false
 		s.Minority = false
+		s.RolledBack = false
 		s.ResumedMs = 0
 		s.LatestDisks = false
 		s.Outlived = false
 	})
+}
+
+// lost returns the commit times of the acks that earlier lives may have given, and that this log doesn't honour.
+func (l *Life) lost(f Facts) gaps.List {
+	drained := l.state.DrainedThroughMs != 0 && l.twin.Position >= l.state.DrainedThroughMs
+	replaced := l.state.Overridden || f.Refilling && f.Closed == 0 && !drained
+	rolledBack := l.state.RolledBack && f.OwnsTime
+	if !replaced && !rolledBack {
+		return nil
+	}
+	after := event.Millis(l.twin.Position)
+	if rolledBack { // an entry that crossed empty may have acknowledged duplicates, whose originals the log has lost too
+		after = min(after, f.Confirmed)
+	}
+	// The twin's time dates the end, as this log's clocks may be slow. A resumed log's own acks are not in doubt.
+	began := event.Millis(l.twin.NowMs - f.Age.Milliseconds())
+	through := max(f.Closed, event.Millis(l.twin.NowMs))
+	if l.state.Stage == Resumed {
+		through = max(event.Millis(l.state.ResumedMs), began)
+	}
+	if replaced { // the other disks could go on, or follow a step of their clocks, for that long
+		through = max(through, began+event.Millis(timing.Lapse.Milliseconds()))
+	}
+	return gaps.Lost(l.region, after, through)
 }
 
 // Awaits returns the first thing that keeps the twin from admitting this life, as one of the apiv1.Dormant values.
@@ -153,7 +184,8 @@ func (l *Life) Greet(committed *recoverypb.State) *recoverypb.Greeting {
 		return nil
 	}
 	g := &recoverypb.Greeting{Life: committed.Life, Stage: committed.Stage, Refusal: committed.Refusal, Request: committed.Request, Record: committed.Record}
-	if g.GapsDigest = gaps.Digest(committed.Gaps); g.GapsDigest != l.twin.GetGapsDigest() {
+	g.GapsDigest = gaps.Digest(committed.Gaps)
+	if g.GapsDigest != l.twin.GetGapsDigest() {
 		g.Gaps = committed.Gaps
 	}
 	return g

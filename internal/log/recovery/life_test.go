@@ -27,8 +27,12 @@ func (d *disks) Lacks(commit event.Millis) bool {
 	return commit > d.trimmed && !slices.Contains(d.entries, commit)
 }
 
-func (d *disks) Owes(after, through event.Millis) bool {
-	return slices.ContainsFunc(d.events, func(t event.Millis) bool { return after < t && t <= through })
+func (d *disks) Owed(after, through event.Millis) (event.Millis, event.Millis) {
+	owed := slices.DeleteFunc(slices.Clone(d.events), func(t event.Millis) bool { return t <= after || t > through })
+	if len(owed) == 0 {
+		return 0, 0
+	}
+	return slices.Min(owed) - 1, slices.Max(owed)
 }
 
 func (d *disks) NeedsOfTwin(through event.Millis) bool { return through > d.merged }
@@ -41,12 +45,8 @@ type side struct {
 	slow   event.Millis // its clocks
 
 	floorRecorded uint32
-	opened        []bool // the arguments of Open
+	opened        []bool // Terms.Unclean, at each opening
 }
-
-func (s *side) Propose() uint32      { return 32 }
-func (s *side) Record(floor uint32)  { s.floorRecorded = floor }
-func (s *side) Open(overridden bool) { s.opened = append(s.opened, overridden) }
 
 type world struct {
 	*testing.T
@@ -82,7 +82,13 @@ func (w *world) facts(s *side) Facts {
 // commit makes one entry. A log's time begins once it is admitted.
 func (w *world) commit(s *side) {
 	f := w.facts(s)
-	s.Step(f, s)
+	terms := s.Step(f, 32)
+	if terms.Recorded {
+		s.floorRecorded = terms.TwinFloor
+	}
+	if terms.Opened {
+		s.opened = append(s.opened, terms.Unclean)
+	}
 	s.disks.state = s.State()
 	if f.Closed != 0 || s.Stage() == Admitted {
 		s.entries = append(slices.Clip(s.entries), max(f.Now, f.Closed+1))
@@ -312,7 +318,7 @@ func TestARefusedLogAdmitsNobodyAndStopsNobody(t *testing.T) {
 	w.run(time.Minute)
 	w.wantWait(w.east, apiv1.DormantTwinRefused)
 
-	w.west.StartOver(false)
+	w.west.StartOver(0)
 	w.west.disks = disks{}
 	w.east.Survive(w.facts(w.east))
 	w.east.lastSeen = 0

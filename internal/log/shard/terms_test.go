@@ -18,7 +18,7 @@ func (w *twins) takeOver(r event.Region, after *uint32) zone.Term {
 		w.Tell(w.leader(r).env.Self(), order)
 		w.Run(timing.Heartbeat)
 	}
-	return w.leader(r).ledger.ownership.TopZoneTerm()
+	return w.leader(r).ledger.Ownership().TopZoneTerm()
 }
 
 func (w *twins) eachNode(r event.Region, do func(*testNode)) {
@@ -56,5 +56,20 @@ func TestATakeoverOutranksOneThatTheTwinMadeAMomentBefore(t *testing.T) {
 		if later := w.takeOver(second, new(uint32(earlier))); later <= earlier {
 			t.Errorf("the %v took term %d, and then its twin %d", first, earlier, later)
 		}
+	}
+}
+
+// An earlier restore went by clocks that were a day ahead, and its disks have been put away.
+func TestARestorePassesTheTermThatItIsGiven(t *testing.T) {
+	w := newTwins(t, 1)
+	after := zone.RestoreTermAt(w.Now()) + 24*3600
+	w.eachNode(east, w.kill)
+	w.wipe(west)
+	w.eachNode(east, w.start)
+	w.Run(5 * time.Second)
+	w.reportCheckpoints(east)
+	order := &shardpb.Order{Id: 1, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}, AfterTerm: new(uint32(after))}
+	if !w.insist(east, order, func() bool { return w.leader(east).ledger.Ownership().TopZoneTerm() > after }) {
+		t.Fatalf("the term is %d, and must pass %d", w.leader(east).ledger.Ownership().TopZoneTerm(), after)
 	}
 }
