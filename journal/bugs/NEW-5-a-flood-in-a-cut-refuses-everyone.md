@@ -12,6 +12,9 @@
   The room that is kept shrinks as the backlog is merged. The size at which the regions were last level is in the log, so a new leader grants no new half.
 - If the merge fills the windows all the same, clients that hold under a hundredth of them may overdraw by a sixteenth.
 
+With only those, 6 sends of 176 were still refused on real processes, in the first 10 s after the heal. A merged event takes twice its room until the next checkpoint, and the merge ran faster than the ranges report.
+So the merge now counts what they have yet to report, as intake does, and the overdraft takes no notice of the room that is kept for the twin.
+
 | not chosen | why |
 |---|---|
 | A third for one client, as for `identities` | Windows are most of the memory, and the usual cluster has one client |

@@ -108,7 +108,7 @@ func (m Memory) ForCellSets(cells int64) Room {
 }
 
 // ForWindows returns a node's room for windows, their cells included: three quarters of what the process itself leaves.
-// A machine that has no memory left grants no overdraft: see Room.WithOverdraft.
+// A machine that has no memory left grants no overdraft: see Room.Overdraft.
 func (m Memory) ForWindows(bytes int64) Room {
 	room := m.room(bytes, max(m.Limit-processBytes, m.Limit/2)/4*3, 1)
 	if m.Available < 0 {

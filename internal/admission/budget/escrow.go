@@ -30,10 +30,7 @@ func (e *Escrow) Kept(used, twins int64, level bool) int64 {
 // store may be overdrawn by one part in overdraftParts. One such client gets under a hundredth of the store.
 const overdraftParts, overdraftDivisor = 16, 16
 
-// WithOverdraft returns the room for windows by which clients are let in. It differs only once the store is nearly full.
-func (r Room) WithOverdraft() Room {
-	if r.Free < r.Used {
-		r.Free = max(r.Free, (r.Free+(r.Used+r.Free)/overdraftParts)/overdraftDivisor)
-	}
-	return r
+// Overdraft returns the least free room by which clients are let into windows that have this much.
+func (r Room) Overdraft() int64 {
+	return (r.Free + (r.Used+r.Free)/overdraftParts) / overdraftDivisor
 }

@@ -36,7 +36,9 @@ type accountant struct {
 	config   Config
 	messages []ledger.Message // for Stage.effects
 
-	cells, windows budget.Room // at the node that has least
+	cells, windows budget.Room // at the node that has least, less what is kept for the twin
+	allWindows     budget.Room // the same, with that
+	escrows        escrows
 	checkpoints    budget.Room
 	known          knownCells
 	sinceMeasure   map[admission.Client]int64 // what each has added to the checkpoints since their measure last changed
@@ -55,6 +57,7 @@ type charges struct {
 	due    map[admission.Client]budget.Amounts // for the log
 	usage  map[admission.Client]usage          // of this shard
 	events int64                               // of all of them
+	merged int64                               // the weight of the twin's events
 }
 
 type usage struct {
@@ -73,14 +76,21 @@ func newCharges(since time.Duration) charges {
 }
 
 func newAccountant(view *ledger.View, config Config) accountant {
-	return accountant{View: view, config: config, cells: budget.Unlimited, windows: budget.Unlimited, checkpoints: budget.Unlimited, recent: newCharges(0),
+	a := accountant{View: view, config: config, cells: budget.Unlimited, windows: budget.Unlimited, allWindows: budget.Unlimited, checkpoints: budget.Unlimited, recent: newCharges(0),
 		sinceMeasure: map[admission.Client]int64{}, found: map[admission.Client]budget.Findings{}, siblings: map[event.Shard]sibling{}}
+	a.escrows.cells.Level = view.Applied.LevelUse().GetCells()
+	a.escrows.windows.Level = view.Applied.LevelUse().GetWindowBytes()
+	a.recallMakers()
+	return a
 }
 
 // assessRoom takes in what the ranges have reported.
 func (a *accountant) assessRoom(readers *feed.Tracker) {
 	a.cells, a.windows = readers.Room()
 	a.cells.Free = min(a.cells.Free, a.memory().ForCellSets(a.cells.Used).Free)
+	a.allWindows = a.windows
+	a.keepRoomForTwin()
+	a.Applied.Survey().ExpireCells(a.Tip.Closed())
 	measured := a.checkpoints.Used
 	// The others carry a node that alone is short of disk.
 	a.checkpoints = readers.RoomOnDisk(len(a.Plan.Local.Members) >= plan.Copies)
@@ -106,8 +116,11 @@ func (a *accountant) holding(store budget.Store, client admission.Client) int64 
 	if store == budget.Identities || store == budget.Disk {
 		return a.Applied.Holdings()[store].Held(client)
 	}
-	held := a.estimated(store, a.rooms()[store], client)
-	if store == budget.Cells && a.theirs.GetMostCellsBy() == string(client) {
+	if store != budget.Cells {
+		return a.estimated(store, a.rooms()[store], client)
+	}
+	held := a.cellsOf(client)
+	if a.theirs.GetMostCellsBy() == string(client) {
 		// An event for a known cell is never refused, so a client could keep alive there what it has made here.
 		held = max(held, a.theirs.GetMostCells())
 	}
@@ -146,6 +159,7 @@ type quota struct {
 func (a *accountant) openQuota(client admission.Client) quota {
 	t := quota{client: client}
 	rooms := a.rooms()
+	rooms[budget.Windows].Free = max(a.windows.Free, a.allWindows.Overdraft())
 	left := func(store budget.Store) int64 {
 		held := a.holding(store, client)
 		return store.Allowance(rooms[store], held) - held
@@ -279,6 +293,8 @@ func (a *accountant) writeCharges(e *shardpb.Entry) {
 	if limit := a.theirs.GetIdentityBytes(); limit != a.Applied.TwinIdentityBytes() {
 		e.TwinIdentityBytes = limit
 	}
+	a.writeMakers(e)
+	a.writeLevelUse(e)
 	a.earlier = a.recent
 	a.recent = newCharges(now)
 	a.tellSiblings()
@@ -287,7 +303,7 @@ func (a *accountant) writeCharges(e *shardpb.Entry) {
 func (a *accountant) describe() (budgets []*apiv1.BudgetStatus) {
 	for i, room := range a.rooms() {
 		if store := budget.Store(i); room.Free < budget.Unlimited.Free {
-			client := a.Applied.Holdings().Largest(store)
+			client := a.largest(store)
 			held := a.holding(store, client)
 			budgets = append(budgets, &apiv1.BudgetStatus{Store: store.String(), Used: room.Used, Free: max(room.Free, 0),
 				LargestClient: string(client), Held: held, Allowed: store.Allowance(room, held)})

@@ -28,7 +28,7 @@ type Config struct {
 	CheckpointEvery time.Duration
 }
 
-// Stage is one leader's intake. It writes an entry's Accepted, Charges, CellsSeen and TwinIdentityBytes.
+// Stage is one leader's intake. It writes an entry's Accepted, Charges, CellsSeen, Makers, LevelUse and TwinIdentityBytes.
 //
 // Invariants:
 //   - Every request that is admitted gets exactly one Reply. The stage only returns replies, and never calls Done.
@@ -159,9 +159,10 @@ func (s *Stage) Regulate(delay ledger.Delay, twin Twin) Effects {
 
 // AdmitTwin reports whether so many bytes of the twin's events may be merged now, and if so counts them.
 func (s *Stage) AdmitTwin(weight int) bool {
-	if !s.throttle.merge(weight) {
+	if weight > 0 && !s.budgets.mergeFits() || !s.throttle.merge(weight) {
 		return false
 	}
+	s.budgets.recent.merged += int64(weight)
 	s.waiting.clients.Charge(theTwin, int64(weight), s.throttle.memory())
 	return true
 }
@@ -191,7 +192,7 @@ func (s *Stage) AssessRoom() Effects {
 }
 
 // WindowsFull reports whether some node has no memory for more events.
-func (s *Stage) WindowsFull() bool { return s.budgets.windows.Free < 0 }
+func (s *Stage) WindowsFull() bool { return s.budgets.allWindows.Free < 0 }
 
 // HearCells takes a range's set of cells.
 func (s *Stage) HearCells(answer *feedpb.KnownCells) { s.budgets.known.take(answer, s.Uptime()) }

@@ -40,6 +40,7 @@ func (a *accountant) survey() *budget.Survey {
 func (a *accountant) estimate(client admission.Client, s *event.Span, at event.Millis) budget.Amounts {
 	a.events, _ = event.DecodeBlock(a.events[:0], s.Block)
 	found := a.found[client]
+	found.Client = client
 	amounts := a.survey().Take(a.events, at, &found)
 	a.found[client] = found
 	return amounts
@@ -97,7 +98,7 @@ func (a *accountant) hearSibling(from actor.Addr, told *shardpb.Survey, at event
 	}
 	a.siblings[from.Shard] = sibling{from.Node, a.Uptime()}
 	for _, f := range told.Findings {
-		a.charge(admission.Client(f.Client), a.survey().Hear(budget.Findings{Items: f.Items, Unsaved: f.Unsaved}, told.Levels, at), at)
+		a.charge(admission.Client(f.Client), a.survey().Hear(budget.Findings{Client: admission.Client(f.Client), Items: f.Items, Unsaved: f.Unsaved}, told.Levels, at), at)
 	}
 }
 
@@ -108,9 +109,9 @@ func (a *accountant) limits() *shardpb.Limits {
 	}
 	limits := &shardpb.Limits{IdentityBytes: a.memory().IdentityLimit(a.Disk.Replicas)}
 	if a.cells.Used >= a.cells.Free {
-		client := a.Applied.Holdings().Largest(budget.Cells)
+		client := a.largest(budget.Cells)
 		limits.MostCellsBy = string(client)
-		limits.MostCells = a.estimated(budget.Cells, a.cells, client)
+		limits.MostCells = a.cellsOf(client)
 	}
 	return limits
 }

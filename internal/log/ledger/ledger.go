@@ -53,6 +53,8 @@ type State struct {
 	survey    *budget.Survey
 
 	twinIdentityBytes int64
+	makers            *shardpb.Makers
+	levelUse          *shardpb.LevelUse
 	released          event.Millis
 	lastAmended       event.Millis
 	pricing           bool
@@ -93,6 +95,12 @@ func (l *State) Archive() *register.Archive { return &l.archive }
 
 // Survey returns the sample of cells and drivers. A follower's has only the cells that were ever seen.
 func (l *State) Survey() *budget.Survey { return l.survey }
+
+// Makers returns the last record of who has made the cells in memory, or nil.
+func (l *State) Makers() *shardpb.Makers { return l.makers }
+
+// LevelUse returns what the ranges held when the twin's log fell behind. It is nil or empty if the log is level, or nothing was measured.
+func (l *State) LevelUse() *shardpb.LevelUse { return l.levelUse }
 
 // TwinIdentityBytes returns the limit of the twin's dedupe table, or zero if that was never heard.
 func (l *State) TwinIdentityBytes() int64 { return l.twinIdentityBytes }
@@ -184,6 +192,8 @@ func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	l.pricing = e.Pricing
 	l.released = event.Millis(e.Released)
 	l.twinIdentityBytes = cmp.Or(e.TwinIdentityBytes, l.twinIdentityBytes)
+	l.makers = cmp.Or(e.Makers, l.makers)
+	l.levelUse = cmp.Or(e.LevelUse, l.levelUse)
 	_ = EachSpan(e.Accepted, func(s *event.Span) error {
 		if !IsReservation(s) {
 			l.accepted += uint64(s.Count)

@@ -22,7 +22,7 @@ func (l *Ledger) Snapshot() *shardpb.Ledger {
 	return &shardpb.Ledger{Closed: int64(l.closed), TwinClosed: int64(l.twinClosed), TwinSaw: int64(l.twinSaw),
 		Checkpointed: int64(l.checkpointed), Seeded: int64(l.seeded), Pairing: l.pairing, Recovery: l.recovery, Verdict: l.verdict,
 		TwinLastEvents: int64(l.twinLast.Events), TwinLastSteps: int64(l.twinLast.Steps), Unvouched: int64(l.unvouched),
-		CellsSeen: l.cellsSeen(), TwinIdentityBytes: l.twinIdentityBytes, Archive: l.archive.Records(),
+		CellsSeen: l.cellsSeen(), TwinIdentityBytes: l.twinIdentityBytes, Makers: l.makers, LevelUse: l.levelUse, Archive: l.archive.Records(),
 		Ownership: l.ownership.Snapshot(), Holdings: l.holdings.snapshot(), Clashes: l.clashes, LastClash: l.lastClash, Register: l.register.Records(),
 		Leap: l.leap}
 }
@@ -77,6 +77,8 @@ func (l *Ledger) restoreHead(snapshot []byte) ([]byte, error) {
 	l.leap = at.Leap
 	l.holdings = restoreHoldings(at.Holdings)
 	l.twinIdentityBytes = at.TwinIdentityBytes
+	l.makers = at.Makers
+	l.levelUse = at.LevelUse
 	return snapshot, nil
 }
 

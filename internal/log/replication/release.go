@@ -18,6 +18,9 @@ import (
 // Release returns how far the twin can do without its own log.
 func (s *Shipper) Release() event.Millis { return s.History.Unclashed(s.acked) }
 
+// TwinReleased returns the twin's last Release.
+func (s *Shipper) TwinReleased() event.Millis { return s.twinReleased }
+
 // RecordRelease passes the twin's release on to the followers, if the twin is what keeps them from trimming.
 func (s *Shipper) RecordRelease(e *shardpb.Entry) {
 	if min(int64(s.twinReleased), e.Checkpointed) > e.TwinSaw {

@@ -160,6 +160,61 @@ func TestFullWindowsRefuseTheLargestSenderAndThenHoldTheMergeBack(t *testing.T) 
 	w.merged(east, time.Minute)
 }
 
+// Each region's ranges are taken to hold 32 bytes for each event in its log.
+func TestAFloodInACutLeavesRoomForTheMergeAndForOthers(t *testing.T) {
+	const capacity, eventBytes, batch = 4 << 20, 32, 4000
+	w := newTwins(t, 1)
+	w.Run(10 * time.Second)
+	var own [2]int64
+	report := func(region event.Region) {
+		used := (own[region] + int64(w.leader(region).ledger.Merged())) * eventBytes
+		w.reportRoom(region, &feedpb.Room{FreeCells: 1 << 30, Bytes: used, FreeBytes: capacity - used})
+		w.Run(2 * timing.Report)
+	}
+	flood := func(region event.Region) {
+		for report(region); ; report(region) {
+			if _, err := w.try(region, "greedy", w.events(region, batch, w.newRider)); err != nil {
+				w.wantRefused(err, "windows")
+				return
+			}
+			own[region] += batch
+		}
+	}
+	report(east)
+	report(west)
+	w.cut = true
+	flood(east)
+	flood(west)
+	for _, n := range w.nodes[east] { // a new leader grants nothing more
+		w.crash(n)
+		w.start(n)
+	}
+	w.Run(10 * time.Second)
+	flood(east)
+	if share := float64(own[east]+own[west]) * eventBytes / capacity; share < 0.7 || share > 0.9 {
+		t.Fatalf("the flood has %.2f of the room, and not about four fifths", share)
+	}
+	w.cut = false
+	w.settle()
+	for _, region := range []event.Region{east, west} {
+		report(region)
+		w.wantTaken(region, "modest", w.events(region, batch, w.newRider))
+	}
+}
+
+func TestASmallClientGoesOnThoughTheMergeHasFilledTheWindows(t *testing.T) {
+	w := newTwins(t, 1)
+	w.Run(10 * time.Second)
+	w.wantTaken(east, "greedy", w.events(east, 30_000, w.newRider))
+	for i := range 3 {
+		w.Run(2 * timing.Report)
+		w.reportRoom(east, &feedpb.Room{FreeCells: 1 << 30, Bytes: 1 << 20, FreeBytes: -10 << 10})
+		w.wantTaken(east, "modest", span("m", i, i+1))
+	}
+	_, err := w.try(east, "greedy", w.events(east, 1, w.newRider))
+	w.wantRefused(err, "windows")
+}
+
 func TestAtTheLimitOnCellsEveryOtherEventIsStoredAndAResendGetsFurther(t *testing.T) {
 	const known, events = event.Cell(0x892a100d2c3ffff), 6000
 	w := newTwins(t, 1)

@@ -11,29 +11,40 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 )
 
 // A client takes its share of the cells, and keeps them all in memory with an event now and then. It must not get a second share.
 func TestCellsThatAreKeptAliveStayCharged(t *testing.T) {
-	if held := hoardCells(t, "greedy", "greedy"); held > roomForCells*4/5 {
+	if held := hoardCells(t, "greedy", "greedy", nil); held > roomForCells*4/5 {
 		t.Errorf("after an hour one client, sending to one region, holds %d of the %d cells that there is room for", held, roomForCells)
 	}
 }
 
-// The keeper adds no cell, so it is never refused, and the maker's charges lapse. Two that each add their own stop at eight ninths.
+// The keeper adds no cell, so it is never refused, so the cells must stay the maker's. Two that each add their own stop at eight ninths.
 func TestOneClientKeepsNoMoreThanItsShareOfAnothersCellsAlive(t *testing.T) {
-	bug := known.Bug(t, "SEC-11")
-	if held := hoardCells(t, "maker", "keeper"); held > roomForCells*9/10 {
-		bug.Errorf("after an hour two clients hold %d of the %d cells that there is room for", held, roomForCells)
+	if held := hoardCells(t, "maker", "keeper", nil); held > roomForCells*9/10 {
+		t.Errorf("after an hour two clients hold %d of the %d cells that there is room for", held, roomForCells)
+	}
+}
+
+func TestCellsStayWithTheirMakerThroughChangesOfLeader(t *testing.T) {
+	restart := func(w *twins) {
+		for _, n := range w.nodes[east] {
+			w.crash(n)
+			w.start(n)
+		}
+		w.Run(10 * time.Second)
+	}
+	if held := hoardCells(t, "maker", "keeper", restart); held > roomForCells*4/5 {
+		t.Errorf("after an hour one maker has %d of the %d cells that there is room for", held, roomForCells)
 	}
 }
 
 const roomForCells = 6000
 
 // hoardCells has a client make all the cells that it may for an hour, while one keeps them in memory, and returns how many there are.
-func hoardCells(t *testing.T, maker, keeper admission.Client) int {
+func hoardCells(t *testing.T, maker, keeper admission.Client, beforeRound func(*twins)) int {
 	w := newTwins(t, 1)
 	w.Run(10 * time.Second)
 	var cells []event.Cell
@@ -60,6 +71,9 @@ func hoardCells(t *testing.T, maker, keeper admission.Client) int {
 		w.Run(2 * time.Second)
 	}
 	for end := w.Uptime() + 60*time.Minute; w.Uptime() < end; w.Run(4 * time.Minute) {
+		if beforeRound != nil {
+			beforeRound(w)
+		}
 		for {
 			report()
 			var more []event.Cell

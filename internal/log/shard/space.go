@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"io"
 	"slices"
 
@@ -135,9 +136,21 @@ func (l *leader) commitOrRest() {
 	l.resting = l.mustRest()
 }
 
-// mustRest reports whether the log is cut off with no more room than it will need to begin its drain. It then commits nothing,
-// as it soon couldn't anyway. A short log goes on: something else has filled the disks, and a trim would not help.
+// mustRest reports whether the log has no more room than it will need to be trimmed, and nothing brings a trim nearer. It then commits
+// nothing, as it soon couldn't anyway. A short log goes on: something else has filled the disks, and a trim would not help.
 func (l *leader) mustRest() bool {
-	return l.group.Free() < l.DiskReserve/2 && l.disk.ForEvents.Used*int64(l.disk.Replicas) > l.DiskReserve/2 &&
-		l.env.Uptime()-max(l.recovery.HeardAt(), l.ledAt) > timing.Stuck
+	now, free := l.env.Uptime(), l.group.Free()
+	if relief := (relief{min(l.trimmable, l.shipper.TwinReleased()), l.twinNonces}); relief != l.relief {
+		l.relief = relief
+		l.relievedAt = now
+	}
+	cutOff := free < l.DiskReserve/2 && now-max(l.recovery.HeardAt(), l.ledAt) > timing.Stuck
+	stalled := free < l.DiskReserve/4 && now-max(l.relievedAt, l.ledAt) > max(2*cmp.Or(l.CheckpointEvery, timing.Checkpoint), timing.Stuck)
+	return (cutOff || stalled) && l.disk.ForEvents.Used*int64(l.disk.Replicas) > l.DiskReserve/2
+}
+
+// relief is what may end a stall, for a log that has no room to merge. Each change of it is worth some entries.
+type relief struct {
+	releasable event.Millis // how far both the checkpoints and the twin would let the log be trimmed
+	twinNonces [2]uint64    // a twin that has a new leader, or has just heard this one, may be waiting to be admitted
 }

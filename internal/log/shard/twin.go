@@ -32,6 +32,7 @@ func (l *leader) greeting() *shardpb.Greeting {
 
 // greeted takes the greeting of a leader in the other region, and reports whether the two may exchange entries.
 func (l *leader) greeted(node string, g *shardpb.Greeting) bool {
+	l.twinNonces = [2]uint64{g.GetNonce(), g.GetEcho()}
 	if !l.recovery.Hear(node, g, l.merger.Received()) {
 		return false
 	}

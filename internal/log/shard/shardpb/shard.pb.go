@@ -175,6 +175,10 @@ type Entry struct {
 	Leap *leasepb.Leap `protobuf:"bytes,250,opt,name=leap,proto3" json:"leap,omitempty"`
 	// Limits.identity_bytes of the twin. Set when it changes.
 	TwinIdentityBytes int64 `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
+	// Set now and then, while the room for cells is over half used.
+	Makers *Makers `protobuf:"bytes,62,opt,name=makers,proto3" json:"makers,omitempty"`
+	// Set when the twin's log has fallen behind, and empty when it is level again.
+	LevelUse *LevelUse `protobuf:"bytes,63,opt,name=level_use,json=levelUse,proto3" json:"level_use,omitempty"`
 	// In a drain: the twin's latest Receipt.released. From cluster version 3.
 	Released      int64 `protobuf:"varint,130,opt,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -365,6 +369,20 @@ func (x *Entry) GetTwinIdentityBytes() int64 {
 	return 0
 }
 
+func (x *Entry) GetMakers() *Makers {
+	if x != nil {
+		return x.Makers
+	}
+	return nil
+}
+
+func (x *Entry) GetLevelUse() *LevelUse {
+	if x != nil {
+		return x.LevelUse
+	}
+	return nil
+}
+
 func (x *Entry) GetReleased() int64 {
 	if x != nil {
 		return x.Released
@@ -486,6 +504,128 @@ func (x *CellsSeen) GetCells() []uint64 {
 	return nil
 }
 
+// A sample of the cells in memory, by the client that made each: see budget.Survey.Made.
+type Makers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Salt          uint64                 `protobuf:"fixed64,1,opt,name=salt,proto3" json:"salt,omitempty"`
+	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
+	AtMs          int64                  `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	Makers        []*Makers_Maker        `protobuf:"bytes,4,rep,name=makers,proto3" json:"makers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Makers) Reset() {
+	*x = Makers{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Makers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Makers) ProtoMessage() {}
+
+func (x *Makers) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Makers.ProtoReflect.Descriptor instead.
+func (*Makers) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Makers) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+func (x *Makers) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Makers) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Makers) GetMakers() []*Makers_Maker {
+	if x != nil {
+		return x.Makers
+	}
+	return nil
+}
+
+// What the region's ranges held when it was last level with its twin: see budget.Escrow.
+type LevelUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         int64                  `protobuf:"varint,1,opt,name=cells,proto3" json:"cells,omitempty"`
+	WindowBytes   int64                  `protobuf:"varint,2,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LevelUse) Reset() {
+	*x = LevelUse{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LevelUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LevelUse) ProtoMessage() {}
+
+func (x *LevelUse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LevelUse.ProtoReflect.Descriptor instead.
+func (*LevelUse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LevelUse) GetCells() int64 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
+}
+
+func (x *LevelUse) GetWindowBytes() int64 {
+	if x != nil {
+		return x.WindowBytes
+	}
+	return 0
+}
+
 // A leader tells the region's other leaders what its clients have added to the ranges. From cluster version 3.
 type Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -498,7 +638,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[3]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +650,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[3]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +663,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Survey) GetSalt() uint64 {
@@ -559,7 +699,7 @@ type Findings struct {
 
 func (x *Findings) Reset() {
 	*x = Findings{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[4]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +711,7 @@ func (x *Findings) String() string {
 func (*Findings) ProtoMessage() {}
 
 func (x *Findings) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[4]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +724,7 @@ func (x *Findings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Findings.ProtoReflect.Descriptor instead.
 func (*Findings) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Findings) GetClient() string {
@@ -622,7 +762,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +774,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[5]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +787,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Limits) GetIdentityBytes() int64 {
@@ -685,7 +825,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +837,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[6]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +850,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Holdings) GetStore() uint32 {
@@ -765,7 +905,7 @@ type Merged struct {
 
 func (x *Merged) Reset() {
 	*x = Merged{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +917,7 @@ func (x *Merged) String() string {
 func (*Merged) ProtoMessage() {}
 
 func (x *Merged) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[7]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +930,7 @@ func (x *Merged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merged.ProtoReflect.Descriptor instead.
 func (*Merged) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Merged) GetClosed() int64 {
@@ -874,7 +1014,7 @@ type Pairing struct {
 
 func (x *Pairing) Reset() {
 	*x = Pairing{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1026,7 @@ func (x *Pairing) String() string {
 func (*Pairing) ProtoMessage() {}
 
 func (x *Pairing) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[8]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1039,7 @@ func (x *Pairing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairing.ProtoReflect.Descriptor instead.
 func (*Pairing) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pairing) GetIncarnation() uint64 {
@@ -1067,7 +1207,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1219,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[9]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1232,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Stretch) GetFrom() int64 {
@@ -1146,7 +1286,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1298,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[10]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1311,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Greeting) GetSettings() uint64 {
@@ -1326,7 +1466,7 @@ type Shipment struct {
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1478,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[11]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1491,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Shipment) GetGreeting() *Greeting {
@@ -1445,7 +1585,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1597,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[12]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1610,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shipped) GetClosed() int64 {
@@ -1525,7 +1665,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1677,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[13]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1690,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seed) GetAfter() int64 {
@@ -1623,7 +1763,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1775,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[14]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1788,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Receipt) GetGreeting() *Greeting {
@@ -1739,7 +1879,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1891,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[15]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1904,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Comparison) GetGreeting() *Greeting {
@@ -1810,7 +1950,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1962,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[16]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1975,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Detour) GetFrom() string {
@@ -1953,7 +2093,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2105,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[17]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2118,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Knock) GetBack() bool {
@@ -2054,13 +2194,15 @@ type Ledger struct {
 	// Set for as long as it is in doubt.
 	Leap              *leasepb.Leap `protobuf:"bytes,250,opt,name=leap,proto3" json:"leap,omitempty"`
 	TwinIdentityBytes int64         `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
+	Makers            *Makers       `protobuf:"bytes,62,opt,name=makers,proto3" json:"makers,omitempty"`
+	LevelUse          *LevelUse     `protobuf:"bytes,63,opt,name=level_use,json=levelUse,proto3" json:"level_use,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2214,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[18]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2227,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ledger) GetClosed() int64 {
@@ -2228,6 +2370,20 @@ func (x *Ledger) GetTwinIdentityBytes() int64 {
 	return 0
 }
 
+func (x *Ledger) GetMakers() *Makers {
+	if x != nil {
+		return x.Makers
+	}
+	return nil
+}
+
+func (x *Ledger) GetLevelUse() *LevelUse {
+	if x != nil {
+		return x.LevelUse
+	}
+	return nil
+}
+
 // Order is an operator's command to a shard's replicas.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2257,7 +2413,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2425,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[19]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2438,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2462,7 +2618,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2630,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[20]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2643,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -2519,7 +2675,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2687,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[21]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2700,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -2582,11 +2738,72 @@ func (x *Outcome) GetReply() *registerpb.Reply {
 	return nil
 }
 
+type Makers_Maker struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Client string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	Cells  []uint64               `protobuf:"fixed64,2,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	// For each cell, how long before at_ms it was last paid for.
+	AgesMs        []int64 `protobuf:"varint,3,rep,packed,name=ages_ms,json=agesMs,proto3" json:"ages_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Makers_Maker) Reset() {
+	*x = Makers_Maker{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Makers_Maker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Makers_Maker) ProtoMessage() {}
+
+func (x *Makers_Maker) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Makers_Maker.ProtoReflect.Descriptor instead.
+func (*Makers_Maker) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *Makers_Maker) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *Makers_Maker) GetCells() []uint64 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *Makers_Maker) GetAgesMs() []int64 {
+	if x != nil {
+		return x.AgesMs
+	}
+	return nil
+}
+
 var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xd5\a\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xbe\b\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -2613,7 +2830,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12*\n" +
 	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
-	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12\x1b\n" +
+	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12/\n" +
+	"\x06makers\x18> \x01(\v2\x17.twinsurge.shard.MakersR\x06makers\x126\n" +
+	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\x12\x1b\n" +
 	"\breleased\x18\x82\x01 \x01(\x03R\breleasedJ\x04\b\x1a\x10\x1bJ\x04\bP\x10Q\":\n" +
 	"\x06Charge\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x18\n" +
@@ -2621,7 +2840,19 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\tCellsSeen\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12\x14\n" +
-	"\x05cells\x18\x03 \x03(\x06R\x05cells\"k\n" +
+	"\x05cells\x18\x03 \x03(\x06R\x05cells\"\xce\x01\n" +
+	"\x06Makers\x12\x12\n" +
+	"\x04salt\x18\x01 \x01(\x06R\x04salt\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\x12\x13\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x125\n" +
+	"\x06makers\x18\x04 \x03(\v2\x1d.twinsurge.shard.Makers.MakerR\x06makers\x1aN\n" +
+	"\x05Maker\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
+	"\x05cells\x18\x02 \x03(\x06R\x05cells\x12\x17\n" +
+	"\aages_ms\x18\x03 \x03(\x03R\x06agesMs\"C\n" +
+	"\bLevelUse\x12\x14\n" +
+	"\x05cells\x18\x01 \x01(\x03R\x05cells\x12!\n" +
+	"\fwindow_bytes\x18\x02 \x01(\x03R\vwindowBytes\"k\n" +
 	"\x06Survey\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x12\x16\n" +
 	"\x06levels\x18\x02 \x03(\rR\x06levels\x125\n" +
@@ -2766,7 +2997,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12\x19\n" +
 	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\x12\x1b\n" +
 	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs\x12\x17\n" +
-	"\aseen_ms\x18\a \x01(\x03R\x06seenMs\"\xd6\x06\n" +
+	"\aseen_ms\x18\a \x01(\x03R\x06seenMs\"\xbf\a\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -2791,7 +3022,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12*\n" +
 	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
-	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\"\xe7\x03\n" +
+	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12/\n" +
+	"\x06makers\x18> \x01(\v2\x17.twinsurge.shard.MakersR\x06makers\x126\n" +
+	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\xe7\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -2844,111 +3077,119 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                       // 0: twinsurge.shard.Phase
 	(Loss)(0),                        // 1: twinsurge.shard.Loss
 	(*Entry)(nil),                    // 2: twinsurge.shard.Entry
 	(*Charge)(nil),                   // 3: twinsurge.shard.Charge
 	(*CellsSeen)(nil),                // 4: twinsurge.shard.CellsSeen
-	(*Survey)(nil),                   // 5: twinsurge.shard.Survey
-	(*Findings)(nil),                 // 6: twinsurge.shard.Findings
-	(*Limits)(nil),                   // 7: twinsurge.shard.Limits
-	(*Holdings)(nil),                 // 8: twinsurge.shard.Holdings
-	(*Merged)(nil),                   // 9: twinsurge.shard.Merged
-	(*Pairing)(nil),                  // 10: twinsurge.shard.Pairing
-	(*Stretch)(nil),                  // 11: twinsurge.shard.Stretch
-	(*Greeting)(nil),                 // 12: twinsurge.shard.Greeting
-	(*Shipment)(nil),                 // 13: twinsurge.shard.Shipment
-	(*Shipped)(nil),                  // 14: twinsurge.shard.Shipped
-	(*Seed)(nil),                     // 15: twinsurge.shard.Seed
-	(*Receipt)(nil),                  // 16: twinsurge.shard.Receipt
-	(*Comparison)(nil),               // 17: twinsurge.shard.Comparison
-	(*Detour)(nil),                   // 18: twinsurge.shard.Detour
-	(*Knock)(nil),                    // 19: twinsurge.shard.Knock
-	(*Ledger)(nil),                   // 20: twinsurge.shard.Ledger
-	(*Order)(nil),                    // 21: twinsurge.shard.Order
-	(*Abandonment)(nil),              // 22: twinsurge.shard.Abandonment
-	(*Outcome)(nil),                  // 23: twinsurge.shard.Outcome
-	(*recoverypb.State)(nil),         // 24: twinsurge.recovery.State
-	(*leasepb.Change)(nil),           // 25: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),         // 26: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),             // 27: twinsurge.lease.Step
-	(*registerpb.Records)(nil),       // 28: twinsurge.register.Records
-	(*registerpb.ArchiveChange)(nil), // 29: twinsurge.register.ArchiveChange
-	(*leasepb.Leap)(nil),             // 30: twinsurge.lease.Leap
-	(*recoverypb.Greeting)(nil),      // 31: twinsurge.recovery.Greeting
-	(*leasepb.Zones)(nil),            // 32: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),            // 33: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),         // 34: twinsurge.witness.Answer
-	(*leasepb.Terms)(nil),            // 35: twinsurge.lease.Terms
-	(*registerpb.Archived)(nil),      // 36: twinsurge.register.Archived
-	(*registerpb.Names)(nil),         // 37: twinsurge.register.Names
-	(*digestpb.Samples)(nil),         // 38: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),            // 39: twinsurge.lease.Table
-	(*registerpb.Request)(nil),       // 40: twinsurge.register.Request
-	(*registerpb.Reply)(nil),         // 41: twinsurge.register.Reply
+	(*Makers)(nil),                   // 5: twinsurge.shard.Makers
+	(*LevelUse)(nil),                 // 6: twinsurge.shard.LevelUse
+	(*Survey)(nil),                   // 7: twinsurge.shard.Survey
+	(*Findings)(nil),                 // 8: twinsurge.shard.Findings
+	(*Limits)(nil),                   // 9: twinsurge.shard.Limits
+	(*Holdings)(nil),                 // 10: twinsurge.shard.Holdings
+	(*Merged)(nil),                   // 11: twinsurge.shard.Merged
+	(*Pairing)(nil),                  // 12: twinsurge.shard.Pairing
+	(*Stretch)(nil),                  // 13: twinsurge.shard.Stretch
+	(*Greeting)(nil),                 // 14: twinsurge.shard.Greeting
+	(*Shipment)(nil),                 // 15: twinsurge.shard.Shipment
+	(*Shipped)(nil),                  // 16: twinsurge.shard.Shipped
+	(*Seed)(nil),                     // 17: twinsurge.shard.Seed
+	(*Receipt)(nil),                  // 18: twinsurge.shard.Receipt
+	(*Comparison)(nil),               // 19: twinsurge.shard.Comparison
+	(*Detour)(nil),                   // 20: twinsurge.shard.Detour
+	(*Knock)(nil),                    // 21: twinsurge.shard.Knock
+	(*Ledger)(nil),                   // 22: twinsurge.shard.Ledger
+	(*Order)(nil),                    // 23: twinsurge.shard.Order
+	(*Abandonment)(nil),              // 24: twinsurge.shard.Abandonment
+	(*Outcome)(nil),                  // 25: twinsurge.shard.Outcome
+	(*Makers_Maker)(nil),             // 26: twinsurge.shard.Makers.Maker
+	(*recoverypb.State)(nil),         // 27: twinsurge.recovery.State
+	(*leasepb.Change)(nil),           // 28: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),         // 29: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),             // 30: twinsurge.lease.Step
+	(*registerpb.Records)(nil),       // 31: twinsurge.register.Records
+	(*registerpb.ArchiveChange)(nil), // 32: twinsurge.register.ArchiveChange
+	(*leasepb.Leap)(nil),             // 33: twinsurge.lease.Leap
+	(*recoverypb.Greeting)(nil),      // 34: twinsurge.recovery.Greeting
+	(*leasepb.Zones)(nil),            // 35: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),            // 36: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),         // 37: twinsurge.witness.Answer
+	(*leasepb.Terms)(nil),            // 38: twinsurge.lease.Terms
+	(*registerpb.Archived)(nil),      // 39: twinsurge.register.Archived
+	(*registerpb.Names)(nil),         // 40: twinsurge.register.Names
+	(*digestpb.Samples)(nil),         // 41: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),            // 42: twinsurge.lease.Table
+	(*registerpb.Request)(nil),       // 43: twinsurge.register.Request
+	(*registerpb.Reply)(nil),         // 44: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
-	9,  // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
-	10, // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	24, // 2: twinsurge.shard.Entry.recovery:type_name -> twinsurge.recovery.State
-	25, // 3: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
-	15, // 4: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	26, // 5: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	27, // 6: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	28, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
-	29, // 8: twinsurge.shard.Entry.archive:type_name -> twinsurge.register.ArchiveChange
+	11, // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
+	12, // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
+	27, // 2: twinsurge.shard.Entry.recovery:type_name -> twinsurge.recovery.State
+	28, // 3: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	17, // 4: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
+	29, // 5: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	30, // 6: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	31, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	32, // 8: twinsurge.shard.Entry.archive:type_name -> twinsurge.register.ArchiveChange
 	3,  // 9: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
 	4,  // 10: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	30, // 11: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
-	6,  // 12: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
-	27, // 13: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
-	0,  // 14: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
-	1,  // 15: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
-	1,  // 16: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
-	11, // 17: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
-	11, // 18: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
-	10, // 19: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	31, // 20: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
-	32, // 21: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	33, // 22: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	34, // 23: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	7,  // 24: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	35, // 25: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
-	12, // 26: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	14, // 27: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	15, // 28: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	28, // 29: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	36, // 30: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
-	27, // 31: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	36, // 32: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
-	12, // 33: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	37, // 34: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
-	12, // 35: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	38, // 36: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	13, // 37: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	16, // 38: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	17, // 39: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	33, // 40: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	34, // 41: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	10, // 42: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	24, // 43: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
-	39, // 44: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	26, // 45: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	28, // 46: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	36, // 47: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
-	8,  // 48: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 49: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	30, // 50: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
-	22, // 51: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	40, // 52: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	41, // 53: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	33, // 11: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
+	5,  // 12: twinsurge.shard.Entry.makers:type_name -> twinsurge.shard.Makers
+	6,  // 13: twinsurge.shard.Entry.level_use:type_name -> twinsurge.shard.LevelUse
+	26, // 14: twinsurge.shard.Makers.makers:type_name -> twinsurge.shard.Makers.Maker
+	8,  // 15: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
+	30, // 16: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	0,  // 17: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
+	1,  // 18: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
+	1,  // 19: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
+	13, // 20: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
+	13, // 21: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
+	12, // 22: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	34, // 23: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
+	35, // 24: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	36, // 25: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	37, // 26: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	9,  // 27: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	38, // 28: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
+	14, // 29: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	16, // 30: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	17, // 31: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	31, // 32: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	39, // 33: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
+	30, // 34: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	39, // 35: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
+	14, // 36: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	40, // 37: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
+	14, // 38: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	41, // 39: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	15, // 40: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	18, // 41: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	19, // 42: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	36, // 43: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	37, // 44: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	12, // 45: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	27, // 46: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	42, // 47: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	29, // 48: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	31, // 49: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	39, // 50: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
+	10, // 51: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 52: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	33, // 53: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	5,  // 54: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
+	6,  // 55: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
+	24, // 56: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	43, // 57: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	44, // 58: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -2956,7 +3197,7 @@ func file_twinsurge_shard_shard_proto_init() {
 	if File_twinsurge_shard_shard_proto != nil {
 		return
 	}
-	file_twinsurge_shard_shard_proto_msgTypes[19].OneofWrappers = []any{
+	file_twinsurge_shard_shard_proto_msgTypes[21].OneofWrappers = []any{
 		(*Order_HandOver)(nil),
 		(*Order_TakeOver)(nil),
 		(*Order_ResumePricing)(nil),
@@ -2972,7 +3213,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
