@@ -34,7 +34,8 @@ There were two ways to get there.
 - Something else takes the room. No threshold can prevent that, so a node whose logs are over 256 MiB holds as much in [a ballast file](LOAD-2-copies-fill-the-reserve.md), and deletes it once under 64 MiB is free. That is the room with which a resting log begins its drain.
   At first it was held however little was free, and a small disk that had mended then refused events for the ballast's sake. Now it is given up before events could need it.
 - The drain stands still though the twin is heard, so the log didn't rest. A cut in one direction does that, and a new test of it left all three nodes at their last bytes for good.
-  Now a log that has too little room to merge also rests, unless the point to which it could be trimmed has moved within two rounds of checkpoints, or the twin's life has changed.
+  Now a log that has too little room to merge also rests, unless the point to which it could be trimmed has moved within two rounds of checkpoints, or the twin has a new leader.
+  The same test then found a stall in the drain. An early trim had freed enough for a few events, one of which clashed with the twin's of that moment, and so pinned the log behind the whole backlog. A replica that trims early now needs twice the reserve free to take events. To refuse them all through such a drain would hurt large disks, which trim early for the sake of their snapshots.
 
 **What is left** needs more disk, and no rule can supply it. The log then rests, nothing is lost, and it goes on when it is given room.
 

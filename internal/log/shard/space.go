@@ -38,7 +38,7 @@ func (s *Shard) checkDisk() {
 	backlog := s.history.VolumeAfter(s.ledger.TwinSaw())
 	s.disk.KeptForTwin = int64(s.disk.Replicas) * max(backlog.Bytes-backlog.Merged, 0)
 	s.disk.ForEvents = budget.Room{Used: logBytes, Free: s.disk.Free - s.DiskReserve - s.disk.KeptForTwin}
-	s.group.SetDiskLow(s.disk.ForEvents.Free < 0)
+	s.group.SetDiskLow(s.disk.ForEvents.Free < 0 || s.trimmedEarly())
 	s.group.SetFree(s.disk.Free)
 }
 
@@ -123,6 +123,12 @@ func (s *Shard) trimReleased() {
 	then := ledger.Bare{Ledger: ledger.New(s.ledger.Region(), s.Cluster, new(ledger.History), 0)}
 	view := s.ledger.Dedupe().View()
 	s.group.TrimUnmarked(index, then, func(w io.Writer) error { return ledger.WriteSnapshot(w, then.Snapshot(), view) }, s.forgetting(closed))
+}
+
+// trimmedEarly reports whether the drain goes on only by trimReleased, with little to spare. The room that this frees is not for events: one that
+// clashed with a recent event of the twin's would have to be kept until the whole backlog had been merged, which doesn't fit.
+func (s *Shard) trimmedEarly() bool {
+	return s.disk.ForEvents.Free < s.DiskReserve && min(s.history.Extent().Trimmed, s.ledger.Released()) > s.ledger.TwinSaw()
 }
 
 // roomToMerge is negative until the twin releases some of the log, if the disks are full.
