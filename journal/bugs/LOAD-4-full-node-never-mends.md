@@ -37,10 +37,11 @@ There were two ways to get there.
   Now a log that has too little room to merge also rests, unless the point to which it could be trimmed has moved within two rounds of checkpoints, or the twin has a new leader.
   The same test then found a stall in the drain. An early trim had freed enough for a few events, one of which clashed with the twin's of that moment, and so pinned the log behind the whole backlog. A replica that trims early now needs twice the reserve free to take events. To refuse them all through such a drain would hurt large disks, which trim early for the sake of their snapshots.
 
-**What is left** needs more disk, and no rule can supply it. The log then rests, nothing is lost, and it goes on when it is given room.
+**What is left** needs more disk, and no rule can supply it. Nothing is lost, and the log goes on when it is given room.
 
 - An identity was reused in the two regions, with more of the backlog between the two versions than there is room for. The copy is then kept, since dropping it could lose the other version.
 - The snapshot, with the identities of the whole cut, is larger than the room that is left.
+  Of five seeds of the one-way cut, one drained in 10 s and met this a minute later: its identities and checkpoints alone had outgrown the 400 KiB disks.
 - Another program goes on taking whatever is freed.
 
 **Test.** `TestANodeThatItsOwnDataHasFilledMendsByItself`, `TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves`, `TestARegionMendsAfterAOneWayCutThatOutlastsItsDisks`, `TestALogThatOutgrowsOneDiskIsTakenUpAgain` and `TestRegionsMendAfterACutThatOutlastsTheirDisks` in `internal/harness/sim`, `release_test.go` in `internal/log/shard`, and `room_test.go` in `internal/log/wal`.

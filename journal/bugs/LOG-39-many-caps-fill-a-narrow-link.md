@@ -16,4 +16,6 @@ The whole register crosses once after a rewind, if the twin's digest is unknown,
 
 **Cost.** In a drain a change crosses twice. A cap also goes back once to the region that set it; a policy doesn't.
 
+**On real processes,** `chaos --faults narrow_cut --duration 4m` (seed 4193962281) was given 500 more caps in its first minute, and made 151 changes of its own. All six rounds drained, each 34 to 41 s after its start, with no violation.
+
 **Tests.** `TestABacklogDrainsThoughBothRegionsKeepChangingManyCaps`, `TestACapCrossesAheadOfABacklog` and `TestRegistersThatDifferWithNothingOnItsWayAreMended` in internal/log/shard.
