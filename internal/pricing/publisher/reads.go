@@ -59,6 +59,7 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 	if edition.Book == nil {
 		return board.Publication{}, errNoLease
 	}
+	locked.CountRead()
 	now := p.env.Now()
 	p.enter(id, r, locked, tenure)
 	q, next, known := r.inForce(cell, now)
