@@ -38,7 +38,7 @@ const (
 
 	// While events wait and nothing lags, the rate climbs to the highest that has been held in climbSpan,
 	// and the gain by the part climbGain. A lag undoes that in retreatSpan.
-	climbGain              = 0.6
+	climbGain              = 0.8
 	climbSpan, retreatSpan = 2 * time.Second, 500 * time.Millisecond
 	// A region's ordinary rate is its mean over ordinaryMemory outside overloads, and may be exceeded by ordinarySlack.
 	ordinaryMemory, ordinarySlack = 10 * time.Second, 1.2
