@@ -140,6 +140,7 @@ type Twin struct {
 // Regulate sets the pace of intake for one beat, and refuses requests if that leaves too many waiting.
 func (s *Stage) Regulate(delay ledger.Delay, twin Twin) Effects {
 	usual := s.UsualBytes()
+	s.twinLimit.sure = sureShare * s.throttle.ordinary
 	s.throttle.ceiling = s.twinLimit.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), s.throttle.strict > 0, twin.Merges, twin.Behind)
 	p := pressure{worstLag: time.Duration(delay.WorstLag) * time.Millisecond, lag: time.Duration(delay.Lag) * time.Millisecond, commitWait: delay.CommitWait, usualBytes: usual,
 		queued: s.heldBack, shared: s.waiting.shared(), busy: s.config.Busy.Share() >= actor.BusyEnough}

@@ -41,7 +41,7 @@ const (
 	climbGain              = 0.8
 	climbSpan, retreatSpan = 2 * time.Second, 500 * time.Millisecond
 	// A region's ordinary rate is its mean over ordinaryMemory outside overloads, and may be exceeded by ordinarySlack.
-	ordinaryMemory, ordinarySlack = 10 * time.Second, 1.2
+	ordinaryMemory, ordinarySlack = 5 * time.Second, 1.2
 
 	twinMemory = usualSpan / 2 // of the moving average that is the usual rate of the twin's events
 

@@ -11,7 +11,9 @@ const (
 	// The twin is falling behind once its windows are this much further back than they have been. For a flood, what
 	// counts is anything over twinJitter, by which the periods of shipping and merging move that in a calm.
 	twinSlack, twinJitter = timing.Fresh, calmDelay
-	// Intake is then held to twinLimitGain times its average over twinLimitMemory.
+	// A flood leaves sureShare of the throttle's ordinary rate, so that the twin can make up its lag with the rest.
+	sureShare = 0.95
+	// Otherwise intake is held to twinLimitGain times its average over twinLimitMemory.
 	twinLimitGain   = 2
 	twinLimitMemory = timing.Lately
 )
@@ -25,6 +27,7 @@ const (
 type twinLimit struct {
 	age     time.Duration
 	average float64       // bytes a second
+	sure    float64       // bytes a second that the twin is known to have kept up with just before a flood
 	excused time.Duration // the least that the twin has been behind, and the time without merging since
 }
 
@@ -48,7 +51,7 @@ func (l *twinLimit) beat(period time.Duration, usual float64, flood, merging boo
 	switch lag := behind - l.excused; {
 	case merging && flood && ledger.Millis(lag) < timing.Replaying: // beyond that, the flood is not what ails the twin
 		coldStart := leastUsualRate * (1 - float64(lag)/float64(2*twinJitter))
-		return max(ordinarySlack*l.average, firstStep, max(usual, coldStart)*strict(lag-twinJitter))
+		return max(ordinarySlack*l.average, l.sure, firstStep, max(usual, coldStart)*strict(lag-twinJitter))
 	case merging && lag >= twinSlack:
 		return ordinary
 	}
