@@ -105,7 +105,7 @@ func (c *Controller) Admit(ctx context.Context, f Flow, cost time.Duration) *ref
 // Charge tells of more work that an admitted request is about to cause.
 func (c *Controller) Charge(f Flow, cost time.Duration) { c.pacerOf(f).charge(f, cost) }
 
-// Waste tells that an admitted request, which was charged so much, has failed for want of room or of a leader.
+// Waste tells that an admitted request, which was charged so much, has been refused further on as overloaded.
 func (c *Controller) Waste(f Flow, charged time.Duration) {
 	c.pacerOf(f).wasted.Add(int64(requestCost + charged))
 }

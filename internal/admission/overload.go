@@ -109,7 +109,7 @@ type writeLimit struct{ rates }
 func (w *writeLimit) observe(s Sample, u usage, period time.Duration) {
 	w.note(u, period)
 	useful := max(w.spent-w.wasted, 0)
-	wasting := u.wasted > 0 && (w.limit > 0 || w.spent > writeSlack*useful) && s.Delay > strictDelay
+	wasting := u.wasted > 0 && (w.limit > 0 || w.spent > max(writeSlack*useful, leastRate)) && s.Delay > strictDelay
 	w.steer(s, writeDelay, u.spent.Seconds()/period.Seconds())
 	switch {
 	case w.late > 0 && w.limit > 0:

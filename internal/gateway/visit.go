@@ -207,7 +207,7 @@ func (v *visit) refuse(err error) *refusal.Error {
 		return v.refused
 	}
 	v.charged = true
-	if v.admitted && resendable(v.refused.Reason) {
+	if v.admitted && v.refused.Reason == refusal.Overloaded { // any other refusal must go on reaching the client, which may then turn to the twin
 		v.gateway.Admission.Waste(v.flow(), v.paid)
 	}
 	if v.refused.Reason == refusal.Overloaded || v.refused == errLoading || v.refused == errStarting {
