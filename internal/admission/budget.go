@@ -66,12 +66,6 @@ func (b *Budget) Give(c Client, n int) {
 	}
 }
 
-func (b *Budget) heldBy(c Client) int64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.held[c]
-}
-
 // Limit returns the size of the budget.
 func (b *Budget) Limit() int64 { return b.limit }
 
