@@ -49,6 +49,29 @@ func TestAReplayCanWaitUntilTheRangeServes(t *testing.T) {
 	}
 }
 
+func TestTheBacklogOfANodeOnProbationCanWaitWhileATrustedNodeServes(t *testing.T) {
+	probation := plan.Member{Slow: plan.Probation}
+	for name, c := range map[string]struct {
+		self, other plan.Member
+		behindFor   time.Duration
+		want        bool
+	}{
+		"far behind":          {probation, plan.Member{}, timing.Stuck, true},
+		"a little behind":     {probation, plan.Member{}, 0, false},
+		"for too long":        {probation, plan.Member{}, longestInBackground, false},
+		"not on probation":    {plan.Member{}, plan.Member{}, timing.Stuck, false},
+		"the other is down":   {probation, plan.Member{Down: true}, timing.Stuck, false},
+		"the other is no use": {probation, probation, timing.Stuck, false},
+	} {
+		g := newRig(t).start().ready(5 * time.Second)
+		g.speed = 0
+		g.tellPlan(c.self, c.other, plan.Range{Replicas: []string{"a", "b"}})
+		if g.Run(c.behindFor); (*sink)(g.host).CanWait(0) != c.want {
+			t.Errorf("%s: it can wait: %t", name, !c.want)
+		}
+	}
+}
+
 func TestOnlyRangesThatNobodyServesLoadOnEveryCore(t *testing.T) {
 	warming, cold := plan.Member{Warming: true}, plan.Member{Warming: true, Cold: true}
 	first, second := []string{"a", "b"}, []string{"b", "a"}
