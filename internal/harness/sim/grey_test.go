@@ -51,6 +51,9 @@ func TestASlowLeaderLosesItsDutiesUntilItsProbationEnds(t *testing.T) {
 				release()
 				east.climbSlowly(cells[0])
 				slow, ails := east.leader(), true
+				for _, n := range east.nodes { // as its first stall may do, this leaves no standby steady
+					n.Stall(actor.Prices, 700*ms)
+				}
 				r.every(500*ms, func() { ail(slow, ails) })
 				r.pass(timing.Stuck)
 				for range 10 {

@@ -217,9 +217,8 @@ func (h *Holder) rank(r event.Range, fitness Fitness) uint32 {
 	if h.candidacyStale() {
 		fitness = Lagging
 	}
-	if h.view.Local.Relieved(h.env.Self().Node, h.view.Local.Ranges[r].Replicas) { // it comes after any replica that doesn't lag
-		fitness = max(fitness, Recovering)
-		place = -1
+	if fitness != Lagging && h.view.Local.Relieved(h.env.Self().Node, h.view.Local.Ranges[r].Replicas) {
+		return uint32(Lagging) * places // a node on probation yields to any replica but one that lags
 	}
 	if place < 0 || place >= places || fitness == Lagging { // nothing is gained by moving between replicas that lag
 		place = places - 1
