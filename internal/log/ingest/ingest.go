@@ -140,6 +140,9 @@ type Twin struct {
 // Regulate sets the pace of intake for one beat, and refuses requests if that leaves too many waiting.
 func (s *Stage) Regulate(delay ledger.Delay, twin Twin) Effects {
 	usual := s.UsualBytes()
+	if s.twinLimit.age == 0 {
+		s.throttle.inherit(s.bestLately())
+	}
 	s.twinLimit.sure = sureShare * s.throttle.ordinary
 	s.throttle.ceiling = s.twinLimit.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), s.throttle.strict > 0, twin.Merges, twin.Behind)
 	p := pressure{worstLag: time.Duration(delay.WorstLag) * time.Millisecond, lag: time.Duration(delay.Lag) * time.Millisecond, commitWait: delay.CommitWait, usualBytes: usual,
@@ -152,6 +155,17 @@ func (s *Stage) Regulate(delay ledger.Delay, twin Twin) Effects {
 	s.waiting.forgive(s.Uptime())
 	s.shed(s.Uptime())
 	return s.effects()
+}
+
+// bestLately returns the most bytes a second that the log has accepted over a usualSpan, in about the time that a restart takes.
+func (s *Stage) bestLately() (best float64) {
+	var later int64
+	for back := usualSpan; back <= timing.Restart; back += usualSpan {
+		weight := s.History.VolumeAfter(s.Applied.Closed() - ledger.Millis(back)).Weight
+		best = max(best, float64(weight-later)/usualSpan.Seconds())
+		later = weight
+	}
+	return best
 }
 
 // AdmitTwin reports whether so many bytes of the twin's events may be merged now, and if so counts them.

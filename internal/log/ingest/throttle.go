@@ -86,8 +86,9 @@ type throttle struct {
 	delayed     bool    // the delay is past calmDelay
 	ceiling     float64 // on the rate, unless zero; see twinLimit
 
-	held    float64 // the greatest load without a delay, fading over timing.Lately
-	climbed float64 // the part of the way from the load to held that is being tried
+	held      float64 // the greatest load without a delay, fading over timing.Lately
+	inherited float64 // the same of our own events alone, under earlier leaders
+	climbed   float64 // the part of the way from the load to held that is being tried
 
 	ordinary, twinOrdinary float64
 	calmFor                time.Duration // how much of ordinaryMemory those are the mean of
@@ -142,6 +143,13 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	}
 }
 
+// inherit starts a new leader at the rate that the log took from its own senders before the election.
+func (t *throttle) inherit(rate float64) {
+	if t.inherited = rate; rate > 0 {
+		t.climbed = 1
+	}
+}
+
 // classify decides whether there is an overload, and a flood.
 func (t *throttle) classify(period time.Duration, p pressure) {
 	delay := max(p.worstLag, p.commitWait)
@@ -184,6 +192,7 @@ func strict(lag time.Duration) (gain float64) {
 // remember keeps the highest rate held and the ordinary ones.
 func (t *throttle) remember(period time.Duration, p pressure, gain float64) {
 	t.held -= t.held * period.Seconds() / timing.Lately.Seconds()
+	t.inherited -= t.inherited * period.Seconds() / timing.Lately.Seconds()
 	if !t.delayed {
 		t.held = max(t.held, t.load())
 	}
@@ -208,7 +217,7 @@ func (t *throttle) rates(p pressure, gain float64) (own, twin float64) {
 	if !p.shared {
 		held = max(held, leastUsualRate)
 	}
-	climb := min(gain, 1) * t.climbed * max(held-t.load(), 0)
+	climb := min(gain, 1) * t.climbed * max(held-t.load(), t.inherited-t.taken, 0)
 	total := gain*max(t.load(), least) + climb
 	// The ordinary rates give way only to a delay of the commits or of many ranges.
 	sure := ordinarySlack * min(eased(max(p.lag, p.commitWait)), 1)

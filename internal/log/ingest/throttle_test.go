@@ -185,6 +185,16 @@ func TestIntakeIsBackAtWhatItHeldSoonAfterAStall(t *testing.T) {
 	}
 }
 
+func TestANewLeaderOnFullCoresStartsAtItsPredecessorsRate(t *testing.T) {
+	const usual = 48 << 20
+	p := newPlant(2 * usual)
+	p.busy = true
+	p.inherit(usual)
+	if rate, _ := p.own(2*time.Second, usual); rate < usual*95/100 {
+		t.Errorf("it takes %.2f of that", float64(rate)/usual)
+	}
+}
+
 func TestWhatWasHeldBeforeDoesNotOverloadARegionThatHasShrunk(t *testing.T) {
 	const capacity = 64 << 20
 	p := newPlant(capacity)
