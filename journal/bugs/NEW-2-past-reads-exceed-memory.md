@@ -17,4 +17,13 @@ If that overflows, it counts half of the hashes at a time, or a quarter, and rea
 
 **Cost.** A crowd that doesn't fit is decoded several times. The windows' budget and the table both follow the memory, so there are never more than about 32 parts. Large reads wait for each other.
 
+The 14 million, on three shared cores with `GOMAXPROCS=6`, one run each. With the default of three, only one recount runs at a time, and the earlier build stays within its limit too.
+
+| | peak before, MiB | after three reads | the reads took |
+|---|---|---|---|
+| Before | 870 | 1,310 | 1.8, 1.9 and 2.3 s |
+| After | 873 | 873 | 5.0, 9.4 and 10.2 s |
+
+So a crowd that fills a node's windows reads 2.5 times more slowly, and three at once take turns. The shared table gained nothing on three cores; it keeps that time from growing with more. The concert was not run again.
+
 **Test.** `TestAPastWindowOfACrowdIsCountedExactlyInItsShareOfMemory` in internal/state/window.
