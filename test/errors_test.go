@@ -63,7 +63,7 @@ func TestBadRequestsAreRefusedAndStoreNothing(t *testing.T) {
 		{cell + "?window_end=1000", nil, 400, "invalid", []string{"window_end"}},
 		{cell + "?cell=" + cells[1], nil, 400, "invalid", []string{"cell"}},
 		{cell + "?min_watermark_ms=1;window_end_ms=1000", nil, 400, "invalid", []string{"query"}},
-		{"/v1/multipliers:watch?area=" + zone, nil, 400, "invalid", []string{"area"}},
+		{"/v1/multipliers:watch?city=" + zone, nil, 400, "invalid", []string{"city"}},
 		{"/v1/status?region=west", nil, 400, "invalid", []string{"region"}},
 		{"/v1/cells:read", map[string]any{"cells": cells[:1], "window": 60}, 400, "invalid", []string{"window"}},
 		{"/v1/cells/" + coarseCell, nil, 400, "invalid", []string{"cell", "resolution"}},

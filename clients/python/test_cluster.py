@@ -140,7 +140,7 @@ class ClusterTest(unittest.TestCase):
         east.send("tourists", 0, [request(cell, actor) for actor in range(50)])
         while (read := west.multiplier(centre))["multiplier"] != 1.5:
             time.sleep(0.1)
-        self.assertEqual([(m["cell"], m["multiplier"]) for m in west.read_area([circle, OTHER], top=1, above=1.4)["multipliers"]], [(cell, 1.5)])
+        self.assertEqual([(m["cell"], m["multiplier"]) for m in west.read_area([circle, quiet], top=1, above=1.4)["multipliers"]], [(cell, 1.5)])
         mirror, lenient = west.mirror(circle), west.mirror(circle, allow_partial=True)
         mirrored = until(mirror, 1.5)
         same = mirrored.keys() - {"watermark_ms", "partial"}
