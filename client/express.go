@@ -13,7 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
-// expressClient makes each unary call on an express connection if one is free, and otherwise over HTTP.
+// expressClient makes each unary call on an express connection if one is free, and otherwise over HTTP. A quick read waits for one.
 type expressClient struct {
 	apiv1connect.SurgeClient
 	pool *express.Pool
@@ -40,6 +40,9 @@ func tryRead[Req, Res any](ctx context.Context, e expressClient, method express.
 	if why := throttle.refusal(time.Now()); why != nil {
 		return nil, why
 	}
+	if !waitsByDesign(req.Msg) {
+		ctx = express.InTurn(ctx)
+	}
 	res, err := tryExpress(ctx, e.pool, method, req, overHTTP)
 	if err != nil {
 		if why := errorFrom(e.node, err); why.Reason == Unavailable && why.RetryAfter > 0 {
@@ -49,6 +52,20 @@ func tryRead[Req, Res any](ctx context.Context, e expressClient, method express.
 		}
 	}
 	return res, err
+}
+
+// waitsByDesign reports whether a read names a time, for which a node may hold it for seconds.
+func waitsByDesign(request any) bool {
+	switch r := request.(type) {
+	case interface {
+		GetWindowEndMs() int64
+		GetMinWatermarkMs() int64
+	}:
+		return r.GetWindowEndMs() != 0 || r.GetMinWatermarkMs() != 0
+	case *apiv1.GetMultiplierRequest:
+		return r.AtMs != 0
+	}
+	return false
 }
 
 func tryExpress[Req, Res any](ctx context.Context, pool *express.Pool, method express.Method, req *connect.Request[Req],

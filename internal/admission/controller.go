@@ -134,7 +134,7 @@ func (c *Controller) Observe(s Sample) {
 	if c.starved++; s.Delay < starvedDelay {
 		c.starved = 0
 	}
-	overloaded := c.starved >= overloadSamples || c.readLimit.limit > 0 || c.writeLimit.limit > 0
+	overloaded := c.starved >= overloadSamples || c.readLimit.binding() || c.writeLimit.binding()
 	c.overloaded.Store(overloaded)
 	if overloaded {
 		c.backgroundSlots = max(c.backgroundSlots/2, 1)

@@ -17,14 +17,19 @@ const (
 	// It grows by the part growth when it is all the cores, and faster the smaller it is, so that nodes which share cores come to equal limits.
 	growth                  = 0.012
 	gainDivisor, deepestCut = 20, 8
-	// Reads or writes that take under blamelessShare of the node's CPU time are not the cause of an overload. No limit is under leastRate cores.
+	// Reads or writes that take under blamelessShare of the node's CPU time or under leastRate cores, are not the cause of an overload.
+	// A limit stays above both, unless the node is close to starving: then it may be starvedCut times less.
+	starvedCut                = 5
 	blamelessShare, leastRate = 0.15, 0.02
 	// Reads have surged once they are surgeFactor times their mean over ordinaryMemory.
 	surgeFactor, ordinaryMemory = 1.3, time.Minute
+	// One late sample is enough if the spending has just jumped by jumpFactor.
+	jumpFactor = 2
 	// Writes may be writeSlack times what the logs take of them, so that the logs' queues stay full.
 	writeSlack = 1.2
-	// A limit is lifted once it has held nothing back for so long. Rates are averaged over as long.
-	settling = time.Second
+	// An overload is over once a limit has held nothing back for settling, over which rates are averaged too.
+	// The limit stays for lingering, as clients that were told to wait come back together.
+	settling, lingering = time.Second, 4 * time.Second
 )
 
 // Sample is a node's signal of overload, and what it is judged by. There are ten a second.
@@ -43,6 +48,7 @@ type rates struct {
 	limit         float64 // zero for none
 	spent, wasted float64
 	slack         time.Duration // for how long the limit has held nothing back
+	before        float64       // spent, as of the last sample that was on time
 	late          int           // samples in a row
 }
 
@@ -56,21 +62,28 @@ func (r *rates) note(u usage, period time.Duration) {
 	}
 }
 
+func (r *rates) binding() bool { return r.limit > 0 && r.slack < settling }
+
 // steer moves the limit so as to bring the delay to a target, given what was spent since the last sample.
 func (r *rates) steer(s Sample, target time.Duration, spent float64) {
 	room := max(1-s.Delay.Seconds()/target.Seconds(), -deepestCut)
 	gain, least, used := math.Exp(room/gainDivisor), max(blamelessShare*s.Cores, leastRate), max(spent, r.spent)
+	before := r.before
 	if r.late++; room >= 0 {
+		r.before = r.spent
 		r.late = 0
 	}
-	switch limited := r.limit > 0 && r.slack < settling; {
-	case limited && room < 0:
+	switch limited := r.limit > 0 && r.slack < lingering; {
+	case limited && room < 0 && r.binding():
+		if s.Lagging || s.Delay > starvedDelay/2 {
+			least /= starvedCut
+		}
 		r.limit = max(min(r.limit, used)*gain, min(least, r.limit/gain))
-	case limited && r.slack == 0: // a limit that isn't reached has proved nothing
+	case limited && room >= 0 && r.slack == 0: // a limit that isn't reached has proved nothing
 		r.limit *= math.Exp(room * min(growth/math.Sqrt(r.limit/r.cores), 2.0/gainDivisor))
 	case limited:
-	case r.late >= overloadSamples && r.spent > least:
-		r.limit, r.slack = max(used*gain, least), 0
+	case r.late >= overloadSamples && r.spent > least || room < 0 && spent > jumpFactor*max(before, least):
+		r.limit, r.slack = max(min(used*gain, surgeFactor*before), least), 0
 	default:
 		r.limit = 0
 	}
@@ -109,7 +122,7 @@ type writeLimit struct{ rates }
 func (w *writeLimit) observe(s Sample, u usage, period time.Duration) {
 	w.note(u, period)
 	useful := max(w.spent-w.wasted, 0)
-	wasting := u.wasted > 0 && (w.limit > 0 || w.spent > max(writeSlack*useful, leastRate)) && s.Delay > strictDelay
+	wasting := u.wasted > 0 && (w.binding() || w.spent > max(writeSlack*useful, leastRate)) && s.Delay > strictDelay
 	w.steer(s, writeDelay, u.spent.Seconds()/period.Seconds())
 	switch {
 	case w.late > 0 && w.limit > 0:

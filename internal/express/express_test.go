@@ -123,6 +123,27 @@ func TestASilentNodeHoldsFewCallsAndHearsThatTheyAreGivenUp(t *testing.T) {
 	}
 }
 
+func TestCallsInTurnDoNotSpillIntoHTTPUnlessTheNodeTakesNone(t *testing.T) {
+	r := newRig(t, time.Minute)
+	call := func() error {
+		return r.Call(InTurn(t.Context()), ReadCells, wrapperspb.String("x"), new(wrapperspb.StringValue))
+	}
+	if err := r.call(t.Context(), ReadCells, "x"); err != nil { // the first handshake is the slowest
+		t.Fatal(err)
+	}
+	var callers sync.WaitGroup
+	for range 2 * maxConnections {
+		callers.Go(func() {
+			if err := call(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	callers.Wait()
+	r.stop()
+	await(t, "a call is handed back", func() bool { return call() == ErrUseHTTP })
+}
+
 func TestADeadlineEndsTheCallAtTheNodeAndKeepsTheConnection(t *testing.T) {
 	r := newRig(t, time.Minute)
 	await(t, "a connection is open", func() bool {

@@ -2,6 +2,7 @@ package express
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -27,6 +28,8 @@ const (
 	dialLimit = 3 * time.Second
 	// The least time from one dial to the next: after a success, a failure, and a refusal to upgrade.
 	dialGap, failedGap, declinedGap = 5 * time.Millisecond, 500 * time.Millisecond, time.Minute
+	// After turnPatience the connections are likely to be held by slow calls, and not by many.
+	turnPatience = timing.Fresh
 	// grace is how long a call that has been given up may still be answered, and so keep its connection.
 	grace = timing.Silence / 2
 	// A connection that goes unused from one sweep to the next is closed.
@@ -36,7 +39,7 @@ const (
 // ErrUseHTTP means that no connection was free, so the call should be made over HTTP.
 var ErrUseHTTP = errors.New("no express connection took the call")
 
-// Pool holds connections to one node. It is only ever a short cut: a call never
+// Pool holds connections to one node. It is only ever a short cut: a plain Call never
 // waits for a dial, and a node or proxy that won't upgrade costs nothing but speed.
 type Pool struct {
 	URL  string
@@ -48,6 +51,10 @@ type Pool struct {
 	open     int           // idle, in use or being dialled
 	dialAt   time.Time     // no dial starts sooner
 	sweeping bool
+
+	waiters []chan *connection // calls in turn, the newest last
+	broken  atomic.Bool        // a dial or a call has failed, and no call has been answered since
+	dialDue bool               // a timer will dial for the waiters
 }
 
 type connection struct {
@@ -59,6 +66,12 @@ type connection struct {
 	calls      uint64
 }
 
+type inTurnKey struct{}
+
+// InTurn has a call wait for a connection, newest first, unless the node takes none. It is for short calls that come by
+// the thousand. A node is slow when those pile up, and over HTTP even refusing one would cost it more than an answer does here.
+func InTurn(ctx context.Context) context.Context { return context.WithValue(ctx, inTurnKey{}, true) }
+
 // Call fills answer, or returns a *refusal.Error, ErrUseHTTP, or why there was no answer.
 // It returns up to grace after ctx has ended.
 func (p *Pool) Call(ctx context.Context, method Method, request, answer proto.Message) error {
@@ -66,8 +79,11 @@ func (p *Pool) Call(ctx context.Context, method Method, request, answer proto.Me
 		return ctx.Err()
 	}
 	c := p.take()
+	if c == nil && ctx.Value(inTurnKey{}) != nil {
+		c = p.await(ctx)
+	}
 	if c == nil {
-		return ErrUseHTTP
+		return cmp.Or(ctx.Err(), ErrUseHTTP)
 	}
 	c.calls++
 	call := c.calls
@@ -90,9 +106,11 @@ func (p *Pool) Call(ctx context.Context, method Method, request, answer proto.Me
 	_, wasRefused := err.(*refusal.Error)
 	switch kept := c.unanswered.CompareAndSwap(call, 0); {
 	case kept && (err == nil || wasRefused):
+		p.broken.Store(false)
 		p.put(c)
 		return err
 	case kept:
+		p.broken.Store(true)
 		p.drop(c)
 		p.CloseIdle() // whatever took this one has probably taken them
 		return err
@@ -125,18 +143,73 @@ func (p *Pool) take() *connection {
 		p.idle = slices.Delete(p.idle, last, last+1)
 		return c
 	}
-	if now := time.Now(); p.open < maxConnections && now.After(p.dialAt) {
-		p.open, p.dialAt = p.open+1, now.Add(dialLimit)
-		go p.dial()
+	p.dialIfDue()
+	return nil
+}
+
+// await returns the next connection that comes free, or nil if ctx ends or none can be had.
+func (p *Pool) await(ctx context.Context) *connection {
+	p.mu.Lock()
+	if p.broken.Load() || len(p.idle) > 0 {
+		p.mu.Unlock()
+		return p.take()
+	}
+	turn := make(chan *connection, 1)
+	p.waiters = append(p.waiters, turn)
+	p.dialIfDue()
+	p.mu.Unlock()
+	patience := time.NewTimer(turnPatience)
+	defer patience.Stop()
+	select {
+	case c := <-turn:
+		return c
+	case <-ctx.Done():
+	case <-patience.C:
+	}
+	p.mu.Lock()
+	i := slices.Index(p.waiters, turn)
+	if i >= 0 {
+		p.waiters = slices.Delete(p.waiters, i, i+1)
+	}
+	p.mu.Unlock()
+	if i < 0 {
+		if c := <-turn; c != nil {
+			p.put(c)
+		}
 	}
 	return nil
+}
+
+// dialIfDue is called with the lock held. For waiters it comes back when a dial is due.
+func (p *Pool) dialIfDue() {
+	switch now := time.Now(); {
+	case p.open >= maxConnections:
+	case now.After(p.dialAt):
+		p.open, p.dialAt = p.open+1, now.Add(dialLimit)
+		go p.dial()
+	case len(p.waiters) > 0 && !p.dialDue:
+		p.dialDue = true
+		time.AfterFunc(dialGap, func() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if p.dialDue = false; len(p.waiters) > 0 {
+				p.dialIfDue()
+			}
+		})
+	}
 }
 
 func (p *Pool) dial() {
 	c, gap := p.upgrade()
 	p.mu.Lock()
-	if p.dialAt = time.Now().Add(gap); c == nil {
+	p.dialAt = time.Now().Add(gap)
+	if c == nil {
+		p.broken.Store(true)
 		p.open--
+		for _, turn := range p.waiters {
+			close(turn)
+		}
+		p.waiters = nil
 	}
 	p.mu.Unlock()
 	if c != nil {
@@ -167,8 +240,15 @@ func (p *Pool) upgrade() (*connection, time.Duration) {
 
 func (p *Pool) put(c *connection) {
 	p.mu.Lock()
-	c.swept, p.idle = false, append(p.idle, c)
-	p.sweepLater()
+	if last := len(p.waiters) - 1; last >= 0 {
+		p.waiters[last] <- c
+		if p.waiters = p.waiters[:last]; last > 0 {
+			p.dialIfDue()
+		}
+	} else {
+		c.swept, p.idle = false, append(p.idle, c)
+		p.sweepLater()
+	}
 	p.mu.Unlock()
 	if p.Life.Err() != nil {
 		p.CloseIdle()
@@ -180,7 +260,9 @@ func (p *Pool) drop(c *connection) {
 	go c.Close()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.open--
+	if p.open--; len(p.waiters) > 0 {
+		p.dialIfDue()
+	}
 }
 
 // CloseIdle closes the connections that carry no call.
