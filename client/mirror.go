@@ -75,6 +75,10 @@ const (
 	pinned = math.MaxUint32
 )
 
+func newMirror(c *Client, o MirrorOptions) *Mirror {
+	return &Mirror{client: c, options: o, prices: map[Cell]mirrored{}, unread: map[Cell]struct{}{}, owners: []owner{{}}, toldAt: time.Now()}
+}
+
 // Multiplier returns a cell's price without a call. It has no Inputs and no AsOfMs. A cell that
 // has been at 1.0 for as long as the Mirror has known it has no owner, and its epoch and version are zero.
 //

@@ -22,7 +22,8 @@ const unreadPeriod = timing.Fresh / 4
 // Mirror returns one of some areas once it has their prices. It keeps trying until ctx ends; ctx has no effect on the Mirror after that.
 func (c *Client) Mirror(ctx context.Context, areas []Area, o MirrorOptions) (*Mirror, error) {
 	life, stop := c.bound(context.Background())
-	m := &Mirror{client: c, options: o, stop: stop, prices: map[Cell]mirrored{}, unread: map[Cell]struct{}{}, owners: []owner{{}}, toldAt: time.Now()}
+	m := newMirror(c, o)
+	m.stop = stop
 	c.mirrors.add(m)
 	s := &mirrorStream{Mirror: m, request: &apiv1.MirrorMultipliersRequest{Area: slices.Clone(areas), Product: c.Grid().Products.Name(o.Product)},
 		patience: timing.Failover, snapshots: make(chan struct{}, 1)}

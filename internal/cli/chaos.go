@@ -86,6 +86,7 @@ func printChaosReport(out io.Writer, report chaos.Report) {
 	}
 	t.row("events acknowledged", report.EventsAcked)
 	t.row("reads checked", report.ReadsChecked)
+	t.row("prices of areas and mirrors checked", report.HeldChecked)
 	t.row("publications seen", report.Publications)
 	t.row("changes of epoch", report.EpochChanges)
 	t.row("oldest multiplier in calm", time.Duration(report.OldestPriceMS[record.Calm])*time.Millisecond)

@@ -106,6 +106,7 @@ func (a *areaRead) page(ctx context.Context, size int) (quotes []*quote, next ev
 		if err := a.survey(ctx, open); err != nil {
 			return nil, 0, err
 		}
+		a.renew(ctx)
 		quotes = a.listed(ctx)
 		slices.SortFunc(quotes, func(p, q *quote) int { return a.Compare(p.price(), q.price()) })
 		var short []*surveyedRange

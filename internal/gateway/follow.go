@@ -25,6 +25,9 @@ import (
 // maxUpdateBytes is about the most rows that one update for a mirror has. gRPC's libraries take 4 MiB, and a step may be large.
 const maxUpdateBytes = 256 << 10
 
+// longestUntold is how long a stream goes without telling its watermark, if that doesn't rise. Twice a second is promised.
+const longestUntold = timing.Heartbeat + timing.Poll
+
 // update is what a stream with a snapshot sends at one time, in this order.
 type update struct {
 	steps        []watch.Step
@@ -33,7 +36,7 @@ type update struct {
 	tells        bool // the watermark
 }
 
-// follow streams an area's snapshot and then its steps through send. It tells the watermark once in each timing.Heartbeat.
+// follow streams an area's snapshot and then its steps through send.
 func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Product, send func(*watch.Follower, update) error) error {
 	limitUnsent(ctx)
 	f := g.watches.Follow(area, product)
@@ -41,11 +44,15 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 	if err := g.sendSnapshot(ctx, f, area, product, send); err != nil {
 		return err
 	}
-	beat := time.NewTicker(timing.Heartbeat)
-	defer beat.Stop()
+	silence := time.NewTimer(longestUntold)
+	defer silence.Stop()
+	var told event.Millis
 	for u := (update{snapshotDone: true, tells: true}); ; {
-		if u.tells {
-			u.watermark = g.presentWatermark(f.Watermark())
+		if watermark := f.Watermark(millis(timing.Poll)); u.tells || watermark > told {
+			told = watermark
+			u.tells = true
+			u.watermark = g.presentWatermark(watermark)
+			silence.Reset(longestUntold)
 			if err := visitOf(ctx).authorize(); err != nil { // the token may have run out, or been revoked
 				return err
 			}
@@ -58,7 +65,7 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 		select {
 		case <-f.Ready():
 			u = update{}
-		case <-beat.C:
+		case <-silence.C:
 			u = update{tells: true}
 		case <-g.life.Done():
 			return errStopping

@@ -33,6 +33,7 @@ type survey struct {
 	board.Survey
 	quotes  []quote // in place of Publications and Unsettled. The unsettled are refused
 	refused *refusal.Error
+	came    time.Time
 }
 
 func (s *survey) answered() bool { return s != nil && s.refused == nil }
@@ -153,6 +154,30 @@ func (a *areaRead) survey(ctx context.Context, ranges []*surveyedRange) error {
 	return nil
 }
 
+// renew surveys again the ranges whose answers have aged while another range was waited for, so that one slow range
+// makes no other's prices partial. That round is on top of the request's patience. An answer that can't be renewed stays.
+func (a *areaRead) renew(ctx context.Context) {
+	var before, fresh []*surveyedRange
+	for _, r := range a.ranges {
+		aged := slices.ContainsFunc(r.by[:], func(s *survey) bool { return s.answered() && s.Term != 0 && time.Since(s.came) > timing.Silence/2 })
+		if aged && r.whole(a.Area, a.Cluster.Home) {
+			before = append(before, r)
+			fresh = append(fresh, &surveyedRange{id: r.id})
+		}
+	}
+	if fresh == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Silence/2)
+	defer cancel()
+	_ = a.survey(ctx, fresh) // what it has is used
+	for i, r := range fresh {
+		if r.whole(a.Area, a.Cluster.Home) {
+			before[i].by = r.by
+		}
+	}
+}
+
 // surveyIn asks one region about some ranges, as askRegion does about cells. It returns a refusal that ends the whole read, if there is one.
 func (a *areaRead) surveyIn(ctx context.Context, region event.Region, ranges []*surveyedRange, thorough bool) (overloaded *refusal.Error) {
 	remote, failure := region != a.Region, errNoPublisher
@@ -184,6 +209,7 @@ func (a *areaRead) surveyIn(ctx context.Context, region event.Region, ranges []*
 			switch heardAt[i] = s.Listened(); {
 			case answer.refused == nil:
 				a.held.Add(int64(len(answer.quotes) * bytesPerQuote))
+				answer.came = time.Now()
 				a.surveyedZones.Store(new(answer.Zones))
 				if ranges[i].by[region] = answer; answer.Term != 0 {
 					there.learn(&there.ranges[ids[i]], from, nil)

@@ -62,7 +62,7 @@ func newFollower(h *Hub, area *event.Area, product event.Product) *Follower {
 	return f
 }
 
-// Ready receives when From or Take may have something new.
+// Ready receives when From, Take or Watermark may have something new.
 func (f *Follower) Ready() <-chan struct{} { return f.wake }
 
 // Ranges returns those that the snapshot needs.
@@ -155,11 +155,11 @@ func (f *Follower) pick(r event.Range, s *packedStep) Step {
 }
 
 // Watermark returns one for which every price of the area, as the steps taken so far leave it, was found right. It never falls,
-// so it says nothing of the steps since it last rose.
-func (f *Follower) Watermark() event.Millis {
+// so it says nothing of the steps since it last rose. It stays as it is unless it can rise by at least minRise.
+func (f *Follower) Watermark(minRise event.Millis) event.Millis {
 	least := event.Millis(math.MaxInt64)
 	for _, r := range f.ranges {
-		if least = min(least, f.vouched(r, event.East), f.vouched(r, event.West)); least <= f.watermark {
+		if least = min(least, f.vouched(r, event.East), f.vouched(r, event.West)); least < f.watermark+minRise {
 			return f.watermark
 		}
 	}

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	progressPeriod = timing.Heartbeat
+	// Reports are asked for at each date, when the holders' last check and its step are over.
+	progressPeriod = time.Duration(board.Tick) * time.Millisecond
 	// progressKept lets a follower that trails the holders by up to timing.Fresh find a report that it has caught up with.
 	progressKept = int(timing.Fresh / progressPeriod)
 )
@@ -37,8 +38,6 @@ func (h *Hub) pollProgress() *progress {
 	life, stop := context.WithCancel(context.Background())
 	p := &progress{stop: stop, reports: make([][2][]board.Progress, h.cluster.Ranges)}
 	go func() {
-		beat := time.NewTicker(progressPeriod)
-		defer beat.Stop()
 		for life.Err() == nil {
 			ranges := h.followedRanges()
 			for region := range event.Region(2) {
@@ -46,15 +45,24 @@ func (h *Hub) pollProgress() *progress {
 					ctx, cancel := context.WithTimeout(life, timing.Silence)
 					defer cancel()
 					h.Holders.Progress(ctx, region, ranges, func(r event.Range, report board.Progress) { p.note(r, region, report) })
+					h.wakeFollowers()
 				}()
 			}
 			select {
-			case <-beat.C:
+			case <-time.After(time.Until(time.Now().Truncate(progressPeriod).Add(progressPeriod))):
 			case <-life.Done():
 			}
 		}
 	}()
 	return p
+}
+
+func (h *Hub) wakeFollowers() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, f := range h.backlog.followers {
+		signal(f.wake)
+	}
 }
 
 func (h *Hub) followedRanges() (ranges []event.Range) {
@@ -78,14 +86,14 @@ func (p *progress) note(r event.Range, region event.Region, report board.Progres
 	p.reports[r][region] = append(kept, report)
 }
 
-// within returns the latest report that needs no step past a commit time. With none, its Watermark is zero.
-func (p *progress) within(r event.Range, region event.Region, commit event.Millis) board.Progress {
+// within returns the freshest report that needs no step past a commit time. With none, its Watermark is zero.
+func (p *progress) within(r event.Range, region event.Region, commit event.Millis) (freshest board.Progress) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	for _, report := range slices.Backward(p.reports[r][region]) {
-		if report.Commit <= commit {
-			return report
+	for _, report := range p.reports[r][region] {
+		if report.Commit <= commit && report.Watermark >= freshest.Watermark {
+			freshest = report
 		}
 	}
-	return board.Progress{}
+	return freshest
 }

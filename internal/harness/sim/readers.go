@@ -42,6 +42,7 @@ func (r *run) readPrice(n *server, cell event.Cell) bool {
 	if err != nil {
 		return false
 	}
+	r.fail(r.checkSurvey(n, &got))
 	read := &priceRead{n: n, id: n.id, got: got, at: r.Elapsed(), now: r.Now()}
 	r.priceReads = append(r.priceReads, read)
 	settle := func(given bool) {

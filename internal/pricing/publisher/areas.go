@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -39,11 +40,16 @@ func (p *Publisher) Survey(id event.Range, q *board.Query) (board.Survey, error)
 
 	p.enter(id, r, locked, tenure)
 	windows := min(locked.Watermark(), books.oldest().through, tenure.Sure(p.env.Uptime()))
-	s.Watermark = min(windows, r.checkedAt)
-	for i := range r.schedule.upcoming {
-		s.Watermark = min(s.Watermark, r.schedule.upcoming[i].checkAt)
+	checkedAt, inTerm := r.checkedAt, r.checked.Book != nil
+	for _, step := range slices.Backward(r.schedule.upcoming) { // until its date, an area that a step changes is as old as the check before
+		for range step.within(q.Area) {
+			checkedAt, inTerm = min(checkedAt, step.checkAt), step.checked.Book != nil
+			s.Until = step.inForceBy()
+			break
+		}
 	}
-	if !p.standsStill(r, tenure) && p.worthAWait(r, s.Watermark, windows, r.checked.Book != nil) {
+	s.Watermark = min(windows, checkedAt)
+	if !p.standsStill(r, tenure) && p.worthAWait(r, checkedAt, windows, inTerm) {
 		return board.Survey{}, errNoLease
 	}
 	if q.Limit == 0 {
@@ -57,6 +63,11 @@ func (p *Publisher) Survey(id event.Range, q *board.Query) (board.Survey, error)
 		}
 	}
 	return s, nil
+}
+
+// within yields the indexes of the outgoing quotes that are in an area.
+func (u *upcoming) within(area *event.Area) iter.Seq[int] {
+	return area.Among(len(u.outgoing), func(i int) event.Cell { return u.outgoing[i].Cell })
 }
 
 // holds reports whether the node has a range's lease, and every step of the earlier holders.
@@ -103,10 +114,9 @@ func (p *Publisher) rank(r *priced, q *board.Query, s *board.Survey) []board.Pri
 	// The Board is ahead of the prices in force by the upcoming steps.
 	first := ranking{Query: q}
 	var replaced []event.Cell
-	for _, step := range slices.Backward(r.schedule.upcoming) {
-		for i := range q.Area.Among(len(step.outgoing), func(i int) event.Cell { return step.outgoing[i].Cell }) {
+	for _, step := range r.schedule.upcoming {
+		for i := range step.within(q.Area) {
 			replaced = append(replaced, step.outgoing[i].Cell)
-			s.Until = step.inForceBy()
 		}
 	}
 	slices.Sort(replaced)

@@ -75,4 +75,8 @@ export async function readPrices(region, cells) {
   return new Map(parts.flatMap((part) => [...part.multipliers, ...part.refused]).map((price) => [price.cell, price]));
 }
 
+// readSurges lists an area's cells above ×1.0, and the zones that are refused. The map has fewer cells than a page.
+export const readSurges = (region, areas) =>
+  ask(region, `/v1/multipliers?${new URLSearchParams([...areas.map((area) => ["area", area]), ["product", product], ["patience_ms", 1000]])}`);
+
 export const eventsIn = (counts) => +counts.driver_available + +counts.driver_busy + +counts.ride_request + +counts.trip_completed;

@@ -1,6 +1,6 @@
 // The console: two regions side by side, looking at the same place.
-import { gridDisk, latLngToCell } from "h3-js";
-import { ask, eventsIn, learnRoutes, product, readCells, readPrices, regionNames } from "./api.js";
+import { cellToParent, compactCells, getResolution, gridDisk, latLngToCell } from "h3-js";
+import { ask, eventsIn, learnRoutes, product, readCells, readPrices, readSurges, regionNames } from "./api.js";
 import { cellPanel } from "./cell.js";
 import { Chart, readSeries } from "./chart.js";
 import { clusterPanel, linkState, titleBar } from "./cluster.js";
@@ -15,7 +15,7 @@ const rings = 25;
 
 const config = await (await fetch("config.json")).json();
 const seeds = config.nodes ?? [location.origin];
-const place = { cells: [], centre: null, selected: null, resolution: 9, colouring: colourings[0] };
+const place = { cells: [], areas: [], centre: null, selected: null, resolution: 9, colouring: colourings[0] };
 
 // Region polls one region and draws its column. What it can't get it shows as missing, never as it last was.
 class Region {
@@ -23,9 +23,8 @@ class Region {
   outlines = []; // of the caps
   sight = {}; // of the selected cell
   #readings = new Map(); // of the cells that have had events lately
-  #surveyed = null; // the centre of the cells that those were found among, unless a reading was partial
   prices = new Map();
-  priced = null; // the same, once each of them has been given a price
+  priced = null; // the centre of the cells whose prices those are, if the answer was whole
   #caps = [];
 
   constructor(name) {
@@ -36,7 +35,7 @@ class Region {
   start() {
     every(1000, () => this.#readStatus(), failed(() => this.#showStatus(null)));
     this.reprice = every(700, () => this.#readPrices(), failed(() => this.#showPrices(new Map())));
-    this.survey = every(5000, () => this.#findActive(), failed(() => this.#noteActive([], null)));
+    this.survey = every(5000, () => this.#findActive(), failed(() => this.#noteActive([])));
     every(2000, async () => this.#showCaps((await ask(this.name, "/v1/caps")).caps), failed(() => this.#showCaps([])));
     this.inspect = every(700, () => this.#readSelected(), failed(() => this.showSight({})));
   }
@@ -59,28 +58,32 @@ class Region {
     if (regions.every((region) => region.heard)) showLink();
   }
 
-  // Windows cost far more to read than prices, so they are read rarely, to learn which cells are worth pricing.
+  // Windows cost far more to read than prices, so they are read rarely.
   async #findActive() {
-    const { centre, cells } = place;
-    this.#noteActive(await readCells(this.name, cells), centre);
+    this.#noteActive(await readCells(this.name, place.cells));
   }
 
-  #noteActive(readings, centre) {
-    this.#surveyed = readings.some((reading) => reading.partial) ? null : centre;
+  #noteActive(readings) {
     this.#readings = new Map(readings.filter((reading) => eventsIn(reading.windows.at(-1).counts)).map((reading) => [reading.cell, reading]));
     this.reprice();
   }
 
-  // With smoothing, a silent cell beside an active one may have a price too.
+  // An active cell that the area's answer doesn't list is at ×1.0, unless its zone is refused.
   async #readPrices() {
-    const centre = this.#surveyed;
-    const prices = await readPrices(this.name, [...new Set([...this.#readings.keys()].flatMap((cell) => gridDisk(cell, 1)))]);
-    this.#showPrices(new Map([...prices].filter(([cell, price]) => this.#readings.has(cell) || price.multiplier > 1)), centre);
+    const { centre, areas } = place;
+    if (!centre) return;
+    const { multipliers, refused, partial } = await readSurges(this.name, areas);
+    const refusalOf = (cell) => refused.find((zone) => {
+      const coarser = Math.min(getResolution(zone.cell), place.resolution);
+      return cellToParent(cell, coarser) === cellToParent(zone.cell, coarser);
+    });
+    const unlisted = [...this.#readings.keys()].map((cell) => ({ ...(refusalOf(cell) ?? { multiplier: 1 }), cell }));
+    this.#showPrices(new Map([...unlisted, ...multipliers].map((price) => [price.cell, price])), partial ? null : centre);
   }
 
   #showPrices(prices, centre = null) {
     this.prices = prices;
-    this.priced = [...prices.values()].some((price) => price.reason) ? null : centre;
+    this.priced = centre;
     const refused = [...prices.values()].filter((price) => price.reason === "not_owner");
     this.#part(".notice").textContent = refused.length
       ? `${count(refused.length)} cells belong to ${refused[0].owner_region}, which is out of reach: their prices are refused.` : "";
@@ -145,10 +148,12 @@ function moveTo(view) {
   settling = setTimeout(() => {
     const centre = centreOf(view);
     if (centre === place.centre) return;
-    Object.assign(place, { centre, cells: gridDisk(centre, rings) });
+    const cells = gridDisk(centre, rings);
+    Object.assign(place, { centre, cells, areas: compactCells(cells) });
     for (const region of regions) {
       region.outline();
       region.survey();
+      region.reprice();
     }
   }, 150);
 }

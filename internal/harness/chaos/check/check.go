@@ -96,6 +96,12 @@ type Verdict struct {
 	PastChecked int64 `json:"past_checked"`
 	// InForceChecked counts the publications whose reads were held to those histories.
 	InForceChecked int64 `json:"in_force_checked"`
+	// HeldChecked counts the prices that an area left out, or a snapshot or a mirror held, and that were compared with the publications of that time.
+	HeldChecked int64 `json:"held_checked"`
+	AreaReads   int64 `json:"area_reads"`
+	Snapshots   int64 `json:"snapshots"`
+	// StaleLooks counts the times that a mirror refused, or said that it was partial.
+	StaleLooks int64 `json:"stale_looks"`
 	// LongestPauseMS is the longest that a request was held up, by mode.
 	LongestPauseMS map[record.Mode]int64 `json:"longest_pause_ms"`
 	// OldestPriceMS is the greatest age of a multiplier's watermark in a read, in the modes that owe a fresh one.
@@ -126,6 +132,7 @@ type Checker struct {
 	timeline timeline
 	ledger   ledger
 	steering steering
+	areas    areas
 	waiting  []*record.Call
 
 	// shown[r][o] is the highest watermark for region o that region r has given out.
@@ -146,6 +153,7 @@ func New(notify func(Violation)) *Checker {
 		notify:       notify,
 		ledger:       newLedger(),
 		steering:     newSteering(),
+		areas:        newAreas(),
 		histories:    map[string][]*record.Call{},
 		prices:       map[string]*priceHistory{},
 		streams:      map[streamCell]position{},
@@ -184,6 +192,7 @@ func (c *Checker) Finish() Verdict {
 	if c.verdict.EventsAcked == 0 || c.verdict.CellReads == 0 || c.verdict.Publications == 0 {
 		c.fail(Unexercised, "%d events, %d cell reads and %d publications", c.verdict.EventsAcked, c.verdict.CellReads, c.verdict.Publications)
 	}
+	c.settleClaims(math.MaxInt64 / 2)
 	c.checkFinalsCover()
 	c.checkSteeringKept()
 	c.checkHistoriesCover()
@@ -230,7 +239,7 @@ func (c *Checker) judge(call *record.Call) {
 		c.checkHistory(call)
 	case call.Steer != nil:
 		c.checkSteer(call)
-	case call.OK():
+	case call.OK() && !c.checkAreas(call):
 		c.checkPrices(call)
 	}
 }

@@ -90,6 +90,7 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 	for region := 0; l.Steer && region < len(record.Regions); region++ {
 		l.work.Go(func() { l.steer(ctx, streaming, region, rand.New(rand.NewPCG(l.Seed, 200+uint64(region)))) })
 	}
+	l.startAreas(ctx, streaming)
 	random := rand.New(rand.NewPCG(l.Seed, 2))
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()

@@ -159,6 +159,9 @@ type Price struct {
 	Stream  int64        `json:"stream,omitempty"`
 	Answers []Multiplier `json:"answers,omitempty"`
 	Refused []Refused    `json:"refused,omitempty"`
+	// Area is set for a read of one, and Part for a stream with a snapshot or a mirror's client.
+	Area *Area `json:"area,omitempty"`
+	Part Part  `json:"part,omitempty"`
 }
 
 // A History asks for a cell's publications, after the last fault.
