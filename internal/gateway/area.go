@@ -33,7 +33,7 @@ type Areas interface {
 }
 
 func (g *Gateway) readArea(ctx context.Context, req *apiv1.ReadAreaRequest) (*apiv1.ReadAreaResponse, error) {
-	query, refused := g.parseAreaQuery(req)
+	query, refused := g.parseAreaQuery(ctx, req)
 	if refused != nil {
 		return nil, refused
 	}
@@ -69,7 +69,7 @@ func (g *Gateway) readArea(ctx context.Context, req *apiv1.ReadAreaRequest) (*ap
 	return res, nil
 }
 
-func (g *Gateway) parseAreaQuery(req *apiv1.ReadAreaRequest) (q board.Query, refused *refusal.Error) {
+func (g *Gateway) parseAreaQuery(ctx context.Context, req *apiv1.ReadAreaRequest) (q board.Query, refused *refusal.Error) {
 	q = board.Query{Above: rule.Par, Highest: req.Top > 0}
 	switch {
 	case req.Above != nil && !(*req.Above >= 1):
@@ -92,8 +92,26 @@ func (g *Gateway) parseAreaQuery(req *apiv1.ReadAreaRequest) (q board.Query, ref
 		}
 		q.After = after.For(q.Product)
 	}
-	q.Area, refused = schema.Area("area", req.Area, g.grid.Resolution)
+	q.Area, refused = g.parseArea(ctx, req.Area)
 	return q, refused
+}
+
+// parseArea draws an area under a permit, which a stream has none of yet, and charges the request for keeping it.
+func (g *Gateway) parseArea(ctx context.Context, texts []string) (*event.Area, *refusal.Error) {
+	const bytesPerPart = 64
+	if len(texts) == 0 {
+		return g.everywhere, nil
+	}
+	v := visitOf(ctx)
+	if !v.permit.Held() {
+		v.permit = g.Admission.CPU.Resume(v.client)
+		defer v.releasePermit()
+	}
+	area, refused := schema.Area("area", texts, g.grid.Resolution)
+	if refused != nil {
+		return nil, refused
+	}
+	return area, refusalOf(v.hold(len(area.Parts()) * bytesPerPart))
 }
 
 // page returns the first cells by the query's rank, and the last of them if there are more.

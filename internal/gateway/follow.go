@@ -37,7 +37,11 @@ type update struct {
 }
 
 // follow streams an area's snapshot and then its steps through send.
-func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Product, send func(*watch.Follower, update) error) error {
+func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Product, send func(update) error) error {
+	const bytesPerRange = 64
+	if err := visitOf(ctx).hold(g.Cluster.Ranges * bytesPerRange); err != nil {
+		return err
+	}
 	limitUnsent(ctx)
 	f := g.watches.Follow(area, product)
 	defer f.Close()
@@ -58,7 +62,7 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 			}
 		}
 		if u.tells || len(u.steps) > 0 {
-			if err := send(f, u); err != nil {
+			if err := send(u); err != nil {
 				return err
 			}
 		}
@@ -79,7 +83,7 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 	}
 }
 
-func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *event.Area, product event.Product, send func(*watch.Follower, update) error) error {
+func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *event.Area, product event.Product, send func(update) error) error {
 	snapshots, heldBytes, err := g.snapshot(ctx, f, area, product)
 	defer g.Admission.Memory.Give(clientIn(ctx), heldBytes)
 	if err != nil {
@@ -88,7 +92,7 @@ func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *eve
 	for i, id := range f.Ranges() {
 		steps, err := f.Begin(id, snapshots[i].Steps, decodeZones(snapshots[i].Zones))
 		if err == nil && len(steps) > 0 {
-			err = send(f, update{steps: steps})
+			err = send(update{steps: steps})
 		}
 		if err != nil {
 			return err
@@ -99,23 +103,31 @@ func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *eve
 
 // watchWithSnapshot sends publications, and between them the messages without a cell that appendWatchLine describes.
 func (g *Gateway) watchWithSnapshot(ctx context.Context, area *event.Area, product event.Product, send func(iter.Seq[*apiv1.Multiplier]) error) error {
-	return g.follow(ctx, area, product, func(f *watch.Follower, u update) error {
-		return send(func(yield func(*apiv1.Multiplier) bool) {
-			for _, step := range u.steps {
-				for p := range f.Publications(step) {
-					if !yield(g.present(&quote{Publication: p.Publication, region: p.Region, node: p.Node}, g.Latest())) {
-						return
-					}
+	return g.follow(ctx, area, product, func(u update) error {
+		size := 0
+		for _, step := range u.steps {
+			size += step.MemoryBytes()
+		}
+		return visitOf(ctx).holdWhile(size, func() error { return send(g.lines(u)) })
+	})
+}
+
+func (g *Gateway) lines(u update) iter.Seq[*apiv1.Multiplier] {
+	return func(yield func(*apiv1.Multiplier) bool) {
+		for _, step := range u.steps {
+			for p := range step.Publications {
+				if !yield(g.present(&quote{Publication: p.Publication, region: p.Region, node: p.Node}, g.Latest())) {
+					return
 				}
 			}
-			if u.snapshotDone && !yield(&apiv1.Multiplier{SnapshotDone: new(true)}) {
-				return
-			}
-			if u.tells {
-				yield(&apiv1.Multiplier{WatermarkMs: int64(u.watermark), Partial: partial(u.watermark, g.Latest())})
-			}
-		})
-	})
+		}
+		if u.snapshotDone && !yield(&apiv1.Multiplier{SnapshotDone: new(true)}) {
+			return
+		}
+		if u.tells {
+			yield(&apiv1.Multiplier{WatermarkMs: int64(u.watermark), Partial: partial(u.watermark, g.Latest())})
+		}
+	}
 }
 
 // appendWatchLine gives the end of a snapshot, and a watermark, only their own fields. Zeros would look like a price.
@@ -135,17 +147,17 @@ func (g *Gateway) mirror(ctx context.Context, req *apiv1.MirrorMultipliersReques
 	if refused != nil {
 		return refused
 	}
-	area, refused := schema.Area("area", req.Area, g.grid.Resolution)
+	area, refused := g.parseArea(ctx, req.Area)
 	if refused != nil {
 		return refused
 	}
 	parts := convert[uint64](area.Parts())
-	return g.follow(ctx, area, product, func(_ *watch.Follower, u update) error {
-		updates, size := []*apiv1.MirrorUpdate{{Area: parts}}, 0
+	return g.follow(ctx, area, product, func(u update) error {
+		updates, size := []*apiv1.MirrorUpdate{{Area: parts}}, 0 // of all their rows
 		last := updates[0]
 		for _, step := range u.steps {
-			if size >= maxUpdateBytes {
-				last, size = new(apiv1.MirrorUpdate), 0
+			if size >= len(updates)*maxUpdateBytes {
+				last = new(apiv1.MirrorUpdate)
 				updates = append(updates, last)
 			}
 			packed := step.Packed()
@@ -158,7 +170,7 @@ func (g *Gateway) mirror(ctx context.Context, req *apiv1.MirrorMultipliersReques
 			last.AgeMs = int64(g.Latest() - u.watermark)
 		}
 		parts = nil
-		return send(slices.Values(updates))
+		return visitOf(ctx).holdWhile(size+min(size, maxUpdateBytes)*answerCopies, func() error { return send(slices.Values(updates)) })
 	})
 }
 

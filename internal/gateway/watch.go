@@ -38,7 +38,7 @@ func limitUnsent(ctx context.Context) {
 // watch streams an area's publications through send, calling it first with none.
 // After each timing.Report of silence it sends none again, so that the receiver can tell quiet from dead.
 func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest, send func(iter.Seq[*apiv1.Multiplier]) error) error {
-	area, refused := g.parseWatched(req)
+	area, refused := g.parseWatched(ctx, req)
 	if refused != nil {
 		return refused
 	}
@@ -112,9 +112,9 @@ func (g *Gateway) tailHere(req *relaypb.TailRequest) *relaypb.TailResponse {
 	return watch.Answer(g.Log.History(event.Shard(req.Shard)), g.Cluster, req)
 }
 
-func (g *Gateway) parseWatched(req *apiv1.WatchMultipliersRequest) (*event.Area, *refusal.Error) {
+func (g *Gateway) parseWatched(ctx context.Context, req *apiv1.WatchMultipliersRequest) (*event.Area, *refusal.Error) {
 	if req.Zone == "" {
-		return schema.Area("area", req.Area, g.grid.Resolution)
+		return g.parseArea(ctx, req.Area)
 	} else if len(req.Area) > 0 {
 		return nil, invalid("zone", "give either zone or area, not both")
 	}
@@ -122,7 +122,7 @@ func (g *Gateway) parseWatched(req *apiv1.WatchMultipliersRequest) (*event.Area,
 	if err != nil {
 		return nil, refusalOf(err)
 	}
-	return event.NewArea([]event.Cell{zone.Parent(min(zone.Resolution(), g.grid.Resolution))}, g.grid.Resolution), nil
+	return g.parseArea(ctx, []string{zone.Parent(min(zone.Resolution(), g.grid.Resolution)).String()})
 }
 
 func (g *Gateway) parseZone(hex string) (event.Cell, error) {

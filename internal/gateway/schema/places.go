@@ -14,6 +14,7 @@ import (
 
 const (
 	maxAreas    = 1000
+	maxCircles  = 100 // each takes about a millisecond to draw
 	maxRadiusKm = 2000
 	// rimShare draws a circle of up to 10 km cell by cell at the default resolution, and any with under 1,000 H3 cells.
 	rimShare = 1.0 / 50
@@ -72,10 +73,16 @@ func Area(field string, texts []string, resolution int) (*event.Area, *refusal.E
 		return nil, refusal.New(refusal.TooLarge, "%s: a request may name at most %d, and this one has %d: use coarser cells, or split it", field, maxAreas, len(texts))
 	}
 	var parts []event.Cell
+	circles := 0
 	for i, text := range texts {
 		name := field
 		if len(texts) > 1 {
 			name = fmt.Sprintf("%s[%d]", field, i)
+		}
+		if strings.Count(text, ",") > 1 {
+			if circles++; circles > maxCircles {
+				return nil, refusal.New(refusal.TooLarge, "%s: a request may have at most %d circles: use cells, or split it", name, maxCircles)
+			}
 		}
 		some, refused := areaParts(name, text, resolution)
 		if refused != nil {

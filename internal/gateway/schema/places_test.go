@@ -62,7 +62,8 @@ func TestBadPlacesAreRefusedByName(t *testing.T) {
 			t.Errorf("%q: got %v, want %q", text, refused, want)
 		}
 	}
-	for _, many := range [][]string{slices.Repeat([]string{"852a100ffffffff"}, maxAreas+1), slices.Repeat([]string{"40,-73,9km"}, 100)} {
+	for _, many := range [][]string{slices.Repeat([]string{"852a100ffffffff"}, maxAreas+1), slices.Repeat([]string{"40,-73,9km"}, 100),
+		slices.Repeat([]string{"40,-73,1m"}, maxCircles+1)} {
 		if _, refused := Area("area", many, 9); refused == nil || refused.Reason != refusal.TooLarge {
 			t.Errorf("%d of %s: got %v", len(many), many[0], refused)
 		}

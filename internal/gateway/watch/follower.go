@@ -1,11 +1,9 @@
 package watch
 
 import (
-	"iter"
 	"math"
 	"slices"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -36,7 +34,6 @@ type Follower struct {
 
 	positions []position // by range
 	watermark event.Millis
-	parsed    board.Step // for its memory
 }
 
 // position is how far a follower has come in one range.
@@ -44,13 +41,6 @@ type position struct {
 	commit [2]event.Millis // of each region's last step
 	zones  zone.Table      // the terms that have been claimed
 	given  bool            // it has had a quote
-}
-
-// Step is the part of a step that is for one follower.
-type Step struct {
-	*packedStep
-	picked    []row
-	watermark event.Millis
 }
 
 func newFollower(h *Hub, area *event.Area, product event.Product) *Follower {
@@ -86,13 +76,15 @@ func (f *Follower) fail(err error) {
 // Begin takes a range's snapshot, which is the steps and zones of a board.Excerpt, and returns what to send of it.
 func (f *Follower) Begin(r event.Range, excerpt []*leasepb.Step, zones zone.Table) (steps []Step, err error) {
 	f.positions[r].zones = zones
+	parsed := spareSteps.Get().(*board.Step)
+	defer spareSteps.Put(parsed)
 	for _, logged := range excerpt {
-		if err := f.parsed.Parse(logged); err != nil {
+		if err := parsed.Parse(logged); err != nil {
 			return nil, err
 		}
-		f.positions[r].commit[f.parsed.Region] = f.parsed.Commit
-		if step := f.pick(r, pack(logged, &f.parsed)); len(step.picked) > 0 {
-			step.watermark = f.vouched(r, f.parsed.Region)
+		f.positions[r].commit[parsed.Region] = parsed.Commit
+		if step := f.pick(r, pack(logged, parsed)); len(step.picked) > 0 {
+			step.watermark = f.vouched(r, parsed.Region)
 			steps = append(steps, step)
 		}
 	}
@@ -180,35 +172,4 @@ func (f *Follower) vouched(r event.Range, region event.Region) event.Millis {
 		watermark = report.Watermark
 	}
 	return watermark
-}
-
-// Packed returns the step as mirrors read it.
-func (s Step) Packed() *apiv1.MirrorUpdate_Step {
-	rows := s.rows
-	if len(s.picked) < len(s.index) {
-		rows = make([]byte, 0, len(s.rows)*len(s.picked)/len(s.index))
-		for _, row := range s.picked {
-			rows = append(rows, s.rows[row.start:row.end]...)
-		}
-	}
-	return &apiv1.MirrorUpdate_Step{OwnerRegion: event.Region(s.Region).String(), OwnerNode: s.node, RangeTerm: uint32(s.Term),
-		WatermarkMs: int64(s.watermark), DateMs: int64(s.date), Rows: rows}
-}
-
-// Publications yields a step in full.
-func (f *Follower) Publications(s Step) iter.Seq[*Publication] {
-	return func(yield func(*Publication) bool) {
-		if err := f.parsed.Parse(s.Step); err != nil {
-			panic("watch: a step that was packed can't be parsed")
-		}
-		f.parsed.Watermark = s.watermark
-		for _, list := range [...][]board.Dated{f.parsed.Restated, f.parsed.Published} {
-			for i := range list {
-				_, picked := slices.BinarySearchFunc(s.picked, list[i].Cell, compareRow)
-				if picked && !yield(new(publicationOf(&f.parsed, &list[i]))) {
-					return
-				}
-			}
-		}
-	}
 }

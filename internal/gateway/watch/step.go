@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
+	"unsafe"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -57,4 +60,49 @@ func compareRow(r row, cell event.Cell) int { return cmp.Compare(r.cell, cell) }
 func (s *packedStep) memoryBytes() int64 {
 	const overhead, bytesPerRow = 400, 24
 	return int64(overhead + len(s.Body) + cap(s.rows) + cap(s.index)*bytesPerRow)
+}
+
+// Step is the part of a step that is for one follower.
+type Step struct {
+	*packedStep
+	picked    []row
+	watermark event.Millis
+}
+
+// Packed returns the step as mirrors read it.
+func (s Step) Packed() *apiv1.MirrorUpdate_Step {
+	rows := s.rows
+	if len(s.picked) < len(s.index) {
+		rows = make([]byte, 0, len(s.rows)*len(s.picked)/len(s.index))
+		for _, row := range s.picked {
+			rows = append(rows, s.rows[row.start:row.end]...)
+		}
+	}
+	return &apiv1.MirrorUpdate_Step{OwnerRegion: event.Region(s.Region).String(), OwnerNode: s.node, RangeTerm: uint32(s.Term),
+		WatermarkMs: int64(s.watermark), DateMs: int64(s.date), Rows: rows}
+}
+
+// spareSteps keeps the memory of parsed steps, so that no stream holds on to that of its largest.
+var spareSteps = sync.Pool{New: func() any { return new(board.Step) }}
+
+// MemoryBytes returns about how much a stream keeps alive while it sends the step's Publications.
+func (s Step) MemoryBytes() int {
+	return int(s.memoryBytes()) + len(s.index)*int(unsafe.Sizeof(board.Dated{}))
+}
+
+// Publications yields the step in full.
+func (s Step) Publications(yield func(Publication) bool) {
+	parsed := spareSteps.Get().(*board.Step)
+	defer spareSteps.Put(parsed)
+	if err := parsed.Parse(s.Step); err != nil {
+		panic("watch: a step that was packed can't be parsed")
+	}
+	parsed.Watermark = s.watermark
+	for _, list := range [...][]board.Dated{parsed.Restated, parsed.Published} {
+		for i := range list {
+			if _, picked := slices.BinarySearchFunc(s.picked, list[i].Cell, compareRow); picked && !yield(publicationOf(parsed, &list[i])) {
+				return
+			}
+		}
+	}
 }
