@@ -14,7 +14,7 @@ import (
 type Area struct {
 	resolution int
 	parts      []Cell     // none lies within another
-	spans      []cellSpan // one for each part, in order
+	spans      []cellSpan // in order, and no two adjacent
 	outline    []Cell     // the parts, with those within a zone replaced by the zone
 }
 
@@ -37,11 +37,16 @@ func NewArea(parts []Cell, resolution int) *Area {
 		if part.Resolution() > resolution {
 			panic("event: an area is finer than the cluster's cells")
 		}
-		if span := a.spanOf(part); len(a.spans) == 0 || span.first > a.spans[len(a.spans)-1].last {
-			a.parts = append(a.parts, part)
+		switch span, last := a.spanOf(part), len(a.spans)-1; {
+		case last < 0 || span.first > a.spans[last].last+1:
 			a.spans = append(a.spans, span)
-			a.outline = append(a.outline, part.Parent(min(part.Resolution(), zoneResolution)))
+		case span.first > a.spans[last].last:
+			a.spans[last].last = span.last
+		default:
+			continue
 		}
+		a.parts = append(a.parts, part)
+		a.outline = append(a.outline, part.Parent(min(part.Resolution(), zoneResolution)))
 	}
 	a.outline = slices.Compact(a.outline)
 	return a
@@ -61,9 +66,12 @@ func (a *Area) spanFrom(c Cell) int {
 }
 
 // Contains reports whether c is one of the area's cells.
-func (a *Area) Contains(c Cell) bool {
-	i := a.spanFrom(c)
-	return i < len(a.spans) && a.spans[i].first <= c
+func (a *Area) Contains(c Cell) bool { return a.ContainsAll(c, c) }
+
+// ContainsAll reports whether every cell from one to another is the area's.
+func (a *Area) ContainsAll(first, last Cell) bool {
+	i := a.spanFrom(last)
+	return i < len(a.spans) && a.spans[i].first <= first
 }
 
 // Among yields, in order, the indexes of the area's cells in a sorted list of n.

@@ -98,7 +98,7 @@ func (g *Gateway) parseAreaQuery(ctx context.Context, req *apiv1.ReadAreaRequest
 
 // parseArea draws an area under a permit, which a stream has none of yet, and charges the request for keeping it.
 func (g *Gateway) parseArea(ctx context.Context, texts []string) (*event.Area, *refusal.Error) {
-	const bytesPerPart = 64
+	const bytesPerPart, fewParts = 64, 16 // which bytesPerVisit covers
 	if len(texts) == 0 {
 		return g.everywhere, nil
 	}
@@ -111,7 +111,7 @@ func (g *Gateway) parseArea(ctx context.Context, texts []string) (*event.Area, *
 	if refused != nil {
 		return nil, refused
 	}
-	return area, refusalOf(v.hold(len(area.Parts()) * bytesPerPart))
+	return area, refusalOf(v.hold(max(len(area.Parts())-fewParts, 0) * bytesPerPart))
 }
 
 // page returns the first cells by the query's rank, and the last of them if there are more.

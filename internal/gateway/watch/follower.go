@@ -126,23 +126,19 @@ func (f *Follower) overruled(claimed zone.Table, s *packedStep) bool {
 	return false
 }
 
-// pick finds a step's rows that are for the follower. As on a Board, those under a term that a claim has passed don't count.
+// pick finds a step's rows that are for the follower. Those that a takeover has overruled are not in it: see sift.
 func (f *Follower) pick(r event.Range, s *packedStep) Step {
-	step, at := Step{packedStep: s, watermark: s.watermark}, &f.positions[r]
-	from := 0 // of the run of rows that picked is, for as long as it needs no copy
-	for i := range f.area.Among(len(s.index), func(i int) event.Cell { return s.index[i].cell }) {
-		switch row := s.index[i]; {
-		case row.cell.Product() != f.product:
-		case len(at.zones) > 0 && row.zoneTerm < at.zones.Term(row.cell.Zone(), f.hub.cluster.Home(row.cell.Zone())):
-		case len(step.picked) == 0:
-			from, step.picked = i, s.index[i:i+1:i+1]
-		case from >= 0 && from+len(step.picked) == i:
-			step.picked = s.index[from : i+1 : i+1]
-		default:
-			from, step.picked = -1, append(step.picked, row)
+	step := Step{packedStep: s, watermark: s.watermark}
+	if s.products == 1<<f.product && f.area.ContainsAll(s.index[0].cell, s.index[len(s.index)-1].cell) {
+		step.picked = s.index
+	} else {
+		for i := range f.area.Among(len(s.index), func(i int) event.Cell { return s.index[i].cell }) {
+			if s.index[i].cell.Product() == f.product {
+				step.picked = append(step.picked, s.index[i])
+			}
 		}
 	}
-	at.given = at.given || len(step.picked) > 0
+	f.positions[r].given = f.positions[r].given || len(step.picked) > 0
 	return step
 }
 

@@ -22,35 +22,42 @@ type packedStep struct {
 	claim         zone.Table
 	afresh        bool
 
-	date  event.Millis // the latest of the rows, from which they count back
-	index []row        // in order of cell
-	rows  []byte       // see docs/formats/mirror.md. No row depends on another, so any of them may be sent alone
+	date     event.Millis // the latest of the rows, from which they count back
+	products uint64       // a bit for each that has a row
+	index    []row        // in order of cell
+	rows     []byte       // see docs/formats/mirror.md. No row depends on another, so any of them may be sent alone
 }
 
 type row struct {
 	cell       event.Cell
-	zoneTerm   zone.Term
 	start, end uint32 // in packedStep.rows
 }
 
+// spareRows keeps the memory in which rows are written before their size is known.
+var spareRows = sync.Pool{New: func() any { return new([]byte) }}
+
 func pack(logged *leasepb.Step, parsed *board.Step) *packedStep {
-	const usualRowBytes = 24
-	count := len(parsed.Restated) + len(parsed.Published)
 	s := &packedStep{Step: logged, node: parsed.Node, watermark: parsed.Watermark, claim: parsed.Claim, afresh: parsed.Afresh, date: parsed.Date(),
-		index: make([]row, 0, count), rows: make([]byte, 0, count*usualRowBytes)}
+		index: make([]row, 0, len(parsed.Restated)+len(parsed.Published))}
 	for i := range parsed.Restated {
 		s.date = max(s.date, parsed.Restated[i].Published)
 	}
+	spare := spareRows.Get().(*[]byte)
+	defer spareRows.Put(spare)
+	rows := (*spare)[:0]
 	for _, list := range [...][]board.Dated{parsed.Restated, parsed.Published} {
 		for i := range list {
-			q, start := &list[i], len(s.rows)
+			q, start := &list[i], len(rows)
 			for _, v := range [...]uint64{uint64(q.Cell.For(0)), uint64(q.ZoneTerm), q.Version, uint64(s.date - q.Published),
 				uint64(q.Value), uint64(q.Previous), q.Demand, q.Supply, q.Policy, q.Cap} {
-				s.rows = binary.AppendUvarint(s.rows, v)
+				rows = binary.AppendUvarint(rows, v)
 			}
-			s.index = append(s.index, row{q.Cell, q.ZoneTerm, uint32(start), uint32(len(s.rows))})
+			s.index = append(s.index, row{q.Cell, uint32(start), uint32(len(rows))})
+			s.products |= 1 << q.Cell.Product()
 		}
 	}
+	*spare = rows
+	s.rows = slices.Clone(rows)
 	slices.SortFunc(s.index, func(a, b row) int { return compareRow(a, b.cell) })
 	return s
 }
@@ -58,7 +65,7 @@ func pack(logged *leasepb.Step, parsed *board.Step) *packedStep {
 func compareRow(r row, cell event.Cell) int { return cmp.Compare(r.cell, cell) }
 
 func (s *packedStep) memoryBytes() int64 {
-	const overhead, bytesPerRow = 400, 24
+	const overhead, bytesPerRow = 400, 16
 	return int64(overhead + len(s.Body) + cap(s.rows) + cap(s.index)*bytesPerRow)
 }
 
