@@ -53,6 +53,8 @@ type State struct {
 	survey    *budget.Survey
 
 	twinIdentityBytes int64
+	makers            *shardpb.Makers
+	levelUse          *shardpb.LevelUse
 	released          event.Millis
 	lastAmended       event.Millis
 	pricing           bool
@@ -62,6 +64,7 @@ type State struct {
 	accepted, merged uint64
 	takeover         zone.Term
 	youngest         event.Millis
+	leapt            event.Millis
 	dedupeBlock      int
 }
 
@@ -94,6 +97,12 @@ func (l *State) Archive() *register.Archive { return &l.archive }
 // Survey returns the sample of cells and drivers. A follower's has only the cells that were ever seen.
 func (l *State) Survey() *budget.Survey { return l.survey }
 
+// Makers returns the last record of who has made the cells in memory, or nil.
+func (l *State) Makers() *shardpb.Makers { return l.makers }
+
+// LevelUse returns what the ranges held when the twin's log fell behind. It is nil or empty if the log is level, or nothing was measured.
+func (l *State) LevelUse() *shardpb.LevelUse { return l.levelUse }
+
 // TwinIdentityBytes returns the limit of the twin's dedupe table, or zero if that was never heard.
 func (l *State) TwinIdentityBytes() int64 { return l.twinIdentityBytes }
 
@@ -117,6 +126,13 @@ func (l *State) Merged() uint64 { return l.merged }
 
 // Takeover returns the term of the last operator's takeover that this process has applied.
 func (l *State) Takeover() zone.Term { return l.takeover }
+
+// TakeLeap returns the longest step between two entries since the last call.
+func (l *Ledger) TakeLeap() event.Millis {
+	leapt := l.leapt
+	l.leapt = 0
+	return leapt
+}
 
 // TakeYoungest returns the latest time of the events that were added since the last call, or zero.
 func (l *Ledger) TakeYoungest() event.Millis {
@@ -172,6 +188,9 @@ func (l *State) Add(key dedupe.Key, s *event.Span, accepted event.Region, stamp 
 // Enter applies all of an entry but its identities and charges, which a leader has applied as it proposed.
 // It returns the lease sessions that are due a grant.
 func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, err error) {
+	if l.closed != 0 {
+		l.leapt = max(l.leapt, event.Millis(e.Closed)-l.closed)
+	}
 	if e.Register != nil { // one with no commit time goes with the next
 		l.lastAmended = max(event.Millis(e.Closed), l.closed+1)
 	}
@@ -184,6 +203,8 @@ func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	l.pricing = e.Pricing
 	l.released = event.Millis(e.Released)
 	l.twinIdentityBytes = cmp.Or(e.TwinIdentityBytes, l.twinIdentityBytes)
+	l.makers = cmp.Or(e.Makers, l.makers)
+	l.levelUse = cmp.Or(e.LevelUse, l.levelUse)
 	_ = EachSpan(e.Accepted, func(s *event.Span) error {
 		if !IsReservation(s) {
 			l.accepted += uint64(s.Count)
