@@ -346,3 +346,33 @@ func TestAStreamWithASnapshotEndsWhereItWouldHaveAGap(t *testing.T) {
 		})
 	}
 }
+
+// No holder answers, so the watermark can come only from the steps.
+func TestOnlyAWholeStepRaisesAStreamsWatermark(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w, a := newAreaWorld(t)
+		ctx, hangUp := context.WithCancel(t.Context())
+		defer hangUp()
+		id := testCell.Range(w.cluster.Ranges)
+		w.eastsPublication(testCell, 1, 20)
+		a.stuck[id] = true
+		commit := func(step board.Step) {
+			w.set(func() {
+				w.closed++
+				w.steps = append(w.steps, &leasepb.Step{Range: uint32(id), Term: 1, CommitMs: int64(w.closed), Body: step.Body()})
+			})
+		}
+		commit(board.Step{Watermark: 1000, Whole: true})
+		next := w.nodes[0][0].followed(ctx, t, testCell.String())
+		var told []int64
+		for _, step := range []board.Step{{Watermark: 2000}, {Watermark: 3000, Whole: true}} {
+			commit(step)
+			next()
+			next()
+			told = append(told, next().WatermarkMs)
+		}
+		if !slices.Equal(told, []int64{1000, 3000}) {
+			t.Errorf("it told %v", told)
+		}
+	})
+}

@@ -3,8 +3,11 @@ package watch
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -52,9 +55,13 @@ func (f *Follower) Close() {
 	h.stopIfIdle()
 }
 
-func (b *backlog) add(s *packedStep) {
-	b.steps = append(b.steps, s)
-	b.bytes += s.memoryBytes()
+// addToBacklog is called within atOnce.
+func (h *Hub) addToBacklog(logged *leasepb.Step, parsed *board.Step) {
+	s := pack(logged, parsed)
+	h.backlog.steps = append(h.backlog.steps, s)
+	if h.backlog.bytes += s.memoryBytes(); parsed.Whole {
+		h.progress.stepped[logged.Range][parsed.Region] = time.Now()
+	}
 }
 
 // trim drops the steps that all have taken, and ends the streams that would keep more than maxBytes.

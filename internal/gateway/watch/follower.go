@@ -38,9 +38,10 @@ type Follower struct {
 
 // position is how far a follower has come in one range.
 type position struct {
-	commit [2]event.Millis // of each region's last step
-	zones  zone.Table      // the terms that have been claimed
-	given  bool            // it has had a quote
+	commit  [2]event.Millis // of each region's last step
+	zones   zone.Table      // the terms that have been claimed
+	vouched [2]event.Millis // see board.Step.Vouch
+	given   bool            // it has had a quote
 }
 
 func newFollower(h *Hub, area *event.Area, product event.Product) *Follower {
@@ -83,6 +84,7 @@ func (f *Follower) Begin(r event.Range, excerpt []*leasepb.Step, zones zone.Tabl
 			return nil, err
 		}
 		f.positions[r].commit[parsed.Region] = parsed.Commit
+		parsed.Vouch(&f.positions[r].vouched)
 		if step := f.pick(r, pack(logged, parsed)); len(step.picked) > 0 {
 			step.watermark = f.vouched(r, parsed.Region)
 			steps = append(steps, step)
@@ -95,17 +97,18 @@ func (f *Follower) Begin(r event.Range, excerpt []*leasepb.Step, zones zone.Tabl
 func (f *Follower) Take() (steps []Step, err error) {
 	packed, err := f.hub.take(f)
 	for _, s := range packed {
-		r, region := event.Range(s.Range), event.Region(s.Region)
+		r, region := event.Range(s.Range), s.head.Region
 		at := &f.positions[r]
-		if !f.touches[r] || event.Millis(s.CommitMs) <= at.commit[region] {
+		if !f.touches[r] || s.head.Commit <= at.commit[region] {
 			continue
 		}
-		at.commit[region] = event.Millis(s.CommitMs)
-		if s.afresh || len(s.claim) > 0 {
+		at.commit[region] = s.head.Commit
+		s.head.Vouch(&at.vouched)
+		if s.head.Claims() {
 			if at.given && f.overruled(at.zones, s) {
 				return nil, errOverruled
 			}
-			at.zones = at.zones.Merge(s.claim.OwnedBy(region))
+			at.zones = at.zones.Merge(s.head.Claim.OwnedBy(region))
 		}
 		if step := f.pick(r, s); len(step.picked) > 0 {
 			steps = append(steps, step)
@@ -117,9 +120,9 @@ func (f *Follower) Take() (steps []Step, err error) {
 // overruled reports whether a claim may leave out quotes of the area. Only a handover, which raises a zone's term by one, restates them all.
 func (f *Follower) overruled(claimed zone.Table, s *packedStep) bool {
 	home := f.hub.cluster.Home
-	for z := range zone.Samples(f.area, home, claimed, s.claim) {
-		before, after := claimed.Term(z, home(z)), s.claim.Term(z, home(z))
-		if after.Owner() == event.Region(s.Region) && (after > before+1 || after >= before && s.afresh) {
+	for z := range zone.Samples(f.area, home, claimed, s.head.Claim) {
+		before, after := claimed.Term(z, home(z)), s.head.Claim.Term(z, home(z))
+		if after.Owner() == s.head.Region && (after > before+1 || after >= before && s.head.Afresh) {
 			return true
 		}
 	}
@@ -128,7 +131,7 @@ func (f *Follower) overruled(claimed zone.Table, s *packedStep) bool {
 
 // pick finds a step's rows that are for the follower. Those that a takeover has overruled are not in it: see sift.
 func (f *Follower) pick(r event.Range, s *packedStep) Step {
-	step := Step{packedStep: s, watermark: s.watermark}
+	step := Step{packedStep: s, watermark: s.head.Watermark}
 	if s.products == 1<<f.product && f.area.ContainsAll(s.index[0].cell, s.index[len(s.index)-1].cell) {
 		step.picked = s.index
 	} else {
@@ -162,10 +165,10 @@ func (f *Follower) vouched(r event.Range, region event.Region) event.Millis {
 	for z := range zone.Samples(f.area, home, at.zones, report.Zones) {
 		if term := at.zones.Term(z, home(z)); term.Owner() != region {
 			continue
-		} else if report.Zones.Term(z, home(z)) != term { // the zone is changing hands
-			return 0
+		} else if report.Zones.Term(z, home(z)) != term { // the zone is changing hands, or there is no report
+			return at.vouched[region]
 		}
-		watermark = report.Watermark
+		watermark = max(report.Watermark, at.vouched[region])
 	}
 	return watermark
 }

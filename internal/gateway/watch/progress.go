@@ -16,6 +16,8 @@ const (
 	progressPeriod = time.Duration(board.Tick) * time.Millisecond
 	// progressKept lets a follower that trails the holders by up to timing.Fresh find a report that it has caught up with.
 	progressKept = int(timing.Fresh / progressPeriod)
+	// A range that has had a step within steppingFor is expected to have another.
+	steppingFor = progressPeriod + timing.Poll + timing.Beat
 )
 
 // Holders reaches the nodes that hold the ranges' leases, in either region.
@@ -25,9 +27,10 @@ type Holders interface {
 }
 
 // progress keeps the holders' latest reports. A log can't tell a range whose prices
-// stand still from one whose holder is dead, so a follower's watermark rests on these.
+// stand still from one whose holder is dead, so a follower's watermark rests on these unless every range keeps stepping.
 type progress struct {
-	stop context.CancelFunc
+	stop    context.CancelFunc
+	stepped [][2]time.Time // by range and region: when its last whole step was delivered. It is guarded by the hub's lock
 
 	mu      sync.RWMutex
 	reports [][2][]board.Progress // by range and region, the latest last
@@ -36,11 +39,14 @@ type progress struct {
 // pollProgress asks for reports on the followers' ranges until it is stopped.
 func (h *Hub) pollProgress() *progress {
 	life, stop := context.WithCancel(context.Background())
-	p := &progress{stop: stop, reports: make([][2][]board.Progress, h.cluster.Ranges)}
+	p := &progress{stop: stop, stepped: make([][2]time.Time, h.cluster.Ranges), reports: make([][2][]board.Progress, h.cluster.Ranges)}
 	go func() {
 		for life.Err() == nil {
-			ranges := h.followedRanges()
+			ranges, quiet := h.followedRanges(p)
 			for region := range event.Region(2) {
+				if !quiet[region] {
+					continue
+				}
 				go func() { // a round may outlast the period
 					ctx, cancel := context.WithTimeout(life, timing.Silence)
 					defer cancel()
@@ -65,15 +71,19 @@ func (h *Hub) wakeFollowers() {
 	}
 }
 
-func (h *Hub) followedRanges() (ranges []event.Range) {
+// followedRanges also reports, by region, whether any of them is quiet. All are then asked about: it takes as many calls, and the others may be next.
+func (h *Hub) followedRanges(p *progress) (ranges []event.Range, quiet [2]bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for r := range event.Range(h.cluster.Ranges) {
 		if slices.ContainsFunc(h.backlog.followers, func(f *Follower) bool { return f.touches[r] }) {
 			ranges = append(ranges, r)
+			for region, at := range p.stepped[r] {
+				quiet[region] = quiet[region] || time.Since(at) > steppingFor
+			}
 		}
 	}
-	return ranges
+	return ranges, quiet
 }
 
 func (p *progress) note(r event.Range, region event.Region, report board.Progress) {

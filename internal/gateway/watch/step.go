@@ -10,17 +10,13 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
-	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 )
 
 // packedStep is a step as followers are sent it. It is encoded once for them all, and never changes.
 type packedStep struct {
-	*leasepb.Step // as the log has it
-	node          string
-	watermark     event.Millis
-	claim         zone.Table
-	afresh        bool
+	*leasepb.Step            // as the log has it
+	head          board.Step // without its quotes
 
 	date     event.Millis // the latest of the rows, from which they count back
 	products uint64       // a bit for each that has a row
@@ -37,7 +33,8 @@ type row struct {
 var spareRows = sync.Pool{New: func() any { return new([]byte) }}
 
 func pack(logged *leasepb.Step, parsed *board.Step) *packedStep {
-	s := &packedStep{Step: logged, node: parsed.Node, watermark: parsed.Watermark, claim: parsed.Claim, afresh: parsed.Afresh, date: parsed.Date(),
+	s := &packedStep{Step: logged, date: parsed.Date(),
+		head:  board.Step{Region: parsed.Region, Node: parsed.Node, Commit: parsed.Commit, Watermark: parsed.Watermark, Whole: parsed.Whole, Claim: parsed.Claim, Afresh: parsed.Afresh},
 		index: make([]row, 0, len(parsed.Restated)+len(parsed.Published))}
 	for i := range parsed.Restated {
 		s.date = max(s.date, parsed.Restated[i].Published)
@@ -65,7 +62,7 @@ func pack(logged *leasepb.Step, parsed *board.Step) *packedStep {
 func compareRow(r row, cell event.Cell) int { return cmp.Compare(r.cell, cell) }
 
 func (s *packedStep) memoryBytes() int64 {
-	const overhead, bytesPerRow = 400, 16
+	const overhead, bytesPerRow = 500, 16
 	return int64(overhead + len(s.Body) + cap(s.rows) + cap(s.index)*bytesPerRow)
 }
 
@@ -85,7 +82,7 @@ func (s Step) Packed() *apiv1.MirrorUpdate_Step {
 			rows = append(rows, s.rows[row.start:row.end]...)
 		}
 	}
-	return &apiv1.MirrorUpdate_Step{OwnerRegion: event.Region(s.Region).String(), OwnerNode: s.node, RangeTerm: uint32(s.Term),
+	return &apiv1.MirrorUpdate_Step{OwnerRegion: event.Region(s.Region).String(), OwnerNode: s.head.Node, RangeTerm: uint32(s.Term),
 		WatermarkMs: int64(s.watermark), DateMs: int64(s.date), Rows: rows}
 }
 

@@ -122,7 +122,7 @@ func (t *tail) deliverDue() {
 				t.endSurges(r, &t.step, lease.DecodeZones(next.Overruled))
 			}
 			if t.deliver(r, &t.step); len(t.backlog.followers) > 0 {
-				t.backlog.add(pack(next.Step, &t.step))
+				t.addToBacklog(next.Step, &t.step)
 			}
 		}
 		t.early[0] = arrival{}

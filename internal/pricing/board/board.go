@@ -31,10 +31,11 @@ type Board struct {
 	// So is Kept: by region, the commit times of its last steps from before overrides, until its log has said whether it has them.
 	Kept [2][]event.Millis
 
-	zones  zone.Table // the terms that have been claimed
-	claims int
-	last   [2]last // by region
-	floor  uint64  // above the version of every quote that was forgotten
+	zones   zone.Table // the terms that have been claimed
+	claims  int
+	last    [2]last         // by region
+	vouched [2]event.Millis // see Step.Vouch; it is not saved
+	floor   uint64          // above the version of every quote that was forgotten
 
 	overruled map[event.Cell]numbers // see Contradicted
 
@@ -106,6 +107,7 @@ func (b *Board) Has(r event.Region, commit event.Millis) bool { return commit <=
 // Apply takes a committed step that the Board doesn't have. Each region's must come in their own order.
 func (b *Board) Apply(s *Step) {
 	b.last[s.Region] = last{s.Commit, s.Term, s.Node}
+	s.Vouch(&b.vouched)
 	if s.Claims() || len(s.Carried) > 0 {
 		b.edition++
 	}

@@ -22,6 +22,8 @@ type Step struct {
 	Commit event.Millis // in Region's log; zero until it is committed
 	// Watermark is that of the inputs for which, with this step, every price that the node owned was right.
 	Watermark event.Millis
+	// Whole says that those are all the zones that the region has claimed: none is changing hands.
+	Whole     bool
 	Published []Dated
 	// PolicyWatermark, unless it is zero, is a later one for the quotes that name Policy.
 	// Watermark is then held back by cells that still go by an earlier policy.
@@ -50,6 +52,15 @@ type Dated struct {
 // Claims reports whether the step is a claim.
 func (s *Step) Claims() bool { return s.Afresh || len(s.Claim) > 0 }
 
+// Vouch updates, by region, the watermarks for which steps have shown all the prices of the region's claimed zones to be right.
+func (s *Step) Vouch(watermarks *[2]event.Millis) {
+	if s.Claims() {
+		clear(watermarks[:])
+	} else if s.Whole {
+		watermarks[s.Region] = s.Watermark
+	}
+}
+
 // Date returns when the last of the step's publications comes into force, or zero if it has none.
 func (s *Step) Date() (latest event.Millis) {
 	for i := range s.Published {
@@ -69,7 +80,7 @@ func (s *Step) Publication(q *Dated) Publication {
 
 // Body returns the step as the log holds it. It is shortest if the quotes are in order of cell.
 func (s *Step) Body() []byte {
-	pb := &boardpb.Step{Node: s.Node, WatermarkMs: int64(s.Watermark), Afresh: s.Afresh, PolicyVersion: s.Policy, PolicyWatermarkMs: int64(s.PolicyWatermark),
+	pb := &boardpb.Step{Node: s.Node, WatermarkMs: int64(s.Watermark), Whole: s.Whole, Afresh: s.Afresh, PolicyVersion: s.Policy, PolicyWatermarkMs: int64(s.PolicyWatermark),
 		Published: packList(s.Published), Restated: packList(s.Restated), Carried: packList(s.Carried), Reaffirmed: packList(s.Reaffirmed)}
 	if len(s.Claim) > 0 {
 		pb.Claim = lease.EncodeZones(s.Claim)
@@ -104,7 +115,7 @@ func (s *Step) Parse(in *leasepb.Step) error {
 		return errMalformed
 	}
 	*s = Step{Region: event.Region(in.Region), Node: pb.Node, Term: in.Term, Commit: event.Millis(in.CommitMs),
-		Watermark: event.Millis(pb.WatermarkMs), Afresh: pb.Afresh, Published: s.Published[:0],
+		Watermark: event.Millis(pb.WatermarkMs), Whole: pb.Whole, Afresh: pb.Afresh, Published: s.Published[:0],
 		Policy: pb.PolicyVersion, PolicyWatermark: event.Millis(pb.PolicyWatermarkMs)}
 	if pb.Claim != nil {
 		s.Claim = lease.DecodeZones(pb.Claim)

@@ -71,7 +71,7 @@ type Excerpt struct {
 func (b *Board) Excerpt(area *event.Area, product event.Product, read event.Millis) *Excerpt {
 	x := &Excerpt{Zones: b.zones}
 	for r, l := range b.last {
-		x.Steps[r] = Step{Region: event.Region(r), Node: l.node, Term: l.term, Commit: l.commit}
+		x.Steps[r] = Step{Region: event.Region(r), Node: l.node, Term: l.term, Commit: l.commit, Watermark: b.vouched[r], Whole: true}
 	}
 	surging := b.Surging()
 	for i := range area.Among(len(surging), func(i int) event.Cell { return surging[i].Cell }) {

@@ -45,7 +45,9 @@ type Step struct {
 	Reaffirmed []*Quotes `protobuf:"bytes,10,rep,name=reaffirmed,proto3" json:"reaffirmed,omitempty"`
 	// The commit time, which the leader that accepts the step appends. The dates in published are
 	// only the earliest: each is raised to the first tick after this.
-	DatedAfterMs  int64 `protobuf:"varint,11,opt,name=dated_after_ms,json=datedAfterMs,proto3" json:"dated_after_ms,omitempty"`
+	DatedAfterMs int64 `protobuf:"varint,11,opt,name=dated_after_ms,json=datedAfterMs,proto3" json:"dated_after_ms,omitempty"`
+	// See board.Step.Whole.
+	Whole         bool `protobuf:"varint,12,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *Step) GetDatedAfterMs() int64 {
 		return x.DatedAfterMs
 	}
 	return 0
+}
+
+func (x *Step) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 // Quotes that have these fields in common.
@@ -510,7 +519,7 @@ var File_twinsurge_board_board_proto protoreflect.FileDescriptor
 
 const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\xd8\x03\n" +
+	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\xee\x03\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fwatermark_ms\x18\x02 \x01(\x03R\vwatermarkMs\x125\n" +
@@ -525,7 +534,8 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"reaffirmed\x18\n" +
 	" \x03(\v2\x17.twinsurge.board.QuotesR\n" +
 	"reaffirmed\x12$\n" +
-	"\x0edated_after_ms\x18\v \x01(\x03R\fdatedAfterMs\"\xf1\x01\n" +
+	"\x0edated_after_ms\x18\v \x01(\x03R\fdatedAfterMs\x12\x14\n" +
+	"\x05whole\x18\f \x01(\bR\x05whole\"\xf1\x01\n" +
 	"\x06Quotes\x12\x1b\n" +
 	"\tzone_term\x18\x01 \x01(\rR\bzoneTerm\x12%\n" +
 	"\x0epolicy_version\x18\x02 \x01(\x04R\rpolicyVersion\x12\x10\n" +
