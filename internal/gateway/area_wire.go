@@ -11,6 +11,9 @@ import (
 
 // This file holds what the relay's calls about areas have in common.
 
+// rangeWorthBytes is the memory of a request that costs as much as a look at one range.
+const rangeWorthBytes = 4 << 10
+
 // checkRanges returns nil unless a peer has named some of the cluster's ranges.
 func (r relay) checkRanges(raw []uint32) []event.Range {
 	if len(raw) == 0 || len(raw) > r.g.Cluster.Ranges || int(slices.Max(raw)) >= r.g.Cluster.Ranges {

@@ -35,6 +35,10 @@ type rangeSnapshot = relaypb.Snapshots_Snapshot
 // It charges them to the client, and returns how much that is.
 func (g *Gateway) snapshot(ctx context.Context, f *watch.Follower, area *event.Area, product event.Product) (_ []*rangeSnapshot, heldBytes int, _ error) {
 	start, now, client := time.Now(), g.Clock.Now(), clientIn(ctx)
+	// A stream passes its door unasked, but its snapshot is a large read.
+	if refused := g.Admission.Admit(ctx, admission.Flow{Client: client, Priority: admission.Read}, costOf(len(f.Ranges())*rangeWorthBytes)); refused != nil {
+		return nil, 0, refused
+	}
 	from, err := g.awaitTails(ctx, f)
 	if err != nil {
 		return nil, 0, err
@@ -123,6 +127,10 @@ func (r relay) Snapshot(ctx context.Context, req *connect.Request[relaypb.Snapsh
 	waiting, cancel := context.WithTimeout(ctx, min(time.Duration(m.WaitMs)*time.Millisecond, snapshotWait))
 	defer cancel()
 	res := new(relaypb.Snapshots)
+	if refused := r.admit(ctx, admission.Client(m.Client), 0, len(ids)*rangeWorthBytes); refused != nil {
+		res.Snapshots = slices.Repeat([]*rangeSnapshot{{Refusal: encodeRefusal(refused)}}, len(ids))
+		return connect.NewResponse(res), nil
+	}
 	for _, id := range ids {
 		g.State.Await(waiting, id, event.Millis(m.MinWatermarkMs))
 		res.Snapshots = append(res.Snapshots, g.snapshotHere(admission.Client(m.Client), id, area, event.Product(m.Product), event.Millis(m.FromMs[id.LeaseShard(len(m.FromMs))])))

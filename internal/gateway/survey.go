@@ -318,8 +318,17 @@ func (r relay) Survey(ctx context.Context, req *connect.Request[relaypb.SurveyRe
 		return nil, errMalformed
 	}
 	q := &board.Query{Area: area, Product: event.Product(m.Product), Above: rule.Tenths(m.AboveTenths), After: event.Cell(m.After), Highest: m.Highest, Limit: int(m.Limit)}
-	res := new(relaypb.Surveys)
-	for _, s := range r.g.surveysHere(ctx, admission.Client(m.Client), ids, q) {
+	client, res := admission.Client(m.Client), new(relaypb.Surveys)
+	if refused := r.admit(ctx, client, 0, len(ids)*rangeWorthBytes); refused != nil {
+		res.Surveys = slices.Repeat([]*relaypb.Surveys_Survey{{Refusal: encodeRefusal(refused)}}, len(ids))
+		return connect.NewResponse(res), nil
+	}
+	cells := 0
+	defer func() {
+		r.g.Admission.Charge(admission.Flow{Client: client, Priority: admission.Relayed}, costOf(cells*bytesPerQuote))
+	}()
+	for _, s := range r.g.surveysHere(ctx, client, ids, q) {
+		cells += len(s.quotes)
 		out := &relaypb.Surveys_Survey{Refusal: encodeRefusal(s.refused), Term: s.Term, Zones: encodeZones(s.Zones),
 			WatermarkMs: int64(s.Watermark), LastCell: uint64(s.Last.Cell), LastTenths: uint32(s.Last.Value)}
 		if len(s.quotes) > 0 {
