@@ -99,17 +99,17 @@ func TestAnUnknownVersionIsRefusedAndNothingChanges(t *testing.T) {
 	c.crashAll()
 
 	for _, file := range []struct {
-		pattern, format string
-		versionAt       func(data []byte) int
+		pattern, refusal, known string
+		versionAt               func(data []byte) int
 	}{
-		{"log/*/*.wal", "log segment", func([]byte) int { return 7 }},
-		{"checkpoints/*.catalog", "checkpoint", func(data []byte) int { return len(data) - 8 }},
-		{"coordinator/view", "cached view", func([]byte) int { return 7 }},
+		{"log/*/*.wal", "version 7 of the log segment", "versions 1 to 2", func([]byte) int { return 7 }},
+		{"checkpoints/*.catalog", "version 4 of the checkpoint", "version 1", func(data []byte) int { return len(data) - 8 }},
+		{"coordinator/view", "version 4 of the cached view", "version 1", func([]byte) int { return 7 }},
 	} {
-		swapOneAndTwo := func(data []byte) { data[file.versionAt(data)] ^= 3 }
-		c.edit(file.pattern, swapOneAndTwo)
-		c.refusesToStart(binary, filepath.Ext(file.pattern), "unknown version 2 of the "+file.format, "reads version 1")
-		c.edit(file.pattern, swapOneAndTwo)
+		flipTwoBits := func(data []byte) { data[file.versionAt(data)] ^= 5 }
+		c.edit(file.pattern, flipTwoBits)
+		c.refusesToStart(binary, filepath.Ext(file.pattern), "unknown "+file.refusal, "reads "+file.known)
+		c.edit(file.pattern, flipTwoBits)
 	}
 	c.launch()
 	c.verify(l)

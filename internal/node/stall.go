@@ -124,6 +124,11 @@ func (f watchedFile) Write(p []byte) (int, error) {
 	return f.File.Write(p)
 }
 
+func (f watchedFile) WriteAt(p []byte, offset int64) (int, error) {
+	defer f.watch.end(f.watch.begin())
+	return f.File.WriteAt(p, offset)
+}
+
 func (f watchedFile) Sync() error {
 	defer f.watch.endSync(f.watch.begin())
 	return f.File.Sync()

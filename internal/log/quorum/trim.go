@@ -90,11 +90,14 @@ func (g *Group) trim(to *TrimPoint, prepare func() error, encode func(io.Writer)
 // One obsolete segment is deleted in each timing.Heartbeat, and another for each sweepBacklog that wait.
 const sweepBacklog = 512
 
-// sweep deletes what trims have left, slowly unless the room is needed. The end of a drain
+// sweep deletes what trims have left and the log won't reuse, slowly unless the room is needed. The end of a drain
 // frees gigabytes, and deleting them keeps a core in the kernel for seconds, for each shard.
 func (g *Group) sweep() {
 	n, now := g.log.Obsolete(), g.env.Uptime()
-	if n == 0 || g.sweeping || now-g.sweptAt < timing.Heartbeat {
+	if !g.diskLow {
+		n -= g.log.Reusable(g.free)
+	}
+	if n <= 0 || g.sweeping || now-g.sweptAt < timing.Heartbeat {
 		return
 	}
 	if !g.diskLow {

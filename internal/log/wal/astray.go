@@ -32,6 +32,7 @@ func (l *Log) linkAstray(suffix string) error {
 	}
 	for _, seg := range l.segments {
 		paths = append(paths, l.segmentPath(seg.number))
+		seg.reusable = false
 	}
 	l.mu.Unlock()
 	var err error

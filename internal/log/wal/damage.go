@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
@@ -86,7 +87,12 @@ func (l *Log) salvage(newestFirst []string) (floor ID, _ error) {
 		if err != nil {
 			return floor, err
 		}
-		if committed, ok := lastCommitted(segment, l.base, l.seal.secretOf(name)); ok {
+		if committed, ok := l.searchSegment(name, segment); ok {
+			// The damage may hide that the last term has committed anything. Whether the last entry was
+			// kept or replaced, a commit beyond it was made in that term or a later one.
+			if last := l.Last(); committed.Index > last.Index {
+				committed.Term = max(committed.Term, last.Term)
+			}
 			if floor.Before(committed) {
 				floor = committed
 			}
@@ -99,11 +105,26 @@ func (l *Log) salvage(newestFirst []string) (floor ID, _ error) {
 	return floor, nil
 }
 
+// searchSegment is lastCommitted for a file whose head may be unreadable. The salt is then the one that this
+// log would have given the segment, or that of version 1. It is never the one that a reused file had before.
+func (l *Log) searchSegment(name string, segment []byte) (_ ID, found bool) {
+	number, _ := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 64)
+	secret := l.seal.secretOf(name)
+	if salt, start, ok := parseHead(segment, number); ok {
+		return lastCommitted(segment[start:], l.base, secret, salt)
+	}
+	records := segment[min(len(segment), len(segmentMagic)):]
+	if committed, found := lastCommitted(records, l.base, secret, l.seal.saltOf(number)); found {
+		return committed, true
+	}
+	return lastCommitted(records, l.base, secret, 0)
+}
+
 // garbled reports whether a segment's magic is beyond one flipped bit or a torn write, which leaves zeros.
 func garbled(segment []byte) bool {
 	wrong := 0
 	for i, b := range segment[:min(len(segment), len(segmentMagic))] {
-		if b != 0 && b != segmentMagic[i] {
+		if b != 0 && b != segmentMagic[i] && b != unsaltedMagic[i] {
 			wrong++
 		}
 	}
@@ -112,12 +133,12 @@ func garbled(segment []byte) bool {
 
 // lastCommitted reads every record of a segment that it can find, and returns the highest
 // commit index in them. Where that entry is unreadable, the term is an earlier one's.
-func lastCommitted(segment []byte, committed ID, secret uint64) (_ ID, found bool) {
+func lastCommitted(records []byte, committed ID, secret uint64, salt uint32) (_ ID, found bool) {
 	var run []ID // of entries since the last gap, in which any before it may have been replaced
-	for rest := segment[min(len(segment), len(segmentMagic)):]; len(rest) > 0; {
-		kind, body, after := parseRecord(rest)
+	for rest := records; len(rest) > 0; {
+		kind, body, after := parseRecord(rest, salt)
 		if kind == 0 {
-			run, after = nil, nextState(rest, secret)
+			run, after = nil, nextState(rest, secret, salt)
 		} else if e, ok := parseEntry(kind, body); ok {
 			run = append(slices.DeleteFunc(run, func(id ID) bool { return id.Index >= e.Index }), e.ID)
 		} else if s, ok := parseState(kind, body); ok {

@@ -67,7 +67,7 @@ func hasShortState(segment io.ReaderAt) bool {
 	for at := int64(len(segmentMagic)); ; at += recordHead + int64(le.Uint32(buf)) {
 		n, _ := segment.ReadAt(buf, at)
 		if n < recordHead || buf[recordHead-1] != kindEntry && buf[recordHead-1] != kindRoster {
-			kind, _, _ := parseRecord(buf[:n])
+			kind, _, _ := parseRecord(buf[:n], 0)
 			return kind == kindState
 		}
 	}

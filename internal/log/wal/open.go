@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -77,12 +76,14 @@ func (l *Log) replay() error {
 		if err != nil && !missing {
 			return err
 		}
-		start := max(from, int64(len(segmentMagic)))
-		if missing || !bytes.HasPrefix(buf, []byte(segmentMagic)) || start > int64(len(buf)) {
+		salt, start, ok := parseHead(buf, number)
+		start = max(start, from)
+		if !ok || start > int64(len(buf)) {
 			return nil
 		}
-		seg, err := l.addSegment(number, start)
-		if err != nil {
+		seg := &segment{number: number, salt: salt}
+		seg.size.Store(start)
+		if err := l.addSegment(seg); err != nil {
 			return err
 		}
 		if !l.replaySegment(seg, buf[start:]) {
@@ -95,7 +96,7 @@ func (l *Log) replay() error {
 // The mark isn't counted in the size, so that a last segment can be reopened.
 func (l *Log) replaySegment(seg *segment, records []byte) bool {
 	for {
-		kind, body, rest := parseRecord(records)
+		kind, body, rest := parseRecord(records, seg.salt)
 		if kind == kindEnd || !l.replayRecord(seg, kind, body) {
 			return kind == kindEnd
 		}

@@ -33,6 +33,11 @@ func (d *sizedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return sizedFile{file, d}, err
 }
 
+func (d *sizedDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	return sizedFile{file, d}, err
+}
+
 type sizedFile struct {
 	vfs.File
 	disk *sizedDisk
@@ -40,6 +45,14 @@ type sizedFile struct {
 
 func (f sizedFile) Write(data []byte) (int, error) {
 	n, err := f.File.Write(data[:min(int64(len(data)), f.disk.room())])
+	if n < len(data) {
+		err = syscall.ENOSPC
+	}
+	return n, err
+}
+
+func (f sizedFile) WriteAt(data []byte, at int64) (int, error) {
+	n, err := f.File.WriteAt(data[:min(int64(len(data)), f.disk.room()+must(f.Stat()).Size()-at)], at)
 	if n < len(data) {
 		err = syscall.ENOSPC
 	}
@@ -123,5 +136,36 @@ func TestAShortLogOnATightDiskTakesLittleMoreRoomThanItsEntries(t *testing.T) {
 		if used := disk.size - disk.room(); used > kept*entryBytes*3/2 {
 			t.Fatalf("%d bytes of entries take %d", kept*entryBytes, used)
 		}
+	}
+}
+
+type measuredDisk struct {
+	sizedDisk
+	measures int
+}
+
+func (d *measuredDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	d.measures++
+	return d.sizedDisk.GetDiskUsage(path)
+}
+
+func TestARoomyDiskIsSeldomMeasuredAndASuddenlyFullOneKeepsItsSpare(t *testing.T) {
+	disk := &measuredDisk{sizedDisk: sizedDisk{vfs.NewMem(), 1 << 30}}
+	limits := Limits{SegmentBytes: 64 << 10, SpareBytes: 1 << 20}
+	l, _, _ := Open(disk, dir, limits)
+	defer l.Close()
+	const flushes = 200
+	for range flushes {
+		appendEven(t, l, 1, make([]byte, 1000))
+	}
+	if disk.measures > flushes/10 {
+		t.Errorf("%d flushes measured the disk %d times", flushes, disk.measures)
+	}
+	disk.size -= disk.room() - limits.SpareBytes
+	for err := error(nil); err == nil; err = l.Flush()() {
+		l.Append(0, Entry{ID: l.Last().next(), Data: make([]byte, 1000)})
+	}
+	if disk.room() < limits.SpareBytes*31/32 {
+		t.Errorf("%d bytes are left of the spare %d", disk.room(), limits.SpareBytes)
 	}
 }

@@ -34,6 +34,10 @@ func (s seal) secretOf(segment string) uint64 {
 	return s.secret
 }
 
+// saltOf returns what the checksums of a new segment start from. No two of a log's segments within 2³² of
+// each other have the same salt, so what a reused file still holds fails its checksums. Senders can't know it.
+func (s seal) saltOf(number uint64) uint32 { return uint32(s.secret>>32) + uint32(number) }
+
 // findSeal returns the zero seal if there is none.
 func findSeal(names []string) seal {
 	for _, name := range names {
@@ -57,7 +61,7 @@ func (l *Log) needSeal() error {
 }
 
 // nextState returns the rest of a segment from the next place where a true state record may lie, or nil.
-func nextState(broken []byte, secret uint64) []byte {
+func nextState(broken []byte, secret uint64, salt uint32) []byte {
 	size := binary.Size(State{})
 	if secret != 0 {
 		size = binary.Size(sealedState{})
@@ -69,7 +73,7 @@ func nextState(broken []byte, secret uint64) []byte {
 			return nil
 		}
 		broken = broken[1+skip:]
-		if _, body, _ := parseRecord(broken); secret == 0 || bytes.HasSuffix(body, le.AppendUint64(nil, secret)) {
+		if _, body, _ := parseRecord(broken, salt); secret == 0 || bytes.HasSuffix(body, le.AppendUint64(nil, secret)) {
 			return broken
 		}
 	}

@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func spell(write func(*tail)) []byte {
+func spell(salt uint32, write func(*tail)) []byte {
 	var records bytes.Buffer
-	writer := &tail{segment: new(segment), out: bufio.NewWriter(&records)}
+	writer := &tail{segment: &segment{salt: salt}, out: bufio.NewWriter(&records)}
 	write(writer)
 	writer.out.Flush()
 	return records.Bytes()
@@ -23,9 +23,10 @@ func overwrite(disk vfs.FS, path string, data []byte) {
 	file.Close()
 }
 
-// A sender chooses the bytes of a column of actors. Here they spell records, and the write of their entry is torn.
+// A sender chooses the bytes of a column of actors. Here they spell records, even with the right salt, and the write of their entry is torn.
 func TestATornEntryIsNotSearchedForRecords(t *testing.T) {
-	forged := spell(func(w *tail) {
+	const secret = 1<<40 + 1
+	forged := spell(seal{secret: secret}.saltOf(0), func(w *tail) {
 		w.record(kindState, State{}, nil)
 		w.record(kindState, sealedState{Secret: 1}, nil)
 		w.record(kindEntry, []uint64{1 << 63, 1}, nil)
@@ -42,6 +43,8 @@ func TestATornEntryIsNotSearchedForRecords(t *testing.T) {
 	for name, tear := range tears {
 		t.Run(name, func(t *testing.T) {
 			disk := vfs.NewMem()
+			disk.MkdirAll(dir, 0o755)
+			overwrite(disk, disk.PathJoin(dir, seal{secret: secret}.name()), nil)
 			l, _, err := Open(disk, dir, Limits{SegmentBytes: 1 << 20})
 			if err != nil {
 				t.Fatal(err)
@@ -53,7 +56,7 @@ func TestATornEntryIsNotSearchedForRecords(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			whole := must(l.readFile(l.segmentPath(0)))
+			whole := must(l.readFile(l.segmentPath(0)))[:l.tail.size.Load()]
 			l.Close()
 			overwrite(disk, l.segmentPath(0), tear(whole))
 
@@ -71,7 +74,7 @@ func TestDamageIsFoundInALogThatHadNoSecret(t *testing.T) {
 		l, _ := open(t, disk)
 		path := l.segmentPath(0)
 		disk.Remove(disk.PathJoin(dir, l.seal.name()))
-		overwrite(disk, path, append([]byte(segmentMagic), spell(func(w *tail) {
+		overwrite(disk, path, append([]byte(unsaltedMagic), spell(0, func(w *tail) {
 			for index := range uint64(5) {
 				w.record(kindEntry, []uint64{3, index + 1}, []byte("events"))
 				w.record(kindState, State{Term: 3, Commit: index}, nil)

@@ -1,18 +1,15 @@
 package wal
 
 import (
-	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
 // A record is: length (4), checksum (4), kind (1), body.
@@ -24,9 +21,11 @@ const (
 	kindRoster = 2
 	kindState  = 3
 	kindEnd    = 4 // the log goes on in the next segment
+	kindHead   = 5 // a segmentHead
 
 	segmentSuffix = ".wal"
-	segmentMagic  = "TSWAL\x00\x00\x01"
+	segmentMagic  = "TSWAL\x00\x00\x02"
+	unsaltedMagic = "TSWAL\x00\x00\x01" // such a segment has no segmentHead, and its salt is zero
 	category      = vfs.WriteCategoryUnspecified
 )
 
@@ -40,10 +39,34 @@ var (
 
 type segment struct {
 	number uint64
-	size   atomic.Int64
+	salt   uint32
+	size   atomic.Int64 // of its records; the file may be longer
+	// reusable is true if this Log began the segment, and has given its file no second name. Log.mu guards it.
+	reusable bool
 
 	mu   sync.RWMutex
 	file vfs.File // for reading; nil once closed
+}
+
+// segmentHead is a segment's first record, and the only one whose checksum has no salt.
+type segmentHead struct {
+	Number uint64
+	Salt   uint32
+}
+
+// parseHead returns a segment's salt, and where its other records start. It reports
+// false if the head is damaged or torn, or is still that of the file's last use.
+func parseHead(file []byte, number uint64) (salt uint32, start int64, ok bool) {
+	if bytes.HasPrefix(file, []byte(unsaltedMagic)) {
+		return 0, int64(len(unsaltedMagic)), true
+	}
+	records, ok := bytes.CutPrefix(file, []byte(segmentMagic))
+	kind, body, rest := parseRecord(records, 0)
+	var head segmentHead
+	if _, err := binary.Decode(body, le, &head); err != nil || !ok || kind != kindHead || head.Number != number {
+		return 0, 0, false
+	}
+	return head.Salt, int64(len(file) - len(rest)), true
 }
 
 func segmentName(number uint64) string { return fmt.Sprintf("%016x%s", number, segmentSuffix) }
@@ -77,20 +100,20 @@ func (s *segment) readEntry(at int64, size int, id ID) (Entry, error) {
 	if err != nil {
 		return Entry{}, err
 	}
-	kind, body, _ := parseRecord(buf)
+	kind, body, _ := parseRecord(buf, s.salt)
 	if e, ok := parseEntry(kind, body); ok && e.ID == id {
 		return e, nil
 	}
 	return Entry{}, fmt.Errorf("entry %d: %w", id.Index, ErrDamaged)
 }
 
-// parseRecord returns the first record of buf; kind is 0 if it isn't whole.
-func parseRecord(buf []byte) (kind byte, body, rest []byte) {
+// parseRecord returns the first record of buf; kind is 0 if it isn't whole, or has another salt.
+func parseRecord(buf []byte, salt uint32) (kind byte, body, rest []byte) {
 	if len(buf) < recordHead {
 		return 0, nil, buf
 	}
 	end := recordHead + int64(le.Uint32(buf))
-	if end > int64(len(buf)) || crc32.Checksum(buf[8:end], castagnoli) != le.Uint32(buf[4:]) {
+	if end > int64(len(buf)) || crc32.Update(salt, castagnoli, buf[8:end]) != le.Uint32(buf[4:]) {
 		return 0, nil, buf
 	}
 	return buf[8], buf[recordHead:end], buf[end:]
@@ -111,135 +134,14 @@ func parseState(kind byte, body []byte) (s State, ok bool) {
 	return s, err == nil
 }
 
-// tail is the segment being written.
-type tail struct {
-	*segment
-	file    vfs.File
-	out     *bufio.Writer
-	pending []placed
-	limit   int64 // the size at which it ends
-}
-
-func (l *Log) newTail(seg *segment, file vfs.File) *tail {
-	return &tail{segment: seg, file: file, out: bufio.NewWriterSize(file, 64<<10), limit: l.segmentLimit()}
-}
-
-// segmentLimit gives a short log on a tight disk short segments. Its last is reserved whole and its first is deleted
-// only whole, so with long ones it takes twice the room of its entries, and gives that back in leaps.
-func (l *Log) segmentLimit() int64 {
-	const parts, leastBytes = 8, 1 << 20
-	all, _, _ := l.Bytes(0)
-	if short := max(all/parts, leastBytes); short < l.limits.SegmentBytes {
-		if usage, err := l.fs.GetDiskUsage(l.dir); err == nil && int64(usage.AvailBytes) < l.limits.TightBytes {
-			return short
-		}
-	}
-	return l.limits.SegmentBytes
-}
-
-type placed struct {
-	slot *slot
-	at   int64
-}
-
-// record buffers one record. A failed write shows at the next sync.
-func (t *tail) record(kind byte, fields any, data []byte) {
-	head, _ := binary.Append(append(make([]byte, 8, 64), kind), le, fields)
-	le.PutUint32(head, uint32(len(head)-recordHead+len(data)))
-	le.PutUint32(head[4:], crc32.Update(crc32.Checksum(head[8:], castagnoli), castagnoli, data))
-	t.out.Write(head)
-	writeCopy(t.out, data)
-	t.size.Add(int64(len(head) + len(data)))
-}
-
-// writeCopy writes bytes that others are reading. A vfs.File may change what it
-// is given, and a bufio.Writer hands on a long slice as it is.
-func writeCopy(out *bufio.Writer, data []byte) {
-	for part := range slices.Chunk(data, out.Size()) {
-		out.Write(part)
-	}
-}
-
-func (l *Log) writeEntry(s *slot) error {
-	if err := l.needTail(); err != nil {
-		return err
-	}
-	kind := byte(kindEntry)
-	if s.Roster {
-		kind = kindRoster
-	}
-	l.tail.pending = append(l.tail.pending, placed{s, l.tail.size.Load()})
-	l.tail.record(kind, []uint64{s.Term, s.Index}, s.Data)
-	return nil
-}
-
-// sync ends a Flush. The state goes last, so that a commit index on disk never
-// covers an entry that was yet to be replaced.
-func (l *Log) sync(s State) error {
-	if err := l.needTail(); err != nil {
-		return err
-	}
-	t := l.tail
-	t.record(kindState, sealedState{s, l.seal.secret}, nil)
-	t.record(kindState, s, nil)
-	full := t.size.Load() >= t.limit
-	if full {
-		t.record(kindEnd, []uint64{}, nil)
-	}
-	if err := t.out.Flush(); err != nil {
-		return err
-	}
-	if err := t.file.SyncData(); err != nil {
-		return err
-	}
-	l.written(t.segment, t.pending)
-	t.pending = t.pending[:0]
-	if full {
-		l.tail = nil
-		return t.file.Close()
-	}
-	return nil
-}
-
-// nextSegment returns the number that a new segment would take.
-func (l *Log) nextSegment() uint64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.segments) == 0 {
-		return l.snapshot.Segment
-	}
-	return l.segments[len(l.segments)-1].number + 1
-}
-
-func (l *Log) needTail() error {
-	if l.tail != nil {
-		return nil
-	}
-	number := l.nextSegment()
-	file, err := l.fs.Create(l.segmentPath(number), category)
+func (l *Log) addSegment(seg *segment) error {
+	file, err := l.fs.Open(l.segmentPath(seg.number))
 	if err != nil {
 		return err
 	}
-	seg, err := l.addSegment(number, int64(len(segmentMagic)))
-	if err != nil {
-		file.Close()
-		return err
-	}
-	l.tail = l.newTail(seg, file)
-	_ = file.Preallocate(0, l.tail.limit) // spares each sync a search for blocks; the length stays as it is
-	l.tail.out.WriteString(segmentMagic)
-	return durable.SyncDir(l.fs, l.dir)
-}
-
-func (l *Log) addSegment(number uint64, size int64) (*segment, error) {
-	file, err := l.fs.Open(l.segmentPath(number))
-	if err != nil {
-		return nil, err
-	}
-	seg := &segment{number: number, file: file}
-	seg.size.Store(size)
+	seg.file = file
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.segments = append(l.segments, seg)
-	return seg, nil
+	return nil
 }

@@ -113,27 +113,6 @@ func (l *Log) writeSnapshot(head snapshotHead, encode func(io.Writer) error) err
 	return nil
 }
 
-// Obsolete returns how many segments a snapshot has replaced, and Sweep has yet to delete.
-func (l *Log) Obsolete() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.obsolete)
-}
-
-// Sweep returns the work that deletes n of the Obsolete segments. It may run beside any
-// other. What it fails to delete, or is never asked to, the next Open does.
-func (l *Log) Sweep(n int) func() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	old := l.obsolete[:n]
-	l.obsolete = l.obsolete[n:]
-	return func() {
-		for _, seg := range old {
-			l.fs.Remove(l.segmentPath(seg.number))
-		}
-	}
-}
-
 // publish replaces a file in one step: written aside, synced, renamed.
 func (l *Log) publish(path string, write func(io.Writer) error) (size int64, err error) {
 	aside := path + ".new"

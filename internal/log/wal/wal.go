@@ -89,7 +89,10 @@ type Log struct {
 
 	// files orders the work that adds and removes files.
 	files sync.Mutex
-	tail  *tail // used only by the running Flush
+
+	// These are used only by the running Flush.
+	tail      *tail
+	unchecked int64 // bytes of entries that may be written before leaveSpare measures the disk again
 }
 
 type slot struct {
@@ -278,9 +281,20 @@ func (l *Log) leaveSpare(queue []write, bytes int64) error {
 	if len(queue) == 0 || slices.ContainsFunc(queue, func(w write) bool { return w.entry == nil }) {
 		return nil
 	}
-	if usage, err := l.fs.GetDiskUsage(l.dir); err == nil && int64(usage.AvailBytes) < l.limits.SpareBytes+2*bytes {
+	l.unchecked -= bytes + int64(len(queue))*recordOverhead
+	if l.unchecked >= 0 {
+		return nil
+	}
+	usage, err := l.fs.GetDiskUsage(l.dir)
+	if err != nil {
+		return nil
+	}
+	room := int64(usage.AvailBytes) - l.limits.SpareBytes - 2*bytes
+	if room < 0 {
 		return fmt.Errorf("%s: the last %d bytes are kept for trimming the log: %w", l.dir, usage.AvailBytes, syscall.ENOSPC)
 	}
+	// Other logs share the disk, and anything may fill it meanwhile. So only a sliver of the room, and of the spare, goes unmeasured.
+	l.unchecked = min(room/1024, l.limits.SpareBytes/64)
 	return nil
 }
 

@@ -228,9 +228,10 @@ func TestUnreadableFilesAreKeptUntilEntriesComeAgain(t *testing.T) {
 func TestTheShortStateOfEarlyBuildsIsAnUnknownVersion(t *testing.T) {
 	disk := vfs.NewMem()
 	l, _ := open(t, disk)
-	l.writeEntry(&slot{Entry: Entry{ID: ID{1, 1}, Data: make([]byte, 200)}})
-	l.tail.record(kindState, make([]uint64, 5), nil)
-	l.tail.out.Flush()
+	overwrite(disk, l.segmentPath(0), append([]byte(unsaltedMagic), spell(0, func(w *tail) {
+		w.record(kindEntry, []uint64{1, 1}, make([]byte, 200))
+		w.record(kindState, make([]uint64, 5), nil)
+	})...))
 	if _, ok := errors.AsType[*format.UnknownError](format.Check(Labels(disk, dir))); !ok {
 		t.Fatalf("it is taken for %+v", Labels(disk, dir))
 	}

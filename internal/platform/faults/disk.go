@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// FS wraps the real file system, on which files must only grow at their end.
+// FS wraps the real file system, on which a file is appended to by Write, and overwritten only by WriteAt.
 func (in *Injector) FS(real vfs.FS) vfs.FS {
 	if in == nil {
 		return real
@@ -51,7 +51,7 @@ func (d *disk) OpenDir(name string) (vfs.File, error) {
 	return d.wrap(name, f, err)
 }
 
-// ReuseForWrite reuses nothing, which vfs allows, so that files only grow.
+// ReuseForWrite reuses nothing, which vfs allows, so that Write only appends.
 func (d *disk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := d.Remove(old); err != nil {
 		return nil, err
@@ -108,6 +108,9 @@ func (f *file) Write(p []byte) (int, error) {
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	if err := f.beforeWrite(len(p)); err != nil {
+		return 0, err
+	}
+	if err := f.in.ledger.overwriting(f.File, offset, len(p)); err != nil {
 		return 0, err
 	}
 	return f.File.WriteAt(p, offset)

@@ -85,6 +85,25 @@ func TestPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {
 	}
 }
 
+func TestPowerLossPutsBackWhatWasOverwrittenAndNotSynced(t *testing.T) {
+	left := map[string]bool{}
+	for seed := range uint64(20) {
+		r := newRig(t)
+		log := r.create("log", "xxxxxxxx")
+		r.syncDir()
+		_, err := log.WriteAt([]byte("safe"), 0)
+		r.must(errors.Join(err, log.SyncData()))
+		_, err = log.WriteAt([]byte("12"), 4)
+		r.must(err)
+		_, err = r.control.LosePower(r.dir, rand.New(rand.NewPCG(seed, 0)))
+		r.must(err)
+		left[r.read("log")] = true
+	}
+	if len(left) != 2 || !left["safexxxx"] || !left["safe1xxx"] {
+		t.Errorf("the power cuts left %v", left)
+	}
+}
+
 func TestRetriedSyncStoresNothing(t *testing.T) {
 	r := newRig(t)
 	log := r.create("log", "doomed")

@@ -22,6 +22,7 @@ import (
 // restart too: what one process left unsynced is still unsynced in the next.
 //
 //	lengths/<inode>          the file's synced length, which so follows renames
+//	lengths/<inode>.old      what has been overwritten since its last sync: see overwrites.go
 //	names/<dir>-<time>.json  a name that no sync of its directory has covered
 //	names/<dir>-<time>.was   a hard link to the file that had the name before
 //
@@ -60,6 +61,7 @@ func (l ledger) writing(info fs.FileInfo) error {
 
 // synced advances the synced length of a file, if it is tracked.
 func (l ledger) synced(info fs.FileInfo) error {
+	_ = os.Truncate(l.overwritesPath(info), 0) // Most files have none.
 	return l.putLength(info, 0, fs.ErrNotExist)
 }
 
@@ -78,6 +80,7 @@ func (l ledger) putLength(info fs.FileInfo, flags int, harmless error) error {
 func (l ledger) removing(path string) {
 	_ = eachFile(path, func(_ string, info fs.FileInfo) error {
 		_ = os.Remove(l.lengthPath(info))
+		_ = os.Remove(l.overwritesPath(info))
 		return nil
 	})
 }
@@ -123,7 +126,8 @@ func (l ledger) losePower(dataDir string, random *rand.Rand) (Loss, error) {
 		if err != nil || len(length) != 8 {
 			return nil // Never written through the injector.
 		}
-		return loss.tear(path, int64(binary.BigEndian.Uint64(length)), info.Size(), random)
+		synced := int64(binary.BigEndian.Uint64(length))
+		return errors.Join(loss.undoOverwrites(path, l.overwritesPath(info), random), loss.tear(path, synced, info.Size(), random))
 	})
 	if err != nil {
 		return loss, err

@@ -27,7 +27,7 @@ type Format struct {
 // as the fields of log entries, and its version is the cluster's: see plan.View.Allows.
 var (
 	Directory  = Format{"data directory", 1, 4}
-	Segment    = Format{"log segment", 1, 1}
+	Segment    = Format{"log segment", 1, 2}
 	Snapshot   = Format{"log snapshot", 1, 1}
 	Checkpoint = Format{"checkpoint", 1, 1}
 	Piece      = Format{"checkpoint piece", 1, 1}

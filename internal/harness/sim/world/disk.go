@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Disk holds files that are only ever appended to. It promises no more than
+// Disk holds files that are appended to, or overwritten. It promises no more than
 // POSIX does: bytes are durable once their file is synced, and a name once its
 // directory is. Pebble's MemFS does that too, but crashes in the order of a map.
 type Disk struct {
@@ -93,16 +93,40 @@ func (d *Disk) FlipBit() (path string) {
 
 // inode is a file, or a directory if it has names.
 type inode struct {
-	data   []byte // may be shared with images, so it is copied before any change but an append
-	synced int
+	data     []byte
+	shared   bool // with an image, so data is copied before any change but an append
+	synced   int
+	replaced []stretch // what the disk still has where data was overwritten since the last sync
 	// After a failed sync, Linux marks the pages clean without having written
 	// them. They read back well, and a later sync succeeds, until the power goes.
-	unwritten [][2]int
+	unwritten  [][2]int
+	unreplaced []stretch
 
 	names   map[string]*inode
 	durable map[string]*inode
 	changes []rename // since the directory was synced
 }
+
+type stretch struct {
+	at  int
+	old []byte
+}
+
+func (n *inode) write(data []byte, at int) {
+	if over := min(len(data), len(n.data)-at); over > 0 {
+		if n.shared {
+			n.data = slices.Clone(n.data)
+			n.shared = false
+		}
+		if at < n.synced {
+			n.replaced = append(n.replaced, stretch{at, slices.Clone(n.data[at:min(at+over, n.synced)])})
+		}
+		data = data[copy(n.data[at:], data):]
+	}
+	n.data = append(n.data, data...)
+}
+
+func (n *inode) dirty() bool { return n.synced < len(n.data) || n.replaced != nil }
 
 // rename is any change to a directory: either name may be empty.
 type rename struct {
@@ -127,7 +151,7 @@ func (n *inode) sync() {
 	for _, r := range n.changes {
 		r.apply(n.durable)
 	}
-	n.synced, n.changes = len(n.data), nil
+	n.synced, n.changes, n.replaced = len(n.data), nil, nil
 }
 
 func (n *inode) walk(path string, visit func(string, *inode)) {
@@ -139,7 +163,8 @@ func (n *inode) walk(path string, visit func(string, *inode)) {
 
 func (n *inode) clone() *inode {
 	if n.names == nil {
-		return &inode{data: slices.Clip(n.data), synced: len(n.data)}
+		n.shared = true
+		return &inode{data: slices.Clip(n.data), shared: true, synced: len(n.data)}
 	}
 	dir := newDirectory()
 	for name, child := range n.names {
@@ -151,6 +176,7 @@ func (n *inode) clone() *inode {
 
 // losePower keeps any of a directory's unsynced changes, and any length of a
 // file's unsynced bytes, of which a stretch may not have been written.
+// Any stretch of what was overwritten may have its old bytes.
 func (n *inode) losePower(w *World) {
 	if n.names == nil {
 		n.tear(w)
@@ -171,7 +197,7 @@ func (n *inode) losePower(w *World) {
 }
 
 func (n *inode) tear(w *World) {
-	if n.synced == len(n.data) && n.unwritten == nil {
+	if !n.dirty() && n.unwritten == nil {
 		return
 	}
 	w.Reached["unsynced write torn"]++
@@ -183,5 +209,15 @@ func (n *inode) tear(w *World) {
 	for _, hole := range n.unwritten {
 		clear(n.data[hole[0]:hole[1]])
 	}
-	n.synced, n.unwritten = len(n.data), nil
+	for _, s := range slices.Backward(n.replaced) {
+		w.Reached["overwrite torn"]++
+		from := Pick(w, 0, between(0, len(s.old)))
+		to := Pick(w, len(s.old), between(from, len(s.old)))
+		copy(n.data[s.at+from:], s.old[from:to])
+	}
+	for _, s := range slices.Backward(n.unreplaced) {
+		copy(n.data[s.at:], s.old)
+	}
+	n.synced = len(n.data)
+	n.unwritten, n.replaced, n.unreplaced = nil, nil, nil
 }

@@ -86,6 +86,11 @@ func (m *mount) MkdirAll(name string, perm os.FileMode) error {
 
 func (m *mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) { return m.OpenDir(name) }
 
+func (m *mount) OpenReadWrite(name string, _ vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	m.disk.machine.world.Reached["file reused"]++
+	return m.OpenDir(name)
+}
+
 func (m *mount) OpenDir(name string) (vfs.File, error) {
 	n, err := m.find(name)
 	if err != nil {
@@ -186,21 +191,27 @@ func (f *file) ReadAt(into []byte, offset int64) (int, error) {
 	return n, nil
 }
 
-func (f *file) Write(data []byte) (int, error) {
+func (f *file) Write(data []byte) (int, error) { return f.WriteAt(data, int64(len(f.inode.data))) }
+
+func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	if f.closed {
 		return 0, fs.ErrClosed
+	}
+	within := int64(len(f.inode.data)) - offset
+	if within < 0 {
+		panic("world: a write would leave a hole in a file")
 	}
 	w, err := f.mount.disk.machine.world, f.mount.mayGrow()
 	if errors.Is(err, errEnded) {
 		return 0, err
 	} else if err != nil {
 		data = data[:w.Rand.IntN(max(len(data), 1))]
-	} else if free := f.mount.disk.Free(); int64(len(data)) > free {
+	} else if free := f.mount.disk.Free(); int64(len(data)) > within+free {
 		w.Reached["no space"]++
-		data, err = data[:free], syscall.ENOSPC
+		data, err = data[:within+free], syscall.ENOSPC
 	}
 	w.record(data)
-	f.inode.data = append(f.inode.data, data...)
+	f.inode.write(data, int(offset))
 	return len(data), err
 }
 
@@ -219,10 +230,11 @@ func (f *file) Sync() error {
 		return err
 	}
 	defer f.inode.sync()
-	if d, n := f.mount.disk, f.inode; d.FailSyncs > 0 && n.synced < len(n.data) {
+	if d, n := f.mount.disk, f.inode; d.FailSyncs > 0 && n.dirty() {
 		d.FailSyncs--
 		d.machine.world.Reached["sync failed"]++
 		n.unwritten = append(n.unwritten, [2]int{n.synced, len(n.data)})
+		n.unreplaced = append(n.unreplaced, n.replaced...)
 		return syscall.EIO
 	}
 	return nil
@@ -236,3 +248,4 @@ type fileInfo struct {
 }
 
 func (i fileInfo) Size() int64 { return i.size }
+func (i fileInfo) Sys() any    { return nil }
