@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/memory"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -34,10 +35,18 @@ func (g *memoryGauge) measure() {
 	g.latest.Store(&budget.Memory{Limit: limit, Available: available - limit/64})
 }
 
-func (g *memoryGauge) run(ctx context.Context) {
-	for tick := time.Tick(timing.Heartbeat); ; {
+// period is long while a node is far from running out, since a measure reads up to ten files.
+func (g *memoryGauge) period() time.Duration {
+	if m := g.read(); m.Available > m.Limit/2 {
+		return timing.Report
+	}
+	return timing.Heartbeat
+}
+
+func (g *memoryGauge) run(ctx context.Context, clock actor.Clock) {
+	for {
 		select {
-		case <-tick:
+		case <-time.After(actor.UntilBeat(clock, g.period())):
 			g.measure()
 		case <-ctx.Done():
 			return
