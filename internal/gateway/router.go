@@ -18,8 +18,10 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/log/ingest"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // router serves each method of the schema twice: through Connect, which speaks
@@ -98,7 +100,9 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 		}
 		if err != nil {
 			refused := public(v.refuse(err))
-			refused.Wait = retryAfter(refused)
+			if refused.Wait = retryAfter(refused); v.routed && v.refused.Resource == ingest.Intake {
+				refused.Wait = timing.Poll // the Go client narrows its window too, and a second would leave the log idle
+			}
 			v.release()
 			call.Refuse(refused)
 			return
@@ -130,11 +134,16 @@ func (r *router) connectOptions(method protoreflect.MethodDescriptor) connect.Ha
 }
 
 func (r *router) newDoor(method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority) *door {
-	d := &door{r.gateway, need, priority, method.IsStreamingServer(), maxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer())}
+	d := &door{r.gateway, need, priority, method.IsStreamingServer(), maxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer()), !namesCells(method)}
 	if need == security.Write {
 		d.bodyLimit = maxSendBytes
 	}
 	return d
+}
+
+func namesCells(method protoreflect.MethodDescriptor) bool {
+	fields := method.Input().Fields()
+	return fields.ByName("cell") != nil || fields.ByName("cells") != nil
 }
 
 func (r *router) mountConnect(method protoreflect.MethodDescriptor, d *door, overConnect http.Handler) {
