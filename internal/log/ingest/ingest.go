@@ -143,7 +143,9 @@ func (s *Stage) Regulate(delay ledger.Delay, twin Twin) Effects {
 	s.twinLimit.sure = sureShare * s.throttle.ordinary
 	s.throttle.ceiling = s.twinLimit.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), s.throttle.strict > 0, twin.Merges, twin.Behind)
 	p := pressure{worstLag: time.Duration(delay.WorstLag) * time.Millisecond, lag: time.Duration(delay.Lag) * time.Millisecond, commitWait: delay.CommitWait, usualBytes: usual,
-		queued: s.heldBack, shared: s.waiting.shared(), busy: s.config.Busy.Share() >= actor.BusyEnough}
+		queued: s.heldBack, shared: s.waiting.shared()}
+	// A shard that takes no events is not why the cores are busy, and measuring them would cost more than the rest of its beat.
+	p.busy = usual > 0 && s.config.Busy.Share() >= actor.BusyEnough
 	if next := s.next(); next != nil && !s.throttle.earned() && !s.modest(next.Client) {
 		p.hogging = next.Backlog.bytes
 		p.strained = s.Readers.Strained(s.Tip.Pairing().GetIncarnation())
