@@ -18,7 +18,7 @@ var unconfirmed = Bug{"a read isn't confirmed", "ownership/lease/confirm.go",
 
 // Bugs starts with the seven that any such system should be asked about.
 var Bugs = []Bug{
-	{"ack before fsync", "log/wal/segment.go",
+	{"ack before fsync", "log/wal/tail.go",
 		"t.file.SyncData()", "error(nil)", "lost:"},
 	{"no cross-region dedupe", "log/replication/comparison.go",
 		"!rc.fromTwin(r) && r.Stamp <= known })", "!rc.fromTwin(r) })", "invented:"},
