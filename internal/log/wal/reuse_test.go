@@ -81,7 +81,6 @@ func TestAWriteOverAnOldSegmentMayBeTornAtAnyByte(t *testing.T) {
 	}
 }
 
-// A replay that went on into these would take entries from before the trim for the next ones.
 func TestNothingThatAReusedFileHeldIsARecord(t *testing.T) {
 	_, l, old, _ := reusedLog(t)
 	if _, _, ok := parseHead(old, 4); ok {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -101,12 +102,15 @@ func TestACrashAtAnyStepKeepsWhatWasSynced(t *testing.T) {
 	for seed := range uint64(10) {
 		r, mem := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
 		var promised ID
-		crashes := 0
+		crashes, reuses := 0, 0
 		disk := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
 				return nil
 			}
 			crashes++
+			if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, segmentSuffix) {
+				reuses++
+			}
 			after := mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: r.IntN(101), RNG: r})
 			l, snapshot := open(t, after)
 			if ids := contents(t, l, snapshot); !slices.Contains(ids, promised) && l.Base().Index <= promised.Index {
@@ -121,8 +125,8 @@ func TestACrashAtAnyStepKeepsWhatWasSynced(t *testing.T) {
 			}
 			l.Close()
 		}
-		if crashes < 300 {
-			t.Fatalf("only %d crash points", crashes)
+		if crashes < 300 || reuses < 10 {
+			t.Fatalf("only %d crash points, and %d reused files", crashes, reuses)
 		}
 	}
 }
