@@ -14,6 +14,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/cores"
 )
@@ -43,7 +44,10 @@ func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.Range
 
 // observe passes the signal of overload to the admission control, and keeps it for the planner.
 func (n *node) observe(s cores.Sample) {
-	n.delays.Observe(s.Late)
+	before := n.delays.Mean()
+	if n.delays.Observe(s.Late); before <= planner.Stalling && n.delays.Mean() > planner.Stalling {
+		n.coordinator.ReportNow()
+	}
 	n.gateway.Admission.Observe(admission.Sample{Delay: s.Delay, Cores: s.Used, Lagging: n.actors.State.Lagging()})
 }
 

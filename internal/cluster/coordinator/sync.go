@@ -32,6 +32,9 @@ func (c *Coordinator) keepSyncing(ctx context.Context) error {
 	}
 }
 
+// ReportNow has the node's next report sent at once.
+func (c *Coordinator) ReportNow() { c.syncNow.raise() }
+
 // reportOrSeek returns how long to wait before it is called again.
 func (c *Coordinator) reportOrSeek(ctx context.Context, s *seeker) (time.Duration, error) {
 	size := len(c.local.latest().members())

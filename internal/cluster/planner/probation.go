@@ -15,8 +15,8 @@ import (
 //
 // A node without duties often looks well, so it stays on probation after its last symptom, twice as long at each relapse.
 const (
-	// Stalling is the mean wait to run from which a node is slow: more than three long pauses cause.
-	Stalling = timing.Poll * 3 / 4
+	// Stalling is the mean wait to run from which a node is slow: more than two long pauses cause.
+	Stalling = timing.Poll * 11 / 20
 	// SlowSync is the time for a sync from which a disk is slow.
 	SlowSync = timing.Silence / 2
 	// A symptom counts only if it is this many times that of the median node. What slows them all is overload, which no relief helps.
