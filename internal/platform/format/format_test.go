@@ -3,7 +3,9 @@ package format
 import "testing"
 
 func TestAnUnknownVersionIsToldFromAFlippedBit(t *testing.T) {
-	segment := func(v Version) Label { return Label{Path: "log/0/7.wal", Format: Format{"log segment", 1, 1}, Version: v} }
+	segment := func(v Version) Label {
+		return Label{Path: "log/0/7.wal", Format: Format{"log segment", 1, 1}, Version: v}
+	}
 	for name, c := range map[string]struct {
 		labels  []Label
 		refused bool
