@@ -201,6 +201,7 @@ func printBench(out io.Writer, r *bench.Report) {
 		r.EventsPerS, r.Seconds, r.ServerCores, r.EventsPerCPUS, r.SenderCores, r.SenderLagP99)
 	fmt.Fprintf(out, "%d MiB of memory, %d MiB of disk; for each event, %.1f bytes of state a copy and %.1f between regions\n",
 		r.RSS>>20, r.Disk>>20, r.StateBytesPerEvent, r.WANBytesPerEvent)
+	fmt.Fprintf(out, "%.0f cells read a second\n", r.CellsReadPerS)
 	fmt.Fprintf(out, "%d events recounted, %d cells checked in both regions, %d wrong\n", r.EventsChecked, r.CellsChecked, r.Wrong)
 	for _, refusal := range r.Refusals {
 		fmt.Fprintln(out, "refused:", refusal)

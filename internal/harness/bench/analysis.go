@@ -122,14 +122,17 @@ func (a *analysis) figures(from, to int) Figures {
 		MaxWatermark: a.worst(from, to, 100, watermarkAge),
 		MaxPriceAge:  a.worst(from, to, 100, multiplierAge), StreamP99: p99(streamTime),
 		MaxNoPrice: a.worst(from, to, 100, pricePause),
+		MapReadP99: p99(mapReadTime), MaxMirrorAge: a.worst(from, to, 100, mirrorAge),
 	}
-	var acked float64
+	var acked, cellsRead float64
 	for i := from; i < to; i++ {
+		cellsRead += float64(a.Slots[i].CellsRead)
 		acked, f.EventsShed = acked+float64(a.Slots[i].Acked), f.EventsShed+a.Slots[i].Shed
 		f.OfferedPerS += a.Load.rate() * a.Schedule.Factor(a.span(i, i+1).From) / float64(to-from)
 	}
 	cpu, wan := a.addUsage(&f, span)
 	f.OfferedPerS, f.EventsPerS, f.EventsPerCPUS = math.Round(f.OfferedPerS), math.Round(ratio(acked, f.Seconds)), math.Round(ratio(acked, cpu))
+	f.CellsReadPerS = math.Round(ratio(cellsRead, f.Seconds))
 	f.ServerCores, f.WANBytesPerEvent = ratio(cpu, f.Seconds), ratio(wan, acked)
 	return f
 }

@@ -23,6 +23,7 @@ import (
 // The scenarios.
 const (
 	Steady      = "steady"
+	Rush        = "rush"
 	Concert     = "concert"
 	LongCut     = "long-cut"
 	PausedOwner = "paused-owner"
@@ -34,7 +35,7 @@ const (
 )
 
 // Scenarios lists the scenarios.
-var Scenarios = []string{Steady, Concert, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion, Overload}
+var Scenarios = []string{Steady, Rush, Concert, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion, Overload}
 
 // The ways in. ViaGRPC uses the schema's streams, and ViaUnary a call for each request.
 const (
@@ -115,8 +116,8 @@ func (c *Config) check() error {
 		return errors.New("the duration must be at least 1s, and the fill at most 30m")
 	case c.Reads < 0 || c.Clients < 1 || slices.ContainsFunc(c.Steps, func(f float64) bool { return !(f > 0) }):
 		return errors.New("reads can't be negative, and clients and steps must be positive")
-	case len(c.Steps) > 0 && (c.Scenario != Steady || c.Duration%(time.Duration(len(c.Steps))*worstOf) != 0):
-		return fmt.Errorf("steps need the steady scenario, and a duration that gives each a multiple of %v", worstOf)
+	case len(c.Steps) > 0 && (!c.calm() || c.Duration%(time.Duration(len(c.Steps))*worstOf) != 0):
+		return fmt.Errorf("steps need the steady scenario or the rush, and a duration that gives each a multiple of %v", worstOf)
 	case c.remote() && (len(c.URLs[0]) == 0 || len(c.URLs[1]) == 0):
 		return errors.New("give addresses in both regions, with --east and --west")
 	case c.Scenario == KillDomain && (c.remote() || c.Nodes < DomainNodes):

@@ -52,6 +52,8 @@ func gatesOf(r *Report) []Gate {
 	switch r.Scenario {
 	case Steady:
 		return slices.Concat(gates, steadyGates(r.Figures), growthGates(r))
+	case Rush:
+		return slices.Concat(gates, rushGates(r.Figures), growthGates(r))
 	case Concert:
 		return append(append(gates, ownerMoved, under("max_pause_ms", r.MaxPause, 1000),
 			under("add_s", r.AddS, 60), under("remove_s", r.RemoveS, 60)), steadyGates(r.Figures)...)

@@ -125,6 +125,7 @@ func (r *run) recordRead(read endedRead) {
 	t, took := Tally{Reads: 1}, forever
 	if read.err == nil {
 		t.Answered, t.Cells, took = 1, uint64(read.cells), read.ended.Sub(read.due)
+		r.countCells(read.ended, read.cells)
 		if took <= giveUpAfter {
 			t.Prompt = 1
 		}

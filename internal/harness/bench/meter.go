@@ -27,6 +27,8 @@ const (
 	readTime       metric = "read"                 // of one cell, in the owning region
 	strayReadTime  metric = "stray_read"           // of one cell, in the other
 	manyReadTime   metric = "many_read"            // of 300 cells
+	mapReadTime    metric = "map_read"             // of 300 adjacent multipliers
+	mirrorAge      metric = "mirror_watermark"     // at each look-up in a mirror
 	freshFar       metric = "fresh"                // until the other region shows an event
 	freshNear      metric = "fresh_near"           // until the same region does
 	priceTime      metric = "price"                // until the other region's multiplier moves
@@ -48,9 +50,10 @@ type Bars [][2]int64
 
 // Slot is what was due in five seconds of a run.
 type Slot struct {
-	Times map[metric]Bars
-	Acked uint64 // events, by when their first ack came
-	Shed  uint64 // events that were never sent
+	Times     map[metric]Bars
+	Acked     uint64 // events, by when their first ack came
+	Shed      uint64 // events that were never sent
+	CellsRead uint64 // by when the answer came
 }
 
 // meter gathers one machine's slots. What falls outside the measurement is dropped.
@@ -63,6 +66,7 @@ type meter struct {
 type liveSlot struct {
 	times       map[metric]*hdrhistogram.Histogram
 	acked, shed uint64
+	cellsRead   uint64
 }
 
 func (m *meter) startAt(t time.Time) {
@@ -119,7 +123,7 @@ func (m *meter) export(end time.Time) []Slot {
 	slots := make([]Slot, (end.Sub(m.start)+slotLength-1)/slotLength)
 	for i := range slots {
 		live := m.slots[i]
-		slots[i] = Slot{Times: map[metric]Bars{}, Acked: live.acked, Shed: live.shed}
+		slots[i] = Slot{Times: map[metric]Bars{}, Acked: live.acked, Shed: live.shed, CellsRead: live.cellsRead}
 		for name, h := range live.times {
 			for _, bar := range h.Distribution() {
 				if bar.Count > 0 {

@@ -25,7 +25,7 @@ func (r *run) startProbes(ctx context.Context) {
 		r.tasks.Go(func() { r.sendBursts(ctx, p) })
 		r.tasks.Go(func() { r.watchMultipliers(ctx, p) })
 	}
-	if r.Scenario != Steady {
+	if !r.calm() {
 		r.tasks.Go(func() { r.auditEpochs(ctx) })
 	}
 }

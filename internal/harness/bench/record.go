@@ -111,6 +111,7 @@ func (r *Record) absorb(part *Record) {
 			into.Times[name] = append(into.Times[name], bars...)
 		}
 		into.Acked, into.Shed = into.Acked+from.Acked, into.Shed+from.Shed
+		into.CellsRead += from.CellsRead
 	}
 	for source, ticks := range part.Skipped {
 		r.Skipped[source] = ticks

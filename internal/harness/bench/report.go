@@ -18,11 +18,14 @@ type Figures struct {
 	EventsPerS    float64 `json:"events_per_s"`
 	EventsShed    uint64  `json:"events_shed"`
 	EventsPerCPUS float64 `json:"events_per_cpu_s"`
+	CellsReadPerS float64 `json:"cells_read_per_s"`
 
 	AckP99         float64 `json:"ack_p99_ms"`
 	ReadP99        float64 `json:"read_p99_ms"`
 	StrayReadP99   float64 `json:"other_region_read_p99_ms"`
 	ManyReadP99    float64 `json:"many_read_p99_ms"`
+	MapReadP99     float64 `json:"map_read_p99_ms,omitempty"`
+	MaxMirrorAge   float64 `json:"max_mirror_age_ms,omitempty"`
 	FreshP99       float64 `json:"fresh_p99_ms"`
 	PriceP99       float64 `json:"price_p99_ms"`
 	SenderLagP99   float64 `json:"sender_lag_p99_ms"`

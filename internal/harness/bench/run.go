@@ -44,6 +44,8 @@ type run struct {
 	away    [2]way              // what resends are sent by that must reach that region
 	dialled [2]atomic.Int64     // plain clients, which take the nodes in turn
 
+	rush rush
+
 	tasks       sync.WaitGroup // everything that sends or times
 	filling     sync.WaitGroup // sources that haven't caught up with the clock
 	acked       atomic.Uint64

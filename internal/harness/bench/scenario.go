@@ -35,9 +35,12 @@ const (
 
 func (l *Load) crowded() bool { return l.Crowd || l.Scenario == Concert }
 
+// calm reports whether the scenario has no fault.
+func (l *Load) calm() bool { return l.Scenario == Steady || l.Scenario == Rush }
+
 // scripted reports whether the run causes faults itself, and so ends when they are over.
 func (r *run) scripted() bool {
-	return r.cluster != nil && r.Scenario != Steady || r.Scenario == Overload
+	return r.cluster != nil && !r.calm() || r.Scenario == Overload
 }
 
 func (r *run) scheduleFrom(start time.Time) {

@@ -99,6 +99,7 @@ func (s *sender) sendTick(ctx context.Context) {
 		return
 	}
 	s.events = s.source.Append(s.events[:0], s.tick)
+	s.askQuotes(ctx, due)
 	for _, b := range s.batches() {
 		s.send(ctx, s.way, b, func(err error) { s.meter.finish(timing, due, err) })
 		if rand.Float64() < resendShare {

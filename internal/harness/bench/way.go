@@ -16,6 +16,8 @@ type way interface {
 	ReadCell(context.Context, event.Cell) error
 	ReadMultiplier(context.Context, event.Cell) (watermarkMs int64, _ error)
 	ReadCells(context.Context, []event.Cell) error
+	// ReadMultipliers fails unless every cell is answered.
+	ReadMultipliers(context.Context, []event.Cell) error
 }
 
 var plainProtocols = map[string]plain.Protocol{ViaGRPC: plain.GRPCStreams, ViaUnary: plain.GRPCCalls, ViaHTTP: plain.JSON}
@@ -58,5 +60,15 @@ func (l library) ReadMultiplier(ctx context.Context, cell event.Cell) (int64, er
 
 func (l library) ReadCells(ctx context.Context, cells []event.Cell) error {
 	_, err := l.Cells(ctx, cells, client.ReadOptions{})
+	return err
+}
+
+func (l library) ReadMultipliers(ctx context.Context, cells []event.Cell) error {
+	prices, err := l.Multipliers(ctx, cells)
+	for _, price := range prices {
+		if price.Err != nil {
+			return price.Err
+		}
+	}
 	return err
 }

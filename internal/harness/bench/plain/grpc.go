@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"strings"
@@ -83,6 +84,12 @@ func (n grpcNode) multiplier(ctx context.Context, cell, product string) (int64, 
 
 func (n grpcNode) cells(ctx context.Context, cells, products []string) error {
 	return n.call(ctx, apiv1connect.SurgeReadCellsProcedure, &apiv1.ReadCellsRequest{Cells: cells, Products: products}, new(apiv1.ReadCellsResponse))
+}
+
+func (n grpcNode) multipliers(ctx context.Context, cells, products []string) error {
+	var res apiv1.ReadMultipliersResponse
+	err := n.call(ctx, apiv1connect.SurgeReadMultipliersProcedure, &apiv1.ReadMultipliersRequest{Cells: cells, Products: products}, &res)
+	return cmp.Or(err, firstRefusal(&res))
 }
 
 func (n grpcNode) requestOf(b client.Batch) *apiv1.SendRequest {

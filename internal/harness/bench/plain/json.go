@@ -83,11 +83,30 @@ func (n jsonNode) multiplier(ctx context.Context, cell, product string) (int64, 
 }
 
 func (n jsonNode) cells(ctx context.Context, cells, products []string) error {
+	return n.call(ctx, http.MethodPost, "/v1/cells:read", listOf(cells, products), io.Discard)
+}
+
+// multipliers parses only an answer that has refusals, for the same reason as send's.
+func (n jsonNode) multipliers(ctx context.Context, cells, products []string) error {
+	const bytesPerMultiplier = 400
+	answer := bytes.NewBuffer(make([]byte, 0, len(cells)*bytesPerMultiplier+bytes.MinRead))
+	err := n.call(ctx, http.MethodPost, "/v1/multipliers:read", listOf(cells, products), answer)
+	if err != nil || bytes.HasSuffix(answer.Bytes(), []byte(`"refused":[]}`+"\n")) {
+		return err
+	}
+	var res apiv1.ReadMultipliersResponse
+	if err := protojson.Unmarshal(answer.Bytes(), &res); err != nil {
+		return err
+	}
+	return firstRefusal(&res)
+}
+
+func listOf(cells, products []string) []byte {
 	body, _ := json.Marshal(struct {
 		Cells    []string `json:"cells"`
 		Products []string `json:"products,omitempty"`
 	}{cells, products})
-	return n.call(ctx, http.MethodPost, "/v1/cells:read", body, io.Discard)
+	return body
 }
 
 func (n jsonNode) call(ctx context.Context, method, path string, body []byte, answer io.Writer) error {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -53,6 +54,7 @@ type node interface {
 	cell(ctx context.Context, cell, product string) error
 	multiplier(ctx context.Context, cell, product string) (watermarkMs int64, _ error)
 	cells(ctx context.Context, cells, products []string) error
+	multipliers(ctx context.Context, cells, products []string) error
 }
 
 // Client is safe for concurrent use. Its reads take the whole answer, and keep little or none of it.
@@ -153,14 +155,32 @@ func (c *Client) ReadMultiplier(ctx context.Context, cell event.Cell) (watermark
 
 // ReadCells reads several cells' windows in one request.
 func (c *Client) ReadCells(ctx context.Context, cells []event.Cell) error {
-	names := make([]string, len(cells))
-	var products []string
+	names, products := c.named(cells)
+	return c.retry(ctx, func(ctx context.Context, n node) error { return n.cells(ctx, names, products) })
+}
+
+// ReadMultipliers reads several cells' multipliers in one request, which it repeats whole if any is refused.
+func (c *Client) ReadMultipliers(ctx context.Context, cells []event.Cell) error {
+	names, products := c.named(cells)
+	return c.retry(ctx, func(ctx context.Context, n node) error { return n.multipliers(ctx, names, products) })
+}
+
+// firstRefusal returns why a cell is missing from an answer, or nil if none is.
+func firstRefusal(res *apiv1.ReadMultipliersResponse) error {
+	if len(res.GetRefused()) == 0 {
+		return nil
+	}
+	return refused(res.Refused[0].Reason, "no multiplier for "+res.Refused[0].Cell, 0)
+}
+
+func (c *Client) named(cells []event.Cell) (names, products []string) {
+	names = make([]string, len(cells))
 	for i, cell := range cells {
 		if names[i] = cell.String(); len(c.products) > 0 {
 			products = append(products, c.products.Name(cell.Product()))
 		}
 	}
-	return c.retry(ctx, func(ctx context.Context, n node) error { return n.cells(ctx, names, products) })
+	return names, products
 }
 
 func refused(reason, message string, retryAfterSeconds int) *client.Error {

@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -47,6 +48,12 @@ func (n streamsNode) cells(ctx context.Context, cells, products []string) error 
 	req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Cells{Cells: &apiv1.ReadCellsRequest{Cells: cells, Products: products}}}
 	_, err := n.reads.ask(ctx, req, &req.Id)
 	return err
+}
+
+func (n streamsNode) multipliers(ctx context.Context, cells, products []string) error {
+	req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Multipliers{Multipliers: &apiv1.ReadMultipliersRequest{Cells: cells, Products: products}}}
+	res, err := n.reads.ask(ctx, req, &req.Id)
+	return cmp.Or(err, firstRefusal(res.GetMultipliers()))
 }
 
 type answer interface {
