@@ -157,6 +157,34 @@ func TestATakeoverIsObeyedByALogThatItsTwinHoldsBack(t *testing.T) {
 	})
 }
 
+// Each order used to wait longer for old answers to lapse than its sender waits for an order, so the command never ended.
+func TestATakeoverEndsThoughItsTwinHoldsARestartedLogBack(t *testing.T) {
+	steered(t, calmRegions(3, 3), func(r *run, east *region, _ []event.Cell) {
+		r.prices.Unordered = true
+		west := east.twin()
+		for _, n := range r.nodes() {
+			n.Reboot()
+		}
+		r.pass(10 * time.Second)
+		west.nodes[0].ClockError -= 9 * time.Second
+		west.nodes[0].start()
+		for _, n := range east.nodes {
+			n.start()
+		}
+		r.pass(3 * time.Second)
+		west.nodes[0].Reboot()
+		if status := east.status().Shards[0]; status.ClocksAheadMs == 0 {
+			r.fail(fmt.Errorf("the log is not held back: %v", status))
+		}
+		east.insist(takeOverOrder, func() {})
+		r.expect(20*time.Second, r.ordersUnfinished)
+		west.nodes[0].ClockError += 9 * time.Second
+		for _, n := range west.nodes {
+			n.start()
+		}
+	})
+}
+
 // The pause puts the time that the twin last agreed with into the past, and of the twin's two clocks the slower counts.
 // So the log is held back, as it must be if the twin's slower clock is the right one.
 func TestPricesArePartialWhileOneOfTheTwinsTwoClocksHoldsAPausedLogBack(t *testing.T) {

@@ -49,7 +49,15 @@ func TestAReceiptFromBeforeTheHoleDoesNotConfirmAnOverride(t *testing.T) {
 // attest gives the east an operator's word that its disks are the latest.
 func (w *twins) attest() {
 	order := &shardpb.Order{Id: uint64(w.Uptime()), What: &shardpb.Order_ResumePricing{ResumePricing: true}, LatestDisks: true}
-	for range time.Second / timing.Heartbeat { // as the Dispatcher does
+	answered := func() bool {
+		l := w.leader(east)
+		known := l.orders.Find(order.Id)
+		return known != nil && l.ownership.Done(known) || l.objection(order) != ""
+	}
+	for began := w.Uptime(); w.Uptime()-began < time.Second || !answered(); { // as the Dispatcher does, through a change of leader
+		if w.Uptime()-began > timing.Stuck {
+			w.t.Fatal("the order is neither done nor refused")
+		}
 		w.Tell(w.leader(east).env.Self(), order)
 		w.Run(timing.Heartbeat)
 	}

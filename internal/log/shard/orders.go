@@ -74,13 +74,14 @@ func (l *leader) ripe(order *shardpb.Order) bool {
 // due holds back an order whose terms are the time of day, while that is in doubt, and until
 // it is past any that the twin can have taken, unheard, in the last moment before it died.
 // Beside a twin that objects, a takeover waits only for old answers to lapse, or it could be obeyed hours after it was given.
+// That wait outlasts an order, which the operator then gives again, so it counts from the start of the hold.
 func (l *leader) due(o *control.Order) bool {
 	byClock := l.ownership.GoesByClock(o.Order, l.standing())
-	wait := zone.TermEvery + timing.Skew
+	from := o.Came
 	if o.GetTakeOver() && l.heldFarBack() {
-		wait += agreementLasts
+		from = max(from, l.twinClock.lastFreeAt+agreementLasts)
 	}
-	return !byClock || !l.timeHeldBack() && !l.leapUnconfirmed() && l.env.Uptime()-o.Came >= wait
+	return !byClock || !l.timeHeldBack() && !l.leapUnconfirmed() && l.env.Uptime()-from >= zone.TermEvery+timing.Skew
 }
 
 // carryOutOrders puts the orders that are due in an entry.

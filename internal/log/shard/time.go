@@ -32,6 +32,7 @@ type twinClock struct {
 	readings            map[string]clockReading // by node
 	firstAsked, askedAt time.Duration
 	heardAt             time.Duration
+	lastFreeAt          time.Duration // when the log was last not heldFarBack
 	congestedUntil      time.Duration // set by a slow answer, and cleared by a quick one
 	agreed              event.Millis  // our own time when the twin last agreed with it; zero if it never has
 }
@@ -169,6 +170,9 @@ func (s *Shard) watchTwinTime() {
 	twin, known := s.twinTime()
 	if known && own <= twin+clockSlack {
 		c.agreed = own - millis(now)
+	}
+	if !s.heldFarBack() {
+		c.lastFreeAt = now
 	}
 	every := timing.Heartbeat
 	dissent := s.leader != nil && s.leader.dissent.since != 0
