@@ -244,7 +244,9 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 			order = later
 		}
 		misdated := c.allowed == earlier && (s.by.inSpell(s.last) || r.regions[got.Region].inSpell(r.madeAt(&got.Quote))) || c.allowed == later && s.latestDate > s.first+lead
-		if order != same && order != c.allowed && !misdated {
+		// A log that ran ahead gave times that had yet to come when it was taken over. docs/guarantees.md excepts those.
+		overruled := c.allowed == same && c.at > s.last+lead && r.prices.TakenOver(s.Cell, uint64(s.Epoch), uint64(got.Epoch))
+		if order != same && order != c.allowed && !misdated && !overruled {
 			return fmt.Errorf("not in force at %s: %s has %+v at %d, and clients were given %+v from %d to %d", c.what, h.node, *got, c.at, s.Publication, s.first, s.last)
 		}
 		r.Reached["past price judged"]++

@@ -104,6 +104,11 @@ func (p *Prices) Takeover(term uint64, covers func(event.Cell) bool) {
 	p.takeovers = append(p.takeovers, takeover{term, covers})
 }
 
+// TakenOver reports whether an operator's takeover lies between two epochs of a cell.
+func (p *Prices) TakenOver(cell event.Cell, from, to uint64) bool {
+	return slices.ContainsFunc(p.takeovers, func(t takeover) bool { return from>>32 < t.term && t.term <= to>>32 && t.covers(cell) })
+}
+
 // Abandon says that a log may lose entries between those times. Any change of epoch across that span may miss publications.
 func (p *Prices) Abandon(from, to time.Duration) {
 	p.overrides = append(p.overrides, span{from: from, to: to, sameZone: true})
@@ -181,11 +186,10 @@ func (p *Prices) before(id chainID) (found *chain) {
 // its log then lost its leader, but is known by its term: each move raises a zone's by one, and so does
 // the unordered one that sends it home after a witness's takeover.
 func (p *Prices) overridden(last, got *sighted) bool {
-	from, to := uint64(last.Epoch>>32), uint64(got.Epoch>>32)
-	if slices.ContainsFunc(p.takeovers, func(t takeover) bool { return from < t.term && t.term <= to && t.covers(got.Cell) }) {
+	if p.TakenOver(got.Cell, uint64(last.Epoch), uint64(got.Epoch)) {
 		return true
 	}
-	raised := to - from
+	raised := uint64(got.Epoch>>32) - uint64(last.Epoch>>32)
 	return last.Epoch != got.Epoch && slices.ContainsFunc(p.overrides, func(s span) bool {
 		return s.from <= got.at && (raised > p.moves+p.homings || last.at <= s.to && (raised > 0 || s.sameZone))
 	})
