@@ -42,6 +42,7 @@ There were two ways to get there.
 - An identity was reused in the two regions, with more of the backlog between the two versions than there is room for. The copy is then kept, since dropping it could lose the other version.
 - The snapshot, with the identities of the whole cut, is larger than the room that is left.
   Of five seeds of the one-way cut, one drained in 10 s and met this a minute later: its identities and checkpoints alone had outgrown the 400 KiB disks.
+  So did two more of six, later. The cut is not the cause: with none, that seed's traffic fills the disks by 210 s, as an hour of prices gathers in the checkpoints. `TestTheBacklogOfAOneWayCutDrainsOnFullDisks` holds four to mending first, and all six did.
 - Another program goes on taking whatever is freed.
 
 **Test.** `TestANodeThatItsOwnDataHasFilledMendsByItself`, `TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves`, `TestARegionMendsAfterAOneWayCutThatOutlastsItsDisks`, `TestALogThatOutgrowsOneDiskIsTakenUpAgain` and `TestRegionsMendAfterACutThatOutlastsTheirDisks` in `internal/harness/sim`, `release_test.go` in `internal/log/shard`, and `room_test.go` in `internal/log/wal`.

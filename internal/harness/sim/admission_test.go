@@ -50,7 +50,7 @@ func (n *server) offer(log event.Shard) error {
 	answer, send := unanswered, r.ledger.Send([]*audit.Fact{r.ledger.Add(e)}, n.Region, r.Elapsed())
 	n.Post(n.addr(actor.Log, log), &shard.Append{Spans: []event.Span{event.NewSpan("offer", seq, []event.Event{e})}, Done: func(ack shard.Ack, err error) {
 		if answer = err; err == nil {
-			send.Ack(ack.Commit)
+			send.Ack(ack.Commit, r.Now())
 		}
 	}})
 	for end := r.Elapsed() + sendTimeout; answer == unanswered && r.Elapsed() < end; {

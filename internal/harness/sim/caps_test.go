@@ -596,23 +596,29 @@ func TestADropToACapHasEveryInputOfItsPolicy(t *testing.T) {
 	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
 		cell, _, mend := east.withARangeDown(cells)
 		defer mend()
-		r.crowd(east, cell, event.RideRequest)
-		r.pass(12 * time.Second)
-		for i := range uint64(70) {
-			east.acknowledge(policyOrder(1+i, &apiv1.Rule{Smoothing: new(0.5)}))
-		}
-		for _, name := range east.replicasOf(cell) {
-			east.find(name).Kill()
-			east.find(name).start()
-		}
-		r.pass(10 * time.Second)
-		began := r.Now()
-		east.acknowledge(capOrder(1.5))
-		r.pass(timing.Fresh)
-		if made := east.published(cell, began); len(made) != 1 || made[0].Value != 15 || made[0].Receipt.Values()["neighbours_target"] != 1 {
+		if made := east.dropToACapWithNoEarlierRule(cell); len(made) != 1 || made[0].Value != 15 || made[0].Receipt.Values()["neighbours_target"] != 1 {
 			r.fail(fmt.Errorf("streams got %+v, and not a drop with its neighbours' target", made))
 		}
 	})
+}
+
+// dropToACapWithNoEarlierRule smooths a surge until its first rule has left the register, restarts its replicas, and returns what a cap then publishes.
+func (g *region) dropToACapWithNoEarlierRule(cell event.Cell) []board.Publication {
+	r := g.run
+	r.crowd(g, cell, event.RideRequest)
+	r.pass(12 * time.Second)
+	for i := range uint64(70) {
+		g.acknowledge(policyOrder(1+i, &apiv1.Rule{Smoothing: new(0.5)}))
+	}
+	for _, name := range g.replicasOf(cell) {
+		g.find(name).Kill()
+		g.find(name).start()
+	}
+	r.pass(10 * time.Second)
+	began := r.Now()
+	g.acknowledge(capOrder(1.5))
+	r.pass(timing.Fresh)
+	return g.published(cell, began)
 }
 
 // A node of version 2 has fewer limits, and passes it on. The leader used to drop it without a word.

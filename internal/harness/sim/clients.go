@@ -193,7 +193,7 @@ func (r *run) retry(b *batch, n *server) {
 
 func (r *run) acknowledged(b *batch, send *audit.Send, ack shard.Ack, by *server) {
 	r.Note("%s acknowledges %s %d+%d: %+v", by.Name, b.Source, b.FirstSeq, b.Count, ack)
-	send.Ack(ack.Commit)
+	send.Ack(ack.Commit, r.Now())
 	r.Reached["event accepted"] += ack.Accepted
 	r.Reached["event found to be a duplicate"] += ack.Duplicates
 	if ack.Accepted+ack.Duplicates != b.Count {

@@ -203,6 +203,22 @@ func TestARegionMendsAfterAOneWayCutThatOutlastsItsDisks(t *testing.T) {
 	})
 }
 
+// The same cut, under more seeds. Their traffic outgrows these disks by about the cut's end, even with no cut, so they are given room once they have mended.
+func TestTheBacklogOfAOneWayCutDrainsOnFullDisks(t *testing.T) {
+	scenario(t, 4, smallDisks, func(r *run, east, _ *region) {
+		for _, n := range east.nodes {
+			n.Disk.Capacity = 400 << 10
+		}
+		heal := cutOneWay(east, 0)
+		r.pass(200 * time.Second)
+		heal()
+		r.expect(time.Minute, func() error { return errors.Join(r.unhealthy(), r.untrimmed(east.nodes...)) })
+		for _, n := range east.nodes {
+			n.Disk.Capacity *= 4
+		}
+	})
+}
+
 // However long the cut goes on, the log leaves the room that it will need to start again from a snapshot.
 func TestALogThatOutgrowsOneDiskIsTakenUpAgain(t *testing.T) {
 	scenario(t, 2, smallDisks, func(r *run, east, _ *region) {

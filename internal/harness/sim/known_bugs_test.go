@@ -3,20 +3,21 @@
 package sim
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // showBug is scenario for a bug that is still open. Some seed must fail with words that match symptom, and none before it with others.
 // Once the bug is fixed, call scenario in its place.
-//
-//lint:ignore U1000 no open bug shows in the simulator at present
 func showBug(t *testing.T, id, symptom string, bend func(*shape), script func(r *run, east, west *region)) {
 	bug := known.Bug(t, id)
 	for seed := range uint64(3) {
@@ -29,6 +30,36 @@ func showBug(t *testing.T, id, symptom string, bend func(*shape), script func(r 
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+// As TestACellBesideARangeThatIsDownStaysFreshAsSmoothingBegins, but the twin has no targets to lend.
+func TestACellBesideARangeThatIsDownInBothRegionsStaysFreshAsSmoothingBegins(t *testing.T) {
+	showBug(t, "PRICE-18", "ms old, or refused", calmRegions(7, 32), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		cell, _, mend := east.withARangeDownInBothRegions(cells)
+		defer mend()
+		east.acknowledge(policyOrder(1, &apiv1.Rule{Smoothing: new(0.5)}))
+		r.pass(5 * time.Second)
+		if oldest := east.oldestPrice(cell, time.Second); oldest >= timing.Partial {
+			r.fail(fmt.Errorf("a price was %d ms old, or refused for as long", oldest))
+		}
+	})
+}
+
+// As TestADropToACapHasEveryInputOfItsPolicy, likewise.
+func TestADropToACapBesideARangeThatIsDownInBothRegionsHasEveryInput(t *testing.T) {
+	bug := known.Bug(t, "PRICE-21")
+	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
+		cell, _, mend := east.withARangeDownInBothRegions(cells)
+		defer mend()
+		made := east.dropToACapWithNoEarlierRule(cell)
+		if len(made) != 1 || made[0].Value != 15 {
+			r.fail(fmt.Errorf("streams got %+v, and not a drop", made))
+		} else if inputs := made[0].Receipt.Values(); made[0].Policy != 0 && inputs["neighbours_target"] == 0 {
+			bug.Errorf("the drop's inputs are %v", inputs)
+		}
+	})
 }
 
 // calmRegions have right clocks, a sound network, the default lease, and hardly any events but the script's.

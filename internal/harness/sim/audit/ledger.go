@@ -26,6 +26,9 @@ type Ledger struct {
 	firstSeen map[gapEnd]time.Duration
 }
 
+// clocksWithin is how far from the true time a right clock can be.
+const clocksWithin = 250
+
 type gapEnd struct {
 	region  string
 	through int64
@@ -56,6 +59,8 @@ type Send struct {
 	voidAt  time.Duration // when the region that acknowledged it was lost, before its twin had it
 	// unnoticed says that no log can know of that loss. Otherwise a read that lacks the facts must declare a gap.
 	unnoticed bool
+	// ahead says that wrong clocks gave the commit time. Only then may it lie past the end of an open-ended gap.
+	ahead bool
 }
 
 // Read is one answer.
@@ -97,8 +102,11 @@ func (l *Ledger) Send(facts []*Fact, to event.Region, at time.Duration) *Send {
 	return s
 }
 
-// Ack records that the facts must count from that commit time on.
-func (s *Send) Ack(commit event.Millis) { s.commit = commit }
+// Ack records that the facts must count from that commit time on. now is the true time.
+func (s *Send) Ack(commit, now event.Millis) {
+	s.commit = commit
+	s.ahead = commit > now+clocksWithin
+}
 
 // Refuse records a promise that this attempt stored nothing.
 func (s *Send) Refuse() { s.refused = true }
@@ -142,7 +150,6 @@ func (l *Ledger) BackUp(r event.Region) (restore func(at time.Duration)) {
 // one, only the time of day keeps that life from committing behind it.
 // Readers are told to discard such a watermark, and Check wants that: see renamed.
 func (l *Ledger) LoseFutureWatermarks(r event.Region, at time.Duration, now event.Millis) {
-	const clocksWithin = 250
 	for i := range l.reads {
 		if read := &l.reads[i]; read.Region == r && read.forgotten == nil && read.Watermarks[r] > now+clocksWithin {
 			read.forgotten = &loss{at, l.shown[r]}
@@ -233,7 +240,7 @@ func (l *Ledger) bounds(r *Read) (least, most *recount) {
 // excuses reports whether s had been given up by the time of r, and r says so.
 func (l *Ledger) excuses(r *Read, s *Send) bool {
 	return r.At >= s.voidAt && (s.unnoticed || slices.ContainsFunc(r.Gaps, func(gap *apiv1.Gap) bool {
-		beforeEnd := int64(s.commit) <= gap.ThroughMs || gap.OpenEnded && s.voidAt <= l.firstSeen[gapEnd{gap.Region, gap.ThroughMs}]
+		beforeEnd := int64(s.commit) <= gap.ThroughMs || gap.OpenEnded && s.ahead && s.voidAt <= l.firstSeen[gapEnd{gap.Region, gap.ThroughMs}]
 		return gap.Region == s.region.String() && gap.AfterMs < int64(s.commit) && beforeEnd
 	}))
 }
