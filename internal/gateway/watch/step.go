@@ -4,50 +4,57 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
+	"unsafe"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
-	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 )
 
 // packedStep is a step as followers are sent it. It is encoded once for them all, and never changes.
 type packedStep struct {
-	*leasepb.Step // as the log has it
-	node          string
-	watermark     event.Millis
-	claim         zone.Table
-	afresh        bool
+	*leasepb.Step            // as the log has it
+	head          board.Step // without its quotes
 
-	date  event.Millis // the latest of the rows, from which they count back
-	index []row        // in order of cell
-	rows  []byte       // see docs/formats/mirror.md. No row depends on another, so any of them may be sent alone
+	date     event.Millis // the latest of the rows, from which they count back
+	products uint64       // a bit for each that has a row
+	index    []row        // in order of cell
+	rows     []byte       // see docs/formats/mirror.md. No row depends on another, so any of them may be sent alone
 }
 
 type row struct {
 	cell       event.Cell
-	zoneTerm   zone.Term
 	start, end uint32 // in packedStep.rows
 }
 
+// spareRows keeps the memory in which rows are written before their size is known.
+var spareRows = sync.Pool{New: func() any { return new([]byte) }}
+
 func pack(logged *leasepb.Step, parsed *board.Step) *packedStep {
-	const usualRowBytes = 24
-	count := len(parsed.Restated) + len(parsed.Published)
-	s := &packedStep{Step: logged, node: parsed.Node, watermark: parsed.Watermark, claim: parsed.Claim, afresh: parsed.Afresh, date: parsed.Date(),
-		index: make([]row, 0, count), rows: make([]byte, 0, count*usualRowBytes)}
+	s := &packedStep{Step: logged, date: parsed.Date(),
+		head:  board.Step{Region: parsed.Region, Node: parsed.Node, Commit: parsed.Commit, Watermark: parsed.Watermark, Whole: parsed.Whole, Claim: parsed.Claim, Afresh: parsed.Afresh},
+		index: make([]row, 0, len(parsed.Restated)+len(parsed.Published))}
 	for i := range parsed.Restated {
 		s.date = max(s.date, parsed.Restated[i].Published)
 	}
+	spare := spareRows.Get().(*[]byte)
+	defer spareRows.Put(spare)
+	rows := (*spare)[:0]
 	for _, list := range [...][]board.Dated{parsed.Restated, parsed.Published} {
 		for i := range list {
-			q, start := &list[i], len(s.rows)
+			q, start := &list[i], len(rows)
 			for _, v := range [...]uint64{uint64(q.Cell.For(0)), uint64(q.ZoneTerm), q.Version, uint64(s.date - q.Published),
 				uint64(q.Value), uint64(q.Previous), q.Demand, q.Supply, q.Policy, q.Cap} {
-				s.rows = binary.AppendUvarint(s.rows, v)
+				rows = binary.AppendUvarint(rows, v)
 			}
-			s.index = append(s.index, row{q.Cell, q.ZoneTerm, uint32(start), uint32(len(s.rows))})
+			s.index = append(s.index, row{q.Cell, uint32(start), uint32(len(rows))})
+			s.products |= 1 << q.Cell.Product()
 		}
 	}
+	*spare = rows
+	s.rows = slices.Clone(rows)
 	slices.SortFunc(s.index, func(a, b row) int { return compareRow(a, b.cell) })
 	return s
 }
@@ -55,6 +62,51 @@ func pack(logged *leasepb.Step, parsed *board.Step) *packedStep {
 func compareRow(r row, cell event.Cell) int { return cmp.Compare(r.cell, cell) }
 
 func (s *packedStep) memoryBytes() int64 {
-	const overhead, bytesPerRow = 400, 24
+	const overhead, bytesPerRow = 500, 16
 	return int64(overhead + len(s.Body) + cap(s.rows) + cap(s.index)*bytesPerRow)
+}
+
+// Step is the part of a step that is for one follower.
+type Step struct {
+	*packedStep
+	picked    []row
+	watermark event.Millis
+}
+
+// Packed returns the step as mirrors read it.
+func (s Step) Packed() *apiv1.MirrorUpdate_Step {
+	rows := s.rows
+	if len(s.picked) < len(s.index) {
+		rows = make([]byte, 0, len(s.rows)*len(s.picked)/len(s.index))
+		for _, row := range s.picked {
+			rows = append(rows, s.rows[row.start:row.end]...)
+		}
+	}
+	return &apiv1.MirrorUpdate_Step{OwnerRegion: event.Region(s.Region).String(), OwnerNode: s.head.Node, RangeTerm: uint32(s.Term),
+		WatermarkMs: int64(s.watermark), DateMs: int64(s.date), Rows: rows}
+}
+
+// spareSteps keeps the memory of parsed steps, so that no stream holds on to that of its largest.
+var spareSteps = sync.Pool{New: func() any { return new(board.Step) }}
+
+// MemoryBytes returns about how much a stream keeps alive while it sends the step's Publications.
+func (s Step) MemoryBytes() int {
+	return int(s.memoryBytes()) + len(s.index)*int(unsafe.Sizeof(board.Dated{}))
+}
+
+// Publications yields the step in full.
+func (s Step) Publications(yield func(Publication) bool) {
+	parsed := spareSteps.Get().(*board.Step)
+	defer spareSteps.Put(parsed)
+	if err := parsed.Parse(s.Step); err != nil {
+		panic("watch: a step that was packed can't be parsed")
+	}
+	parsed.Watermark = s.watermark
+	for _, list := range [...][]board.Dated{parsed.Restated, parsed.Published} {
+		for i := range list {
+			if _, picked := slices.BinarySearchFunc(s.picked, list[i].Cell, compareRow); picked && !yield(publicationOf(parsed, &list[i])) {
+				return
+			}
+		}
+	}
 }
