@@ -62,6 +62,10 @@ That last is the target of 0.05, and not clearly under it. The stream is 3 MB a 
 
 Asking for reports at each date, and telling at once, took a mirror's median age from 0.89 s to 0.74 for the world, and from 0.80 to 0.75 for a city, in one run each. The oldest stayed at about 1.1 s.
 
+Reads were timed on the same cluster with its prices at rest; [Performance](../docs/performance.md#areas-and-mirrors) has the second run. A city takes one call and 196 KB. Python read it in 28 ms, and `twinsurge surges` in 116 with its start.
+A read costs about 2.5 ms whatever it lists, as it asks about all 128 ranges, and 8 µs for each cell. The first run met a saturated disk: logs lost their leaders, and reads took up to 3.7 s, some with refused zones.
+With every price moving at each tick, the city took 7 to 13 ms, and a page of the world 0.2 s over HTTP and 1.1 s over gRPC. That spread was not explained.
+
 ## What failed
 
 - The first run of `chaos` with these checks found a stream's watermark 2.13 s old during `add_node`. Reports were asked for every 200 ms and told every 200 ms, at no fixed place in the tick.
@@ -75,4 +79,5 @@ Asking for reports at each date, and telling at once, took a mirror's median age
 
 - In a quiet cluster, each node with followers calls every holder four times a second. That is nodes times nodes if all have mirrors. The holders could tell their logs' leaders with their renewals.
 - A node whose followers want a few zones still parses every step, to sift it. Hashing a parent cell to a range would let it skip most.
+- The fixed cost of a read is the worst gap. It falls with the ranges that an area touches.
 - The gateway's survey repeats about thirty lines of the search for a cell's owner.

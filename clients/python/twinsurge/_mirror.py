@@ -1,17 +1,21 @@
 """A mirror: an area's prices in memory. It follows the Go client's, in client/mirror.go."""
 
+from __future__ import annotations
+
 import base64
 import math
 import random
 import threading
 import time
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any, NamedTuple, Optional
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._nodes import Error, Node, by_standing, worth_retrying
 from ._process import PerProcess
 
 if TYPE_CHECKING:
+    from typing import Self
+
     from ._client import Client
 
 _FRESH_MS = 2000
@@ -48,7 +52,7 @@ class Mirror:
     client's read. So it is for showing prices. Charge a fare from Client.multiplier.
     """
 
-    def __init__(self, client: "Client", path: str, product: str, allow_partial: bool) -> None:
+    def __init__(self, client: Client, path: str, product: str, allow_partial: bool) -> None:
         self._client, self._path, self._product, self._allow_partial = client, path, product, allow_partial
         self._parts: dict[int, set[int]] = {}  # the area's H3 cells, by resolution
         self._prices: dict[int, _Price] = {}
@@ -59,12 +63,12 @@ class Mirror:
         self._rises = 0
         self._node_lead = -math.inf  # the node's clock less this machine's monotonic one, in ms
         self._failure = Error("unavailable", "no node has given the mirror its snapshot in time")
-        self._ended: Optional[Error] = None
+        self._ended: Error | None = None
         self._opened = threading.Event()
         self._patience = _FIRST_PATIENCE
         self._locks = PerProcess(lambda: (threading.Lock(), threading.Lock()))
 
-    def __enter__(self) -> "Mirror":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -205,7 +209,7 @@ class Mirror:
                 time.sleep(error.retry_after)
             time.sleep(random.uniform(0.02, 0.1))
 
-    def _follow(self, updates: Iterator[Optional[dict]]) -> None:
+    def _follow(self, updates: Iterator[dict | None]) -> None:
         rose_at = math.inf
         for i, update in enumerate(filter(None, updates)):
             with self._locked():
