@@ -7,6 +7,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 |---|---|
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
+| [log-syncs](log-syncs.md) | What syncs, messages and ticks cost, and how a segment is reused safely |
 | [restart-rule](restart-rule.md) | How a replica returns on an old disk and loses nothing, and the flaws that modelling found |
 | [marks](marks.md) | How a crashed replica proves by its machine's memory that its disk is the latest |
 | [lives](lives.md) | Why a restarted log acknowledges nothing until its twin admits it, and which repairs that replaced |

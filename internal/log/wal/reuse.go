@@ -6,8 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A sync over blocks that a file already has writes no metadata, and costs about three fifths of one that
-// appends (journal/log-syncs.md). So a new segment takes over the file of one that a snapshot has replaced.
+// A write over blocks that a file already has allocates nothing, and its sync costs less than that of an
+// append (journal/log-syncs.md). So a new segment takes over the file of one that a snapshot has replaced.
 //
 // Invariants:
 //   - What a reused file still holds never reads as a record: see seal.saltOf and parseHead.
