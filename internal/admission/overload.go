@@ -18,7 +18,7 @@ const (
 	growth                  = 0.012
 	gainDivisor, deepestCut = 20, 8
 	// Reads or writes that take under blamelessShare of the node's CPU time or under leastRate cores, are not the cause of an overload.
-	// A limit stays above both, unless the node is close to starving: then it may be starvedCut times less.
+	// A limit stays above both, unless the node is close to starving: then that of reads may be starvedCut times less.
 	starvedCut                = 5
 	blamelessShare, leastRate = 0.15, 0.02
 	// Reads have surged once they are surgeFactor times their mean over ordinaryMemory.
@@ -44,6 +44,7 @@ type Sample struct {
 
 // rates are a pacer's recent usage, in cores.
 type rates struct {
+	yields        bool    // to a node that starves, even if it takes little
 	cores         float64 // that the node has
 	limit         float64 // zero for none
 	spent, wasted float64
@@ -64,10 +65,12 @@ func (r *rates) note(u usage, period time.Duration) {
 
 func (r *rates) binding() bool { return r.limit > 0 && r.slack < settling }
 
+func blameless(s Sample) (cores float64) { return max(blamelessShare*s.Cores, leastRate) }
+
 // steer moves the limit so as to bring the delay to a target, given what was spent since the last sample.
 func (r *rates) steer(s Sample, target time.Duration, spent float64) {
 	room := max(1-s.Delay.Seconds()/target.Seconds(), -deepestCut)
-	gain, least, used := math.Exp(room/gainDivisor), max(blamelessShare*s.Cores, leastRate), max(spent, r.spent)
+	gain, least, used := math.Exp(room/gainDivisor), blameless(s), max(spent, r.spent)
 	before := r.before
 	if r.late++; room >= 0 {
 		r.before = r.spent
@@ -75,7 +78,7 @@ func (r *rates) steer(s Sample, target time.Duration, spent float64) {
 	}
 	switch limited := r.limit > 0 && r.slack < lingering; {
 	case limited && room < 0 && r.binding():
-		if s.Lagging || s.Delay > starvedDelay/2 {
+		if r.yields && (s.Lagging || s.Delay > starvedDelay/2) {
 			least /= starvedCut
 		}
 		r.limit = max(min(r.limit, used)*gain, min(least, r.limit/gain))
@@ -122,12 +125,12 @@ type writeLimit struct{ rates }
 func (w *writeLimit) observe(s Sample, u usage, period time.Duration) {
 	w.note(u, period)
 	useful := max(w.spent-w.wasted, 0)
-	wasting := u.wasted > 0 && (w.binding() || w.spent > max(writeSlack*useful, leastRate)) && s.Delay > strictDelay
+	wasting := u.wasted > 0 && (w.binding() || w.spent > max(writeSlack*useful, blameless(s))) && s.Delay > strictDelay
 	w.steer(s, writeDelay, u.spent.Seconds()/period.Seconds())
 	switch {
 	case w.late > 0 && w.limit > 0:
 	case wasting:
-		w.limit, w.slack = max(writeSlack*useful, leastRate), 0
+		w.limit, w.slack = max(writeSlack*useful, blameless(s)), 0
 	case u.binding && u.wasted == 0 && s.Delay < starvedDelay: // the logs have room again
 		w.limit *= writeSlack
 	}

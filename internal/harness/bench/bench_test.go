@@ -198,3 +198,23 @@ func FuzzReadRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestGoodputIsOfTheWorstTenSecondsInTheWorseRegion(t *testing.T) {
+	record := recordOf(1, func(*meter, time.Time, int, int) {})
+	record.Load.Scenario = Overload
+	record.Trials.List = []Trial{{Of: OfEvents, Factor: 3, Before: Slots{0, 2}, During: Slots{2, 8}}}
+	for slot, west := range []uint64{1000, 1000, 2000, 1000, 400, 600, 2000, 2000} {
+		offered := uint64(1000 + 2000*min(slot/2, 1))
+		record.Trials.Tallies = append(record.Trials.Tallies, Tally{Events: [2]uint64{offered, offered}, Acked: [2]uint64{1000, west}})
+	}
+	r := newAnalysis(record).report()
+	var missed []string
+	for _, g := range trialGates(r) {
+		if !g.Pass {
+			missed = append(missed, g.Name)
+		}
+	}
+	if r.GoodputShare != 0.5 || len(missed) != 1 || missed[0] != "events_goodput_lost" {
+		t.Errorf("the goodput share is %v, and the targets missed are %v", r.GoodputShare, missed)
+	}
+}

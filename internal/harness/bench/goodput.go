@@ -10,11 +10,12 @@ const gatedFactor, leastGoodput, leastAnswered = 3, 0.85, 0.7
 
 // TrialFigures is the outcome of one excess. Rates are a second, over both regions.
 type TrialFigures struct {
-	Of       string  `json:"of"`
-	Factor   float64 `json:"factor"`
-	Capacity float64 `json:"capacity_per_s"` // reads or events served just before
-	Offered  float64 `json:"offered_per_s"`
-	Served   float64 `json:"served_per_s"` // in the worst 10 s
+	Of        string  `json:"of"`
+	Factor    float64 `json:"factor"`
+	Capacity  float64 `json:"capacity_per_s"` // reads or events served just before
+	HeldShare float64 `json:"held_share"`     // of what was offered then. A low one flatters the other shares
+	Offered   float64 `json:"offered_per_s"`
+	Served    float64 `json:"served_per_s"` // in the worst 10 s
 
 	GoodputShare float64 `json:"goodput_share"` // of the worse region
 	CellsShare   float64 `json:"cells_share"`   // cells answered, over those just before
@@ -52,7 +53,8 @@ func (a *analysis) trialFigures(trial Trial) TrialFigures {
 	share := func(of func(Tally) float64) float64 { return ratio(worst(of), rate(of, trial.Before)) }
 	within := func(slot int) int { return min(max(slot, 0), len(a.Slots)) }
 	during := a.figures(within(trial.During.From), within(trial.During.To))
-	return TrialFigures{Of: trial.Of, Factor: trial.Factor, Capacity: rate(served, trial.Before), Offered: rate(offered, trial.During), Served: worst(served),
+	return TrialFigures{Of: trial.Of, Factor: trial.Factor, Capacity: rate(served, trial.Before), HeldShare: ratio(rate(served, trial.Before), rate(offered, trial.Before)),
+		Offered: rate(offered, trial.During), Served: worst(served),
 		GoodputShare: min(share(func(t Tally) float64 { return float64(t.Acked[0]) }), share(func(t Tally) float64 { return float64(t.Acked[1]) })),
 		CellsShare:   share(func(t Tally) float64 { return float64(t.Cells) }),
 		SenderLagP99: during.SenderLagP99, AckP99: during.AckP99, MaxWatermark: max(during.MaxWatermark, during.MaxPriceAge),
@@ -68,7 +70,8 @@ func trialGates(r *Report) (gates []Gate) {
 		if t.Factor != gatedFactor {
 			continue
 		}
-		own := []Gate{happened("not_overloaded", t.Offered >= heldShare*heldShare*gatedFactor*t.Capacity), lost("goodput_lost", t.GoodputShare, leastGoodput)}
+		own := []Gate{happened("capacity_not_held", t.HeldShare >= heldShare*heldShare),
+			happened("not_overloaded", t.Offered >= heldShare*heldShare*gatedFactor*t.Capacity), lost("goodput_lost", t.GoodputShare, leastGoodput)}
 		if t.Of == OfReads {
 			own = append(own, lost("answers_lost", ratio(t.Served, t.Capacity), leastAnswered),
 				under("ack_p99_ms", t.AckP99, 100), under("max_watermark_age_ms", t.MaxWatermark, partialAfterMs))
