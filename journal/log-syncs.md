@@ -2,7 +2,7 @@
 
 **The problem.** At a light load 49e901c7 took a fifth more CPU than 03d6772, and logs and messages took about 1,500 ns of an event's 3,700. Six idle nodes took 0.33 of a core, against a target of 0.15.
 
-**The outcome.** The messages were traced, and most of the loss was in confirming reads. Reusing segments and not measuring the disk at each flush gave about 4%, and idling became 9% cheaper. **The targets for both are missed.**
+**The outcome.** The messages were traced, and most of the loss was in confirming reads. Reusing segments and not measuring the disk at each flush gave about 4%, and idling became 9% cheaper. **That is short of the fifth, and the idle target is missed.**
 
 All figures are from four cores of a shared virtual machine with a load average over 100, on ext4 without a journal. Equal runs differ by a fifth, so variants ran side by side, and counts and shares of a profile are given beside times.
 
@@ -30,8 +30,8 @@ The mesh was patched to count what it sent. A second, in both regions:
 | Shipments and receipts | 195 | 195 | 116 |
 | Price steps | 128 | 128 | 0 |
 | Leases | 79 | 80 | 80 |
-| Asking shard 0 for the caps | under 10 | 120 | 80 |
-| Knocks, for the twin's time | under 5 | 29 | 29 |
+| Asking shard 0 for the caps | 0 | 120 | 80 |
+| Knocks, for the twin's time | 0 | 29 | 29 |
 | Budgets' surveys | 0 | 20 | 20 |
 | Writes to sockets | 927 | 2,055 | 564 |
 | Cores | 1.00 | 1.26 | 0.38 |
@@ -39,7 +39,8 @@ The mesh was patched to count what it sent. A second, in both regions:
 That is with `--reads 0`, which leaves only the benchmark's probes. The untraced 180 ns were their confirmations, which are a matter of how reads are confirmed and not of the logs.
 
 **Marks and lives** send no message of their own in a calm, and make no system call. Writing marks is 0.36% of the loaded profile and 1.0% of the idle one, and the recovery stage about 0.2%.
-They make an idle envelope and a receipt 10 and 80 bytes longer. Three pairs of runs against 49e901c7 were begun, and given up because the machine's disk was saturated.
+49e901c7 sends the same kinds of message, and its acknowledgements and receipts are as long. Side by side it took 1.19 cores against 1.18, and 2,357 writes to sockets a second against 2,311.
+That is one pair. In two more the machine's disk was saturated, and neither cluster kept up.
 
 **The budgets' second decoding** is 1.5% of the loaded profile: 0.6 to decode, and 0.9 for the survey's hashes. The first decoding is in a gateway, often on another node or in the other region, so there is nothing to share.
 Reading the columns in place would save under half of the 0.6. It was left.
