@@ -1,10 +1,9 @@
 package quick
 
 import (
-	"maps"
+	"math"
 	"slices"
 	"strconv"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,10 +22,14 @@ func AppendJSON(b []byte, m proto.Message) ([]byte, bool) {
 		if isPlain(m) {
 			return appendMultiplierJSON(b, m), true
 		}
+	case *apiv1.ReadMultipliersResponse:
+		if allPlain(m.Multipliers, m.Refused) {
+			return append(appendListsJSON(b, m.Multipliers, m.Refused), '}'), true
+		}
 	case *apiv1.ReadAreaResponse:
-		if allPlain(m.Multipliers) && len(m.Refused) == 0 && needsNoEscape(m.Next) {
-			b = appendMultipliersJSON(append(b, `{"multipliers":`...), m.Multipliers)
-			b = strconv.AppendInt(append(b, `,"refused":[],"watermark_ms":"`...), m.WatermarkMs, 10)
+		if allPlain(m.Multipliers, m.Refused) && needsNoEscape(m.Next) {
+			b = appendListsJSON(b, m.Multipliers, m.Refused)
+			b = strconv.AppendInt(append(b, `,"watermark_ms":"`...), m.WatermarkMs, 10)
 			b = strconv.AppendBool(append(b, `","partial":`...), m.Partial)
 			return append(append(append(b, `,"next":"`...), m.Next...), `"}`...), true
 		}
@@ -42,28 +45,59 @@ func AppendJSON(b []byte, m proto.Message) ([]byte, bool) {
 }
 
 func needsNoEscape(s string) bool {
-	return !strings.ContainsFunc(s, func(c rune) bool { return c < ' ' || c > '~' || c == '"' || c == '\\' })
+	for i := range len(s) {
+		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' {
+			return false
+		}
+	}
+	return true
 }
 
-// isPlain reports whether none of a multiplier's strings needs an escape.
+// needsNoExponent reports whether protojson writes a number as plain digits.
+func needsNoExponent(f float64) bool { return f == 0 || math.Abs(f) >= 1e-6 && math.Abs(f) < 1e21 }
+
+// isPlain reports whether none of a multiplier's strings needs an escape, and none of its numbers an exponent.
 func isPlain(m *apiv1.Multiplier) bool {
-	return needsNoEscape(m.Cell) && needsNoEscape(m.OwnerRegion) && needsNoEscape(m.OwnerNode) && needsNoEscape(m.Cap) && needsNoEscape(m.Product)
+	for name, value := range m.Inputs {
+		if !needsNoEscape(name) || !needsNoExponent(value) {
+			return false
+		}
+	}
+	return needsNoExponent(m.Multiplier) && needsNoExponent(m.Previous) &&
+		needsNoEscape(m.Cell) && needsNoEscape(m.OwnerRegion) && needsNoEscape(m.OwnerNode) && needsNoEscape(m.Cap) && needsNoEscape(m.Product)
 }
 
-func allPlain(list []*apiv1.Multiplier) bool {
+func allPlain(list []*apiv1.Multiplier, refused []*apiv1.Refused) bool {
+	for _, r := range refused {
+		if !needsNoEscape(r.Cell) || !needsNoEscape(r.Reason) || !needsNoEscape(r.OwnerRegion) || !needsNoEscape(r.Product) {
+			return false
+		}
+	}
 	return !slices.ContainsFunc(list, func(m *apiv1.Multiplier) bool { return !isPlain(m) })
 }
 
 // multiplierJSONBytes is about the size of a multiplier's JSON.
 const multiplierJSONBytes = 360
 
-func appendMultipliersJSON(b []byte, list []*apiv1.Multiplier) []byte {
-	b = append(slices.Grow(b, len(list)*multiplierJSONBytes), '[')
+// appendListsJSON opens an object, and writes its first two fields.
+func appendListsJSON(b []byte, list []*apiv1.Multiplier, refused []*apiv1.Refused) []byte {
+	b = append(slices.Grow(b, len(list)*multiplierJSONBytes), `{"multipliers":[`...)
 	for i, m := range list {
 		if i > 0 {
 			b = append(b, ',')
 		}
 		b = appendMultiplierJSON(b, m)
+	}
+	b = append(b, `],"refused":[`...)
+	for i, r := range refused {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = append(append(b, `{"cell":"`...), r.Cell...)
+		b = append(append(b, `","reason":"`...), r.Reason...)
+		b = append(append(b, `","owner_region":"`...), r.OwnerRegion...)
+		b = append(append(b, `","product":"`...), r.Product...)
+		b = append(b, `"}`...)
 	}
 	return append(b, ']')
 }
@@ -100,8 +134,13 @@ func appendInputsJSON(b []byte, inputs map[string]float64) []byte {
 	if len(inputs) == 0 {
 		return append(b, "{}"...)
 	}
+	names := make([]string, 0, 16) // on the stack
+	for name := range inputs {
+		names = append(names, name)
+	}
+	slices.Sort(names)
 	before := `{"`
-	for _, name := range slices.Sorted(maps.Keys(inputs)) {
+	for _, name := range names {
 		b = append(append(append(b, before...), name...), `":`...)
 		b, before = strconv.AppendFloat(b, inputs[name], 'f', -1, 64), `,"`
 	}

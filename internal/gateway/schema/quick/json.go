@@ -14,7 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// JSON is Proto for JSON. It also takes a ReadCellsRequest that has nothing but its cells.
+// JSON is Proto for JSON. It also takes a ReadCellsRequest or a ReadMultipliersRequest that has nothing but its cells.
 func JSON(data []byte, grid event.Grid, maxEvents int, m proto.Message) bool {
 	s := &scanner{data: data}
 	switch req := m.(type) {
@@ -30,17 +30,28 @@ func JSON(data []byte, grid event.Grid, maxEvents int, m proto.Message) bool {
 			return true
 		}
 	case *apiv1.ReadCellsRequest:
-		var cells []string
-		if s.soleList(`"cells"`, func() bool {
-			cell, ok := s.text()
-			cells = append(cells, string(cell))
-			return ok
-		}) {
-			req.Cells = cells
-			return true
-		}
+		return s.cells(&req.Cells)
+	case *apiv1.ReadMultipliersRequest:
+		return s.cells(&req.Cells)
 	}
 	return false
+}
+
+// cells reads a request that has nothing else. The names are parts of one copy of it.
+func (s *scanner) cells(into *[]string) bool {
+	const bytesPerName = 18
+	whole, cells := string(s.data), make([]string, 0, len(s.data)/bytesPerName)
+	ok := s.soleList(`"cells"`, func() bool {
+		cell, ok := s.text()
+		if ok {
+			cells = append(cells, whole[s.at-1-len(cell):s.at-1])
+		}
+		return ok
+	})
+	if ok {
+		*into = cells
+	}
+	return ok
 }
 
 // scanner reads JSON that has no escapes. Each method skips the spaces before what it reads.

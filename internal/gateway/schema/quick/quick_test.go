@@ -3,6 +3,7 @@ package quick
 import (
 	"bytes"
 	"encoding/json"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -79,9 +80,11 @@ func FuzzJSON(f *testing.F) {
 		if JSON([]byte(text), grid, most, &got) {
 			agree(t, &got, &want, protojson.Unmarshal([]byte(text), &want))
 		}
-		var cells, wanted apiv1.ReadCellsRequest
-		if JSON([]byte(text), grid, most, &cells) && (protojson.Unmarshal([]byte(text), &wanted) != nil || !proto.Equal(&cells, &wanted)) {
-			t.Errorf("got %v, want %v", &cells, &wanted)
+		for _, cells := range []proto.Message{new(apiv1.ReadCellsRequest), new(apiv1.ReadMultipliersRequest)} {
+			wanted := proto.Clone(cells)
+			if JSON([]byte(text), grid, most, cells) && (protojson.Unmarshal([]byte(text), wanted) != nil || !proto.Equal(cells, wanted)) {
+				t.Errorf("got %v, want %v", cells, wanted)
+			}
 		}
 	})
 }
@@ -135,20 +138,49 @@ func fill(m protoreflect.Message, n *int) {
 	}
 }
 
+func asProtojson(m proto.Message) string {
+	var compact bytes.Buffer
+	spaced, _ := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(m)
+	json.Compact(&compact, spaced)
+	return compact.String()
+}
+
+// FuzzAnswers takes answers in protobuf, which can hold any string and any number.
+func FuzzAnswers(f *testing.F) {
+	full := new(apiv1.ReadAreaResponse)
+	fill(full.ProtoReflect(), new(int))
+	seeds := []*apiv1.ReadAreaResponse{full, {Next: "\n"}, {Refused: []*apiv1.Refused{{Reason: `\`}}},
+		{Multipliers: []*apiv1.Multiplier{{Cap: "<&>", Inputs: map[string]float64{`"`: 1}}}}}
+	for _, odd := range []float64{1e21, 1e-7, 1e-6, 9e20, math.Copysign(0, -1), math.NaN(), math.Inf(-1)} {
+		for _, m := range []*apiv1.Multiplier{{Multiplier: odd}, {Previous: odd}, {Inputs: map[string]float64{"a": odd}}} {
+			seeds = append(seeds, &apiv1.ReadAreaResponse{Multipliers: []*apiv1.Multiplier{m}})
+		}
+	}
+	for _, seed := range seeds {
+		data, _ := proto.Marshal(seed)
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, m := range []proto.Message{new(apiv1.ReadAreaResponse), new(apiv1.ReadMultipliersResponse), new(apiv1.Multiplier), new(apiv1.SendResponse)} {
+			if proto.Unmarshal(data, m) != nil {
+				continue
+			}
+			if got, ok := AppendJSON(nil, m); ok && string(got) != asProtojson(m) {
+				t.Errorf("got  %s\nwant %s", got, asProtojson(m))
+			}
+		}
+	})
+}
+
 func TestAnswersAreWrittenAsProtojsonWould(t *testing.T) {
-	filled := []proto.Message{new(apiv1.Cell), new(apiv1.ReadCellsResponse), new(apiv1.Multiplier), new(apiv1.SendResponse)}
+	filled := []proto.Message{new(apiv1.Cell), new(apiv1.ReadCellsResponse), new(apiv1.Multiplier), new(apiv1.SendResponse),
+		new(apiv1.ReadAreaResponse), new(apiv1.ReadMultipliersResponse)}
 	for _, m := range filled {
 		fill(m.ProtoReflect(), new(int))
 	}
-	area := new(apiv1.ReadAreaResponse)
-	fill(area.ProtoReflect(), new(int))
-	area.Refused = nil
-	for _, m := range append(filled, area, new(apiv1.ReadAreaResponse), new(apiv1.ReadCellsResponse), new(apiv1.Multiplier), new(apiv1.SendResponse)) {
-		var want bytes.Buffer
-		spaced, _ := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(m)
-		json.Compact(&want, spaced)
-		if got, _ := AppendJSON(nil, m); string(got) != want.String() {
-			t.Errorf("got  %s\nwant %s", got, &want)
+	for _, m := range append(filled, new(apiv1.ReadAreaResponse), new(apiv1.ReadMultipliersResponse), new(apiv1.ReadCellsResponse), new(apiv1.Multiplier), new(apiv1.SendResponse)) {
+		if got, _ := AppendJSON(nil, m); string(got) != asProtojson(m) {
+			t.Errorf("got  %s\nwant %s", got, asProtojson(m))
 		}
 	}
 	if got, ok := AppendJSON(nil, &apiv1.Multiplier{OwnerNode: `a"b`}); ok {
