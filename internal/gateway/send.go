@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
@@ -82,11 +83,16 @@ func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.
 	for i := range receipts {
 		receipts[i].refused = errNoLeader
 	}
+	v, visited := ctx.Value(visitKey{}).(*visit)
+	p := g.writers.enter(visited && v.routed, time.Now())
+	defer g.writers.leave()
 	var tried attempts
 	full := fullDisks{}
 	s := search[part, receipt]{Questions: parts, Hedge: appendHedge, Patience: timing.Stuck, Restraint: appendRestraint,
-		Ask:   func(to *peer, parts []part, done func([]receipt, error)) { g.askAppend(to, parts, tried.track(done)) },
-		Nodes: func(p part) []*peer { return g.placement(g.Region).shards[p.shard].leaderFirst() },
+		Ask: func(to *peer, parts []part, done func([]receipt, error)) {
+			g.askAppend(to, parts, p, tried.track(done))
+		},
+		Nodes: func(part part) []*peer { return g.placement(g.Region).shards[part.shard].leaderFirst() },
 		Settle: func(i int, from *peer, r *receipt) bool {
 			here := g.placement(g.Region)
 			replicas := &here.shards[parts[i].shard]
