@@ -1,11 +1,9 @@
 package watch
 
 import (
-	"iter"
 	"math"
 	"slices"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -36,21 +34,14 @@ type Follower struct {
 
 	positions []position // by range
 	watermark event.Millis
-	parsed    board.Step // for its memory
 }
 
 // position is how far a follower has come in one range.
 type position struct {
-	commit [2]event.Millis // of each region's last step
-	zones  zone.Table      // the terms that have been claimed
-	given  bool            // it has had a quote
-}
-
-// Step is the part of a step that is for one follower.
-type Step struct {
-	*packedStep
-	picked    []row
-	watermark event.Millis
+	commit  [2]event.Millis // of each region's last step
+	zones   zone.Table      // the terms that have been claimed
+	vouched [2]event.Millis // see board.Step.Vouch
+	given   bool            // it has had a quote
 }
 
 func newFollower(h *Hub, area *event.Area, product event.Product) *Follower {
@@ -62,7 +53,7 @@ func newFollower(h *Hub, area *event.Area, product event.Product) *Follower {
 	return f
 }
 
-// Ready receives when From or Take may have something new.
+// Ready receives when From, Take or Watermark may have something new.
 func (f *Follower) Ready() <-chan struct{} { return f.wake }
 
 // Ranges returns those that the snapshot needs.
@@ -86,13 +77,16 @@ func (f *Follower) fail(err error) {
 // Begin takes a range's snapshot, which is the steps and zones of a board.Excerpt, and returns what to send of it.
 func (f *Follower) Begin(r event.Range, excerpt []*leasepb.Step, zones zone.Table) (steps []Step, err error) {
 	f.positions[r].zones = zones
+	parsed := spareSteps.Get().(*board.Step)
+	defer spareSteps.Put(parsed)
 	for _, logged := range excerpt {
-		if err := f.parsed.Parse(logged); err != nil {
+		if err := parsed.Parse(logged); err != nil {
 			return nil, err
 		}
-		f.positions[r].commit[f.parsed.Region] = f.parsed.Commit
-		if step := f.pick(r, pack(logged, &f.parsed)); len(step.picked) > 0 {
-			step.watermark = f.vouched(r, f.parsed.Region)
+		f.positions[r].commit[parsed.Region] = parsed.Commit
+		parsed.Vouch(&f.positions[r].vouched)
+		if step := f.pick(r, pack(logged, parsed)); len(step.picked) > 0 {
+			step.watermark = f.vouched(r, parsed.Region)
 			steps = append(steps, step)
 		}
 	}
@@ -103,17 +97,18 @@ func (f *Follower) Begin(r event.Range, excerpt []*leasepb.Step, zones zone.Tabl
 func (f *Follower) Take() (steps []Step, err error) {
 	packed, err := f.hub.take(f)
 	for _, s := range packed {
-		r, region := event.Range(s.Range), event.Region(s.Region)
+		r, region := event.Range(s.Range), s.head.Region
 		at := &f.positions[r]
-		if !f.touches[r] || event.Millis(s.CommitMs) <= at.commit[region] {
+		if !f.touches[r] || s.head.Commit <= at.commit[region] {
 			continue
 		}
-		at.commit[region] = event.Millis(s.CommitMs)
-		if s.afresh || len(s.claim) > 0 {
+		at.commit[region] = s.head.Commit
+		s.head.Vouch(&at.vouched)
+		if s.head.Claims() {
 			if at.given && f.overruled(at.zones, s) {
 				return nil, errOverruled
 			}
-			at.zones = at.zones.Merge(s.claim.OwnedBy(region))
+			at.zones = at.zones.Merge(s.head.Claim.OwnedBy(region))
 		}
 		if step := f.pick(r, s); len(step.picked) > 0 {
 			steps = append(steps, step)
@@ -125,41 +120,37 @@ func (f *Follower) Take() (steps []Step, err error) {
 // overruled reports whether a claim may leave out quotes of the area. Only a handover, which raises a zone's term by one, restates them all.
 func (f *Follower) overruled(claimed zone.Table, s *packedStep) bool {
 	home := f.hub.cluster.Home
-	for z := range zone.Samples(f.area, home, claimed, s.claim) {
-		before, after := claimed.Term(z, home(z)), s.claim.Term(z, home(z))
-		if after.Owner() == event.Region(s.Region) && (after > before+1 || after >= before && s.afresh) {
+	for z := range zone.Samples(f.area, home, claimed, s.head.Claim) {
+		before, after := claimed.Term(z, home(z)), s.head.Claim.Term(z, home(z))
+		if after.Owner() == s.head.Region && (after > before+1 || after >= before && s.head.Afresh) {
 			return true
 		}
 	}
 	return false
 }
 
-// pick finds a step's rows that are for the follower. As on a Board, those under a term that a claim has passed don't count.
+// pick finds a step's rows that are for the follower. Those that a takeover has overruled are not in it: see sift.
 func (f *Follower) pick(r event.Range, s *packedStep) Step {
-	step, at := Step{packedStep: s, watermark: s.watermark}, &f.positions[r]
-	from := 0 // of the run of rows that picked is, for as long as it needs no copy
-	for i := range f.area.Among(len(s.index), func(i int) event.Cell { return s.index[i].cell }) {
-		switch row := s.index[i]; {
-		case row.cell.Product() != f.product:
-		case len(at.zones) > 0 && row.zoneTerm < at.zones.Term(row.cell.Zone(), f.hub.cluster.Home(row.cell.Zone())):
-		case len(step.picked) == 0:
-			from, step.picked = i, s.index[i:i+1:i+1]
-		case from >= 0 && from+len(step.picked) == i:
-			step.picked = s.index[from : i+1 : i+1]
-		default:
-			from, step.picked = -1, append(step.picked, row)
+	step := Step{packedStep: s, watermark: s.head.Watermark}
+	if s.products == 1<<f.product && f.area.ContainsAll(s.index[0].cell, s.index[len(s.index)-1].cell) {
+		step.picked = s.index
+	} else {
+		for i := range f.area.Among(len(s.index), func(i int) event.Cell { return s.index[i].cell }) {
+			if s.index[i].cell.Product() == f.product {
+				step.picked = append(step.picked, s.index[i])
+			}
 		}
 	}
-	at.given = at.given || len(step.picked) > 0
+	f.positions[r].given = f.positions[r].given || len(step.picked) > 0
 	return step
 }
 
 // Watermark returns one for which every price of the area, as the steps taken so far leave it, was found right. It never falls,
-// so it says nothing of the steps since it last rose.
-func (f *Follower) Watermark() event.Millis {
+// so it says nothing of the steps since it last rose. It stays as it is unless it can rise by at least minRise.
+func (f *Follower) Watermark(minRise event.Millis) event.Millis {
 	least := event.Millis(math.MaxInt64)
 	for _, r := range f.ranges {
-		if least = min(least, f.vouched(r, event.East), f.vouched(r, event.West)); least <= f.watermark {
+		if least = min(least, f.vouched(r, event.East), f.vouched(r, event.West)); least < f.watermark+minRise {
 			return f.watermark
 		}
 	}
@@ -174,41 +165,10 @@ func (f *Follower) vouched(r event.Range, region event.Region) event.Millis {
 	for z := range zone.Samples(f.area, home, at.zones, report.Zones) {
 		if term := at.zones.Term(z, home(z)); term.Owner() != region {
 			continue
-		} else if report.Zones.Term(z, home(z)) != term { // the zone is changing hands
-			return 0
+		} else if report.Zones.Term(z, home(z)) != term { // the zone is changing hands, or there is no report
+			return at.vouched[region]
 		}
-		watermark = report.Watermark
+		watermark = max(report.Watermark, at.vouched[region])
 	}
 	return watermark
-}
-
-// Packed returns the step as mirrors read it.
-func (s Step) Packed() *apiv1.MirrorUpdate_Step {
-	rows := s.rows
-	if len(s.picked) < len(s.index) {
-		rows = make([]byte, 0, len(s.rows)*len(s.picked)/len(s.index))
-		for _, row := range s.picked {
-			rows = append(rows, s.rows[row.start:row.end]...)
-		}
-	}
-	return &apiv1.MirrorUpdate_Step{OwnerRegion: event.Region(s.Region).String(), OwnerNode: s.node, RangeTerm: uint32(s.Term),
-		WatermarkMs: int64(s.watermark), DateMs: int64(s.date), Rows: rows}
-}
-
-// Publications yields a step in full.
-func (f *Follower) Publications(s Step) iter.Seq[*Publication] {
-	return func(yield func(*Publication) bool) {
-		if err := f.parsed.Parse(s.Step); err != nil {
-			panic("watch: a step that was packed can't be parsed")
-		}
-		f.parsed.Watermark = s.watermark
-		for _, list := range [...][]board.Dated{f.parsed.Restated, f.parsed.Published} {
-			for i := range list {
-				_, picked := slices.BinarySearchFunc(s.picked, list[i].Cell, compareRow)
-				if picked && !yield(new(publicationOf(&f.parsed, &list[i]))) {
-					return
-				}
-			}
-		}
-	}
 }
