@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -26,12 +28,13 @@ func BenchmarkRequests(b *testing.B) {
 	w := newWorld(b, func(c *Config) { c.Log = instantLog{} })
 	holder, other := w.nodes[0][1], w.nodes[0][0]
 	cells := &apiv1.ReadCellsRequest{Cells: hexes(someCells[:300])}
+	prices := json.RawMessage(`{"cells":["` + strings.Join(cells.Cells, `","`) + `"]}`)
 	send := func(batch *apiv1.Batch) proto.Message { return &apiv1.SendRequest{Batches: []*apiv1.Batch{batch}} }
 	const surge = "/twinsurge.v1.Surge/"
 	for _, c := range []struct {
 		name, path string
 		at         *node
-		request    proto.Message
+		request    any
 	}{
 		{"Send500Packed", surge + "Send", holder, send(packed("a", 0, someEvents(500)))},
 		{"Send500PackedForwarded", surge + "Send", other, send(packed("a", 0, someEvents(500)))},
@@ -42,10 +45,14 @@ func BenchmarkRequests(b *testing.B) {
 		{"Read300", surge + "ReadCells", holder, cells},
 		{"Read300Forwarded", surge + "ReadCells", other, cells},
 		{"Read300JSON", "/v1/cells:read", holder, cells},
+		{"Map300JSON", "/v1/multipliers:read", holder, prices},
+		{"Map300JSONForwarded", "/v1/multipliers:read", other, prices},
 	} {
-		body := mustMarshal(c.request)
-		if c.path[1] == 'v' {
-			body, _ = appendJSON(nil, c.request)
+		body, isText := c.request.(json.RawMessage)
+		if !isText && c.path[1] == 'v' {
+			body, _ = appendJSON(nil, c.request.(proto.Message))
+		} else if !isText {
+			body = mustMarshal(c.request.(proto.Message))
 		}
 		b.Run(c.name, func(b *testing.B) {
 			b.ReportAllocs()
