@@ -47,6 +47,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | **Requests** | |
 | [api-transport](api-transport.md) | What a request costs, and what carries it |
 | [one-way-in](one-way-in.md) | What plain clients and an idle cluster cost; one failover engine; which tricks still show |
+| [plain-clients](plain-clients.md) | Holding plain clients' writes for the beat, and what their reads cost |
 | [one-address](one-address.md) | How commands and clients work through a port forward or a load balancer |
 | [read-tail](read-tail.md) | Where a slow read spends its time on shared machines, and what shortens it |
 | [deputy](deputy.md) | How a standby gives out multipliers without putting reads out of order, and takes over without moving one. Replaced by prices in the log |
