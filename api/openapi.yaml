@@ -1808,6 +1808,11 @@ components:
                     items:
                         type: string
                     description: The regions whose own events are counted differently by the two.
+                strayed_regions:
+                    type: array
+                    items:
+                        type: string
+                    description: The regions in which a range that differs had read entries that a log has since lost.
                 witness:
                     type: string
                     description: |-

@@ -940,6 +940,8 @@ type ShardStatus struct {
 	LackingPrices []string `protobuf:"bytes,43,rep,name=lacking_prices,json=lackingPrices,proto3" json:"lacking_prices,omitempty"`
 	// The regions whose own events are counted differently by the two.
 	DifferingOrigins []string `protobuf:"bytes,42,rep,name=differing_origins,json=differingOrigins,proto3" json:"differing_origins,omitempty"`
+	// The regions in which a range that differs had read entries that a log has since lost.
+	StrayedRegions []string `protobuf:"bytes,270,rep,name=strayed_regions,json=strayedRegions,proto3" json:"strayed_regions,omitempty"`
 	// Empty without a witness. Else "ready" (a dead region would be taken over), "waiting" (to hear both regions),
 	// "one_sided" (the other region has not been told of it) or "unreachable".
 	Witness string `protobuf:"bytes,70,opt,name=witness,proto3" json:"witness,omitempty"`
@@ -1299,6 +1301,13 @@ func (x *ShardStatus) GetLackingPrices() []string {
 func (x *ShardStatus) GetDifferingOrigins() []string {
 	if x != nil {
 		return x.DifferingOrigins
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetStrayedRegions() []string {
+	if x != nil {
+		return x.StrayedRegions
 	}
 	return nil
 }
@@ -2606,7 +2615,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xcd\x10\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf7\x10\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2657,7 +2666,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fpolicy_conflict\x184 \x01(\tR\x0epolicyConflict\x12\x1c\n" +
 	"\tforgetful\x18) \x03(\tR\tforgetful\x12%\n" +
 	"\x0elacking_prices\x18+ \x03(\tR\rlackingPrices\x12+\n" +
-	"\x11differing_origins\x18* \x03(\tR\x10differingOrigins\x12\x18\n" +
+	"\x11differing_origins\x18* \x03(\tR\x10differingOrigins\x12(\n" +
+	"\x0fstrayed_regions\x18\x8e\x02 \x03(\tR\x0estrayedRegions\x12\x18\n" +
 	"\awitness\x18F \x01(\tR\awitness\x12 \n" +
 	"\vunsupported\x18G \x01(\bR\vunsupported\x12%\n" +
 	"\x0eborrowed_zones\x18H \x01(\bR\rborrowedZones\x124\n" +

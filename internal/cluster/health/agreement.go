@@ -18,14 +18,17 @@ type suspicion int
 const (
 	blameless suspicion = iota
 	overridden
-	// Its ranges had counted events of its own that it lost before the twin had them.
+	// The events of its own are counted differently, as when it lost some before the twin had them.
 	miscounting
+	// Its ranges had read entries that it lost. Those may have held the twin's events too, which then count twice.
+	straying
+	strayingAndMiscounting
 	// The twin has events that it has lost, and a rebuild of the twin would destroy them.
 	forgetful
 )
 
 func (a *assessment) suspect(r event.Region) (most suspicion, overriddenMs int64) {
-	var forgot, ownDiffer bool
+	var forgot, ownDiffer, strayed bool
 	for _, s := range a.status.Shards {
 		at, lacking := s.OverriddenMs, s.Pairing == "stranded"
 		if r != a.Region {
@@ -33,10 +36,15 @@ func (a *assessment) suspect(r event.Region) (most suspicion, overriddenMs int64
 		}
 		overriddenMs, forgot = max(overriddenMs, at), forgot || lacking || slices.Contains(s.Forgetful, r.String())
 		ownDiffer = ownDiffer || slices.Contains(s.DifferingOrigins, r.String())
+		strayed = strayed || slices.Contains(s.StrayedRegions, r.String())
 	}
 	switch {
 	case forgot:
 		return forgetful, overriddenMs
+	case strayed && ownDiffer:
+		return strayingAndMiscounting, overriddenMs
+	case strayed:
+		return straying, overriddenMs
 	case overriddenMs == 0:
 		return blameless, 0
 	case ownDiffer:

@@ -172,7 +172,7 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 	for _, c := range []struct {
 		ours, theirs, compared int64
 		forgetful, origins     []string
-		lackingPrices          []string
+		lackingPrices, strayed []string
 		differs, needsRebuild  bool
 		says                   string
 	}{
@@ -193,6 +193,10 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 		{ours: 4, theirs: 6, compared: 5, lackingPrices: east, says: "not been compared"},
 		{ours: 5, theirs: 4, compared: 6, lackingPrices: east, forgetful: west, says: "region rebuild west"},
 		{ours: 5, theirs: 4, differs: true, lackingPrices: east, origins: west, says: "region rebuild west"},
+		{ours: 5, theirs: 4, differs: true, origins: west, strayed: east, needsRebuild: true, says: "region rebuild east"},
+		{ours: 5, theirs: 4, differs: true, origins: east, strayed: west, says: "region rebuild west"},
+		{ours: 5, theirs: 4, differs: true, origins: west, strayed: both, says: "region rebuild west"},
+		{ours: 5, theirs: 4, differs: true, strayed: east, forgetful: west, says: "region rebuild west"},
 	} {
 		f := healthy()
 		shard := f.Reports["a"].Shards[0]
@@ -200,6 +204,7 @@ func TestStatusNamesTheRegionToRebuild(t *testing.T) {
 			shard.DifferingRanges = []uint32{0}
 		}
 		shard.Forgetful, shard.DifferingOrigins, shard.LackingPrices = c.forgetful, c.origins, c.lackingPrices
+		shard.StrayedRegions = c.strayed
 		s, said := Assess(f), ""
 		for _, p := range s.Problems {
 			said += p.What + p.NextStep

@@ -182,8 +182,8 @@ func (g *region) resumeBehind(log []*server, meanwhile func()) (heal func()) {
 
 // With five nodes, some ranges outlive the log's replicas. The twin never had the crowd, so the log can't tell that it is resent.
 func TestARangeThatCountedLostEventsDoesNotShowThemTwice(t *testing.T) {
-	var refused int
-	scenario(t, 4, func(s *shape) { quietly(s); s.nodes, s.cluster.Ranges = 5, 4 }, func(r *run, east, _ *region) {
+	var refused, named int
+	scenario(t, 4, func(s *shape) { quietly(s); s.nodes, s.cluster.Ranges = 5, 4 }, func(r *run, east, west *region) {
 		cells := append(slices.Clone(r.clients.cells), crowded)
 		heal, send := cutRegions(east, 0), r.newCrowd(cells)
 		east.spared = true
@@ -207,10 +207,17 @@ func TestARangeThatCountedLostEventsDoesNotShowThemTwice(t *testing.T) {
 				}
 			}
 		}
+		for _, s := range slices.Concat(east.status().Shards, west.status().Shards) {
+			if slices.Equal(s.StrayedRegions, []string{"east"}) {
+				named++
+			} else if len(s.DifferingRanges) > 0 {
+				r.fail(fmt.Errorf("ranges differ, and the regions that have strayed are given as %v", s.StrayedRegions))
+			}
+		}
 		east.spared = false
 	})
-	if refused == 0 {
-		t.Error("no range had read what its log lost")
+	if refused == 0 || named == 0 {
+		t.Errorf("%d reads met a range that had read what its log lost, and %d statuses named its region", refused, named)
 	}
 }
 

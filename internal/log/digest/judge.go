@@ -31,6 +31,7 @@ type docket struct {
 	equal    int64 // see Verdict.equal_ms
 	differs  bool
 	in       [2]bool // what each region took in
+	strayed  [2]bool // by region
 }
 
 type heard struct {
@@ -46,6 +47,7 @@ func NewJudge(shard event.Shard, shards, ranges int, earlier *digestpb.Verdict) 
 		if event.Range(r).LeaseShard(shards) == shard {
 			d := &docket{latest: earlier.GetComparedMs(), compared: earlier.GetComparedMs(), differs: slices.Contains(earlier.GetDiffering(), r)}
 			j.dockets[r], d.equal, d.in = d, earlier.GetEqualMs(), [2]bool{earlier.GetInEast(), earlier.GetInWest()}
+			d.strayed = [2]bool{earlier.GetStrayedEast(), earlier.GetStrayedWest()}
 		}
 	}
 	return j
@@ -71,9 +73,11 @@ func (d *docket) add(h heard) {
 
 func (d *docket) decide(mark int64) {
 	var copies [2][]heard
+	var strayed [2]bool
 	for _, h := range d.heard {
 		if h.MarkMs == mark {
 			copies[h.region] = append(copies[h.region], h)
+			strayed[h.region] = strayed[h.region] || h.Strayed
 		}
 	}
 	differ, equal, in := false, true, [2]bool{}
@@ -87,6 +91,7 @@ func (d *docket) decide(mark int64) {
 	if all := min(len(copies[event.East]), len(copies[event.West])) >= replicas; differ || all {
 		// Being settled speaks of the mark before.
 		d.latest, d.compared, d.differs = mark, mark-int64(Period), differ || d.differs && !equal
+		d.strayed = strayed
 		if d.in = in; equal {
 			d.equal = d.compared
 		} else if differ || d.equal == d.compared { // a further copy has spoken
@@ -106,6 +111,8 @@ func (j *Judge) Verdict() *digestpb.Verdict {
 		if v.ComparedMs, v.EqualMs = min(v.ComparedMs, d.compared), min(v.EqualMs, d.equal); d.differs {
 			v.Differing = append(v.Differing, r)
 			v.InEast, v.InWest = v.InEast || d.in[event.East], v.InWest || d.in[event.West]
+			v.StrayedEast = v.StrayedEast || d.strayed[event.East]
+			v.StrayedWest = v.StrayedWest || d.strayed[event.West]
 		}
 	}
 	slices.Sort(v.Differing)

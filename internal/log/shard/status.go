@@ -84,6 +84,7 @@ func describeFindings(l *ledger.Ledger, status *apiv1.ShardStatus) {
 	status.EventsLeftOut = l.Pairing().GetLeftOut()
 	status.Unconfirmed = l.Recovery().GetStage() != recovery.Refused && l.Integrity().AwaitsTwin()
 	differs := [2]bool{l.Verdict().GetInEast(), l.Verdict().GetInWest()}
+	strayed := [2]bool{l.Verdict().GetStrayedEast(), l.Verdict().GetStrayedWest()}
 	var forgot [2]shardpb.Loss
 	forgot[l.Region()] = l.Pairing().GetForgot()
 	forgot[l.Region().Twin()] = l.Pairing().GetTwinForgot()
@@ -96,6 +97,9 @@ func describeFindings(l *ledger.Ledger, status *apiv1.ShardStatus) {
 		}
 		if differs[r] {
 			status.DifferingOrigins = append(status.DifferingOrigins, r.String())
+		}
+		if strayed[r] {
+			status.StrayedRegions = append(status.StrayedRegions, r.String())
 		}
 	}
 }

@@ -233,6 +233,9 @@ func (s *sink) Apply(frame feed.Frame) {
 		from := r.at[frame.Shard]
 		r.apply(&frame, part)
 		samples[i] = r.meter.Take(part.Step(h.region, frame.Shard, from, frame.Through))
+		if samples[i] != nil {
+			samples[i].Strayed = r.strayed()
+		}
 	})
 	h.sendSamples(samples)
 	for _, part := range frame.Parts {

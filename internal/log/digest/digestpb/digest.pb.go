@@ -31,7 +31,9 @@ type Sample struct {
 	West   uint64                 `protobuf:"fixed64,4,opt,name=west,proto3" json:"west,omitempty"`
 	Both   uint64                 `protobuf:"fixed64,5,opt,name=both,proto3" json:"both,omitempty"`
 	// See digest.Meter.
-	Settled       bool `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled bool `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
+	// The copy has read entries that its log has since lost.
+	Strayed       bool `protobuf:"varint,7,opt,name=strayed,proto3" json:"strayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +110,13 @@ func (x *Sample) GetSettled() bool {
 	return false
 }
 
+func (x *Sample) GetStrayed() bool {
+	if x != nil {
+		return x.Strayed
+	}
+	return false
+}
+
 // Samples goes from a node to the leader of the ranges' lease shard, and from there to its twin.
 type Samples struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -172,7 +181,10 @@ type Verdict struct {
 	InEast bool `protobuf:"varint,3,opt,name=in_east,json=inEast,proto3" json:"in_east,omitempty"`
 	InWest bool `protobuf:"varint,4,opt,name=in_west,json=inWest,proto3" json:"in_west,omitempty"`
 	// Every copy of each was found equal at a mark after this time. A comparison may prove neither that nor a difference. Since cluster version 3.
-	EqualMs       int64 `protobuf:"varint,5,opt,name=equal_ms,json=equalMs,proto3" json:"equal_ms,omitempty"`
+	EqualMs int64 `protobuf:"varint,5,opt,name=equal_ms,json=equalMs,proto3" json:"equal_ms,omitempty"`
+	// A copy in that region, of a range that differs, has strayed.
+	StrayedEast   bool `protobuf:"varint,6,opt,name=strayed_east,json=strayedEast,proto3" json:"strayed_east,omitempty"`
+	StrayedWest   bool `protobuf:"varint,7,opt,name=strayed_west,json=strayedWest,proto3" json:"strayed_west,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,28 +254,45 @@ func (x *Verdict) GetEqualMs() int64 {
 	return 0
 }
 
+func (x *Verdict) GetStrayedEast() bool {
+	if x != nil {
+		return x.StrayedEast
+	}
+	return false
+}
+
+func (x *Verdict) GetStrayedWest() bool {
+	if x != nil {
+		return x.StrayedWest
+	}
+	return false
+}
+
 var File_twinsurge_digest_digest_proto protoreflect.FileDescriptor
 
 const file_twinsurge_digest_digest_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/digest/digest.proto\x12\x10twinsurge.digest\"\x8d\x01\n" +
+	"\x1dtwinsurge/digest/digest.proto\x12\x10twinsurge.digest\"\xa7\x01\n" +
 	"\x06Sample\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x17\n" +
 	"\amark_ms\x18\x02 \x01(\x03R\x06markMs\x12\x12\n" +
 	"\x04east\x18\x03 \x01(\x06R\x04east\x12\x12\n" +
 	"\x04west\x18\x04 \x01(\x06R\x04west\x12\x12\n" +
 	"\x04both\x18\x05 \x01(\x06R\x04both\x12\x18\n" +
-	"\asettled\x18\x06 \x01(\bR\asettled\"Q\n" +
+	"\asettled\x18\x06 \x01(\bR\asettled\x12\x18\n" +
+	"\astrayed\x18\a \x01(\bR\astrayed\"Q\n" +
 	"\aSamples\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x122\n" +
-	"\asamples\x18\x02 \x03(\v2\x18.twinsurge.digest.SampleR\asamples\"\x95\x01\n" +
+	"\asamples\x18\x02 \x03(\v2\x18.twinsurge.digest.SampleR\asamples\"\xdb\x01\n" +
 	"\aVerdict\x12\x1f\n" +
 	"\vcompared_ms\x18\x01 \x01(\x03R\n" +
 	"comparedMs\x12\x1c\n" +
 	"\tdiffering\x18\x02 \x03(\rR\tdiffering\x12\x17\n" +
 	"\ain_east\x18\x03 \x01(\bR\x06inEast\x12\x17\n" +
 	"\ain_west\x18\x04 \x01(\bR\x06inWest\x12\x19\n" +
-	"\bequal_ms\x18\x05 \x01(\x03R\aequalMsB=Z;github.com/twinsurge/twinsurge/internal/log/digest/digestpbb\x06proto3"
+	"\bequal_ms\x18\x05 \x01(\x03R\aequalMs\x12!\n" +
+	"\fstrayed_east\x18\x06 \x01(\bR\vstrayedEast\x12!\n" +
+	"\fstrayed_west\x18\a \x01(\bR\vstrayedWestB=Z;github.com/twinsurge/twinsurge/internal/log/digest/digestpbb\x06proto3"
 
 var (
 	file_twinsurge_digest_digest_proto_rawDescOnce sync.Once
