@@ -161,7 +161,7 @@ func TestANodeThatItsOwnDataHasFilledMendsByItself(t *testing.T) {
 		scenario(t, 1, smallDisks, func(r *run, east, _ *region) {
 			n, heal := east.nodes[victim], cutRegions(east, 0)
 			r.pass(time.Minute)
-			n.Disk.Capacity = n.Disk.Used("")
+			n.Disk.Capacity = n.Disk.Used("") - n.Disk.Used("/checkpoints/ballast") // which alone would mend it
 			r.pass(2 * time.Second)
 			heal()
 			r.expect(time.Minute, func() error { return errors.Join(r.unhealthy(), r.untrimmed(n)) })
