@@ -80,3 +80,43 @@ Two excuses were wider than the documented assumption: a read needed no gap afte
 | the marked tests of EDGE-14 and PROM-12 | Both still happen: a file that two releases send to the two sides of a cut counts twice, and a raw stream can trail a read. They are now assumptions. |
 
 No test reached `mostLackApplied` (STATE-18). `TestAReplicaThatThePlanHasDroppedWaitsForItsReadersOnlyIfItIsAheadAlone` now does.
+
+## A second reading, from 03c82c55
+
+The split of the log, shedding, probation, areas and the fixes of the open bugs changed tests again. Each change was read beside the old version, and the doubtful ones were run without their safeguard.
+
+### Restored
+
+| test or judge | what had gone | now |
+|---|---|---|
+| `ANodeThatItsOwnDataHasFilledMendsByItself` | The ballast mended the node, so the test passed without the giving up of a checkpoint, which no test then reached. | The disk is full without its ballast. It fails without that safeguard, as it did before. |
+| The simulator's ledger, and `test/promises` | Every gap of lost disks is `open_ended`, so its end was no longer checked, even under right clocks. | An open end excuses only an ack that was ahead of the true time, or on real processes a run whose clocks were set. |
+| Four tests of a cell that waits | They need the range down in both regions to reach the wait at all. But what is left of PRICE-18 and PRICE-21 had lost its marks. | Two marked tests, and their lines in the known issues. |
+| `ARegionMendsAfterAOneWayCut…` | It has one seed, and three of six fail. Their traffic outgrows the disks: seed 3 fills them with no cut. | It stays. A second script has four seeds, which must mend and be trimmed within a minute, before they are given room. |
+
+### As strict, though changed
+
+- `ALossIsFoundThoughTheDisksWereCalledTheLatest` failed once a new leader waited a second before it passed the lead on. The tests gave their order for one second only, and it was still waiting. They now give it until it is done or refused, as the dispatcher does.
+- `noteCopy` asks for a gap where the old judge asked for none. `test/promises` and `test/outside` lost most of their excuses for lost acks and lower epochs.
+- `BothRegionsThatRanAheadRefuse…` wants exactly one problem, the doubted leap, where it wanted none.
+- `ASteadySurge…` lets a freeze of up to four minutes end before recovery is timed. Reads are judged meanwhile, and the limit is the same.
+- The simulator's ballast takes room only beside small reserves. The storms' full disks have none.
+- The planted bugs moved with their lines. One removes a new assertion too, so that a judge must see it.
+- The tests of the throttle, the ledger, the gaps and the study moved with their code. Four of admission went with the window of requests, and `overload_test.go` has their cases.
+- The tests of the log's segments gained salts and overwrites.
+
+### Weaker, by design
+
+| test or judge | what it no longer asks |
+|---|---|
+| `AClientsOwnWritesComeBeforeItsReads…` | Reads came first. Now writes do, as promise 10 says, and reads keep a twentieth. |
+| `AnOutageCopiesOnlyWhatIsOnOneDisk` | That nothing is copied. It counts the copies exactly. |
+| `AStallsBacklogOfTheTwinDrains…` | An upper limit on intake. It wants the backlog drained. |
+| The simulator's check of `as_of_ms` | A time that had yet to come when it was given, if an operator's takeover then overruled it (seed 7106077: a log 90 s ahead). The guarantees except takeovers. The new owner could only keep it by pricing nothing for that long, and in a cut it never hears of it. |
+
+### Found by fresh seeds
+
+| seed | fault | fix |
+|---|---|---|
+| 7105289 | A takeover beside a twin that holds the log's time back waited 8 s for each order, and an order lasts about 3 s. So it took effect again and again, and the command never ended. | The wait counts from the start of the hold. |
+| 7109825 | After overrides in both regions, the east's ranges had strayed, and miscounted the west's events. Status blamed the region whose events differed, so it asked for a rebuild of the sound one. | A digest says whether its copy has strayed, and that counts for more. |
