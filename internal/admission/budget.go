@@ -28,17 +28,20 @@ func NewBudget(resource string, limit int64) *Budget {
 }
 
 // Take charges a client n more, or refuses and charges nothing.
-func (b *Budget) Take(c Client, n int) *refusal.Error {
+func (b *Budget) Take(c Client, n int) *refusal.Error { return b.TakeLeaving(c, n, 0) }
+
+// TakeLeaving is Take, but refuses unless the client could then take spare more.
+func (b *Budget) TakeLeaving(c Client, n int, spare int64) *refusal.Error {
 	if n == 0 {
 		return nil
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	want, free := b.held[c]+int64(n), b.limit-b.used-int64(n)
+	want, free := b.held[c]+int64(n)+spare, b.limit-b.used-int64(n)-spare
 	if lowestRank := int64(len(b.held) + 1); want*lowestRank > free && want*b.rank(want) > free {
 		return refusal.Exhausted(b.resource, "%v has used up its share of this node's %s: keep fewer or smaller requests open, and send this one again", c, b.resource)
 	}
-	b.held[c], b.used = want, b.used+int64(n)
+	b.held[c], b.used = want-spare, b.used+int64(n)
 	return nil
 }
 

@@ -73,6 +73,17 @@ func TestAReadersStreamsDoNotStopWrites(t *testing.T) {
 	})
 }
 
+func TestAClientsReadsLeaveMemoryForItsOwnWrites(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		const reads = 200
+		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = reads * bytesPerVisit }).nodes[0][1]
+		defer crowd(t, reads, func(ctx context.Context, _ int) { n.from(ctx, greedy, "/v1/cells:read", unfinished{ctx}) })()
+		if w := n.from(t.Context(), greedy, "/v1/events", strings.NewReader(afterGood(goodEvent))); w.Code != http.StatusOK {
+			t.Errorf("its write: %d %s", w.Code, w.Body)
+		}
+	})
+}
+
 // longestRefusal outlasts the holding of a refusal, until which its memory is not given back.
 const longestRefusal = time.Second
 

@@ -27,6 +27,8 @@ const (
 	envelopeBytes = 5
 	// A request's work is estimated by the memory that it takes, and by how often it waits for another node.
 	costPerKiB, costPerWait = 1500 * time.Nanosecond, 30 * time.Microsecond
+	// A client's reads leave its writes one part in writesPart of the node's request memory.
+	writesPart = 8
 	// maxDiscardBytes is how much of a refused body is still read.
 	maxDiscardBytes = 4 * maxSendBytes
 )
@@ -241,7 +243,11 @@ func (v *visit) Value(key any) any {
 
 // hold charges the request for n more bytes.
 func (v *visit) hold(n int) error {
-	if refused := v.gateway.Admission.Memory.Take(v.client, n); refused != nil {
+	var forWrites int64
+	if v.priority == admission.Read {
+		forWrites = v.gateway.Admission.Memory.Limit() / writesPart
+	}
+	if refused := v.gateway.Admission.Memory.TakeLeaving(v.client, n, forWrites); refused != nil {
 		return refused
 	}
 	v.held += n
