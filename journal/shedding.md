@@ -34,7 +34,21 @@ Nine nodes on two cores that events alone keep 90% busy, with three times the re
 | 49e901c7 | 15 to 40% | an earlier measurement |
 | The pacer, and 64 express connections | 82% | 51 leases were granted in 30 s |
 | And a lower floor for a node that starves | 24% | every log changed leader in the first second |
-| And reads wait for an express connection; one late sample is enough after a jump; a limit lingers | 99% | no lease moved |
+| And reads wait for an express connection; one late sample is enough after a jump; a limit lingers | 99%, 100% | 0 and 9 leases were granted |
+
+**Over HTTP it still collapses.** 7,500 single reads a second, each made again at once if refused, against a capacity of about 2,200 on two cores:
+
+| | events in time, by 5 s | reads answered a second |
+|---|---|---|
+| Refusals held | 74%, 49%, 77% | 80 to 640 |
+| Refusals not held | 76%, 65%, 79% | 150 to 360 |
+
+In a larger run, half of the nodes' CPU was in `net/http`'s connections and under half of that in handlers; accepting and closing took 12%. The pacer was near its floor, so what is left is the refusals themselves.
+Pacing `accept` would make such clients wait for nothing, but would lock out health checks and every new client too, and was not tried.
+
+**A stampede in `chaos`** had two writes refused in its first 200 ms, as the readers at the same address held all of that client's request memory. Reads now leave an eighth of the budget.
+
+**The calm path**, at scale 0.05 on three cores, beside the tree of that morning and with all other changes since: 93,000, 85,000 and 77,000 events a CPU-second, against 92,000, 89,000 and 78,000.
 
 ## The suspected loops
 
@@ -57,7 +71,8 @@ Each row takes one change out of the finished throttle, in the fluid model of `t
 | The gentler slope against a flood | 82% of the capacity, against over 85% |
 | Holding the gain to 1.5 on full cores | A flood's first lag is 2.2 to 2.8 s, against under 2 |
 
-On real processes, with three times the events, the weaker region's own senders had 138% of the rate that they held before. They had 25% at 49e901c7.
+On real processes, with three times the events, the weaker region's own senders had 138% and 73% of the rate that they held before, in two runs. They had 25% at 49e901c7.
+In the second the twin kept 115%, and why was not found: the twin is rationed only during a delay, and takes what a client that backs off leaves.
 
 ## Wrong guesses
 
