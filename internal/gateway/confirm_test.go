@@ -10,24 +10,36 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
-	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	confirming "github.com/twinsurge/twinsurge/internal/pricing/serve"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-func confirmingBy(confirm func(*lease.Confirm)) func(*Config) {
-	return func(c *Config) { c.Confirm, c.Witnessed = confirm, true }
+// logQuestion is what a read asks of one log.
+type logQuestion struct {
+	confirming.Need
+	Done func(*lease.Confirmed)
+}
+
+func eachLog(confirm func(*logQuestion)) func(*confirming.Read) {
+	return func(r *confirming.Read) {
+		for _, n := range r.Needs() {
+			confirm(&logQuestion{n, func(c *lease.Confirmed) { r.Resolve(n, c) }})
+		}
+	}
+}
+
+func confirmingBy(confirm func(*logQuestion)) func(*Config) {
+	return func(c *Config) { c.Confirm, c.Witnessed = eachLog(confirm), true }
 }
 
 func TestAPriceThatTheLogDoesNotConfirmIsGivenByNoNode(t *testing.T) {
-	for name, confirm := range map[string]func(*lease.Confirm){"refused": func(c *lease.Confirm) { c.Done(nil) }, "silent": func(*lease.Confirm) {}} {
+	for name, confirm := range map[string]func(*logQuestion){"refused": func(c *logQuestion) { c.Done(nil) }, "silent": func(*logQuestion) {}} {
 		t.Run(name, func(t *testing.T) {
 			inMadeUpTime(t, func(t *testing.T) {
 				w := newWorld(t, confirmingBy(confirm))
@@ -48,7 +60,7 @@ func TestAPriceThatTheLogDoesNotConfirmIsGivenByNoNode(t *testing.T) {
 
 func TestAPriceThatWaitedForAnElectionIsTakenAgain(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
-		w := newWorld(t, confirmingBy(func(c *lease.Confirm) { time.AfterFunc(timing.LinkSilence, func() { c.Done(lease.Unasked) }) }))
+		w := newWorld(t, confirmingBy(func(c *logQuestion) { time.AfterFunc(timing.LinkSilence, func() { c.Done(lease.Unasked) }) }))
 		time.AfterFunc(timing.LinkSilence/2, func() { w.set(func() { w.quotes[testCell] = publication(testCell, 1, 7, 34) }) })
 		if got, err := w.nodes[0][1].multiplier(testCell); err != nil || got.Version != 7 {
 			t.Errorf("got %v, %v", got, err)
@@ -59,7 +71,7 @@ func TestAPriceThatWaitedForAnElectionIsTakenAgain(t *testing.T) {
 func TestTheCellsOfARequestShareAQuestionForEachShard(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		var asked atomic.Int64
-		w := newWorld(t, confirmingBy(func(c *lease.Confirm) {
+		w := newWorld(t, confirmingBy(func(c *logQuestion) {
 			asked.Add(1)
 			time.AfterFunc(timing.Poll, func() { c.Done(lease.Unasked) })
 		}))
@@ -71,7 +83,7 @@ func TestTheCellsOfARequestShareAQuestionForEachShard(t *testing.T) {
 }
 
 func confirmingAfter(d time.Duration) func(*Config) {
-	return confirmingBy(func(c *lease.Confirm) { time.AfterFunc(d, func() { c.Done(lease.Unasked) }) })
+	return confirmingBy(func(c *logQuestion) { time.AfterFunc(d, func() { c.Done(lease.Unasked) }) })
 }
 
 // runningClock reads testNow when it is made.
@@ -147,7 +159,7 @@ func TestAFarWitnessDoesNotUseUpARequestsPatience(t *testing.T) {
 func TestAnElectionInTheOwningRegionIsNotTakenForACut(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		elected := time.Now().Add(3 * timing.Silence / 2)
-		w := newWorld(t, confirmingBy(func(c *lease.Confirm) { time.AfterFunc(time.Until(elected), func() { c.Done(lease.Unasked) }) }))
+		w := newWorld(t, confirmingBy(func(c *logQuestion) { time.AfterFunc(time.Until(elected), func() { c.Done(lease.Unasked) }) }))
 		w.nodes[0][2].frozen.Store(true)
 		if got, err := w.nodes[1][0].multiplier(testCell); err != nil {
 			t.Errorf("got %v, %v", got, err)
@@ -158,7 +170,7 @@ func TestAnElectionInTheOwningRegionIsNotTakenForACut(t *testing.T) {
 // Relayed questions of many clients travel in one such request.
 func TestALogWithNoLeaderHoldsUpTheCellsOfOthersForOneHedge(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
-		w := newWorld(t, confirmingBy(func(c *lease.Confirm) {
+		w := newWorld(t, confirmingBy(func(c *logQuestion) {
 			if c.Shard != 0 {
 				c.Done(lease.Unasked)
 			}
@@ -243,7 +255,7 @@ func TestOnlyASurgeNeedsTheWordOfTheLogThatKeepsTheCaps(t *testing.T) {
 		answers, given bool
 	}{{0, false, true}, {testNow, true, true}, {testNow, false, false}} {
 		inMadeUpTime(t, func(t *testing.T) {
-			w := newWorld(t, confirmingBy(func(q *lease.Confirm) {
+			w := newWorld(t, confirmingBy(func(q *logQuestion) {
 				if !q.OnlyCaps || c.answers {
 					q.Done(lease.Unasked)
 				}
@@ -262,7 +274,7 @@ func TestOnlyASurgeNeedsTheWordOfTheLogThatKeepsTheCaps(t *testing.T) {
 
 func TestASurgeIsGivenThoughOnlyTheLogThatKeepsTheCapsIsSlow(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
-		w := newWorld(t, confirmingBy(func(q *lease.Confirm) {
+		w := newWorld(t, confirmingBy(func(q *logQuestion) {
 			if q.OnlyCaps {
 				time.AfterFunc(wanHedge+timing.Poll, func() { q.Done(lease.Unasked) })
 			} else {
@@ -287,25 +299,8 @@ func cellBesideTheCaps(w *world) event.Cell {
 }
 
 // capsAsOf returns the word of a log whose caps have changed by that commit time.
-func capsAsOf(closed event.Millis) (word *lease.Confirmed) {
-	w, holder := actortest.NewWorld(0), actor.Addr{Node: "a", Service: actor.Lease}
-	w.Start(holder, func(env actor.Env) actor.Actor {
-		return lease.NewHolder(env, env.Now, &settings.Cluster{Shards: 1, Lease: time.Second})
-	})
-	w.Start(actor.Addr{Node: "a", Service: actor.Log}, func(env actor.Env) actor.Actor { return capsLog{env, closed} })
-	w.Tell(holder, &plan.View{Local: &plan.Plan{Raised: 3, Shards: []plan.Shard{{Nodes: []string{"a"}}}}})
-	w.Tell(holder, &lease.Confirm{OnlyCaps: true, Done: func(c *lease.Confirmed) { word = c }})
-	w.Run(time.Second)
-	return word
-}
-
-type capsLog struct {
-	env    actor.Env
-	closed event.Millis
-}
-
-func (l capsLog) Receive(from actor.Addr, msg any) {
-	l.env.Send(from, &leasepb.Confirmation{Question: msg.(*leasepb.Question), ClosedMs: int64(l.closed), RegisterDigest: uint64(l.closed)})
+func capsAsOf(closed event.Millis) *lease.Confirmed {
+	return lease.NewConfirmed(&settings.Cluster{Shards: 1}, &leasepb.Confirmation{ClosedMs: int64(closed), RegisterDigest: uint64(closed)})
 }
 
 // The caps never rest, and the node is always a round of the feed behind them.
@@ -318,7 +313,7 @@ func TestASurgeWaitsOnlyForTheCapsThatCameBeforeItsRead(t *testing.T) {
 				price.Heard.Closed = now - millis(timing.Poll)
 				return price, nil
 			})(c)
-			confirmingBy(func(q *lease.Confirm) {
+			confirmingBy(func(q *logQuestion) {
 				if q.OnlyCaps {
 					q.Done(capsAsOf(clock.Now()))
 				} else {

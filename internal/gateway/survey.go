@@ -14,11 +14,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
-	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
-	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	confirming "github.com/twinsurge/twinsurge/internal/pricing/serve"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -215,42 +214,51 @@ func (g *Gateway) surveysHere(ctx context.Context, client admission.Client, ids 
 	surveys, heading := make([]survey, len(ids)), *q
 	heading.Limit = 0
 	var owned []int
-	var shards []event.Shard
 	for i, id := range ids {
 		s, err := g.Areas.Survey(id, &heading)
 		if surveys[i] = (survey{Survey: s, refused: refusalOf(err)}); err != nil || !s.Zones.Shares(q.Area, g.Cluster.Home, g.Region) {
 			continue
 		}
-		if owned = append(owned, i); !slices.Contains(shards, id.LeaseShard(g.Cluster.Shards)) {
-			shards = append(shards, id.LeaseShard(g.Cluster.Shards))
+		owned = append(owned, i)
+	}
+	// A survey that turns out to depend on a step in flight is made again, with the leader's word on that step.
+	for _, steps := range []bool{false, true} {
+		if len(owned) == 0 {
+			break
 		}
-	}
-	if owned == nil {
-		return surveys
-	}
-	confirmed, caps := g.confirm(ctx, shards, len(shards) > 1 || shards[0] != register.Shard)
-	caps = cmp.Or(caps, confirmed[register.Shard])
-	permit, refused := g.Admission.CPU.Join(client, admission.Read)
-	if refused != nil {
-		return slices.Repeat([]survey{{refused: refused}}, len(ids))
-	}
-	defer permit.End()
-	for _, i := range owned {
-		surveys[i] = g.surveyHere(ids[i], q, confirmed[ids[i].LeaseShard(g.Cluster.Shards)], caps)
+		read := confirming.NewRead(g.Cluster)
+		for _, i := range owned {
+			read.AddLease(ids[i], steps, true)
+		}
+		answers := g.confirm(ctx, read)
+		permit, refused := g.Admission.CPU.Join(client, admission.Read)
+		if refused != nil {
+			return slices.Repeat([]survey{{refused: refused}}, len(ids))
+		}
+		owned = slices.DeleteFunc(owned, func(i int) bool {
+			surveys[i] = g.surveyHere(ids[i], q, answers)
+			return surveys[i].refused != errStepInFlight
+		})
+		permit.End()
 	}
 	return surveys
 }
 
-func (g *Gateway) surveyHere(id event.Range, q *board.Query, confirmed, caps *lease.Confirmed) survey {
+var errStepInFlight = refusal.New(refusal.Elsewhere, "the range's next prices are on their way into the log")
+
+func (g *Gateway) surveyHere(id event.Range, q *board.Query, answers confirming.Answers) survey {
 	s, err := g.Areas.Survey(id, q)
-	if err != nil {
+	switch confirmed := answers.Lease(id); {
+	case err != nil:
 		return survey{refused: refusalOf(err)}
-	} else if !s.ConfirmedBy(confirmed, id, q.Area, g.Region) {
+	case confirmed != nil && !confirmed.Lacks(id, s.UnlessStep):
+		return survey{refused: errStepInFlight}
+	case !s.ConfirmedBy(confirmed, id, q.Area, g.Region):
 		return survey{refused: errUnconfirmed}
 	}
 	quotes := make([]quote, 0, len(s.Publications)+len(s.Unsettled))
 	for i := range s.Publications {
-		if p := &s.Publications[i]; p.ConfirmedBy(confirmed) && p.Obeys(caps) {
+		if p := &s.Publications[i]; answers.Allow(p) {
 			quotes = append(quotes, quote{Publication: *p, region: g.Region, node: g.Node})
 		} else {
 			s.Unsettled = append(s.Unsettled, p.Cell)

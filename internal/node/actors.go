@@ -14,11 +14,13 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/pricing/publisher"
+	"github.com/twinsurge/twinsurge/internal/pricing/serve"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -97,6 +99,10 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	spawn(c.Addr(actor.Lease, 0), func(env actor.Env) actor.Actor {
 		leases = lease.NewHolder(env, c.Wall, c.Cluster)
 		return leases
+	})
+	spawn(c.Addr(actor.Reads, 0), func(env actor.Env) actor.Actor {
+		return serve.NewConfirmer(env, serve.Config{Cluster: c.Cluster, Session: leases.Session(), HasWitness: c.Witness != "",
+			Position: func(s event.Shard) *leasepb.Position { return a.Shards[s].Position() }})
 	})
 	spawn(c.Addr(actor.Checkpoints, 0), func(env actor.Env) actor.Actor {
 		a.Checkpoints = checkpoint.NewManager(env, checkpoint.Config{Cluster: c.Cluster, FS: c.FS,

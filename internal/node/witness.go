@@ -30,7 +30,7 @@ import (
 const (
 	askPath     = "/twinsurge.witness.Witness/Ask"
 	maxAskBytes = 4 << 20 // room for a term for every zone on earth
-	asksAtOnce  = 16      // of one leader whose prices are being read: see lease.Confirm
+	asksAtOnce  = 16      // for one log whose prices are being read: see package serve
 )
 
 // witnessClient carries the asks of a node's leaders.

@@ -13,8 +13,8 @@ type Bug struct {
 	Symptom string
 }
 
-var unconfirmed = Bug{"a read isn't confirmed", "ownership/lease/confirm.go",
-	"case c.OnlyCaps:", "case true:\nc.Done(Unasked)\ncase c.OnlyCaps:", "went back:"}
+var unconfirmed = Bug{"a read isn't confirmed", "pricing/serve/confirmer.go",
+	"if c.view == nil {", "if c.view != nil {\nr.Resolve(n, lease.Unasked)\ncontinue\n} else {", "went back:"}
 
 // Bugs starts with the seven that any such system should be asked about.
 var Bugs = []Bug{

@@ -10,11 +10,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/control"
-	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
+	"github.com/twinsurge/twinsurge/internal/pricing/serve"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -59,21 +58,10 @@ func (r *run) readPrice(n *server, cell event.Cell) bool {
 
 // confirm says whether a gateway would give out an answer that has just been taken.
 func (n *server) confirm(got board.Publication, done func(given bool)) {
-	cluster := &n.region.run.shape.cluster
-	questions := []*lease.Confirm{{Shard: got.Cell.Range(cluster.Ranges).LeaseShard(cluster.Shards)}}
-	if got.Surges() && questions[0].Shard != register.Shard {
-		questions = append(questions, &lease.Confirm{Shard: register.Shard, OnlyCaps: true})
-	}
-	var answers [2]*lease.Confirmed
-	open := len(questions)
-	for i, q := range questions {
-		q.Done = func(c *lease.Confirmed) {
-			if answers[i], open = c, open-1; open == 0 {
-				done(got.ConfirmedBy(answers[0]) && got.Obeys(answers[len(questions)-1]))
-			}
-		}
-		n.Post(n.addr(actor.Lease, 0), q)
-	}
+	read := serve.NewRead(&n.region.run.shape.cluster)
+	read.Add(&got)
+	read.Done = func() { done(read.Answers().Allow(&got)) }
+	n.Post(n.addr(actor.Reads, 0), read)
 }
 
 // priceRead is an answer that its node gives out only once the log has confirmed the lease.

@@ -3,6 +3,7 @@ package control
 import (
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 )
@@ -32,5 +33,19 @@ func (o *Ownership) MayAnswer(check *witnesspb.Ask, s Standing) bool {
 
 // Answer returns the committed zones, for the twin's Check.
 func (o *Ownership) Answer(check *witnesspb.Ask) *witnesspb.Answer {
-	return &witnesspb.Answer{Ask: check.Ticket, OnlyZones: true, Zones: o.Applied.Ownership().Zones()}
+	return &witnesspb.Answer{Ask: check.Ticket, OnlyZones: true, Zones: o.Applied.Ownership().Zones(), Pair: check.Pair, Life: check.Life}
 }
+
+// Bound returns what a holder needs to make the Check for itself, once it has a confirmation with those zones.
+// twin is the twin's last answer to a Check, or nil.
+func (o *Ownership) Bound(zones *leasepb.Zones, twin *witnesspb.Answer) *leasepb.Bound {
+	check := o.Check(0)
+	b := &leasepb.Bound{EastIncarnation: check.Pair.EastIncarnation, WestIncarnation: check.Pair.WestIncarnation, Life: check.Life}
+	if proto.Equal(twin.GetPair(), check.Pair) && twin.Life == check.Life && len(lease.DecodeZones(twin.Zones).Above(lease.DecodeZones(zones))) == 0 {
+		b.Twin = twin.ReadIndex
+	}
+	return b
+}
+
+// Revision is that of the leases and zones, with the entries in flight.
+func (o *Ownership) Revision() lease.Revision { return o.leases.Revision() }

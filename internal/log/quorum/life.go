@@ -48,6 +48,11 @@ type contact struct {
 	Wall      event.Millis
 }
 
+// lapsedBy reports whether either clock has moved on by timing.Lapse.
+func (c contact) lapsedBy(now contact) bool {
+	return now.SinceBoot-c.SinceBoot >= timing.Lapse || int64(now.Wall-c.Wall) >= timing.Lapse.Milliseconds()
+}
+
 func (g *Group) contactNow() contact {
 	return contact{g.host.BootedFor + g.env.Uptime(), g.host.Wall()}
 }
@@ -90,7 +95,7 @@ func (g *Group) DismissJump() {
 func (g *Group) checkLapse() (standsStill bool) {
 	now, then := g.contactNow(), g.proof.contact
 	ran, passed := now.SinceBoot-then.SinceBoot, now.Wall-then.Wall
-	if !g.inTouch() || ran < timing.Lapse && int64(passed) < timing.Lapse.Milliseconds() {
+	if !g.inTouch() || !then.lapsedBy(now) {
 		g.jump = jump{}
 		return false
 	}

@@ -31,6 +31,8 @@ type Host struct {
 	BootedFor time.Duration
 	// Wall reads the machine's time of day, with every jump. Nil stands for the Env's.
 	Wall func() event.Millis
+	// Inspect returns an entry's commit time, or zero, and its Scope. Nil takes every entry to outdate everything.
+	Inspect func(data []byte) (event.Millis, Scope)
 }
 
 // mark is what a replica knew when a flush began. It is stored only once that flush has succeeded.

@@ -125,6 +125,7 @@ func (l *leader) propose(p *proposal) {
 	l.registrar.Seal(p.Entry)
 	l.recovery.Seal(p.Entry)
 	l.merger.Proposed(p.Entry)
+	p.Scope = uint32(l.scope(p.Entry))
 	data, err := proto.Marshal(p.Entry)
 	if err != nil {
 		panic(err)

@@ -66,6 +66,6 @@ func (s *Shard) passOn(from actor.Addr, q *leasepb.Question) {
 
 func (s *Shard) passBack(answer *leasepb.Confirmation) {
 	if asker := answer.Question.GetPassedOnFor(); asker != "" {
-		s.env.Send(s.env.Self().Sibling(actor.Lease, 0).At(asker), answer)
+		s.env.Send(s.env.Self().Sibling(actor.Reads, 0).At(asker), answer)
 	}
 }

@@ -83,10 +83,6 @@ type tenancy struct {
 	// yield is left out of every renewal until one is answered. A bid that shared an
 	// entry with the release would hide it, and the range would never change hands.
 	yield []uint32
-
-	inquiry, capsInquiry Inquiry[Confirmed]
-	toldCaps             string // who was first to answer toldSeq, the capsInquiry's latest
-	toldSeq              uint64
 }
 
 type bid struct {
@@ -99,12 +95,13 @@ func NewHolder(env actor.Env, wall func() event.Millis, cluster *settings.Cluste
 	h := &Holder{env: env, wall: wall, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards)}
 	for s := range h.shards {
 		h.shards[s].granted.Store(new(granted))
-		h.shards[s].inquiry = h.newInquiry(event.Shard(s))
-		h.shards[s].capsInquiry = h.newCapsInquiry(event.Shard(s))
 	}
 	actor.OnBeat(env, cluster.Lease/checksPerLease, h.check)
 	return h
 }
+
+// Session names this life of the node to the logs. It may be called from any goroutine.
+func (h *Holder) Session() uint64 { return h.session }
 
 // moment is a reading of both of the machine's clocks. A lease ends by whichever is first, because
 // the time of day may be set back, and Uptime may stand still while the machine is suspended.
@@ -132,14 +129,6 @@ func (h *Holder) Receive(from actor.Addr, msg any) {
 		h.view = msg
 	case Candidacy:
 		h.candidacy, h.candidacyAt = msg, h.env.Uptime()
-	case *Confirm:
-		h.confirm(msg)
-	case *Hold:
-		h.hold(from, msg)
-	case *leasepb.Confirmation:
-		if int(from.Shard) < len(h.shards) && from.Region == h.env.Self().Region {
-			h.confirmed(from, msg)
-		}
 	case *leasepb.Grant:
 		if int(from.Shard) < len(h.shards) && from.Region == h.env.Self().Region {
 			h.granted(from, msg)

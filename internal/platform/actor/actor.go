@@ -29,6 +29,7 @@ const (
 	Prices
 	// Witness is no actor of a node. It is the third site.
 	Witness
+	Reads
 )
 
 // Addr names an actor anywhere in the two regions.

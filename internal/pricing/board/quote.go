@@ -73,7 +73,7 @@ func (p *Publication) Obeys(caps *lease.Confirmed) bool {
 
 // ConfirmedBy reports whether an answer may be given out, on the word of a question that left after it was asked for.
 func (p *Publication) ConfirmedBy(c *lease.Confirmed) bool {
-	return c.Covers(p.Cell, p.Epoch) && c.Within(p.CapsUntil) && c.Within(p.Until) && (p.UnlessStep == 0 || c.Steps(p.Cell) < p.UnlessStep)
+	return c.Covers(p.Cell, p.Epoch) && c.Within(p.CapsUntil) && c.Within(p.Until) && c.LacksFor(p.Cell, p.UnlessStep)
 }
 
 // Toward returns the publication that follows q at the tick after now, on the way to

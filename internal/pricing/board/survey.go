@@ -47,7 +47,7 @@ type Survey struct {
 
 // ConfirmedBy is Publication.ConfirmedBy for the cells that a region's survey of an area leaves out.
 func (s *Survey) ConfirmedBy(c *lease.Confirmed, id event.Range, area *event.Area, r event.Region) bool {
-	return c.CoversArea(id, s.Term, area, s.Zones, r) && c.Within(s.Until) && (s.UnlessStep == 0 || c.StepsOf(id) < s.UnlessStep)
+	return c.CoversArea(id, s.Term, area, s.Zones, r) && c.Within(s.Until) && c.Lacks(id, s.UnlessStep)
 }
 
 // Progress is a holder's word that, with its region's steps up to Commit, every price of the zones that Zones gives

@@ -27,6 +27,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
+	"github.com/twinsurge/twinsurge/internal/pricing/serve"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -121,7 +122,7 @@ func (p *Publisher) Receive(from actor.Addr, msg any) {
 		if from.Region == p.region {
 			p.hearOfCaps(from.Node, msg)
 		}
-	case *lease.Hold:
+	case *serve.Hold:
 		msg.Then(msg.Answer)
 	case *leasepb.Committed:
 		if from.Region == p.region {

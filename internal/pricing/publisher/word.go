@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/serve"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -140,5 +141,5 @@ func (p *Publisher) vet(d *draft, send func()) {
 			send()
 		}
 	}
-	p.env.Send(p.env.Self().Sibling(actor.Lease, 0), &lease.Hold{Shard: register.Shard, Then: judge})
+	p.env.Send(p.env.Self().Sibling(actor.Reads, 0), &serve.Hold{Then: judge})
 }

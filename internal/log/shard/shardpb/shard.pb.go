@@ -180,7 +180,9 @@ type Entry struct {
 	// Set when the twin's log has fallen behind, and empty when it is level again.
 	LevelUse *LevelUse `protobuf:"bytes,63,opt,name=level_use,json=levelUse,proto3" json:"level_use,omitempty"`
 	// In a drain: the twin's latest Receipt.released. From cluster version 3.
-	Released      int64 `protobuf:"varint,130,opt,name=released,proto3" json:"released,omitempty"`
+	Released int64 `protobuf:"varint,130,opt,name=released,proto3" json:"released,omitempty"`
+	// A quorum.Scope: which confirmations of reads the entry outdates.
+	Scope         uint32 `protobuf:"varint,70,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +388,13 @@ func (x *Entry) GetLevelUse() *LevelUse {
 func (x *Entry) GetReleased() int64 {
 	if x != nil {
 		return x.Released
+	}
+	return 0
+}
+
+func (x *Entry) GetScope() uint32 {
+	if x != nil {
+		return x.Scope
 	}
 	return 0
 }
@@ -2803,7 +2812,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xbe\b\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xd4\b\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -2833,7 +2842,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12/\n" +
 	"\x06makers\x18> \x01(\v2\x17.twinsurge.shard.MakersR\x06makers\x126\n" +
 	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\x12\x1b\n" +
-	"\breleased\x18\x82\x01 \x01(\x03R\breleasedJ\x04\b\x1a\x10\x1bJ\x04\bP\x10Q\":\n" +
+	"\breleased\x18\x82\x01 \x01(\x03R\breleased\x12\x14\n" +
+	"\x05scope\x18F \x01(\rR\x05scopeJ\x04\b\x1a\x10\x1bJ\x04\bP\x10Q\":\n" +
 	"\x06Charge\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x18\n" +
 	"\aamounts\x18\x02 \x03(\x03R\aamounts\"K\n" +

@@ -1807,8 +1807,12 @@ type Confirmation struct {
 	ClosedMs int64 `protobuf:"varint,4,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
 	// Of the caps and the policy, with every change that was acknowledged. Only log shard 0 keeps them.
 	RegisterDigest uint64 `protobuf:"fixed64,5,opt,name=register_digest,json=registerDigest,proto3" json:"register_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Where in the log all of that was true.
+	ReadIndex *ReadIndex `protobuf:"bytes,6,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
+	// Set if the twin may take the zones over by the witness's leave.
+	Bound         *Bound `protobuf:"bytes,7,opt,name=bound,proto3" json:"bound,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Confirmation) Reset() {
@@ -1872,6 +1876,414 @@ func (x *Confirmation) GetClosedMs() int64 {
 func (x *Confirmation) GetRegisterDigest() uint64 {
 	if x != nil {
 		return x.RegisterDigest
+	}
+	return 0
+}
+
+func (x *Confirmation) GetReadIndex() *ReadIndex {
+	if x != nil {
+		return x.ReadIndex
+	}
+	return nil
+}
+
+func (x *Confirmation) GetBound() *Bound {
+	if x != nil {
+		return x.Bound
+	}
+	return nil
+}
+
+// ReadIndex is a leader's place in its log, which a majority has confirmed.
+type ReadIndex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The last entry applied.
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The leader is first.
+	Voters        []*Voter `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadIndex) Reset() {
+	*x = ReadIndex{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIndex) ProtoMessage() {}
+
+func (x *ReadIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
+func (*ReadIndex) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ReadIndex) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReadIndex) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ReadIndex) GetVoters() []*Voter {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+type Voter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Its Raft ID.
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Voter) Reset() {
+	*x = Voter{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Voter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Voter) ProtoMessage() {}
+
+func (x *Voter) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Voter.ProtoReflect.Descriptor instead.
+func (*Voter) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Voter) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Voter) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// Bound tells a holder how to learn for itself that the twin has taken no more zones.
+type Bound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For the witness, as in its Pair and Ask.
+	EastIncarnation uint64 `protobuf:"fixed64,1,opt,name=east_incarnation,json=eastIncarnation,proto3" json:"east_incarnation,omitempty"`
+	WestIncarnation uint64 `protobuf:"fixed64,2,opt,name=west_incarnation,json=westIncarnation,proto3" json:"west_incarnation,omitempty"`
+	Life            uint32 `protobuf:"varint,3,opt,name=life,proto3" json:"life,omitempty"`
+	// Where the twin's log had no zone terms above the confirmation's. It is left out if the twin has yet to say.
+	Twin          *ReadIndex `protobuf:"bytes,4,opt,name=twin,proto3" json:"twin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bound) Reset() {
+	*x = Bound{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bound) ProtoMessage() {}
+
+func (x *Bound) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bound.ProtoReflect.Descriptor instead.
+func (*Bound) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Bound) GetEastIncarnation() uint64 {
+	if x != nil {
+		return x.EastIncarnation
+	}
+	return 0
+}
+
+func (x *Bound) GetWestIncarnation() uint64 {
+	if x != nil {
+		return x.WestIncarnation
+	}
+	return 0
+}
+
+func (x *Bound) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Bound) GetTwin() *ReadIndex {
+	if x != nil {
+		return x.Twin
+	}
+	return nil
+}
+
+// Probe asks a node, of either region, for its replicas' positions in some logs.
+type Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Shards        []uint32               `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Probe) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Probe) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Probe) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+// Positions answers a Probe, with one for each of its shards.
+type Positions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Positions     []*Position            `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Positions) Reset() {
+	*x = Positions{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Positions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Positions) ProtoMessage() {}
+
+func (x *Positions) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Positions.ProtoReflect.Descriptor instead.
+func (*Positions) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Positions) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Positions) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Positions) GetPositions() []*Position {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+// Position is a quorum.Position. Only the shard is set if the node has no voter in that log.
+type Position struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Changed       uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`
+	ZonesChanged  uint64                 `protobuf:"varint,5,opt,name=zones_changed,json=zonesChanged,proto3" json:"zones_changed,omitempty"`
+	ClosedMs      int64                  `protobuf:"varint,6,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Position) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Position) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Position) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Position) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *Position) GetZonesChanged() uint64 {
+	if x != nil {
+		return x.ZonesChanged
+	}
+	return 0
+}
+
+func (x *Position) GetClosedMs() int64 {
+	if x != nil {
+		return x.ClosedMs
 	}
 	return 0
 }
@@ -2034,13 +2446,43 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tonly_caps\x18\x03 \x01(\bR\bonlyCaps\x12\"\n" +
-	"\rpassed_on_for\x18\x04 \x01(\tR\vpassedOnFor\"\xef\x01\n" +
+	"\rpassed_on_for\x18\x04 \x01(\tR\vpassedOnFor\"\xd8\x02\n" +
 	"\fConfirmation\x125\n" +
 	"\bquestion\x18\x01 \x01(\v2\x19.twinsurge.lease.QuestionR\bquestion\x124\n" +
 	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12,\n" +
 	"\x05zones\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x1b\n" +
 	"\tclosed_ms\x18\x04 \x01(\x03R\bclosedMs\x12'\n" +
-	"\x0fregister_digest\x18\x05 \x01(\x06R\x0eregisterDigest*8\n" +
+	"\x0fregister_digest\x18\x05 \x01(\x06R\x0eregisterDigest\x129\n" +
+	"\n" +
+	"read_index\x18\x06 \x01(\v2\x1a.twinsurge.lease.ReadIndexR\treadIndex\x12,\n" +
+	"\x05bound\x18\a \x01(\v2\x16.twinsurge.lease.BoundR\x05bound\"e\n" +
+	"\tReadIndex\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
+	"\x06voters\x18\x03 \x03(\v2\x16.twinsurge.lease.VoterR\x06voters\"+\n" +
+	"\x05Voter\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xa1\x01\n" +
+	"\x05Bound\x12)\n" +
+	"\x10east_incarnation\x18\x01 \x01(\x06R\x0feastIncarnation\x12)\n" +
+	"\x10west_incarnation\x18\x02 \x01(\x06R\x0fwestIncarnation\x12\x12\n" +
+	"\x04life\x18\x03 \x01(\rR\x04life\x12.\n" +
+	"\x04twin\x18\x04 \x01(\v2\x1a.twinsurge.lease.ReadIndexR\x04twin\"K\n" +
+	"\x05Probe\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
+	"\x06shards\x18\x03 \x03(\rR\x06shards\"p\n" +
+	"\tPositions\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x127\n" +
+	"\tpositions\x18\x03 \x03(\v2\x19.twinsurge.lease.PositionR\tpositions\"\xa0\x01\n" +
+	"\bPosition\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
+	"\achanged\x18\x04 \x01(\x04R\achanged\x12#\n" +
+	"\rzones_changed\x18\x05 \x01(\x04R\fzonesChanged\x12\x1b\n" +
+	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs*8\n" +
 	"\x04Mode\x12\x0f\n" +
 	"\vMODE_EXEMPT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2060,7 +2502,7 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_lease_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(Mode)(0),            // 0: twinsurge.lease.Mode
 	(*Renewal)(nil),      // 1: twinsurge.lease.Renewal
@@ -2083,6 +2525,12 @@ var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(*Kept)(nil),         // 18: twinsurge.lease.Kept
 	(*Question)(nil),     // 19: twinsurge.lease.Question
 	(*Confirmation)(nil), // 20: twinsurge.lease.Confirmation
+	(*ReadIndex)(nil),    // 21: twinsurge.lease.ReadIndex
+	(*Voter)(nil),        // 22: twinsurge.lease.Voter
+	(*Bound)(nil),        // 23: twinsurge.lease.Bound
+	(*Probe)(nil),        // 24: twinsurge.lease.Probe
+	(*Positions)(nil),    // 25: twinsurge.lease.Positions
+	(*Position)(nil),     // 26: twinsurge.lease.Position
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
@@ -2111,11 +2559,16 @@ var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	19, // 23: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
 	5,  // 24: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
 	6,  // 25: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	21, // 26: twinsurge.lease.Confirmation.read_index:type_name -> twinsurge.lease.ReadIndex
+	23, // 27: twinsurge.lease.Confirmation.bound:type_name -> twinsurge.lease.Bound
+	22, // 28: twinsurge.lease.ReadIndex.voters:type_name -> twinsurge.lease.Voter
+	21, // 29: twinsurge.lease.Bound.twin:type_name -> twinsurge.lease.ReadIndex
+	26, // 30: twinsurge.lease.Positions.positions:type_name -> twinsurge.lease.Position
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_lease_lease_proto_init() }
@@ -2130,7 +2583,7 @@ func file_twinsurge_lease_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -309,7 +309,11 @@ type Answer struct {
 	// The twin has no support from the witness, and gets none until the asker has acted on this answer or a later one.
 	Fenced bool `protobuf:"varint,6,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// As in the ask. Then zones is all that the twin or the witness adds, and the witness leaves it out if it isn't sure.
-	OnlyZones     bool `protobuf:"varint,7,opt,name=only_zones,json=onlyZones,proto3" json:"only_zones,omitempty"`
+	OnlyZones bool `protobuf:"varint,7,opt,name=only_zones,json=onlyZones,proto3" json:"only_zones,omitempty"`
+	// From the twin, with only_zones: where in its log it had those zones, and the pair and life that it answers.
+	ReadIndex     *leasepb.ReadIndex `protobuf:"bytes,10,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
+	Pair          *Pair              `protobuf:"bytes,11,opt,name=pair,proto3" json:"pair,omitempty"`
+	Life          uint32             `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +397,27 @@ func (x *Answer) GetOnlyZones() bool {
 	return false
 }
 
+func (x *Answer) GetReadIndex() *leasepb.ReadIndex {
+	if x != nil {
+		return x.ReadIndex
+	}
+	return nil
+}
+
+func (x *Answer) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *Answer) GetLife() uint32 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
 var File_twinsurge_witness_witness_proto protoreflect.FileDescriptor
 
 const file_twinsurge_witness_witness_proto_rawDesc = "" +
@@ -423,7 +448,7 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\x04life\x18\x0f \x01(\rR\x04life\x12\x1b\n" +
 	"\ttwin_life\x18\x10 \x01(\rR\btwinLife\x12\x1d\n" +
 	"\n" +
-	"only_zones\x18\f \x01(\bR\tonlyZonesJ\x04\b\v\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"\x9d\x02\n" +
+	"only_zones\x18\f \x01(\bR\tonlyZonesJ\x04\b\v\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"\x99\x03\n" +
 	"\x06Answer\x12+\n" +
 	"\x03ask\x18\x01 \x01(\v2\x19.twinsurge.witness.TicketR\x03ask\x12\x1a\n" +
 	"\bsupports\x18\x02 \x01(\bR\bsupports\x12&\n" +
@@ -432,7 +457,12 @@ const file_twinsurge_witness_witness_proto_rawDesc = "" +
 	"\x05zones\x18\x05 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x16\n" +
 	"\x06fenced\x18\x06 \x01(\bR\x06fenced\x12\x1d\n" +
 	"\n" +
-	"only_zones\x18\a \x01(\bR\tonlyZonesJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"only_zones\x18\a \x01(\bR\tonlyZones\x129\n" +
+	"\n" +
+	"read_index\x18\n" +
+	" \x01(\v2\x1a.twinsurge.lease.ReadIndexR\treadIndex\x12+\n" +
+	"\x04pair\x18\v \x01(\v2\x17.twinsurge.witness.PairR\x04pair\x12\x12\n" +
+	"\x04life\x18\f \x01(\rR\x04lifeJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"BEZCgithub.com/twinsurge/twinsurge/internal/ownership/witness/witnesspbb\x06proto3"
 
 var (
@@ -449,27 +479,30 @@ func file_twinsurge_witness_witness_proto_rawDescGZIP() []byte {
 
 var file_twinsurge_witness_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_twinsurge_witness_witness_proto_goTypes = []any{
-	(*Ticket)(nil),         // 0: twinsurge.witness.Ticket
-	(*Pair)(nil),           // 1: twinsurge.witness.Pair
-	(*Ask)(nil),            // 2: twinsurge.witness.Ask
-	(*Answer)(nil),         // 3: twinsurge.witness.Answer
-	(*leasepb.Stance)(nil), // 4: twinsurge.lease.Stance
-	(*leasepb.Zones)(nil),  // 5: twinsurge.lease.Zones
+	(*Ticket)(nil),            // 0: twinsurge.witness.Ticket
+	(*Pair)(nil),              // 1: twinsurge.witness.Pair
+	(*Ask)(nil),               // 2: twinsurge.witness.Ask
+	(*Answer)(nil),            // 3: twinsurge.witness.Answer
+	(*leasepb.Stance)(nil),    // 4: twinsurge.lease.Stance
+	(*leasepb.Zones)(nil),     // 5: twinsurge.lease.Zones
+	(*leasepb.ReadIndex)(nil), // 6: twinsurge.lease.ReadIndex
 }
 var file_twinsurge_witness_witness_proto_depIdxs = []int32{
-	0, // 0: twinsurge.witness.Ask.ticket:type_name -> twinsurge.witness.Ticket
-	4, // 1: twinsurge.witness.Ask.stance:type_name -> twinsurge.lease.Stance
-	1, // 2: twinsurge.witness.Ask.pair:type_name -> twinsurge.witness.Pair
-	5, // 3: twinsurge.witness.Ask.zones:type_name -> twinsurge.lease.Zones
-	0, // 4: twinsurge.witness.Ask.acted_on:type_name -> twinsurge.witness.Ticket
-	0, // 5: twinsurge.witness.Answer.ask:type_name -> twinsurge.witness.Ticket
-	0, // 6: twinsurge.witness.Answer.ticket:type_name -> twinsurge.witness.Ticket
-	5, // 7: twinsurge.witness.Answer.zones:type_name -> twinsurge.lease.Zones
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: twinsurge.witness.Ask.ticket:type_name -> twinsurge.witness.Ticket
+	4,  // 1: twinsurge.witness.Ask.stance:type_name -> twinsurge.lease.Stance
+	1,  // 2: twinsurge.witness.Ask.pair:type_name -> twinsurge.witness.Pair
+	5,  // 3: twinsurge.witness.Ask.zones:type_name -> twinsurge.lease.Zones
+	0,  // 4: twinsurge.witness.Ask.acted_on:type_name -> twinsurge.witness.Ticket
+	0,  // 5: twinsurge.witness.Answer.ask:type_name -> twinsurge.witness.Ticket
+	0,  // 6: twinsurge.witness.Answer.ticket:type_name -> twinsurge.witness.Ticket
+	5,  // 7: twinsurge.witness.Answer.zones:type_name -> twinsurge.lease.Zones
+	6,  // 8: twinsurge.witness.Answer.read_index:type_name -> twinsurge.lease.ReadIndex
+	1,  // 9: twinsurge.witness.Answer.pair:type_name -> twinsurge.witness.Pair
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_witness_witness_proto_init() }

@@ -1,0 +1,199 @@
+package serve
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+const (
+	// After hedge without a majority, every voter is asked, and the leader. For another site it is farHedge.
+	hedge, farHedge = 10 * time.Millisecond, timing.Heartbeat
+	// The least times between two questions to a leader, and between two to another site.
+	leaderGap, farGap = 4 * time.Millisecond, 10 * time.Millisecond
+)
+
+// query is one standing question to one log: what this node holds there, or else what the caps are.
+type query struct {
+	*Confirmer
+	shard    event.Shard
+	onlyCaps bool
+	waiting  []waiter // oldest first
+
+	// The leader's latest answer. confirmed is nil until there is one.
+	confirmed *lease.Confirmed
+	readIndex *leasepb.ReadIndex
+	bound     *leasepb.Bound
+	answered  uint64 // its round
+	source    string // who gave it, or passed it on
+
+	witness struct {
+		from  uint64 // earlier rounds named another pair or life
+		seq   uint64
+		zones zone.Table
+	}
+
+	probed, hedged, askedLeader attempt
+}
+
+// attempt is the last round in which something was sent.
+type attempt struct {
+	seq uint64
+	at  time.Duration
+}
+
+// tally is what the rounds since the leader's answer have shown of that answer.
+type tally struct {
+	// The answer still held when round own began, as far as this region's log goes, and when round through began, in all.
+	own, through uint64
+	closed       event.Millis
+	// doubt is the latest round in which a voter or the witness may have known better.
+	doubt uint64
+}
+
+func (q *query) tally() tally {
+	region := q.env.Self().Region
+	t := q.voters.tally(region, q.shard, q.readIndex, (*leasepb.Position).GetChanged)
+	if q.bound == nil {
+		return t
+	}
+	// A region that was paused as a whole would agree with itself. Either the twin or the witness will do, as for support.
+	twin := q.voters.tally(region.Twin(), q.shard, q.bound.Twin, (*leasepb.Position).GetZonesChanged)
+	elsewhere := twin.through
+	t.doubt = max(t.doubt, twin.doubt)
+	if q.confirmed.Knows(q.witness.zones) {
+		elsewhere = max(elsewhere, q.witness.seq)
+	} else {
+		t.doubt = max(t.doubt, q.witness.seq)
+	}
+	t.through = min(t.own, elsewhere)
+	return t
+}
+
+// settle resolves the reads for which the leader's answer has been renewed.
+func (q *query) settle() {
+	if len(q.waiting) == 0 || q.readIndex == nil {
+		return
+	}
+	if t := q.tally(); q.waiting[0].after < t.through {
+		q.release(q.confirmed.Renewed(t.closed), func(w waiter) bool { return w.after < t.through && !w.need.Steps })
+	}
+}
+
+func (q *query) release(c *lease.Confirmed, due func(waiter) bool) {
+	q.waiting = slices.DeleteFunc(q.waiting, func(w waiter) bool {
+		if !due(w) {
+			return false
+		}
+		w.resolve(c)
+		return true
+	})
+}
+
+// pursue takes this query's part in the round that has just begun, and reports whether any read waits.
+func (q *query) pursue() bool {
+	now := q.env.Uptime()
+	if q.release(nil, func(w waiter) bool { return now-w.since >= lease.InquiryPatience }); len(q.waiting) == 0 {
+		return false
+	}
+	oldest, newest := q.waiting[0], q.waiting[len(q.waiting)-1]
+	waited := now - oldest.since
+	if q.readIndex == nil {
+		q.askLeader(newest, true, now)
+		return true
+	}
+
+	t := q.tally()
+	late := waited >= hedge && t.own <= oldest.after
+	if late && now-q.hedged.at >= hedge {
+		q.hedged = attempt{q.seq, now}
+		q.voters.probeAll(q.env.Self().Region, q.shard, q.readIndex)
+	}
+	if q.probed.seq <= newest.after && (q.bound == nil || now-q.probed.at >= farGap) {
+		q.probed = attempt{q.seq, now}
+		q.probe()
+	}
+
+	doubted := t.doubt > q.answered
+	if doubted || late || waited >= farHedge || q.bound != nil && q.bound.Twin == nil {
+		q.askLeader(newest, doubted || waited >= timing.Beat, now)
+		return true
+	}
+	for _, w := range slices.Backward(q.waiting) {
+		if w.need.Steps {
+			q.askLeader(w, now-w.since >= timing.Poll, now)
+			break
+		}
+	}
+	return true
+}
+
+func (q *query) probe() {
+	region := q.env.Self().Region
+	q.voters.probeMajority(q.shard, q.readIndex)
+	if q.bound == nil {
+		return
+	}
+	q.voters.probeAll(region.Twin(), q.shard, q.bound.Twin)
+	if q.HasWitness {
+		q.env.Send(actor.TheWitness, &witnesspb.Ask{OnlyZones: true, Region: uint32(region), Life: q.bound.Life,
+			Ticket: &witnesspb.Ticket{Issuer: q.Session + uint64(q.shard), Number: int64(q.seq)},
+			Pair:   &witnesspb.Pair{Shard: uint32(q.shard), EastIncarnation: q.bound.EastIncarnation, WestIncarnation: q.bound.WestIncarnation}})
+	}
+}
+
+// askLeader makes sure that a question has left since a read came, and repeats one that may have been lost.
+// If the leader is in doubt, it asks every replica. Followers pass on a question about the caps.
+func (q *query) askLeader(w waiter, everyReplica bool, now time.Duration) {
+	retry := timing.Poll
+	if q.onlyCaps {
+		retry = timing.Beat
+	}
+	switch age := now - q.askedLeader.at; {
+	case q.askedLeader.seq > w.after && age < retry, q.askedLeader.seq > q.answered && age < leaderGap:
+		return
+	}
+	q.askedLeader = attempt{q.seq, now}
+	nodes := []string{q.source}
+	if everyReplica || now-q.waiting[0].since >= retry {
+		nodes = q.view.Local.LogNodes(q.shard)
+	}
+	for _, node := range nodes {
+		q.env.Send(q.env.Self().Sibling(actor.Log, q.shard).At(node), &leasepb.Question{Session: q.Session, Seq: q.seq, OnlyCaps: q.onlyCaps})
+	}
+}
+
+func (q *query) hearLeader(from string, msg *leasepb.Confirmation) {
+	seq := msg.Question.GetSeq()
+	if seq <= q.answered {
+		return
+	}
+	if was, is := q.bound, msg.Bound; was.GetLife() != is.GetLife() || was.GetEastIncarnation() != is.GetEastIncarnation() || was.GetWestIncarnation() != is.GetWestIncarnation() {
+		q.witness.from = q.seq + 1
+		q.witness.seq = 0
+		q.witness.zones = nil
+		q.probed = attempt{}
+	}
+	q.confirmed = lease.NewConfirmed(q.Cluster, msg)
+	q.readIndex = msg.ReadIndex
+	q.bound = msg.Bound
+	q.answered = seq
+	q.source = from
+	q.release(q.confirmed, func(w waiter) bool { return w.after < seq })
+	q.settle()
+}
+
+func (q *query) hearWitness(seq uint64, zones *leasepb.Zones) {
+	if seq >= q.witness.from && seq > q.witness.seq {
+		q.witness.seq = seq
+		q.witness.zones = lease.DecodeZones(zones)
+		q.settle()
+	}
+}
