@@ -39,6 +39,14 @@ var scenarios = map[string]string{
 	"a bound region confirms its own reads":      "APausedRegionGivesNoOldEpoch",
 	"a confirmation leaves out the twin's zones": "ARegionThatWakesToAConfirmationAloneGivesNoOldEpoch",
 
+	"a read uses a round from before it":                "APausedMachineGivesNoOldEpoch",
+	"a minority renews a confirmation":                  "AVoterThatWasPausedDuringACapGivesNoPriceAboveIt",
+	"a lease that moves outdates no confirmation":       "AHolderThatWakesToProbesAloneGivesNoOldEpoch",
+	"a cap outdates no confirmation":                    "ARegionThatWasPausedJustAfterACapGivesNoPriceAboveIt",
+	"a takeover outdates no confirmation of the twin's": "ARegionThatWakesToProbesAloneGivesNoOldEpoch",
+	"a bound region renews its own confirmations":       "ARegionThatWakesToProbesAloneGivesNoOldEpoch",
+	"any answer of the witness renews a confirmation":   "ARegionThatWakesToProbesAloneGivesNoOldEpoch",
+
 	"ack before fsync":                        "APowerCutInACutLosesNothing",
 	"a new life opens at once":                "AnOverrideInACutCommitsPastEveryWatermark",
 	"every election continues the life":       "AbandonedNodesThatReturnApartAcknowledgeNothing",
