@@ -19,6 +19,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | **State and prices** | |
 | [state-layout](state-layout.md) | How exact windows are laid out in memory, and what that costs |
 | [packing](packing.md) | How the state was halved |
+| [formats-for-signals-and-parents](formats-for-signals-and-parents.md) | Where signals, live products and parent cells will go in the stored bytes |
 | [cost-of-an-event](cost-of-an-event.md) | What was taken off the CPU for each event, and why the target is still missed |
 | [past-seconds](past-seconds.md) | Whether past seconds go in Pebble or in immutable pieces |
 | [checkpoints](checkpoints.md) | How a checkpoint gets to three slow disks, and stays there |
@@ -56,6 +57,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [kafka-identity](kafka-identity.md) | What names a Kafka record, and how an upgrade keeps the earlier names |
 | [overload](overload.md) | How the nodes refuse before it is too late, and before a flood outruns the twin |
 | [admission](admission.md) | Fair shares: why the client that asks too much is the one refused |
+| [shedding](shedding.md) | One signal of overload, and why reads are paced before intake is |
 | [budgets](budgets.md) | Who is refused when memory or disk runs short, and how a leader knows that a cell is new |
 | [recovery](recovery.md) | Why a restart, a rebuild and a change of leader were slow under load, and what a node syncs as it starts |
 | [history](history.md) | Where every publication is kept, and what that costs |

@@ -3,13 +3,17 @@ package ingest
 import (
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
-	// The twin is falling behind once its windows are this much further back than they have been. A flood gets half of that.
-	twinSlack = timing.Fresh
-	// Intake is then held to twinLimitGain times its average over twinLimitMemory.
+	// The twin is falling behind once its windows are this much further back than they have been. For a flood, what
+	// counts is anything over twinJitter, by which the periods of shipping and merging move that in a calm.
+	twinSlack, twinJitter = timing.Fresh, calmDelay
+	// A flood leaves sureShare of the throttle's ordinary rate, so that the twin can make up its lag with the rest.
+	sureShare = 0.95
+	// Otherwise intake is held to twinLimitGain times its average over twinLimitMemory.
 	twinLimitGain   = 2
 	twinLimitMemory = timing.Lately
 )
@@ -23,12 +27,13 @@ const (
 type twinLimit struct {
 	age     time.Duration
 	average float64       // bytes a second
+	sure    float64       // bytes a second that the twin is known to have kept up with just before a flood
 	excused time.Duration // the least that the twin has been behind, and the time without merging since
 }
 
 // beat returns the most bytes a second that may be accepted, or zero for no limit.
 //
-// Intake that is already being held back as a flood gives way to the twin's first sign of a lag, as it does to ours.
+// Intake that is already being held back as a flood gives way to the twin's first sign of a lag, as it does to ours, down to a little over its average.
 func (l *twinLimit) beat(period time.Duration, usual float64, flood, merging bool, behind time.Duration) (ceiling float64) {
 	if l.age == 0 {
 		l.excused = behind
@@ -43,10 +48,11 @@ func (l *twinLimit) beat(period time.Duration, usual float64, flood, merging boo
 		counted = min(usual, ordinary)
 	}
 	l.average += (counted - l.average) * period.Seconds() / l.age.Seconds()
-	switch slack := 1 - float64(behind-l.excused)/float64(twinSlack); {
-	case merging && flood:
-		return max(ordinary, usual*waryGain*(2*slack-1))
-	case merging && slack <= 0:
+	switch lag := behind - l.excused; {
+	case merging && flood && ledger.Millis(lag) < timing.Replaying: // beyond that, the flood is not what ails the twin
+		coldStart := leastUsualRate * (1 - float64(lag)/float64(2*twinJitter))
+		return max(ordinarySlack*l.average, l.sure, firstStep, max(usual, coldStart)*strict(lag-twinJitter))
+	case merging && lag >= twinSlack:
 		return ordinary
 	}
 	return 0
