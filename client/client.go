@@ -51,7 +51,8 @@ type Config struct {
 	// goes by the time of day, so that all Clients' writes share a commit and its
 	// fsyncs. Under a heavy load they leave on the half beats too. The default is 50 ms.
 	GatherWrites time.Duration
-	// GatherReads is the same for single reads that overlap. The default is 2 ms.
+	// GatherReads is the same for single reads that overlap. The default is 5 ms.
+	// A read that has no company leaves at once.
 	GatherReads time.Duration
 	// MaxBufferedEvents bounds the events that wait for an answer. At the
 	// bound, sending blocks. The default is 2,097,152.
@@ -67,7 +68,7 @@ type Config struct {
 func (cfg Config) withDefaults() Config {
 	cfg.Patience = cmp.Or(cfg.Patience, 300*time.Millisecond)
 	cfg.GatherWrites = cmp.Or(cfg.GatherWrites, timing.Beat)
-	cfg.GatherReads = cmp.Or(cfg.GatherReads, 2*time.Millisecond)
+	cfg.GatherReads = cmp.Or(cfg.GatherReads, 5*time.Millisecond)
 	cfg.MaxBufferedEvents = cmp.Or(cfg.MaxBufferedEvents, 1<<21)
 	cfg.RememberedCells = cmp.Or(cfg.RememberedCells, 1<<20)
 	return cfg

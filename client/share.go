@@ -13,9 +13,9 @@ import (
 const (
 	// A read that crosses to the other region takes a round trip there anyway, so
 	// it can wait this many times longer for company.
-	foreignGathers = 10
+	foreignGathers = 4
 	// And one for a node whose answers are piling up, this many.
-	slowGathers = 4
+	slowGathers = 2
 	// How long a node may hold a shared request for one multiplier. The second is
 	// enough for it to find out that it is cut off.
 	ownPatienceMs, foreignPatienceMs = 100, 1000
@@ -49,6 +49,9 @@ func (c *Client) prepareSharing(n *node) {
 	s.cells.Gap, s.cells.LongestGap, s.cells.Max = gap, slowGathers*gap, maxRequestCells
 	s.ownPrices.Gap, s.ownPrices.LongestGap, s.ownPrices.Max = gap, slowGathers*gap, maxRequestCells
 	s.foreignPrices.Gap, s.foreignPrices.Max = foreignGathers*gap, maxRequestCells
+	s.cells.OnBeat = true
+	s.ownPrices.OnBeat = true
+	s.foreignPrices.OnBeat = true
 	s.cells.Call = func(cells []Cell) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) }
 	s.ownPrices.Call = func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
 		return c.readSharedPrices(n, cells, ownPatienceMs)

@@ -94,3 +94,22 @@ func TestCallsToASlowServerLeaveLessOften(t *testing.T) {
 		}
 	})
 }
+
+func TestSharedCallsLeaveOnTheBeat(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		var crowd sync.WaitGroup
+		q := newQueue(t, new(atomic.Int64))
+		q.OnBeat = true
+		time.Sleep(gap / 3)
+		for i := range 200 {
+			time.Sleep(gap / 20)
+			crowd.Go(func() {
+				asked := time.Now()
+				if left := ask(q, i)[0].left; left.Sub(asked) > gap || i > 0 && left.UnixNano()%int64(gap) != 0 {
+					t.Errorf("question %d was asked at %v, and left at %v", i, asked, left)
+				}
+			})
+		}
+		crowd.Wait()
+	})
+}
