@@ -25,6 +25,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [checkpoints](checkpoints.md) | How a checkpoint gets to three slow disks, and stays there |
 | [ownership](ownership.md) | Why leases live in the log and not in etcd, and how a new owner carries on from the last |
 | [prices-in-the-log](prices-in-the-log.md) | Why a price is committed before it is served, and what that replaced |
+| [quorum-reads](quorum-reads.md) | How all of a node's price reads share one round, and what each part gained |
 | [dates-after-commits](dates-after-commits.md) | Why a price is dated after its commit, and what `as_of_ms` is |
 | [terms](terms.md) | Why epochs rise by counters, and what no rule can put in order |
 | [witness](witness.md) | How a region takes over with no operator, by leave of a process with no disk |

@@ -9,7 +9,7 @@ import (
 const maxAwaitingRollCall = 4096
 
 // rollCall is Raft's ReadIndex, in messages of its own: heartbeats are left out
-// and their answers thinned, and those wait for the disk.
+// and their answers thinned, and those wait for the disk. Most reads need only the voters' Positions.
 type rollCall struct {
 	seq     uint64
 	present []uint64 // the voters that have answered it
