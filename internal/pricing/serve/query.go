@@ -18,6 +18,9 @@ const (
 	hedge, farHedge = 10 * time.Millisecond, timing.Heartbeat
 	// The least times between two questions to a leader, and between two to another site.
 	leaderGap, farGap = 4 * time.Millisecond, 10 * time.Millisecond
+	// In a region of more nodes than this, a bound log's leader asks the twin and the witness for all of them.
+	// Otherwise the witness would hear from every node about every log.
+	mostAskingFar = 6
 )
 
 // query is one standing question to one log: what this node holds there, or else what the caps are.
@@ -27,7 +30,7 @@ type query struct {
 	onlyCaps bool
 	waiting  []waiter // oldest first
 
-	// The leader's latest answer. confirmed is nil until there is one.
+	// The leader's latest answer. readIndex is nil unless a quorum read can renew it.
 	confirmed *lease.Confirmed
 	readIndex *leasepb.ReadIndex
 	bound     *leasepb.Bound
@@ -106,7 +109,7 @@ func (q *query) pursue() bool {
 	oldest, newest := q.waiting[0], q.waiting[len(q.waiting)-1]
 	waited := now - oldest.since
 	if q.readIndex == nil {
-		q.askLeader(newest, true, now)
+		q.askLeader(newest, q.source == "", now)
 		return true
 	}
 
@@ -183,7 +186,9 @@ func (q *query) hearLeader(from string, msg *leasepb.Confirmation) {
 	}
 	q.confirmed = lease.NewConfirmed(q.Cluster, msg)
 	q.readIndex = msg.ReadIndex
-	q.bound = msg.Bound
+	if q.bound = msg.Bound; q.bound != nil && len(q.view.Local.Members) > mostAskingFar {
+		q.readIndex = nil
+	}
 	q.answered = seq
 	q.source = from
 	q.release(q.confirmed, func(w waiter) bool { return w.after < seq })

@@ -29,8 +29,10 @@ var (
 // region has three voters of every log, and a reader that votes in none.
 type region struct {
 	*actortest.World
+	view      *plan.View
 	positions map[string]*leasepb.Position // the same in every log
 	leads     bool                         // or else questions go unanswered
+	bound     *leasepb.Bound
 	down      string
 	questions int
 	probes    int
@@ -49,7 +51,7 @@ func (l leader) Receive(from actor.Addr, msg any) {
 	for i, node := range voterNodes {
 		at.Voters = append(at.Voters, &leasepb.Voter{Node: node, Id: uint64(10 + i)})
 	}
-	l.env.Send(from, &leasepb.Confirmation{Question: msg.(*leasepb.Question), ClosedMs: 1000, ReadIndex: at})
+	l.env.Send(from, &leasepb.Confirmation{Question: msg.(*leasepb.Question), ClosedMs: 1000, ReadIndex: at, Bound: l.bound})
 }
 
 // newRegion returns one whose reader has a confirmation from every log, and whose leader has since fallen silent.
@@ -76,7 +78,8 @@ func newRegion(t *testing.T) *region {
 		local.Shards = append(local.Shards, plan.Shard{Nodes: voterNodes})
 		w.Start(reader.At("a").Sibling(actor.Log, s), func(env actor.Env) actor.Actor { return leader{w, env} })
 	}
-	w.Tell(reader, &plan.View{Local: local})
+	w.view = &plan.View{Local: local}
+	w.Tell(reader, w.view)
 	for id := range event.Range(shards) {
 		if w.read(id, false) == nil {
 			t.Fatal("the leader confirmed nothing")
@@ -186,5 +189,17 @@ func TestARenewalHasTheLogsTimeAndNotItsSteps(t *testing.T) {
 	}
 	if w.leads = true; !w.read(1, true).Lacks(1, 5) {
 		t.Error("the leader's word on a step didn't do")
+	}
+}
+
+func TestALargeBoundRegionLeavesTheOtherSitesToItsLeaders(t *testing.T) {
+	w := newRegion(t)
+	w.view.Local.Members = make([]plan.Member, mostAskingFar+1)
+	w.bound = &leasepb.Bound{Twin: &leasepb.ReadIndex{Voters: []*leasepb.Voter{{Node: "twin", Id: 20}}}}
+	w.leads = true
+	w.read(0, true)
+	w.Run(time.Second)
+	if w.probes = 0; w.read(0, false) == nil || w.probes > 0 {
+		t.Errorf("a read took %d probes", w.probes)
 	}
 }
