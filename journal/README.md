@@ -7,6 +7,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 |---|---|
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
+| [log-syncs](log-syncs.md) | What syncs, messages and ticks cost, and how a segment is reused safely |
 | [restart-rule](restart-rule.md) | How a replica returns on an old disk and loses nothing, and the flaws that modelling found |
 | [marks](marks.md) | How a crashed replica proves by its machine's memory that its disk is the latest |
 | [lives](lives.md) | Why a restarted log acknowledges nothing until its twin admits it, and which repairs that replaced |
@@ -27,6 +28,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [prices-in-the-log](prices-in-the-log.md) | Why a price is committed before it is served, and what that replaced |
 | [quorum-reads](quorum-reads.md) | How all of a node's price reads share one round, and what each part gained |
 | [dates-after-commits](dates-after-commits.md) | Why a price is dated after its commit, and what `as_of_ms` is |
+| [areas](areas.md) | How a read vouches for the cells that it leaves out, and where a mirror's watermark comes from |
 | [terms](terms.md) | Why epochs rise by counters, and what no rule can put in order |
 | [witness](witness.md) | How a region takes over with no operator, by leave of a process with no disk |
 | **The cluster** | |
