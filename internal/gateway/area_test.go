@@ -162,7 +162,7 @@ func TestAnAreaSaysWhatItLacks(t *testing.T) {
 			a.stuck[(testCell.Range(w.cluster.Ranges)+1)%event.Range(w.cluster.Ranges)] = true
 		}, both[:1], 1, "832a10fffffffff unavailable east"},
 		"a holder that the log doesn't confirm": {func(w *world, _ *areaWorld) {
-			w.nodes[0][1].Confirm = func(c *lease.Confirm) { c.Done(nil) }
+			w.nodes[0][1].Confirm = eachLog(func(c *logQuestion) { c.Done(nil) })
 		}, both, 1, "832a10fffffffff unavailable east"},
 	} {
 		t.Run(name, func(t *testing.T) {
