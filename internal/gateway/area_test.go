@@ -34,6 +34,7 @@ type areaWorld struct {
 	zones     zone.Table
 	stuck     map[event.Range]bool // nobody holds their leases
 	checkedAt event.Millis
+	inFlight  uint64 // the step that every survey depends on
 }
 
 func newAreaWorld(t *testing.T, options ...func(*Config)) (*world, *areaWorld) {
@@ -48,7 +49,7 @@ func (a fakeAreas) Survey(id event.Range, q *board.Query) (s board.Survey, err e
 	if a.index != w.publisher[a.Region] || a.stuck[id] {
 		return s, errElsewhere
 	}
-	s = board.Survey{Term: 1, Zones: a.zones, Watermark: a.checkedAt}
+	s = board.Survey{Term: 1, Zones: a.zones, Watermark: a.checkedAt, UnlessStep: a.inFlight}
 	price := func(p *board.Publication) board.Price { return board.Price{Cell: p.Cell, Value: p.Value} }
 	for cell, p := range w.quotes {
 		owner := a.zones.Term(cell.Zone(), w.cluster.Home(cell.Zone())).Owner()
@@ -373,6 +374,24 @@ func TestOnlyAWholeStepRaisesAStreamsWatermark(t *testing.T) {
 		}
 		if !slices.Equal(told, []int64{1000, 3000}) {
 			t.Errorf("it told %v", told)
+		}
+	})
+}
+
+// A quorum read says nothing of steps, so it can't confirm such a survey.
+func TestASurveyWithAStepInFlightAsksTheLeader(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w, a := newAreaWorld(t, confirmingBy(func(q *logQuestion) {
+			if q.Steps {
+				q.Done(lease.Unasked)
+			} else {
+				q.Done(lease.Unasked.Renewed(0))
+			}
+		}))
+		a.inFlight = 3
+		w.quotes[testCell] = publication(testCell, 1, 1, 20)
+		if res := w.nodes[0][0].readArea(t, new(apiv1.ReadAreaRequest)); len(res.Multipliers) != 1 || len(res.Refused) > 0 {
+			t.Errorf("got %v", res)
 		}
 	})
 }
