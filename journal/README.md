@@ -35,6 +35,8 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [founding](founding.md) | Why only an operator founds a cluster |
 | [upgrades](upgrades.md) | Why an upgrade goes a region at a time |
 | [placement](placement.md) | How one function places 3 nodes or 500 |
+| [window-of-moves](window-of-moves.md) | Why a lost domain starts few moves, and what made its return dear |
+| [probation](probation.md) | How a slow node is told from an overload, and loses its duties with nothing copied |
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
 | [hot-cell](hot-cell.md) | Why 359 machines gave out with idle cores, and what a large cluster costs |
 | [giving-way](giving-way.md) | How a move stays beneath live traffic, and what that costs |

@@ -31,13 +31,21 @@ func (p *Plan) slow(node string) bool {
 	return m.Slow != ""
 }
 
-// Relieved reports whether a node is on probation, and another of its group can take its place.
+// Relieved reports whether a node is on probation, and another of its group that is less slow can take its place.
 // One that is about to stop is down in the plan, and hands its duties even to a slow node.
 func (p *Plan) Relieved(node string, group []string) bool {
-	return p.slow(node) && slices.ContainsFunc(group, func(name string) bool {
+	self, _ := p.Member(node)
+	return self.Slow != "" && slices.ContainsFunc(group, func(name string) bool {
 		m, _ := p.Member(name)
-		return name != node && !m.Down
+		return !m.Down && (m.Slow == "" || self.Ailing() && !m.Ailing())
 	})
+}
+
+// YieldsLease is Relieved for a range's lease. Only the publisher and the standby
+// count, since a move can't end while the replica that it is to drop holds the lease.
+func (p *Plan) YieldsLease(node string, r event.Range) bool {
+	replicas := p.Ranges[r].Replicas
+	return p.Relieved(node, replicas[:min(len(replicas), 2)])
 }
 
 // Succession returns a log's placement with its Nodes in the order in which they should lead, which puts last

@@ -24,3 +24,11 @@ func TestASlowNodeLeadsAndPublishesOnlyInPlaceOfOneThatIsDown(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReplicaThatAMoveDropsRelievesNobody(t *testing.T) {
+	p := &Plan{Members: []Member{{Name: "a", Slow: Probation}, {Name: "b", Slow: Probation}, {Name: "outgoing"}},
+		Ranges: []Range{{Replicas: []string{"a", "b", "outgoing"}}}}
+	if p.YieldsLease("a", 0) || p.YieldsLease("b", 0) {
+		t.Error("the lease is left with the outgoing replica")
+	}
+}

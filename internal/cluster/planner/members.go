@@ -73,7 +73,7 @@ func (pl *Planner) newRound(current *plan.Plan, now time.Duration) *round {
 
 // unfit reports whether a running node has been slow, or unable to save, for long enough to be replaced.
 func (r *round) unfit(n *node) bool {
-	return r.unable(n.report) || n.Slow != "" && n.report.ailedAt-n.report.slowSince > r.cfg.ReplaceAfter
+	return r.unable(n.report) || n.Slow != "" && n.report.condemned
 }
 
 // evictUnfit replaces the unfit nodes as if they were dead, if there are enough others.

@@ -32,7 +32,8 @@ const (
 
 // record is what the planner remembers of a node's slowness. A new planner starts its times afresh.
 type record struct {
-	slowSince time.Duration // when its probation began
+	slowSince time.Duration // when its present symptom began
+	condemned bool          // one has lasted for ReplaceAfter in this probation
 	ailedAt   time.Duration // when it last showed a symptom
 
 	trail    time.Duration // how far it was behind at trailAt; zero if it kept up
@@ -96,12 +97,14 @@ func (r *round) judgeSlowness() {
 func (r *round) demote(n *node, why plan.Slowness) {
 	if n.Slow == "" {
 		n.SlowSpells++
-		n.report.slowSince = r.now
+		n.report.condemned = false
 	}
 	if !n.Ailing() { // the first symptom stands, or two would make a new plan by turns
 		n.Slow = why
+		n.report.slowSince = r.now
 	}
 	n.report.ailedAt = r.now
+	n.report.condemned = n.report.condemned || r.now-n.report.slowSince > r.cfg.ReplaceAfter
 }
 
 // probation is how long a member must be well before it is trusted again.
@@ -128,6 +131,12 @@ func (r *round) pardon() {
 	due := func(n *node) time.Duration { return n.report.ailedAt + probation(n.Member) }
 	first := slices.MinFunc(recovered, func(m, n *node) int { return cmp.Compare(due(m), due(n)) })
 	overdue := r.now - max(due(first), r.pardoned+2*Interval(len(r.nodes)))
+	if 2*marked >= len(r.nodes) { // then the fault is the region's, and no relapse of theirs
+		for _, n := range recovered {
+			n.SlowSpells = min(n.SlowSpells, 1)
+		}
+		first.SlowSpells = 0
+	}
 	if 2*marked >= len(r.nodes) || overdue >= 0 && !r.lagging || overdue >= longestDeferral {
 		first.Slow = ""
 		r.pardoned = r.now

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 var symptoms = map[plan.Slowness]func(m *machine, shown time.Duration){
@@ -140,5 +141,31 @@ func TestADomainThatWasPausedIsTrustedANodeAtATime(t *testing.T) {
 	}
 	if counts = slices.Compact(counts); !slices.Equal(counts, []int{3, 2, 1, 0}) || w.copied > 0 {
 		t.Fatalf("on probation: %v; %d copies", counts, w.copied)
+	}
+}
+
+func TestNodesThatStallByTurnsAreSoonTrustedAndNoneIsReplaced(t *testing.T) {
+	w := newRegion(t, 5, 1, 4, func(w *region) { w.cfg.ReplaceAfter = 10 * time.Second })
+	for turn := range 30 {
+		m := w.machines[name(1+turn%5)]
+		m.runDelay = time.Second
+		w.run(2 * time.Second)
+		m.runDelay = 0
+	}
+	if w.run(firstProbation + timing.Gone); w.onProbation() > 0 || w.copied > 0 {
+		t.Fatalf("%d copies; %+v", w.copied, w.plan.Members)
+	}
+}
+
+func TestBriefSymptomsGetNoNodeReplaced(t *testing.T) {
+	w := newRegion(t, 5, 1, 4, func(w *region) { w.cfg.ReplaceAfter = 10 * time.Second })
+	for range 5 {
+		w.machines[name(1)].runDelay = time.Second
+		w.run(time.Second)
+		w.machines[name(1)].runDelay = 0
+		w.run(5 * time.Second)
+	}
+	if w.slowness(name(1)) != plan.Probation || w.copied > 0 {
+		t.Fatalf("%d copies; %+v", w.copied, w.plan.Members)
 	}
 }

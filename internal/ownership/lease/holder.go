@@ -217,7 +217,7 @@ func (h *Holder) rank(r event.Range, fitness Fitness) uint32 {
 	if h.candidacyStale() {
 		fitness = Lagging
 	}
-	if fitness != Lagging && h.view.Local.Relieved(h.env.Self().Node, h.view.Local.Ranges[r].Replicas) {
+	if fitness != Lagging && h.view.Local.YieldsLease(h.env.Self().Node, r) {
 		return uint32(Lagging) * places // a node on probation yields to any replica but one that lags
 	}
 	if place < 0 || place >= places || fitness == Lagging { // nothing is gained by moving between replicas that lag
