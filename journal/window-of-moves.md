@@ -42,7 +42,14 @@ In the planner's model, with 128 ranges:
 | Its price: seconds to replace the domain | 2 to 5 | 11 to 14 |
 | Reads weighed on both replicas: the busiest survivor of 48 nodes against the mean, where reads cost 8 times what events do | 3.4 to 3.6 | 1.25 to 1.42 |
 
-`bench --scenario kill-domain` had 2 × 9 nodes on four cores, with the standard reads. KDRESULT
+`bench --scenario kill-domain` had 2 × 9 nodes on four cores, with the standard reads. The runs, in order:
+
+| scale | result |
+|---|---|
+| 0.25, which was about all that those cores held | It collapsed during the replacement, in both regions, and was stopped |
+| 0.125 | Nothing late or shed; the longest pause was 2.2 s |
+| 0.125 | **Missed**: a multiplier was partial in one 5 s of the return. Another cluster on the machine was starved in the same seconds |
+| 0.125 | The machine starved from the fill on. It showed [moves that could not end](probation.md#what-went-wrong-on-the-way), and was stopped |
 
 ## Not done
 
