@@ -7,6 +7,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 |---|---|
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
+| [log-syncs](log-syncs.md) | What syncs, messages and ticks cost, and how a segment is reused safely |
 | [restart-rule](restart-rule.md) | How a replica returns on an old disk and loses nothing, and the flaws that modelling found |
 | [marks](marks.md) | How a crashed replica proves by its machine's memory that its disk is the latest |
 | [lives](lives.md) | Why a restarted log acknowledges nothing until its twin admits it, and which repairs that replaced |
@@ -49,6 +50,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | **Requests** | |
 | [api-transport](api-transport.md) | What a request costs, and what carries it |
 | [one-way-in](one-way-in.md) | What plain clients and an idle cluster cost; one failover engine; which tricks still show |
+| [plain-clients](plain-clients.md) | Holding plain clients' writes for the beat, and what their reads cost |
 | [one-address](one-address.md) | How commands and clients work through a port forward or a load balancer |
 | [read-tail](read-tail.md) | Where a slow read spends its time on shared machines, and what shortens it |
 | [deputy](deputy.md) | How a standby gives out multipliers without putting reads out of order, and takes over without moving one. Replaced by prices in the log |
