@@ -104,6 +104,7 @@ func resumeOldDisks(g *region, d time.Duration) func() {
 	}
 	heal := cutRegions(g, 0)
 	goBack()
+	g.putBack = true
 	g.forfeit()
 	r.prices.Unordered = true // the copies may lack a move of a zone
 	r.prices.Abandon(r.Elapsed(), r.Elapsed()+abandonLasts)

@@ -108,7 +108,7 @@ func (g *region) attendHistories() {
 	r := g.run
 	split := func(s *apiv1.ShardStatus) bool { return len(s.LaterHistoryOn)+len(s.EarlierHistoryOn) > 0 }
 	// An abandoned replica whose log is damaged can't show that the twin has all that it acknowledged.
-	if !g.restored && !g.wentOnAlone && !(g.overridden && g.hidden) || g.bad == nil || !g.bad.Running() || !slices.ContainsFunc(g.shards(), split) {
+	if !g.restored && !g.putBack && !g.wentOnAlone && !(g.overridden && g.hidden) || g.bad == nil || !g.bad.Running() || !slices.ContainsFunc(g.shards(), split) {
 		g.oneHistoryAt = r.Elapsed()
 	} else if r.Elapsed()-g.oneHistoryAt > abandonLasts && g.spoil() != nil {
 		r.Reached["one of two histories is emptied"]++

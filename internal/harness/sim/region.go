@@ -35,6 +35,7 @@ type region struct {
 	incarnation int                             // the times that it has been lost for good
 	established bool                            // it has been paired since it last started from nothing
 	twinPrices  map[event.Cell][]history.Record // the twin's publications that its logs were seen to hold
+	putBack     bool                            // every disk has been restored to an older copy, and its twin has gone on
 	overridden  bool                            // an operator has had its logs go on without something
 	forfeited   bool                            // an operator has given up some of its acknowledged data
 	copied      event.Millis                    // see noteCopied
