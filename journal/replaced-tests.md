@@ -93,6 +93,7 @@ The split of the log, shedding, probation, areas and the fixes of the open bugs 
 | The simulator's ledger, and `test/promises` | Every gap of lost disks is `open_ended`, so its end was no longer checked, even under right clocks. | An open end excuses only an ack that was ahead of the true time, or on real processes a run whose clocks were set. |
 | Four tests of a cell that waits | They need the range down in both regions to reach the wait at all. But what is left of PRICE-18 and PRICE-21 had lost its marks. | Two marked tests, and their lines in the known issues. |
 | `ARegionMendsAfterAOneWayCut…` | It has one seed, and three of six fail. Their traffic outgrows the disks: seed 3 fills them with no cut. | It stays. A second script has four seeds, which must mend and be trimmed within a minute, before they are given room. |
+| `TheStartOfAFloodMakesNoReadPartial` | It passes in the throttle's model, and lost its mark. On real processes [the bug remains](bugs/ROW-29-start-of-a-flood.md). | A line in the known issues. |
 
 ### As strict, though changed
 
