@@ -26,6 +26,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [checkpoints](checkpoints.md) | How a checkpoint gets to three slow disks, and stays there |
 | [ownership](ownership.md) | Why leases live in the log and not in etcd, and how a new owner carries on from the last |
 | [prices-in-the-log](prices-in-the-log.md) | Why a price is committed before it is served, and what that replaced |
+| [quorum-reads](quorum-reads.md) | How all of a node's price reads share one round, and what each part gained |
 | [dates-after-commits](dates-after-commits.md) | Why a price is dated after its commit, and what `as_of_ms` is |
 | [areas](areas.md) | How a read vouches for the cells that it leaves out, and where a mirror's watermark comes from |
 | [terms](terms.md) | Why epochs rise by counters, and what no rule can put in order |
@@ -36,6 +37,8 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [founding](founding.md) | Why only an operator founds a cluster |
 | [upgrades](upgrades.md) | Why an upgrade goes a region at a time |
 | [placement](placement.md) | How one function places 3 nodes or 500 |
+| [window-of-moves](window-of-moves.md) | Why a lost domain starts few moves, and what made its return dear |
+| [probation](probation.md) | How a slow node is told from an overload, and loses its duties with nothing copied |
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
 | [hot-cell](hot-cell.md) | Why 359 machines gave out with idle cores, and what a large cluster costs |
 | [giving-way](giving-way.md) | How a move stays beneath live traffic, and what that costs |

@@ -13,8 +13,8 @@ type Bug struct {
 	Symptom string
 }
 
-var unconfirmed = Bug{"a read isn't confirmed", "ownership/lease/confirm.go",
-	"case c.OnlyCaps:", "case true:\nc.Done(Unasked)\ncase c.OnlyCaps:", "went back:"}
+var unconfirmed = Bug{"a read isn't confirmed", "pricing/serve/confirmer.go",
+	"if c.view == nil {", "if c.view != nil {\nr.Resolve(n, lease.Unasked)\ncontinue\n} else {", "went back:"}
 
 // Bugs starts with the seven that any such system should be asked about.
 var Bugs = []Bug{
@@ -98,6 +98,20 @@ var Bugs = []Bug{
 		"check := l.ownership.Check(", "l.checks.Answer(seq, new(leasepb.Zones)); check := l.ownership.Check(", "went back:"},
 	{"a confirmation leaves out the twin's zones", "ownership/lease/confirm.go",
 		"t.zones.Merge(DecodeZones(twinZones))", "t.zones", "went back:"},
+	{"a read uses a round from before it", "pricing/serve/confirmer.go",
+		"after: c.seq,", "after: 0,", "went back:"},
+	{"a minority renews a confirmation", "pricing/serve/voters.go",
+		"majority := len(at.GetVoters())/2 + 1;", "majority := 1;", "after the cap was due"},
+	{"a lease that moves outdates no confirmation", "log/shard/confirm.go",
+		"e.Register != nil || l.revision != before", "e.Register != nil", "went back:"},
+	{"a cap outdates no confirmation", "log/shard/confirm.go",
+		"e.Register != nil || l.revision != before", "l.revision != before", "after the cap was due"},
+	{"a takeover outdates no confirmation of the twin's", "log/shard/confirm.go",
+		" || l.revision.Zones != before.Zones", "", "went back:"},
+	{"a bound region renews its own confirmations", "pricing/serve/query.go",
+		"min(t.own, elsewhere)", "max(t.own, elsewhere)", "went back:"},
+	{"any answer of the witness renews a confirmation", "pricing/serve/query.go",
+		"q.confirmed.Knows(q.witness.zones)", "true", "went back:"},
 
 	{"a new life opens at once", "log/recovery/life.go",
 		"logged.GetLife() == l.state.Life && Open(logged) && Open(l.state)", "logged.GetLife() == l.state.Life", "(lost|not dormant):"},
