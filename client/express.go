@@ -78,6 +78,7 @@ func tryExpress[Req, Res any](ctx context.Context, pool *express.Pool, method ex
 }
 
 func (e expressClient) Send(ctx context.Context, req *connect.Request[apiv1.SendRequest]) (*connect.Response[apiv1.SendResponse], error) {
+	req.Header().Set(apiv1.GatheredHeader, "true") // in case it goes over HTTP
 	return tryExpress(ctx, e.pool, express.Send, req, e.SurgeClient.Send)
 }
 

@@ -14,6 +14,7 @@ Plain writes come at any moment, so each log committed as often as it may, 50 ti
 | 16, within the last 100 ms | For the next beat, or half beat once 3,000 events are held for one node | The saving. **It costs such a sender: 20 acks a second for each thread** |
 
 The Go client's own requests have waited already, and are held only for 1 ms, if they must be forwarded.
+At first only its `express` calls were known for such, so behind a proxy that refuses upgrades it waited for two beats. Now it says so in a header, which anyone may set.
 
 The first version sent up to three overlapping writes at once, each in a call of its own, and held four or more for a whole beat.
 That made more calls than before for a few senders, and slowed four threads that await their acks by 2.5 times.

@@ -40,8 +40,8 @@ type writers struct {
 	crowdedAt atomic.Pointer[time.Time]
 }
 
-// enter counts one more until leave. A routed request is the Go client's, and has waited for the beat already.
-func (w *writers) enter(routed bool, now time.Time) pace {
+// enter counts one more until leave. A request that its sender has gathered waits for no beat.
+func (w *writers) enter(gathered bool, now time.Time) pace {
 	storing := w.storing.Add(1)
 	if storing >= crowdSize {
 		w.crowdedAt.Store(&now)
@@ -50,7 +50,7 @@ func (w *writers) enter(routed bool, now time.Time) pace {
 	switch crowded := at != nil && now.Sub(*at) < crowdMemory; {
 	case storing == 1 && !crowded:
 		return atOnce
-	case routed:
+	case gathered:
 		return withBurst
 	case crowded:
 		return onBeat

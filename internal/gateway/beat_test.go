@@ -8,6 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -55,9 +58,9 @@ func TestAnOutboxLetsParcelsLeaveWhenTheFirstIsDue(t *testing.T) {
 func TestOnlyACrowdOfWritersWaitsForAWholeBeat(t *testing.T) {
 	var w writers
 	start := time.Now()
-	enter := func(routed bool, after time.Duration, want pace) {
+	enter := func(gathered bool, after time.Duration, want pace) {
 		t.Helper()
-		if got := w.enter(routed, start.Add(after)); got != want {
+		if got := w.enter(gathered, start.Add(after)); got != want {
 			t.Fatalf("writer %d has the pace %d, want %d", w.storing.Load(), got, want)
 		}
 	}
@@ -113,8 +116,14 @@ func TestPlainWritesLeaveOnTheBeatUnlessTheyAreAlone(t *testing.T) {
 			})
 		}
 		senders.Wait()
-		if stored := len(w.events()); stored != 800 {
-			t.Errorf("%d events were stored, want 800", stored)
+		time.Sleep(untilMultiple(time.Now(), timing.Beat) + time.Millisecond)
+		start, req := time.Now(), connect.NewRequest(&apiv1.SendRequest{Batches: []*apiv1.Batch{packed("gathered", 0, someEvents(10))}})
+		req.Header().Set(apiv1.GatheredHeader, "true")
+		if _, err := n.client.Send(t.Context(), req); err != nil || time.Since(start) > burstLinger+receiptLinger {
+			t.Errorf("a write that was gathered already got %v after %v", err, time.Since(start))
+		}
+		if stored := len(w.events()); stored != 810 {
+			t.Errorf("%d events were stored, want 810", stored)
 		}
 	})
 }

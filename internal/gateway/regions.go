@@ -27,7 +27,7 @@ import (
 const clientHeader = "Twinsurge-Client"
 
 // proxiedHeaders leaves out Upgrade, since nothing would bound what an upgraded connection holds.
-var proxiedHeaders = []string{"Authorization", "Content-Type", "Content-Encoding", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Twinsurge-Keep-Alive"}
+var proxiedHeaders = []string{"Authorization", "Content-Type", "Content-Encoding", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Twinsurge-Keep-Alive", apiv1.GatheredHeader}
 
 func regionPath(region event.Region) string { return apiv1.RegionURL("", region.String()) }
 

@@ -84,7 +84,7 @@ func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.
 		receipts[i].refused = errNoLeader
 	}
 	v, visited := ctx.Value(visitKey{}).(*visit)
-	p := g.writers.enter(visited && v.routed, time.Now())
+	p := g.writers.enter(visited && v.gathered, time.Now())
 	defer g.writers.leave()
 	var tried attempts
 	full := fullDisks{}

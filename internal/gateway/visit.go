@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
@@ -51,6 +52,7 @@ type visit struct {
 	cost, paid    time.Duration  // its work so far, as estimated, and what the controller has been told of
 	small         bool           // by its announced size, or else by its body
 	routed        bool           // it is the Go client's, which chooses its nodes, hedges and backs off by itself
+	gathered      bool           // its sender has waited for the beat, or wants no wait
 	admitted      bool           // by the controller
 	queued        bool           // it has waited for its first permit
 	charged       bool           // for its refusal
@@ -73,6 +75,7 @@ type door struct {
 func (d *door) admit(w http.ResponseWriter, r *http.Request) (*visit, *http.Request, error) {
 	v, err := d.enter(r.Context(), admission.Address(r.RemoteAddr), r.Header.Get("Authorization"), r.Body, r.ContentLength)
 	v.writer, r = w, r.WithContext(v)
+	v.gathered = r.Header.Get(apiv1.GatheredHeader) == "true"
 	r.Body = v
 	return v, r, err
 }
@@ -81,6 +84,7 @@ func (d *door) admit(w http.ResponseWriter, r *http.Request) (*visit, *http.Requ
 func (d *door) enter(ctx context.Context, address admission.Client, authorization string, body io.ReadCloser, announced int64) (*visit, error) {
 	v := &visit{Context: ctx, ReadCloser: body, door: d, address: address, authorization: authorization, start: time.Now()}
 	_, v.routed = body.(*express.Call)
+	v.gathered = v.routed
 	if err := v.authorize(); err != nil {
 		return v, err
 	}
