@@ -313,7 +313,9 @@ func (g *Gateway) askSurveys(ctx context.Context, to *peer, client admission.Cli
 		surveys[i] = survey{refused: decodeRefusal(m.Refusal), Survey: board.Survey{Term: m.Term, Zones: decodeZones(m.Zones),
 			Watermark: event.Millis(m.WatermarkMs), Last: board.Price{Cell: event.Cell(m.LastCell), Value: rule.Tenths(m.LastTenths)}}}
 		if m.Quotes != nil {
-			surveys[i].quotes = decodeQuotes(m.Quotes, to.region)
+			if surveys[i].quotes, err = decodeQuotes(m.Quotes, to.region); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return surveys, nil

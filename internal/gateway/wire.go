@@ -123,38 +123,54 @@ func (p *peer) quote(cells []event.Cell) ([]quote, error) {
 		req.Cells[i] = uint64(cell)
 	}
 	res, err := call(p, timing.Silence, req, express.Prefer(p.express, express.RelayQuote, p.relay.Quote))
-	if err != nil || len(res.Quotes) != len(cells) {
-		return nil, cmp.Or(err, errBadAnswer)
+	if err != nil {
+		return nil, err
 	}
-	return decodeQuotes(res, p.region), nil
+	quotes, err := decodeQuotes(res, p.region)
+	if err != nil || len(quotes) != len(cells) {
+		return nil, errBadAnswer
+	}
+	return quotes, nil
 }
 
+const numbersPerQuote = 13
+
 func encodeQuotes(quotes []quote, node string) *relaypb.Quotes {
-	messages := make([]relaypb.Quotes_Quote, len(quotes))
-	res := &relaypb.Quotes{Quotes: make([]*relaypb.Quotes_Quote, len(quotes)), Node: node}
+	res := &relaypb.Quotes{Numbers: make([]uint64, 0, len(quotes)*numbersPerQuote), Refusals: map[uint32]*relaypb.Refusal{}, Node: node}
 	for i := range quotes {
-		q, m := &quotes[i], &messages[i]
-		m.Refusal, m.Cell, m.Tenths, m.PreviousTenths = encodeRefusal(q.refused), uint64(q.Cell), uint32(q.Value), uint32(q.Previous)
-		m.Demand, m.Supply, m.Epoch, m.Version = q.Demand, q.Supply, uint64(q.Epoch), q.Version
-		m.PublishedMs, m.WatermarkMs, m.PolicyVersion, m.Cap = int64(q.Published), int64(q.Watermark), q.Policy, q.Cap
-		m.Receipt = []byte(q.Receipt)
-		m.AsOfMs = int64(q.AsOf)
-		res.Quotes[i] = m
+		q := &quotes[i]
+		res.Numbers = append(res.Numbers, uint64(q.Cell), uint64(q.Value), uint64(q.Previous), q.Demand, q.Supply, uint64(q.Epoch), q.Version,
+			uint64(q.Published), uint64(q.Watermark), q.Policy, q.Cap, uint64(q.AsOf), uint64(len(q.Receipt)))
+		res.Receipts = append(res.Receipts, q.Receipt...)
+		if q.refused != nil {
+			res.Refusals[uint32(i)] = encodeRefusal(q.refused)
+		}
 	}
 	return res
 }
 
-func decodeQuotes(res *relaypb.Quotes, region event.Region) []quote {
-	quotes := make([]quote, len(res.Quotes))
-	for i, m := range res.Quotes {
-		q := &quotes[i]
-		q.refused, q.Cell, q.Value, q.Previous = decodeRefusal(m.Refusal), event.Cell(m.Cell), rule.Tenths(m.Tenths), rule.Tenths(m.PreviousTenths)
-		q.Demand, q.Supply, q.Epoch, q.Version = m.Demand, m.Supply, lease.Epoch(m.Epoch), m.Version
-		q.Published, q.Watermark, q.Policy, q.Cap = event.Millis(m.PublishedMs), event.Millis(m.WatermarkMs), m.PolicyVersion, m.Cap
-		q.region, q.node, q.Receipt = region, res.Node, rule.Receipt(m.Receipt)
-		q.AsOf = event.Millis(m.AsOfMs)
+func decodeQuotes(res *relaypb.Quotes, region event.Region) ([]quote, error) {
+	if len(res.Numbers)%numbersPerQuote != 0 {
+		return nil, errBadAnswer
 	}
-	return quotes
+	quotes, receipts := make([]quote, len(res.Numbers)/numbersPerQuote), rule.Receipt(res.Receipts)
+	for i := range quotes {
+		q, n := &quotes[i], res.Numbers[i*numbersPerQuote:]
+		q.Cell = event.Cell(n[0])
+		q.Value, q.Previous = rule.Tenths(n[1]), rule.Tenths(n[2])
+		q.Demand, q.Supply = n[3], n[4]
+		q.Epoch, q.Version = lease.Epoch(n[5]), n[6]
+		q.Published, q.Watermark = event.Millis(n[7]), event.Millis(n[8])
+		q.Policy, q.Cap = n[9], n[10]
+		q.AsOf = event.Millis(n[11])
+		if n[12] > uint64(len(receipts)) {
+			return nil, errBadAnswer
+		}
+		q.Receipt, receipts = receipts[:n[12]], receipts[n[12]:]
+		q.region, q.node = region, res.Node
+		q.refused = decodeRefusal(res.Refusals[uint32(i)])
+	}
+	return quotes, nil
 }
 
 func encodeRefusal(r *refusal.Error) *relaypb.Refusal {

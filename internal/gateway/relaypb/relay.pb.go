@@ -562,8 +562,13 @@ func (x *QuoteRequest) GetCells() []uint64 {
 }
 
 type Quotes struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Quotes []*Quotes_Quote        `protobuf:"bytes,1,rep,name=quotes,proto3" json:"quotes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A fixed number for each quote: see numbersPerQuote in the gateway.
+	Numbers []uint64 `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	// By index.
+	Refusals map[uint32]*Refusal `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The quotes' receipts, end to end. Each one's length is among its numbers.
+	Receipts []byte `protobuf:"bytes,4,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	// The node that published them.
 	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -600,9 +605,23 @@ func (*Quotes) Descriptor() ([]byte, []int) {
 	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Quotes) GetQuotes() []*Quotes_Quote {
+func (x *Quotes) GetNumbers() []uint64 {
 	if x != nil {
-		return x.Quotes
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *Quotes) GetRefusals() map[uint32]*Refusal {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+func (x *Quotes) GetReceipts() []byte {
+	if x != nil {
+		return x.Receipts
 	}
 	return nil
 }
@@ -1605,154 +1624,6 @@ func (x *AppendResponse_Receipt) GetDuplicatesBySpan() []uint32 {
 	return nil
 }
 
-type Quotes_Quote struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Refusal        *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Cell           uint64                 `protobuf:"fixed64,2,opt,name=cell,proto3" json:"cell,omitempty"`
-	Tenths         uint32                 `protobuf:"varint,3,opt,name=tenths,proto3" json:"tenths,omitempty"`
-	PreviousTenths uint32                 `protobuf:"varint,4,opt,name=previous_tenths,json=previousTenths,proto3" json:"previous_tenths,omitempty"`
-	Demand         uint64                 `protobuf:"varint,5,opt,name=demand,proto3" json:"demand,omitempty"`
-	Supply         uint64                 `protobuf:"varint,6,opt,name=supply,proto3" json:"supply,omitempty"`
-	Epoch          uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Version        uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
-	PublishedMs    int64                  `protobuf:"varint,9,opt,name=published_ms,json=publishedMs,proto3" json:"published_ms,omitempty"`
-	WatermarkMs    int64                  `protobuf:"varint,10,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
-	PolicyVersion  uint64                 `protobuf:"varint,11,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
-	Cap            uint64                 `protobuf:"fixed64,12,opt,name=cap,proto3" json:"cap,omitempty"`
-	Receipt        []byte                 `protobuf:"bytes,13,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	AsOfMs         int64                  `protobuf:"varint,14,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Quotes_Quote) Reset() {
-	*x = Quotes_Quote{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Quotes_Quote) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Quotes_Quote) ProtoMessage() {}
-
-func (x *Quotes_Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Quotes_Quote.ProtoReflect.Descriptor instead.
-func (*Quotes_Quote) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{10, 0}
-}
-
-func (x *Quotes_Quote) GetRefusal() *Refusal {
-	if x != nil {
-		return x.Refusal
-	}
-	return nil
-}
-
-func (x *Quotes_Quote) GetCell() uint64 {
-	if x != nil {
-		return x.Cell
-	}
-	return 0
-}
-
-func (x *Quotes_Quote) GetTenths() uint32 {
-	if x != nil {
-		return x.Tenths
-	}
-	return 0
-}
-
-func (x *Quotes_Quote) GetPreviousTenths() uint32 {
-	if x != nil {
-		return x.PreviousTenths
-	}
-	return 0
-}
-
-func (x *Quotes_Quote) GetDemand() uint64 {
-	if x != nil {
-		return x.Demand
-	}
-	return 0
-}
-
-func (x *Quotes_Quote) GetSupply() uint64 {
-	if x != nil {
-		return x.Supply
-	}
-	return 0
-}
-
-func (x *Quotes_Quote) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Quotes_Quote) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Quotes_Quote) GetPublishedMs() int64 {
-	if x != nil {
-		return x.PublishedMs
-	}
-	return 0
-}
-
-func (x *Quotes_Quote) GetWatermarkMs() int64 {
-	if x != nil {
-		return x.WatermarkMs
-	}
-	return 0
-}
-
-func (x *Quotes_Quote) GetPolicyVersion() uint64 {
-	if x != nil {
-		return x.PolicyVersion
-	}
-	return 0
-}
-
-func (x *Quotes_Quote) GetCap() uint64 {
-	if x != nil {
-		return x.Cap
-	}
-	return 0
-}
-
-func (x *Quotes_Quote) GetReceipt() []byte {
-	if x != nil {
-		return x.Receipt
-	}
-	return nil
-}
-
-func (x *Quotes_Quote) GetAsOfMs() int64 {
-	if x != nil {
-		return x.AsOfMs
-	}
-	return 0
-}
-
 type Surveys_Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -2034,26 +1905,15 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"$\n" +
 	"\fQuoteRequest\x12\x14\n" +
-	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\xf9\x03\n" +
-	"\x06Quotes\x125\n" +
-	"\x06quotes\x18\x01 \x03(\v2\x1d.twinsurge.relay.Quotes.QuoteR\x06quotes\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\x1a\xa3\x03\n" +
-	"\x05Quote\x122\n" +
-	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12\x12\n" +
-	"\x04cell\x18\x02 \x01(\x06R\x04cell\x12\x16\n" +
-	"\x06tenths\x18\x03 \x01(\rR\x06tenths\x12'\n" +
-	"\x0fprevious_tenths\x18\x04 \x01(\rR\x0epreviousTenths\x12\x16\n" +
-	"\x06demand\x18\x05 \x01(\x04R\x06demand\x12\x16\n" +
-	"\x06supply\x18\x06 \x01(\x04R\x06supply\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\x12!\n" +
-	"\fpublished_ms\x18\t \x01(\x03R\vpublishedMs\x12!\n" +
-	"\fwatermark_ms\x18\n" +
-	" \x01(\x03R\vwatermarkMs\x12%\n" +
-	"\x0epolicy_version\x18\v \x01(\x04R\rpolicyVersion\x12\x10\n" +
-	"\x03cap\x18\f \x01(\x06R\x03cap\x12\x18\n" +
-	"\areceipt\x18\r \x01(\fR\areceipt\x12\x18\n" +
-	"\bas_of_ms\x18\x0e \x01(\x03R\x06asOfMs\"\xd6\x01\n" +
+	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\xec\x01\n" +
+	"\x06Quotes\x12\x18\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12A\n" +
+	"\brefusals\x18\x03 \x03(\v2%.twinsurge.relay.Quotes.RefusalsEntryR\brefusals\x12\x1a\n" +
+	"\breceipts\x18\x04 \x01(\fR\breceipts\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x1aU\n" +
+	"\rRefusalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"\xd6\x01\n" +
 	"\rSurveyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x12\n" +
 	"\x04area\x18\x02 \x03(\x06R\x04area\x12\x18\n" +
@@ -2180,7 +2040,7 @@ var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*AppendRequest_Part)(nil),         // 24: twinsurge.relay.AppendRequest.Part
 	(*AppendResponse_Receipt)(nil),     // 25: twinsurge.relay.AppendResponse.Receipt
 	nil,                                // 26: twinsurge.relay.ReadResponse.RefusalsEntry
-	(*Quotes_Quote)(nil),               // 27: twinsurge.relay.Quotes.Quote
+	nil,                                // 27: twinsurge.relay.Quotes.RefusalsEntry
 	(*Surveys_Survey)(nil),             // 28: twinsurge.relay.Surveys.Survey
 	(*Snapshots_Snapshot)(nil),         // 29: twinsurge.relay.Snapshots.Snapshot
 	(*ProgressResponse_Progress)(nil),  // 30: twinsurge.relay.ProgressResponse.Progress
@@ -2205,7 +2065,7 @@ var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	25, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
 	26, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
 	31, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
-	27, // 6: twinsurge.relay.Quotes.quotes:type_name -> twinsurge.relay.Quotes.Quote
+	27, // 6: twinsurge.relay.Quotes.refusals:type_name -> twinsurge.relay.Quotes.RefusalsEntry
 	28, // 7: twinsurge.relay.Surveys.surveys:type_name -> twinsurge.relay.Surveys.Survey
 	29, // 8: twinsurge.relay.Snapshots.snapshots:type_name -> twinsurge.relay.Snapshots.Snapshot
 	30, // 9: twinsurge.relay.ProgressResponse.ranges:type_name -> twinsurge.relay.ProgressResponse.Progress
@@ -2223,7 +2083,7 @@ var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	23, // 21: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
 	0,  // 22: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
 	0,  // 23: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 24: twinsurge.relay.Quotes.Quote.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 24: twinsurge.relay.Quotes.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
 	0,  // 25: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
 	41, // 26: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
 	10, // 27: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
