@@ -50,6 +50,7 @@ In the planner's model, with 128 ranges:
 | 0.125 | Nothing late or shed; the longest pause was 2.2 s |
 | 0.125 | **Missed**: a multiplier was partial in one 5 s of the return. Another cluster on the machine was starved in the same seconds |
 | 0.125 | The machine starved from the fill on. It showed [moves that could not end](probation.md#what-went-wrong-on-the-way), and was stopped |
+| 0.125, three runs with that mended | Nothing late or shed; pauses of 2.3 to 2.4 s. The nodes used 2.8 to 3.1 of the four cores |
 
 ## Not done
 
