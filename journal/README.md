@@ -82,6 +82,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [replaced-tests](replaced-tests.md) | Whether those replacements are as strict, and the two faults that they had hidden |
 | [chaos](chaos.md) | How every read is judged from outside while nodes fail, and whether each change to a check left it as strict |
 | [outside-check](outside-check.md) | What a check written from the documents alone found, on separate machines |
+| [excuses](excuses.md) | Which of the judges' excuses are wider than the documents allow, and which scenarios chaos could take over |
 | [bugs](bugs.md) | Each bug in committed code, the check that found it, and its fix |
 | [bugs/](bugs/README.md) | The bugs found since 03d6772, fixed or open, and how an open one's test is marked |
 | [benchmark](benchmark.md) | How the benchmark knows the right answer |

@@ -98,6 +98,7 @@ func printChaosReport(out io.Writer, report chaos.Report) {
 	}
 	t.row("publications in the histories", report.HistoryChecked)
 	t.row("past multipliers", report.PastChecked)
+	t.row("excuses", report.Excuses)
 	t.row("violations", report.Violations)
 	t.flush()
 	for _, v := range report.Examples {

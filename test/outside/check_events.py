@@ -96,7 +96,7 @@ def check_refusals(record, tally):
                 whole = row["body"].get("message") and (row["status"] != 429 or row["retry_after"])
                 tally.check("error_form", STATUS.get(row["reason"]) == row["status"] and whole, row["t1"], op, row["node"], row["status"], row["reason"], row["body"])
                 # A region doesn't know a cap that has yet to cross the link.
-                lawful = row["status"] in (429, 503) or op == "bad" or (op, row["reason"]) in (("policy", "conflict"), ("lift", "invalid"))
+                lawful = row["status"] in (429, 503) or op == "bad" or (op, row["reason"]) == ("policy", "conflict") or tally.excuse("lift_refused", (op, row["reason"]) == ("lift", "invalid"))
                 ran_out = (op, row["reason"]) == ("cap", "invalid") and "until_ms" in row["body"].get("message", "") and row["cap"].get("until_ms", math.inf) <= row["t1"] + SKEW_MS
                 tally.check("good_request", lawful or ran_out, row["t1"], op, row["node"], row["body"])
     for row in record.answered["cells"]:
@@ -119,7 +119,7 @@ def check_streams(record, tally):
         answered.add(key)
     for rows in record.failed.values():
         for row in rows:
-            if row.get("timed_out") and not record.during(row["t0"], row["t1"]):
+            if row.get("timed_out") and not tally.excuse("refusal_in_fault", record.during(row["t0"], row["t1"])):
                 tally.check("stream_answers", False, row["t1"], row["op"], "at", row["node"], "was never answered")
     tally.judged["stream_answers"] += len(answered)
 

@@ -17,11 +17,11 @@ def read_marks(record, name, region, by):
     return {side: max((int(marks[side]) for marks in given), default=0) for side in REGIONS}
 
 
-def mean_span(record, name, cells, steering, owner, when, watermark, start, stop):
+def mean_span(record, tally, name, cells, steering, owner, when, watermark, start, stop):
     """The least and the most that the mean of the neighbours' own targets may have been."""
     marks, start = dict.fromkeys(REGIONS, watermark - NEIGHBOURS_LAG_MS), start - NEIGHBOURS_LAG_MS
     cut, obeyed = record.kinds(when - NEIGHBOURS_LAG_MS, when) & CUT, 0
-    if cut:
+    if tally.excuse("neighbours_in_cut", cut):
         # At a heal the watermark leaps, and a neighbour's target may still be from before the leap.
         lower(marks, twin(owner), record.crossed(twin(owner), when - NEIGHBOURS_LAG_MS))
         # In a cut it stands still, but the region goes on by its own events and policies.
@@ -29,7 +29,7 @@ def mean_span(record, name, cells, steering, owner, when, watermark, start, stop
     spans = []
     for other in neighbours(name):
         cell = cells(other)
-        if record.kinds(start, stop) <= UNHINDERED:
+        if not tally.excuse("neighbours_in_fault", record.kinds(start, stop) - UNHINDERED):
             had = read_marks(record, other, owner, when - KNOWN_LAG_MS) if cut else marks
             must = cell.must(*(max(marks[side], had[side]) for side in REGIONS))
             possible = [own_span(rule, cell, must, cell.may(stop), start, stop) or (10, 50) for rule in steering.rules_possible(other, min(marks.values()), stop, obeyed)]
@@ -64,9 +64,9 @@ def check_publications(record, tally, name, cells, steering):
         if (rule.target or rule.smoothing) and -1 not in values.values() and (own := own_target(rule, p.demand, p.supply, values)):
             expected["own_target"] = own / 10
         dropped = not p.cap and p.previous > p.value == rule.max  # that doesn't wait for the neighbours, whose targets have no part in it
-        if rule.smoothing and (not dropped or "neighbours_target" in inputs):
+        if rule.smoothing and not tally.excuse("drop_lacks_neighbours", dropped and "neighbours_target" not in inputs):
             got = expected["neighbours_target"] = inputs.get("neighbours_target", -1)
-            least, most = mean_span(record, name, cells, steering, p.owner, p.published, mark, start, stop)
+            least, most = mean_span(record, tally, name, cells, steering, p.owner, p.published, mark, start, stop)
             tally.check("neighbours", least - 1e-6 <= 10 * got <= most + 1e-6, p.t1, name, "the mean is from", least, "to", most, p)
         tally.check("receipt", inputs == expected, p.t1, name, "expected", expected, rule, p)
 
@@ -81,7 +81,7 @@ def check_rest(record, tally, name, cells, steering):
         for rule in steering.rules_possible(name, start, stop):
             span = own_span(rule, cell, cell.must(start, start), cell.may(p.t1), start, stop)
             if span and rule.smoothing:
-                span = [smoothed(rule, own, mean) for own, mean in zip(span, mean_span(record, name, cells, steering, p.owner, start, start, start, stop))]
+                span = [smoothed(rule, own, mean) for own, mean in zip(span, mean_span(record, tally, name, cells, steering, p.owner, start, start, start, stop))]
             least, most = span or (10, rule.max)
             slack = max(0, rule.deadband - 1)
             lows.append(min([least] + caps) - slack)

@@ -58,6 +58,7 @@ def check_steps(record, tally, name, steering):
     for i, p in enumerate(sights):
         before = sights[i - 1] if i else None
         if before and before.owner != p.owner and (faults := record.may_take_over(before.owner, p.t1) or record.may_take_over(before.owner, p.published)):
+            tally.excuse("price_jump", True)
             # A takeover may miss publications, though none that its region had when it took over. One that an earlier takeover overruled is no longer the last.
             crossed = record.crossed(before.owner, faults[0]["start_ms"])
             last = max((j for j in range(i) if sights[j].t1 + SKEW_MS <= crossed), default=None)
@@ -81,7 +82,7 @@ def check_steps(record, tally, name, steering):
         ceiling = min([rule.max] + steering.caps_possible(name, p.published, p.t1))
         aim = target_of(rule, p) or min(p.previous, rule.max)  # one that fails leaves the price as it is
         goal = min(aim, steering.caps[p.cap].max) if p.cap in steering.caps else aim
-        forced = p.previous > ceiling and p.value < p.previous
+        forced = p.value < p.previous and tally.excuse("fall_under_caps", p.previous > ceiling)
         if rule.deadband and not forced:
             tally.check("deadband", aim == 10 or abs(aim - p.previous) >= rule.deadband, p.t1, name, "target", aim, rule, p)
         toward = p.previous < p.value <= goal or goal <= p.value < p.previous or forced and ceiling <= p.value
@@ -96,7 +97,7 @@ def check_history(record, tally, name):
         if p.published:
             made.setdefault(identity(p), p)
     losses = [f for f in record.faults if f["kind"] == "region_loss"]
-    kept = [p for p in made.values() if not any(f["region"] == p.owner and f["start_ms"] - 3000 < p.published < f["start_ms"] + 1000 for f in losses)]
+    kept = [p for p in made.values() if not tally.excuse("lost_publication", any(f["region"] == p.owner and f["start_ms"] - 3000 < p.published < f["start_ms"] + 1000 for f in losses))]
     scanned = set(map(identity, record.scanned[name]))
     for p in kept:
         if p.published < record.run["t1"]:
@@ -108,7 +109,7 @@ def check_history(record, tally, name):
             reaffirmed = [int(m.get("reaffirmed_ms", 0)) for m in row["body"]["publications"]]
             times = [t or p.published for t, p in zip(reaffirmed, listed)]
             inside = all(row["from_ms"] <= t <= row["to_ms"] for t in times)
-            explained = all(p.published <= t and any(f["kind"] in REGION_FAULTS and f["start_ms"] <= t for f in record.faults) for t, p in zip(reaffirmed, listed) if t)
+            explained = all(p.published <= t and tally.excuse("reaffirmed", any(f["kind"] in REGION_FAULTS and f["start_ms"] <= t for f in record.faults)) for t, p in zip(reaffirmed, listed) if t)
             tally.check("history_order", inside and explained and times == sorted(times), row["t1"], name, row["node"], times)
             if not row["body"]["partial"]:
                 have = {identity(p) for t, p in zip(reaffirmed, listed) if not t}
@@ -122,7 +123,7 @@ def check_history(record, tally, name):
         if row["cell"] == name and not row["body"]["partial"]:
             p = price_of(row, row["body"])
             newer = [q for q in kept if q.published <= row["at_ms"] and q.t1 < row["t0"] and stamp(q) > stamp(p) and identity(q) != identity(p)]
-            if not any(record.may_take_over(region, row["at_ms"]) for region in REGIONS):
+            if not tally.excuse("overruled", any(record.may_take_over(region, row["at_ms"]) for region in REGIONS)):
                 tally.check("history_at", p.published <= row["at_ms"] and not newer, row["t1"], name, "at", row["at_ms"], p, "but", newer[-1:])
     check_in_force(record, tally, name, set(made) - set(map(identity, kept)))
     check_recalled(record, tally, name)
@@ -135,7 +136,7 @@ def check_recalled(record, tally, name):
             read, then = price_of(row["read"], row["read"]["body"]), price_of(row, row["body"])
             lost = any(f["kind"] == "region_loss" and f["region"] == read.owner and f["start_ms"] - 3000 < read.published < f["start_ms"] + 1000 for f in record.faults)
             overruled = then.owner != read.owner and any(record.may_take_over(region, read.t1) for region in REGIONS)
-            if not lost and not overruled:
+            if not tally.excuse("lost_publication", lost) and not tally.excuse("overruled", overruled):
                 tally.check(row["rule"], same(read, then), read.t1, name, read, "but at", row["at_ms"], then)
 
 

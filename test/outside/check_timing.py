@@ -31,16 +31,19 @@ def check_waits(record, tally, what, where, waits, node_limit, excused):
         if kinds <= HARMLESS | CUT | CROWDING:
             tally.check("paused", gap <= PAUSE_MS, a, "no", what, where, "for", round(gap), "ms")
         elif kinds <= ONE_NODE:
-            gap -= excused(a, b) if excused else 0
+            spent = excused(a, b) if excused else 0
+            if tally.excuse("stopped_node", spent):
+                gap -= spent
             tally.check("failover", gap <= node_limit, a, "no", what, where, "for", round(gap), "ms")
         else:
+            tally.excuse("pause_in_fault", gap > min(PAUSE_MS, node_limit))
             continue
         tally.measure("gap in %s, %s" % (what, "rescale" if kinds & RESCALE else "cut" if kinds & CUT else "a node down" if kinds & ONE_NODE else "greed" if kinds & CROWDING else "calm"), gap)
 
 
-def owed(record, node, start, stop, despite):
+def owed(record, tally, node, start, stop, despite):
     """Whether a node had to be on time then."""
-    return record.strains(start, stop) <= despite and not record.harmed(node, start, stop)
+    return not (tally.excuse("late_in_fault", record.strains(start, stop) - despite) or tally.excuse("stopped_node", record.harmed(node, start, stop)))
 
 
 def check_senders(record, tally):
@@ -79,7 +82,7 @@ def check_served(record, tally):
         for row in rows:
             hung = not row["status"] and row["t1"] - row["t0"] > 1000  # a connection from before a restart fails at once
             if op != "greed" and (hung or row["status"] in (429, 503)) and row["node"] in staying and row["t0"] > record.run["t0"] + 3000:
-                tally.check("served", record.strains(row["t0"], row["t1"]) - {"witness_kill"}, row["t1"], op, row["node"], row["status"], row.get("body"))
+                tally.check("served", tally.excuse("refusal_in_fault", record.strains(row["t0"], row["t1"]) - {"witness_kill"}), row["t1"], op, row["node"], row["status"], row.get("body"))
 
 
 def check_delivered(record, tally, name):
@@ -96,7 +99,7 @@ def check_delivered(record, tally, name):
         times, highest = [p.t1 for p in lines[node]], list(itertools.accumulate(map(stamp, lines[node]), max, initial=(0, 0)))
         for p in made.values():
             due = p.published + PAUSE_MS
-            if first_asked.get(node, math.inf) + 1000 < p.published and due < record.run["t1"] and owed(record, node, p.published, due, CONNECTED):
+            if first_asked.get(node, math.inf) + 1000 < p.published and due < record.run["t1"] and owed(record, tally, node, p.published, due, CONNECTED):
                 tally.check("delivered", highest[bisect.bisect(times, due)] >= stamp(p), due, name, "the stream at", node, "lacks", p)
 
 
@@ -106,7 +109,7 @@ def check_service(record, tally):
     check_senders(record, tally)
     check_served(record, tally)
     for row in record.answered["cells"]:
-        if "min_watermark_ms" in row and owed(record, row["node"], row["t0"], row["t1"], CONNECTED | CUT):
+        if "min_watermark_ms" in row and owed(record, tally, row["node"], row["t0"], row["t1"], CONNECTED | CUT):
             tally.check("waited", row["t1"] - row["t0"] <= 2000 + 2 * SKEW_MS, row["t1"], row["node"], "took", round(row["t1"] - row["t0"]), "ms")
     for fault in record.faults:
         if "undone_ms" in fault:
@@ -114,7 +117,7 @@ def check_service(record, tally):
             tally.check("recovered", took <= RECOVER_MS, fault["undone_ms"], "healthy after", round(took), "ms")
             tally.measure("recovery", took)
     for row in record.answered["history"] + record.answered["price_at"]:
-        if owed(record, row["node"], row["t0"], row["t1"], CONNECTED):
+        if owed(record, tally, row["node"], row["t0"], row["t1"], CONNECTED):
             tally.check("fresh", not row["body"]["partial"], row["t1"], "the history of", row["cell"], "at", row["node"], "was partial")
     check_drains(record, tally)
     check_checkpoints(record, tally)
@@ -136,7 +139,7 @@ def check_checkpoints(record, tally):
     """Every range has a checkpoint of the last 15 s, if no node was harmed in them."""
     for row in record.answered["pulse"]:
         since = row["t0"] - CHECKPOINT_EVERY_MS - SKEW_MS
-        if since > record.run["t0"] and record.strains(since, row["t1"]) <= HARMLESS | CUT:
+        if since > record.run["t0"] and not tally.excuse("checkpoint_in_fault", record.strains(since, row["t1"]) - (HARMLESS | CUT)):
             tally.check("checkpointed", row["checkpoint_ms"] >= since, row["t1"], row["node"], "lists a range with none for", round(row["t0"] - row["checkpoint_ms"]), "ms")
             tally.measure("age of a checkpoint", row["t0"] - row["checkpoint_ms"])
 
@@ -150,14 +153,14 @@ def check_cell_timing(record, tally, name):
     answers = [(p.t0, p.t1, p.watermark, p.partial, "multiplier", p.node) for p in prices]
     answers += [(row["t0"], row["t1"], int(answer["watermark_ms"]), answer["partial"], "read", row["node"]) for row, answer in reads]
     for t0, t1, watermark, partial, what, node in answers:
-        if owed(record, node, t0, t1, CONNECTED):
+        if owed(record, tally, node, t0, t1, CONNECTED):
             tally.check("fresh", not partial, t1, "a", what, "of", name, "at", node, "was", round(t1 - watermark), "ms behind")
             tally.measure("age of a watermark, " + ("calm or rescale" if record.strains(t0, t1) <= HARMLESS else "a node down or greed"), t0 - watermark)
     check_delivered(record, tally, name)
     sights = first_sights(prices)
     for before, p in zip(sights, sights[1:]):
         if before.epoch != p.epoch:
-            tally.check("moved", before.owner == p.owner or record.kinds(before.t1, p.t1) & (REGION_FAULTS | {"zone_move"}), p.t1, name, before, p)
+            tally.check("moved", before.owner == p.owner or tally.excuse("zone_changes_region", record.kinds(before.t1, p.t1) & (REGION_FAULTS | {"zone_move"})), p.t1, name, before, p)
     for fault in record.faults:
         if fault["kind"] == "silent":
             took = min((p.t1 for p in prices if p.t0 > fault["start_ms"] and p.owner != fault["region"]), default=record.run["t1"]) - fault["start_ms"]

@@ -54,17 +54,25 @@ class Tally:
         self.judged = collections.Counter()
         self.broken = collections.defaultdict(list)
         self.worst = {}
+        self.excuses = collections.Counter()
 
     def check(self, rule, holds, when, *evidence):
         self.judged[rule] += 1
         if not holds:
             self.broken[rule].append((when, " ".join(map(str, evidence))[:1200]))
 
+    def excuse(self, name, applies):
+        """Every excuse passes through here, under its name in docs/reference/excuses.md."""
+        if applies:
+            self.excuses[name] += 1
+        return bool(applies)
+
     def measure(self, name, ms):
         self.worst[name] = max(self.worst.get(name, 0), round(ms))
 
     def add(self, other):
         self.judged += other.judged
+        self.excuses += other.excuses
         for rule, found in other.broken.items():
             self.broken[rule] += found
         for name, ms in other.worst.items():
@@ -74,6 +82,7 @@ class Tally:
 class Evidence:
     def __init__(self, rows, faults, witness):
         self.faults, self.witness = faults, witness
+        self.tally = Tally()  # of the excuses that `owed` and `settled` grant
         self.answered = collections.defaultdict(list)  # rows by op: the same, with and without an answer of 200
         self.failed = collections.defaultdict(list)
         self.reads = collections.defaultdict(list)  # (row, answer) by cell
@@ -130,7 +139,8 @@ class Evidence:
                     fault["crossed"] = self.crossed(fault["region"], fault["start_ms"] + 5000)
                     fault["declared"] = self.declared(fault["region"], fault["start_ms"] + 1000)
                 commit = int(ack["body"]["commit_ms"])
-                if commit > fault["crossed"] and all(any(after < commit <= through for after, through in gaps) for gaps, mark in fault["declared"].items() if commit <= mark):
+                declared = all(any(after < commit <= through for after, through in gaps) for gaps, mark in fault["declared"].items() if commit <= mark)
+                if commit > fault["crossed"] and self.tally.excuse("declared_gap", declared):
                     return False
         return True
 
@@ -161,7 +171,9 @@ class Evidence:
 
     def settled(self, when):
         """By when both regions must know of what one did then."""
-        return max([when] + [fault["end_ms"] for fault in self.during(when, when + 2000)]) + 5000
+        known = max([when] + [fault["end_ms"] for fault in self.during(when, when + 2000)])
+        self.tally.excuse("cap_lingers", known > when)
+        return known + 5000
 
     def may_take_over(self, region, when):
         return [f for f in self.during(when, when) if f["kind"] in REGION_FAULTS and (f["region"] == region or f["kind"] == "blackout")

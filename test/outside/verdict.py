@@ -55,6 +55,7 @@ def judge(record, cells=(*WATCHED, REFUSED)):
     check_events.check_end(record, tally)
     check_steering.check_kept(record, tally, steering)
     check_timing.check_service(record, tally)
+    tally.add(record.tally)
     return tally
 
 
@@ -73,6 +74,7 @@ def main():
     print("faults:", dict(collections.Counter(fault["kind"] for fault in record.faults)))
     print("judged:", ", ".join("%s %d" % (rule, tally.judged[rule]) for rule in SAFETY + TIMING if tally.judged[rule]))
     print("nothing to judge:", ", ".join(rule for rule in SAFETY + TIMING if not tally.judged[rule]) or "none")
+    print("excuses:", ", ".join("%s %d" % pair for pair in sorted(tally.excuses.items())) or "none")
     print("worst, in ms:", "; ".join("%s: %d" % pair for pair in sorted(tally.worst.items())))
     for rule, found in tally.broken.items():
         by_fault = collections.defaultdict(list)

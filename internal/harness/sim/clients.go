@@ -199,7 +199,7 @@ func (r *run) acknowledged(b *batch, send *audit.Send, ack shard.Ack, by *server
 	if ack.Accepted+ack.Duplicates != b.Count {
 		r.fail(fmt.Errorf("miscounted: %s answered %d events with %+v", by.Name, b.Count, ack))
 	}
-	if b.rival != nil && ack.Accepted > 0 && by.region.incarnation == 0 && !by.region.forfeited {
+	if b.rival != nil && ack.Accepted > 0 && !r.excuses.Grant("reuse_after_loss", by.region.incarnation != 0 || by.region.forfeited) {
 		if b.storedBy[by.Region] = true; b.rival.storedBy[by.Region] {
 			r.fail(fmt.Errorf("reuse unnoticed: the %v took two events as seq %d", by.Region, b.FirstSeq))
 		}

@@ -40,13 +40,13 @@ func (r *run) attend() {
 				r.Reached["a log waits for checkpoints"] = 1
 			}
 			// Only then may a range have lost every checkpoint.
-			lost = lost || s.LostEntries || s.AheadAlone != "" && (g.forfeited || r.shape.wildClocks)
+			lost = lost || r.excuses.Grant("abandon_lost_entries", s.LostEntries) || s.AheadAlone != "" && r.excuses.Grant("range_lost", g.forfeited || r.shape.wildClocks)
 			if s.TrimmedMs > 0 {
 				r.Reached["log trimmed"] = 1
 			}
 			for _, name := range s.WaitingFor {
 				r.Reached["a log waits for a replica"] = 1
-				if n := g.find(name); n.gone || n.givenUp || n.stopped || g.overridden && (n.holdsOut(s.Shard) || n.blocksEmpty(s)) {
+				if n := g.find(name); n.gone || n.givenUp || n.stopped || r.excuses.Grant("abandon_running_node", g.overridden && (n.holdsOut(s.Shard) || n.blocksEmpty(s))) {
 					missing = append(missing, name)
 				}
 			}
@@ -110,7 +110,7 @@ func (g *region) attendHistories() {
 	// An abandoned replica whose log is damaged can't show that the twin has all that it acknowledged.
 	if !g.restored && !g.putBack && !g.wentOnAlone && !(g.overridden && g.hidden) || g.bad == nil || !g.bad.Running() || !slices.ContainsFunc(g.shards(), split) {
 		g.oneHistoryAt = r.Elapsed()
-	} else if r.Elapsed()-g.oneHistoryAt > abandonLasts && g.spoil() != nil {
+	} else if r.excuses.Grant("empty_one_history", r.Elapsed()-g.oneHistoryAt > abandonLasts && g.spoil() != nil) {
 		r.Reached["one of two histories is emptied"]++
 		n := cmp.Or(g.outsider(), g.bad)
 		n.restore(diskCopy{})
@@ -237,13 +237,13 @@ func (g *region) insist(order *shardpb.Order, then func()) {
 	r.storm.unfinished++
 	var try func()
 	try = func() {
-		if ended || g.needsTwin() {
+		if ended || r.excuses.Grant("order_refused", g.needsTwin()) {
 			r.storm.unfinished--
 			then()
 			return
 		}
 		g.order(order, func(err error) {
-			ended = ended || err == nil || g.mayHaveLost() && refusal.ReasonOf(err) == refusal.Invalid
+			ended = ended || err == nil || refusal.ReasonOf(err) == refusal.Invalid && r.excuses.Grant("order_refused", g.mayHaveLost())
 		})
 		r.After(orderTimeout, try)
 	}
@@ -381,7 +381,7 @@ func takeOver(g *region, d time.Duration) func() {
 		r.After(orderTimeout+r.shape.weather.StraggleFor, func() {
 			r.storm.takingOver = false
 			g.outages--
-			if r.thirdSite.holdsBound(g.id.Twin()) { // as the runbook says: it may take the survivor for dead
+			if r.excuses.Grant("restart_witness", r.thirdSite.holdsBound(g.id.Twin())) { // as the runbook says: it may take the survivor for dead
 				r.thirdSite.restart()
 			}
 			release()

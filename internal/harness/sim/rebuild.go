@@ -82,7 +82,7 @@ func (g *region) attendRebuild() {
 		r.Reached["a log has forgotten only prices"] = 1
 	}
 	if len(status.GetDifferingRanges()) > 0 || forgetful || lacksPrices {
-		if r.Reached["regions found to differ"] = 1; !g.mayDiffer() && !g.twin().mayDiffer() {
+		if r.Reached["regions found to differ"] = 1; !r.excuses.Grant("regions_differ", g.mayDiffer() || g.twin().mayDiffer()) {
 			r.fail(fmt.Errorf("false alarm: the %v says that the regions differ: %v", g.id, status.Shards))
 		}
 	}
@@ -93,11 +93,11 @@ func (g *region) attendRebuild() {
 		r.Reached["rebuild that could not end"] = 1
 	}
 	if slices.ContainsFunc(status.GetProblems(), func(p *apiv1.Problem) bool { return strings.Contains(p.What, "no node has a checkpoint") }) {
-		if r.Reached["range without a checkpoint"] = 1; !g.forfeited && !r.shape.wildClocks {
+		if r.Reached["range without a checkpoint"] = 1; !r.excuses.Grant("range_lost", g.forfeited || r.shape.wildClocks) {
 			r.fail(fmt.Errorf("false alarm: the %v says that it has lost a range: %v", g.id, status.Ranges))
 		}
 	}
-	if g.forfeited && g.established && some(func(s *apiv1.ShardStatus) bool { return s.Pairing == "refused" }) {
+	if g.established && some(func(s *apiv1.ShardStatus) bool { return s.Pairing == "refused" }) && r.excuses.Grant("log_refused", g.forfeited) {
 		g.forfeit() // overrides have left nothing of that log
 		g.established, g.startedOver = false, true
 	}
@@ -107,7 +107,7 @@ func (g *region) attendRebuild() {
 		if !g.established {
 			g.twin().order(rebuildTwinOrder, g.wipeIfTold)
 		}
-	case g.mayDiffer() || g.startedOver:
+	case r.excuses.Grant("rebuild", g.mayDiffer() || g.startedOver):
 		g.startOver()
 	}
 }
@@ -123,7 +123,7 @@ func (g *region) attendClocks() {
 	}
 	if twin.closed()-r.Now() > timing.Ahead || !twin.established || r.storm.takingOver {
 		r.outOfTime, r.Reached["no sound twin for a region that ran ahead"] = true, 1
-	} else if twin.leader() != nil {
+	} else if r.excuses.Grant("wipe_after_wrong_clocks", twin.leader() != nil) {
 		r.strike(fault{"wipe after wrong clocks", loseRegion}, g, time.Second)
 	}
 }
@@ -147,7 +147,7 @@ func (g *region) startOver() {
 
 // wipeIfTold is for a region that an override has taken back to before it started over.
 func (g *region) wipeIfTold(refusal error) {
-	if refusal != nil && strings.Contains(refusal.Error(), "stop all its nodes, and start them on empty disks") && g.forfeited {
+	if refusal != nil && strings.Contains(refusal.Error(), "stop all its nodes, and start them on empty disks") && g.run.excuses.Grant("wipe_after_abandon", g.forfeited) {
 		g.run.After(0, func() { g.run.strike(fault{"wipe after an override", loseRegion}, g, time.Second) })
 	}
 }

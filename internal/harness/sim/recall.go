@@ -187,16 +187,17 @@ func (r *run) recall(cell event.Cell) (all []recollection, final event.Millis, e
 // checkRecalled wants every publication that was given out, and for a past time the one that clients had then.
 func (r *run) checkRecalled(h *recollection, cell event.Cell, final event.Millis) error {
 	for _, s := range r.shown[cell] {
+		r.excuses.Grant("clocks_dates", s.first+lead < s.Published && s.Published <= s.latestDate)
 		if s.Published > s.latestDate {
 			return fmt.Errorf("dated ahead: %+v was given out at %d", s.Publication, s.first)
 		}
-		if s.Published > final || s.mayBeLost() && !s.crossed() {
+		if s.Published > final || r.excuses.Grant("lost_publication", s.mayBeLost() && !s.crossed()) {
 			continue
 		}
 		if s.Published != 0 && !slices.ContainsFunc(h.listed, func(l history.Record) bool { return sameQuote(&l.Quote, &s.Quote) }) {
 			return fmt.Errorf("history lacks: %s has no %+v, which the %v gave out at %d", h.node, s.Publication, s.by.id, s.first)
 		}
-		if r.Reached["publication found in the history"]++; s.mayBeLost() { // which was in force then is not known
+		if r.Reached["publication found in the history"]++; r.excuses.Grant("in_force_before_loss", s.mayBeLost()) { // which was in force then is not known
 			continue
 		}
 		if err := r.checkInForce(h, &s, final); err != nil {
@@ -209,7 +210,7 @@ func (r *run) checkRecalled(h *recollection, cell event.Cell, final event.Millis
 // checkInForce wants a publication to be in force at each as_of_ms that came with it, whatever the clocks read.
 // It must also be in force at the true times of its first read and its last, but for the error of the clocks.
 func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) error {
-	if r.prices.Unordered {
+	if r.excuses.Grant("in_force_unordered", r.prices.Unordered) {
 		return nil
 	}
 	const earlier, same, later = -1, 0, 1
@@ -246,7 +247,7 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 		misdated := c.allowed == earlier && (s.by.inSpell(s.last) || r.regions[got.Region].inSpell(r.madeAt(&got.Quote))) || c.allowed == later && s.latestDate > s.first+lead
 		// A log that ran ahead gave times that had yet to come when it was taken over. docs/guarantees.md excepts those.
 		overruled := c.allowed == same && c.at > s.last+lead && r.prices.TakenOver(s.Cell, uint64(s.Epoch), uint64(got.Epoch))
-		if order != same && order != c.allowed && !misdated && !overruled {
+		if order != same && order != c.allowed && !r.excuses.Grant("clocks_dates", misdated) && !r.excuses.Grant("overruled", overruled) {
 			return fmt.Errorf("not in force at %s: %s has %+v at %d, and clients were given %+v from %d to %d", c.what, h.node, *got, c.at, s.Publication, s.first, s.last)
 		}
 		r.Reached["past price judged"]++
@@ -256,7 +257,7 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 
 // clockError is how far from a true time the cluster's own may be, while most clocks are right.
 func (r *run) clockError(at event.Millis) event.Millis {
-	if r.clockWrongFrom == 0 || at < r.clockWrongFrom-timing.Overloaded {
+	if !r.excuses.Grant("clocks_margin", r.clockWrongFrom != 0 && at >= r.clockWrongFrom-timing.Overloaded) {
 		drift := min(r.shape.skew, r.shape.cluster.Lease*maxDrift/1000) // a holder whose clock is slow carries the log's time on by Uptime
 		return event.Millis((r.shape.skew+drift)/ms) + 1
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/excuses"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -49,6 +50,7 @@ type run struct {
 	foreignDisks   map[string]diskCopy     // see foreignDisk
 	ledger         *audit.Ledger
 	prices         *audit.Prices
+	excuses        excuses.Tally // but for those of the ledger and the prices
 	clients        clients
 	storm          storm
 	lastTakeover   uint32 // the term that it printed
@@ -86,7 +88,8 @@ func Run(seed uint64, transcript io.Writer) Result {
 
 // play lets a test bend the seed's shape, and put its own script in place of the storm.
 func play(seed uint64, transcript io.Writer, bend func(*shape), script func(*run)) (result Result) {
-	r := &run{World: world.New(seed), ledger: audit.NewLedger(), shown: map[event.Cell][]showing{}, made: map[making]event.Millis{}}
+	r := &run{World: world.New(seed), ledger: audit.NewLedger(), excuses: excuses.Tally{},
+		shown: map[event.Cell][]showing{}, made: map[making]event.Millis{}}
 	defer func() {
 		if crash := recover(); crash != nil {
 			r.fail(fmt.Errorf("panic: %v\n%s", crash, debug.Stack()))
@@ -225,7 +228,7 @@ func (r *run) converge() {
 
 func (r *run) audit() {
 	r.Reached["epoch change"], r.Reached["surge carried on by a new owner"] = r.prices.EpochChanges, r.prices.CarriedOn
-	if r.err == nil && !r.outOfTime {
+	if r.err == nil && !r.excuses.Grant("never_recovers", r.outOfTime) {
 		r.fail(r.compareReplicas())
 		r.fail(r.checkHistories())
 	}
@@ -234,4 +237,9 @@ func (r *run) audit() {
 		r.err = errors.Join(err, r.err)
 	}
 	r.Reached["cell read"], r.Reached["cell read with one right answer"] = reads, exact
+	for _, tally := range []excuses.Tally{r.excuses, r.ledger.Excuses, r.prices.Excuses} {
+		for name, uses := range tally {
+			r.Reached["excuse: "+name] += uses
+		}
+	}
 }

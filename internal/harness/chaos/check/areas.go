@@ -181,7 +181,7 @@ func (c *Checker) checkMirrorServes(call *record.Call) {
 		c.verdict.StaleLooks++
 	}
 	switch since := c.areas.refusing[id]; {
-	case !stale || !c.timeline.throughout(call.Start, call.End, connected):
+	case !stale || c.excuses.Grant("stale_in_fault", !c.timeline.throughout(call.Start, call.End, connected)):
 		delete(c.areas.refusing, id)
 	case since == 0 || !c.timeline.throughout(since, call.End, connected):
 		c.areas.refusing[id] = call.End
@@ -213,7 +213,7 @@ func (c *Checker) settleClaims(by record.Time) {
 			return clocksRight(c) && c.Lost == "" && c.Overridden == "" && c.Wiped == ""
 		})
 		inForce := c.priceHistory(k.cell).between(from, to)
-		if !dated || inForce == nil {
+		if inForce == nil || c.excuses.Grant("held_price_undated", !dated) {
 			continue
 		}
 		c.verdict.HeldChecked++

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+	"github.com/twinsurge/twinsurge/internal/harness/excuses"
 )
 
 // A Rule is one thing that is checked. docs/reference/chaos.md maps promises to rules.
@@ -109,6 +110,8 @@ type Verdict struct {
 	LongestPauseMS map[record.Mode]int64 `json:"longest_pause_ms"`
 	// OldestPriceMS is the greatest age of a multiplier's watermark in a read, in the modes that owe a fresh one.
 	OldestPriceMS map[record.Mode]int64 `json:"oldest_multiplier_watermark_ms"`
+	// Excuses counts the uses of each excuse in docs/reference/excuses.md.
+	Excuses excuses.Tally `json:"excuses"`
 
 	Violations int64          `json:"violations"`
 	ByRule     map[Rule]int64 `json:"violations_by_rule"`
@@ -129,6 +132,7 @@ func (v *Verdict) Add(violation Violation) bool {
 // A Checker consumes a record. It is not safe for concurrent use.
 type Checker struct {
 	verdict Verdict
+	excuses excuses.Tally // the verdict's
 	notify  func(Violation)
 
 	setup    record.Setup
@@ -150,12 +154,14 @@ type Checker struct {
 
 // New returns a checker that calls notify with each rule's first violations.
 func New(notify func(Violation)) *Checker {
+	tally := excuses.Tally{}
 	return &Checker{
 		verdict: Verdict{ByRule: map[Rule]int64{}, LongestPauseMS: map[record.Mode]int64{}, OldestPriceMS: map[record.Mode]int64{},
-			Examples: []Violation{}},
+			Excuses: tally, Examples: []Violation{}},
+		excuses:      tally,
 		notify:       notify,
 		ledger:       newLedger(),
-		steering:     newSteering(),
+		steering:     newSteering(tally),
 		areas:        newAreas(),
 		histories:    map[string][]*record.Call{},
 		prices:       map[string]*priceHistory{},
@@ -175,7 +181,7 @@ func (c *Checker) Add(entry record.Entry) {
 	case entry.Call != nil:
 		c.note(entry.Call)
 	case entry.Alarm != nil:
-		if a := entry.Alarm; c.timeline.at(a.At).Overridden == "" && c.timeline.at(math.MaxInt64).Overridden == "" {
+		if a := entry.Alarm; !c.excuses.Grant("regions_differ", c.timeline.at(a.At).Overridden != "" || c.timeline.at(math.MaxInt64).Overridden != "") {
 			c.fail(FalseAlarm, "at %v, %s said that the regions differ in ranges %v", a.At, a.Node, a.Ranges)
 		}
 	case entry.Clashes > 0:

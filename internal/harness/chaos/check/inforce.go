@@ -14,7 +14,7 @@ func (c *Checker) checkInForce(call *record.Call, s sighting) {
 	}
 	c.verdict.InForceChecked++
 	slack, first, last := c.setup.ClockSlack, s.firstAnswered, s.lastAsked
-	if record.FromMS(s.PublishedMS) > first.end.Add(slack) && c.timeline.throughout(first.end.Add(-time.Minute), first.end, clocksRight) {
+	if record.FromMS(s.PublishedMS) > first.end.Add(slack) && !c.excuses.Grant("clocks_dates", c.timeline.clockOff(first.end.Add(-time.Minute), first.end)) {
 		c.blame(call, HistoryAt, "%+v was read at %v, before it came into force", s.Multiplier, first.end)
 	}
 	for _, next := range call.History.Publications {
@@ -23,7 +23,7 @@ func (c *Checker) checkInForce(call *record.Call, s sighting) {
 		case c.mayOverrule(next, s.Multiplier, last.end):
 		case next.PublishedMS <= s.lastAsOfMS:
 			c.blame(call, AsOf, "%+v was read as of %d, and by then the history has %+v", s.Multiplier, s.lastAsOfMS, next)
-		case record.FromMS(next.PublishedMS) <= last.start.Add(-slack) && c.timeline.throughout(last.start, last.end.Add(time.Minute), clocksRight):
+		case record.FromMS(next.PublishedMS) <= last.start.Add(-slack) && !c.excuses.Grant("clocks_dates", c.timeline.clockOff(last.start, last.end.Add(time.Minute))):
 			c.blame(call, HistoryAt, "%+v was read from %v on, and by then the history has %+v", s.Multiplier, last.start, next)
 		default:
 			return // the rest are later still
@@ -45,7 +45,7 @@ func (c *Checker) checkAsOf(call *record.Call) {
 
 // mayOverrule reports whether a takeover or a rebuild may lie between two publications, of which one was read at that time.
 func (c *Checker) mayOverrule(a, b record.Multiplier, at record.Time) bool {
-	return a.Epoch != b.Epoch && !c.timeline.throughout(at.Add(-lossSpan), at.Add(lossSpan), func(c record.Conditions) bool {
+	return a.Epoch != b.Epoch && c.excuses.Grant("overruled", !c.timeline.throughout(at.Add(-lossSpan), at.Add(lossSpan), func(c record.Conditions) bool {
 		return c.Overridden == "" && (c.Lost == "" || a.Epoch>>32 == b.Epoch>>32)
-	})
+	}))
 }

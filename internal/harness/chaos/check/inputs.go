@@ -56,9 +56,9 @@ func (c *Checker) checkPublished(call *record.Call, got record.Multiplier, ownWa
 	const unnoticed = 15 * time.Second
 	published := record.FromMS(got.PublishedMS)
 	switch ahead := published.Sub(call.End) - c.setup.ClockSlack; {
-	case ahead > unnoticed, ahead > furthestAhead && c.timeline.throughout(0, call.End, clocksRight):
+	case ahead > unnoticed, ahead > furthestAhead && !c.excuses.Grant("clocks_dates", c.timeline.clockOff(0, call.End)):
 		c.blame(call, PriceRate, "%+v is dated %v ahead", got, ahead)
-	case ahead <= 0 && c.timeline.throughout(published, call.End, clocksRight):
+	case ahead <= 0 && !c.excuses.Grant("clocks_inputs", c.timeline.clockOff(published, call.End)):
 		c.checkInputs(call, got, ownWatermark && isStream(call))
 	}
 }
@@ -69,7 +69,7 @@ func (c *Checker) checkPublished(call *record.Call, got record.Multiplier, ownWa
 // the fault began. A prompt line on a stream does give it, and is held to it.
 func (c *Checker) checkInputs(call *record.Call, got record.Multiplier, line bool) {
 	published, watermarkMS := record.FromMS(got.PublishedMS), int64(0)
-	if from := published.Add(-partialAge); c.timeline.throughout(from, published, connected) {
+	if from := published.Add(-partialAge); !c.excuses.Grant("inputs_in_fault", !c.timeline.throughout(from, published, connected)) {
 		watermarkMS = min(from.Add(-c.setup.ClockSlack).MS(), got.WatermarkMS)
 	}
 	earliest := max(c.timeline.faultySince(published), published.Add(-longestLag))
@@ -95,7 +95,7 @@ func (c *Checker) checkInputs(call *record.Call, got record.Multiplier, line boo
 func (c *Checker) checkStillRight(call *record.Call, got record.Multiplier) {
 	watermark := record.FromMS(got.WatermarkMS)
 	// Within a second of a publication, the limit on steps may hold the next one back.
-	if got.WatermarkMS < got.PublishedMS+1000 || call.End.Sub(watermark) > history || !c.timeline.throughout(watermark, call.End, clocksRight) {
+	if got.WatermarkMS < got.PublishedMS+1000 || call.End.Sub(watermark) > history || c.excuses.Grant("clocks_inputs", c.timeline.clockOff(watermark, call.End)) {
 		return
 	}
 	least, most := c.targets(call, got, vantageOf(call.End, got.WatermarkMS), watermark)

@@ -59,7 +59,7 @@ func notOwned(call *record.Call) (cells []string) {
 
 func (c *Checker) checkProgress(call *record.Call) {
 	owedSince, owed := c.timeline.servingSince(call.End)
-	if !owed || isStream(call) {
+	if isStream(call) || c.excuses.Grant("pause_in_fault", !owed) {
 		return
 	}
 	c.checkNotOwner(call)
@@ -72,7 +72,7 @@ func (c *Checker) checkProgress(call *record.Call) {
 		c.blame(call, Paused, "a %s was held up for %v, ending in %d %s %s %v", workOf(call), pause, call.Status, call.Reason, call.Message, refusedOf(call))
 	}
 	// Clients get around a node that fails everything, but any node must answer.
-	c.track(call, nodeWork{call.Node, workOf(call)}, Served(call) || mode == record.Rescaling, owedSince)
+	c.track(call, nodeWork{call.Node, workOf(call)}, Served(call) || c.excuses.Grant("node_fails_in_rescale", mode == record.Rescaling), owedSince)
 	// Clients don't ask again after not_owner, but only a cut excuses it for long.
 	if call.Price != nil && mode != record.OnlyCut {
 		region := record.Regions[call.Region]
@@ -109,7 +109,8 @@ func (c *Checker) checkNotOwner(call *record.Call) {
 	for _, cell := range notOwned(call) {
 		owner := c.priceHistory(cell).last.OwnerRegion
 		calm := c.timeline.throughout(call.Start, call.End, func(c record.Conditions) bool { return c.Mode == record.Calm })
-		if calm || owner == record.Regions[call.Region] && c.timeline.throughout(call.Start, call.End, onlyCut) {
+		within := calm || owner == record.Regions[call.Region] && c.timeline.throughout(call.Start, call.End, onlyCut)
+		if !c.excuses.Grant("not_owner", !within) {
 			c.blame(call, AcrossCut, "not_owner for %s, whose owner in %s is within reach", cell, owner)
 		}
 	}

@@ -47,7 +47,7 @@ func wellFormed(cell string, got record.Cell) bool {
 func (c *Checker) checkReadRefusal(call *record.Call) {
 	end, slack := record.FromMS(call.Read.WindowEndMS), time.Second+c.setup.ClockSlack
 	inRange := end == 0 || call.End.Sub(end) < history-slack && end.Sub(call.Start) <= time.Second-c.setup.ClockSlack
-	if inRange && c.timeline.throughout(call.Start, call.End, clocksRight) {
+	if inRange && !c.excuses.Grant("clocks_window_end", c.timeline.clockOff(call.Start, call.End)) {
 		c.blame(call, WindowEnd, "a read with window_end_ms %d was refused: %s", call.Read.WindowEndMS, call.Message)
 	}
 }
@@ -71,14 +71,16 @@ func (c *Checker) checkPartial(call *record.Call, cell string, watermarkMS int64
 	if isStream(call) {
 		from = min(watermark, from)
 	}
-	if !c.timeline.throughout(from, call.End, clocksRight) {
-		return
-	}
 	youngest, oldest := from.Sub(watermark)-c.setup.ClockSlack, call.End.Sub(watermark)+c.setup.ClockSlack
 	switch {
 	case partial && oldest < partialAge, !partial && youngest >= partialAge:
-		c.blame(call, Partial, "%s has partial=%t with a watermark %v to %v old", cell, partial, youngest, oldest)
-	case partial && c.timeline.throughout(from, call.End, connected):
+		if !c.excuses.Grant("clocks_partial", c.timeline.clockOff(from, call.End)) {
+			c.blame(call, Partial, "%s has partial=%t with a watermark %v to %v old", cell, partial, youngest, oldest)
+		}
+	case !partial:
+	case c.excuses.Grant("stale_in_fault", !c.timeline.throughout(from, call.End, connected)):
+	case c.excuses.Grant("clocks_partial", c.timeline.clockOff(from, call.End)):
+	default:
 		c.blame(call, Stale, "%s has a watermark %v old while nothing is broken", cell, call.End.Sub(watermark))
 	}
 }
@@ -88,7 +90,7 @@ func (c *Checker) checkWindowEnd(call *record.Call, got *record.Cell) {
 	right := got.WindowEndMS == call.Read.WindowEndMS
 	if call.Read.WindowEndMS == 0 {
 		open := end > call.Start.Add(-slack) && end <= call.End.Add(time.Second+slack)
-		right = got.WindowEndMS%1000 == 0 && (open || !c.timeline.throughout(call.Start, call.End, clocksRight))
+		right = got.WindowEndMS%1000 == 0 && (open || c.excuses.Grant("clocks_window_end", c.timeline.clockOff(call.Start, call.End)))
 	}
 	if !right {
 		c.blame(call, WindowEnd, "%s has window_end_ms %d, and %d was asked for", got.Cell, got.WindowEndMS, call.Read.WindowEndMS)

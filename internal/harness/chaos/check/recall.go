@@ -61,7 +61,8 @@ func (c *Checker) checkPast(call *record.Call) {
 		}
 	}
 	from, at := record.FromMS(last.PublishedMS).Add(-furthestAhead), record.FromMS(past.AtMS).Add(furthestAhead)
-	if last.PublishedMS == 0 || !c.timeline.throughout(from, at, connected) || !c.timeline.throughout(from, at.Add(time.Minute), clocksRight) {
+	if last.PublishedMS == 0 || c.excuses.Grant("past_in_fault", !c.timeline.throughout(from, at, connected)) ||
+		c.excuses.Grant("clocks_dates", c.timeline.clockOff(from, at.Add(time.Minute))) {
 		return
 	}
 	if c.verdict.PastChecked++; past.Answer.Cell != past.Cell || valueOf(past.Answer) != valueOf(last) {
@@ -72,9 +73,9 @@ func (c *Checker) checkPast(call *record.Call) {
 // mayBeLost reports whether a publication may have been only on disks that were then destroyed.
 func (c *Checker) mayBeLost(s sighting) bool {
 	published := min(record.FromMS(s.PublishedMS), s.at)
-	return !c.timeline.throughout(published, published.Add(lossSpan), func(c record.Conditions) bool {
+	return c.excuses.Grant("lost_publication", !c.timeline.throughout(published, published.Add(lossSpan), func(c record.Conditions) bool {
 		return c.Wiped != s.OwnerRegion && c.Wiped != record.Either && c.Overridden != s.OwnerRegion
-	})
+	}))
 }
 
 // checkHistoriesCover requires both regions to have given a whole history of every cell that was asked for.

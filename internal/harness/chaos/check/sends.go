@@ -24,7 +24,7 @@ func (c *Checker) checkSend(call *record.Call) {
 		c.verdict.ReusesCaught++
 	case call.Status == 409:
 		c.blame(call, Admission, "identity_reused for identities that only ever had one content: %s", call.Message)
-	case call.Status == 400 && !send.Invalid && c.timeline.throughout(call.Start, call.End, clocksRight):
+	case call.Status == 400 && !send.Invalid && !c.excuses.Grant("clocks_age", c.timeline.clockOff(call.Start, call.End)):
 		c.checkRefusal(call)
 	}
 }
@@ -71,7 +71,7 @@ func (c *Checker) checkAck(call *record.Call) {
 func (c *Checker) checkAge(call *record.Call, e *event) {
 	at, slack := record.FromMS(e.timeMS), ageSlack+c.setup.ClockSlack
 	outside := call.Start.Sub(at) > c.setup.MaxAge+slack || at.Sub(call.End) > maxAhead+slack
-	if outside && c.timeline.throughout(call.Start, call.End, clocksRight) {
+	if outside && !c.excuses.Grant("clocks_age", c.timeline.clockOff(call.Start, call.End)) {
 		c.blame(call, Admission, "an event with time %v was acknowledged", at)
 	}
 }

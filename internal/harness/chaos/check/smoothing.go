@@ -6,6 +6,7 @@ import (
 	"github.com/uber/h3-go/v4"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+	"github.com/twinsurge/twinsurge/internal/harness/excuses"
 )
 
 // Sums of six own targets stand for their mean, which keeps the arithmetic whole. No run's cell is a pentagon.
@@ -18,7 +19,7 @@ func (t terms) blend(own, neighbours int64) int64 {
 }
 
 // targetOf works a publication's target out again, and reports whether its inputs are those that its terms call for.
-func (t terms) targetOf(got record.Multiplier) (target int64, consistent bool) {
+func (t terms) targetOf(got record.Multiplier, tally excuses.Tally) (target int64, consistent bool) {
 	in, want := got.Inputs, record.Inputs{}
 	own := t.own(got.Demand, got.Supply, in.Requests60+in.Trips60, in.FreeDrivers)
 	switch t.formula {
@@ -34,7 +35,8 @@ func (t terms) targetOf(got record.Multiplier) (target int64, consistent bool) {
 		want.OwnTarget = float64(own) / 10
 	}
 	// A drop to the rule's max doesn't wait for the neighbours, whose targets have no part in it.
-	if dropped := got.Cap == "" && tenths(got.Multiplier) == t.max && got.Previous > got.Multiplier; t.smoothing != 0 && (!dropped || in.NeighboursTarget != 0) {
+	dropped := got.Cap == "" && tenths(got.Multiplier) == t.max && got.Previous > got.Multiplier
+	if t.smoothing != 0 && !tally.Grant("drop_lacks_neighbours", dropped && in.NeighboursTarget == 0) {
 		want.NeighboursTarget = max(in.NeighboursTarget, 1)
 	}
 	return t.blend(own, sumOf(in.NeighboursTarget)), in == want
@@ -44,7 +46,8 @@ func (t terms) targetOf(got record.Multiplier) (target int64, consistent bool) {
 // Each was announced from inputs that were fresh, unless a fault held them up.
 func (c *Checker) neighbours(got record.Multiplier, v vantage, from, to record.Time) (sum bounds[int64]) {
 	from = from.Add(-partialAge)
-	if !c.timeline.throughout(from, to, func(c record.Conditions) bool { return c.Mode != record.Faulty && clocksRight(c) }) {
+	sound := func(c record.Conditions) bool { return c.Mode != record.Faulty && clocksRight(c) }
+	if c.excuses.Grant("neighbours_in_fault", !c.timeline.throughout(from, to, sound)) {
 		return bounds[int64]{sides * floorPrice, sides * ceilingPrice}
 	}
 	watermarkMS := max(v.watermarks[0]-partialAge.Milliseconds(), 0)

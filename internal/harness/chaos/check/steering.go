@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
+	"github.com/twinsurge/twinsurge/internal/harness/excuses"
 )
 
 // capDelay is how soon a change binds the zones of the region that took it, whatever their watermarks.
@@ -74,7 +75,7 @@ func limits(h *change, call *record.Call, got record.Multiplier) bool {
 // binds reports whether it also had to be at that change's target. In a fault it may be as late with that as its watermark says.
 func (c *Checker) binds(h *change, call *record.Call, got record.Multiplier) bool {
 	serving := func(c record.Conditions) bool { return c.Mode != record.Faulty }
-	return limits(h, call, got) && (got.WatermarkMS >= h.commitMS || c.timeline.throughout(call.Start.Add(-capDelay), call.End, serving))
+	return limits(h, call, got) && (got.WatermarkMS >= h.commitMS || !c.excuses.Grant("target_in_fault", !c.timeline.throughout(call.Start.Add(-capDelay), call.End, serving)))
 }
 
 type capState struct {
@@ -98,10 +99,12 @@ type steering struct {
 	requests map[uint64]*policyState
 	steered  map[string]bool    // the cells that any cap or rule has held
 	listings [2][2]*record.Call // by region: the last of caps, and of policies
+	excuses  excuses.Tally
 }
 
-func newSteering() steering {
-	return steering{caps: map[string]*capState{}, capsOver: map[string][]*capState{}, requests: map[uint64]*policyState{}, steered: map[string]bool{}}
+func newSteering(tally excuses.Tally) steering {
+	return steering{caps: map[string]*capState{}, capsOver: map[string][]*capState{}, requests: map[uint64]*policyState{}, steered: map[string]bool{},
+		excuses: tally}
 }
 
 func (s *steering) note(call *record.Call) {
@@ -162,8 +165,8 @@ func (s *steering) notePolicy(steer *record.Steer) *policyState {
 // moved is how much of a change of price the limit on steps applies to. Where
 // there are caps and rules, any fall may be a drop to one of them.
 func (s *steering) moved(cell string, from, to int64) int64 {
-	if s.steered[cell] {
-		return max(to-from, 0)
+	if to < from && s.excuses.Grant("fall_under_caps", s.steered[cell]) {
+		return 0
 	}
 	return distance(from, to)
 }
@@ -218,7 +221,7 @@ func (c *Checker) ceilings(call *record.Call, got record.Multiplier) (lowest int
 		if k.set.sentBefore(call.End) && !over {
 			lowest = min(lowest, tenths(k.Max))
 		}
-		lasts := k.UntilMS == 0 || call.End.Add(c.setup.ClockSlack).MS() < k.UntilMS && c.timeline.throughout(k.set.sent, call.End, clocksRight)
+		lasts := k.UntilMS == 0 || call.End.Add(c.setup.ClockSlack).MS() < k.UntilMS && !c.excuses.Grant("clocks_cap_ends", c.timeline.clockOff(k.set.sent, call.End))
 		if lasts && !k.lift.sentBefore(call.End) && limits(&k.set, call, got) && (binding == nil || k.Max < binding.Max) {
 			binding = k
 		}
@@ -245,7 +248,7 @@ func (c *Checker) checkCeilings(call *record.Call, got record.Multiplier) {
 func (c *Checker) followsTerms(call *record.Call, got record.Multiplier) bool {
 	value, previous := tenths(got.Multiplier), tenths(got.Previous)
 	return slices.ContainsFunc(c.steering.termsNamed(call, got), func(t terms) bool {
-		goal, consistent := t.targetOf(got)
+		goal, consistent := t.targetOf(got, c.excuses)
 		if got.Cap != "" {
 			k := c.steering.caps[got.Cap]
 			if !slices.Contains(c.steering.capsOver[got.Cell], k) || !k.set.sentBefore(call.End) || value != tenths(k.Max) {

@@ -44,7 +44,7 @@ func (c *Checker) checkTakeover(call *record.Call, seen []sighting, i int) {
 		renewed := c.NewLife && (later.OwnerRegion == earlier.OwnerRegion || c.Moves > 0)
 		return c.Lost == "" && c.Overridden == "" && c.Moves < leap && !renewed
 	}
-	if leap > 1 && c.timeline.throughout(from, to, unexplained) {
+	if leap > 1 && !c.excuses.Grant("term_leaps", !c.timeline.throughout(from, to, unexplained)) {
 		c.blame(call, TakenOver, "%+v follows %+v, and no region was lost", later.Multiplier, earlier.Multiplier)
 	}
 }
@@ -58,13 +58,15 @@ func (c *Checker) ancestor(seen []sighting, i int) int {
 	earlier, later := seen[i-1], seen[i]
 	from, to := changedBetween(seen, i)
 	switch {
-	case !c.timeline.throughout(from, to, whole(earlier.OwnerRegion)):
+	case c.excuses.Grant("price_jump", !c.timeline.throughout(from, to, whole(earlier.OwnerRegion))):
 		return -1
 	case zoneTerm(later.Multiplier)-zoneTerm(earlier.Multiplier) <= 1,
 		c.timeline.throughout(from, to, func(c record.Conditions) bool { return c.Lost != earlier.OwnerRegion && c.Lost != record.Either }):
 		return i - 1
 	}
-	return c.lastCrossed(seen[:i])
+	crossed := c.lastCrossed(seen[:i])
+	c.excuses.Grant("price_jump", crossed < i-1)
+	return crossed
 }
 
 // changedBetween bounds when the epoch of seen[i] began: after the last read that gave an earlier one was made,

@@ -35,6 +35,9 @@ func (t timeline) throughout(from, to record.Time, holds func(record.Conditions)
 	return true
 }
 
+// clockOff reports whether a clock may have been wrong at some moment from from to to.
+func (t timeline) clockOff(from, to record.Time) bool { return !t.throughout(from, to, clocksRight) }
+
 // servingSince returns when the stretch without real faults around at began.
 func (t timeline) servingSince(at record.Time) (since record.Time, ok bool) {
 	for i := t.index(at); i >= 0 && t[i].Mode != record.Faulty; i-- {

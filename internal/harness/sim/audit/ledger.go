@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/excuses"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -18,6 +19,9 @@ const never = time.Duration(math.MaxInt64)
 
 // Ledger records every send, acknowledgement and read of the aggregates.
 type Ledger struct {
+	// Excuses counts the acknowledgements that Check let a read lack.
+	Excuses excuses.Tally
+
 	byCell map[event.Cell][]*Fact
 	reads  []Read
 	// shown is the highest watermark for each region that its twin has given out.
@@ -83,7 +87,7 @@ type loss struct {
 
 // NewLedger returns an empty ledger.
 func NewLedger() *Ledger {
-	return &Ledger{byCell: map[event.Cell][]*Fact{}, firstSeen: map[gapEnd]time.Duration{}}
+	return &Ledger{Excuses: excuses.Tally{}, byCell: map[event.Cell][]*Fact{}, firstSeen: map[gapEnd]time.Duration{}}
 }
 
 // Add records an event that is yet to be sent.
@@ -224,7 +228,7 @@ func (l *Ledger) bounds(r *Read) (least, most *recount) {
 		var offered [2]bool
 		for _, s := range f.sends {
 			offered[s.region] = offered[s.region] || s.at <= r.At && !s.refused
-			owed = owed || s.commit != 0 && s.commit <= r.Watermarks[s.region] && !l.excuses(r, s) && !r.unknownTo(s)
+			owed = owed || s.commit != 0 && s.commit <= r.Watermarks[s.region] && !l.excuses(r, s) && !l.Excuses.Grant("watermark_of_lost_region", r.unknownTo(s))
 		}
 		both := offered[event.East] && offered[event.West]
 		if owed {
@@ -239,10 +243,10 @@ func (l *Ledger) bounds(r *Read) (least, most *recount) {
 
 // excuses reports whether s had been given up by the time of r, and r says so.
 func (l *Ledger) excuses(r *Read, s *Send) bool {
-	return r.At >= s.voidAt && (s.unnoticed || slices.ContainsFunc(r.Gaps, func(gap *apiv1.Gap) bool {
+	return r.At >= s.voidAt && (l.Excuses.Grant("undeclared_loss", s.unnoticed) || l.Excuses.Grant("declared_gap", slices.ContainsFunc(r.Gaps, func(gap *apiv1.Gap) bool {
 		beforeEnd := int64(s.commit) <= gap.ThroughMs || gap.OpenEnded && s.ahead && s.voidAt <= l.firstSeen[gapEnd{gap.Region, gap.ThroughMs}]
 		return gap.Region == s.region.String() && gap.AfterMs < int64(s.commit) && beforeEnd
-	}))
+	})))
 }
 
 // unknownTo reports whether s went to a later life of r's region, which could not know of r's watermark.

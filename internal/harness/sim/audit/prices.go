@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/excuses"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
@@ -21,6 +22,8 @@ type Prices struct {
 	// EpochChanges counts the times that a cell was seen under a new epoch, and
 	// CarriedOn those at which it was off par and had to go on from the value before.
 	EpochChanges, CarriedOn int
+	// Excuses counts the uses of each excuse.
+	Excuses excuses.Tally
 
 	step      rule.Tenths
 	overrides []span
@@ -74,7 +77,7 @@ type chain struct {
 
 // NewPrices has seen nothing. step is the most that a price may move in a second.
 func NewPrices(step rule.Tenths) *Prices {
-	return &Prices{step: step, last: map[event.Cell]sighted{}, owners: map[cellEpoch]string{},
+	return &Prices{Excuses: excuses.Tally{}, step: step, last: map[event.Cell]sighted{}, owners: map[cellEpoch]string{},
 		values: map[cellVersion]rule.Tenths{}, chains: map[chainID]*chain{}}
 }
 
@@ -82,11 +85,13 @@ func NewPrices(step rule.Tenths) *Prices {
 // Only the clock knows how old the backup is, so an epoch may go back if its zone's term was ahead of the clock's.
 func (p *Prices) Restored(clock zone.Term) *Prices {
 	next := NewPrices(p.step)
+	next.Excuses = p.Excuses
 	for cell, last := range p.last {
-		if zone.Term(last.Epoch>>32) <= clock {
+		if !p.Excuses.Grant("epoch_after_restore", zone.Term(last.Epoch>>32) > clock) {
 			next.last[cell] = last
 		}
 	}
+	p.Excuses.Grant("price_after_restore", len(p.chains) > 0)
 	next.Unordered, next.overrides, next.moves, next.homings = p.Unordered, p.overrides, p.moves, p.homings
 	next.owners, next.values, next.takeovers = p.owners, p.values, p.takeovers
 	return next
@@ -126,7 +131,8 @@ func (p *Prices) Saw(owner string, got board.Publication, at time.Duration) erro
 	if known, ok := p.owners[epoch]; ok && known != owner {
 		return fmt.Errorf("two owners: %s and %s published %v under epoch %#x", known, owner, got.Cell, got.Epoch)
 	}
-	if !p.Unordered && (got.Epoch < last.Epoch || got.Epoch == last.Epoch && got.Version < last.Version) {
+	wentBack := got.Epoch < last.Epoch || got.Epoch == last.Epoch && got.Version < last.Version
+	if wentBack && !p.Excuses.Grant("epoch_order", p.Unordered) {
 		return fmt.Errorf("went back: %s gave %v as (%#x, %d), after %s had given (%#x, %d)",
 			owner, got.Cell, got.Epoch, got.Version, last.owner, last.Epoch, last.Version)
 	}
@@ -160,7 +166,7 @@ func (p *Prices) extend(source string, got sighted, bothRegions bool) error {
 		p.chains[id] = c
 	}
 	last := c.sighted
-	if c.sighted = got; last.Epoch == 0 || p.overridden(&last, &got) {
+	if c.sighted = got; last.Epoch == 0 || p.Excuses.Grant("price_jump", p.overridden(&last, &got)) {
 		c.recent = append(c.recent[:0], got.Quote)
 		return nil
 	}

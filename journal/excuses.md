@@ -1,0 +1,3 @@
+# Excuses
+
+placeholder
