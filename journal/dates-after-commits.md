@@ -22,7 +22,7 @@ Whoever has read a log up to a time then has every publication that is dated by 
 A zone's new region waits until its own commit time has passed the handover's, or a slow clock there could date a step before the last read at the old one.
 
 - **Before the date**, the holder gives the publication that the step replaces (`publisher/schedule.go`). A successor waits for the date instead, as its predecessor's clock may have been faster. So does the holder after a claim.
-- **After the date of a draft that has not come back**, the holder gives the old price on condition. The leader confirms every read anyway, and now says how many steps it has accepted. If this one is not among them, it will be dated after the read.
+- **After the date of a draft that has not come back**, the holder gives the old price on condition. The leader confirms such a read itself ([other reads](quorum-reads.md) need only its voters), and says how many steps it has accepted. If this one is not among them, it will be dated after the read.
 - **Streams** hold a step until its date, or a library would see a version that reads have yet to give.
 - **Caps** are as before: a read above a cap is refused until the drop is in force.
 - **The limit on steps** holds, since postponing only moves a publication away from those before it, and the next is drafted from the committed one.

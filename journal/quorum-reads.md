@@ -33,6 +33,25 @@ What the first trial had not met:
 
 Spin shows that the check of the term is not what makes it safe: a new leader's changes have later indexes too. It stays, as it shows a new leader sooner.
 
+## What each change gained
+
+One Go client read single prices at random moments from the east of a three-node cluster, a tenth of them surging. Six nodes had two cores and the client two, on a busy 32-core virtual machine.
+The cost is both regions' CPU less that of idling, for each read, over 4 s. Old and new ran in turn, twice each, and both runs are given. The old code with the beat ran once.
+
+| | µs at 1,200 a second | µs at 24,000 | the east's messages a second at 24,000 | p99 at 24,000, ms |
+|---|--:|--:|--:|--:|
+| Before | 390, 440 | 43, 40 | 23,000, 19,300 | 21, 24 |
+| The client's 5 ms beat alone | 407 | 32 | 12,600 | 29 |
+| The quorum read alone | 244, 268 | 18, 16 | 2,300, 2,600 | 17, 15 |
+| **Both** | 205, 203 | **16, 10** | 1,600, 1,600 | 111, 13 |
+
+The beat adds 1 to 1.5 ms to the median at 1,200 a second. It applies only while reads overlap. Holding every read that follows another within 20 ms, as the first trial did, saved no more, and would slow a sequential reader to 200 a second.
+With a witness 80 ms away, at 1,200 a second and with the beat, a read fell from 411 µs to 266, and its median from 109 ms to 97.
+
+`bench --scale 0.02 --reads 20` makes 0.4 of the standard reads, windows and maps included. With nodes and senders on the same four cores, the nodes took 2.30 and 2.50 cores before, and 1.75 and 1.76 after. With no reads they took 0.69, and 0.62 and 0.67.
+So those reads add 1.1 cores where they added 1.7, and **the target of one core for all the standard reads is missed**. Single reads had a p99 of 66 and 82 ms before, and 57 and 541 after, on those shared cores.
+At `--reads 50` both old and new failed reads, with the senders 0.3 to 2 s late on the two cores or fewer that they had. Those runs measure nothing. Redis was not timed.
+
 ## What is not done
 
 - **A node's leases are in as many logs as before.** A lease's log is `range mod shards`, and the range's prices are in that log. Any balancing or failover of ranges adds logs to a node, so the planner can't keep them to two for free.
@@ -43,3 +62,5 @@ Spin shows that the check of the term is not what makes it safe: a new leader's 
 
 - The planted bug "an isolated region goes on publishing" went uncaught once on busy cores. It is planted with `lease.Unasked`, whose `Steps` dereferenced nil. Only a step that is in flight past its date gets there, so only busy nodes crashed, and no region was left to take over.
   One starved core reproduced it. `Unasked` now lacks every step.
+- Three runs of `chaos` broke the rules on time (`stale`, `paused`, `spread`), and no other: seed 4201 once, and seed 4202 with a witness twice. The machine's load was 150 to 400 and its disk was saturated.
+  In the seconds that were examined, acks took 1 to 4 s as well, and they don't pass through this code. Both seeds passed when the disk was calm. No run of the old code was made beside them.
