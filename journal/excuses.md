@@ -66,4 +66,11 @@ The rest follow a guide's steps, give a false word, or lose what the twin lacks,
 
 ## That no verdict changed
 
-RESULTS
+| judge | compared | result |
+|---|---|---|
+| simulator | Seeds 1 to 30, before and after | The same traces and tallies. They used 12 of its 26 excuses; `price_jump` in 17 seeds, `lost_publication` in 6 and `declared_gap` in 4 |
+| chaos | One record of a takeover, judged by both | The same report |
+| test/outside | One record of a kill, a cut and a lost region, judged by both | The same verdict |
+| test/promises | Not compared, since it keeps no record | The rules behind each name are those that its calls gave before |
+
+Both records were made on three shared cores of a machine whose load was 170 to 370, and **both runs failed on time**: `chaos` with seed 2 had 86 `stale` and 9 `paused`, and test/outside had 22,759 late answers, with a multiplier missing for 75 s. Neither had a wrong answer, and neither was run again.
