@@ -71,6 +71,7 @@ func (c *Client) ReadArea(ctx context.Context, areas []Area, o AreaOptions) (*ap
 	if o.Top < 0 || o.Top != int(uint32(o.Top)) {
 		return nil, &Error{Reason: Invalid, Message: "top: it must be from 0 to 10,000"}
 	}
+	age := beginAgeing()
 	var from target
 	res, err := c.readPages(areas, o, func(do call[*apiv1.ReadAreaResponse]) (page *apiv1.ReadAreaResponse, err error) {
 		err = c.retryRead(ctx, anyRoute, func(targets []target) (err error) {
@@ -93,6 +94,11 @@ func (c *Client) ReadArea(ctx context.Context, areas []Area, o AreaOptions) (*ap
 	})
 	if o.Top > 0 {
 		res.Multipliers = res.Multipliers[:min(o.Top, len(res.Multipliers))]
+	}
+	fresh := age.freshFrom()
+	res.Partial = res.Partial || res.WatermarkMs < fresh
+	for _, m := range res.Multipliers {
+		m.Partial = m.Partial || m.WatermarkMs < fresh
 	}
 	return res, nil
 }

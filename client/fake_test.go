@@ -50,6 +50,9 @@ type fakeCluster struct {
 	sentAway     atomic.Int64
 	lateShard    atomic.Bool // the east holds every write that touches its last shard
 
+	slowParts atomic.Bool // every read of many cells but the first takes over 2 s
+	parts     atomic.Int64
+
 	oldest, ageing atomic.Int64 // the earliest time that is taken, and how far each write moves that on
 	acksToLose     atomic.Int64 // so many writes are stored, and answered as if they may not be
 
@@ -276,10 +279,19 @@ func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadC
 		return nil, refuse(client.TooLarge)
 	}
 	resp := &apiv1.ReadCellsResponse{}
+	watermark := n.answerPart()
 	for _, cell := range req.Msg.Cells {
-		resp.Cells = append(resp.Cells, &apiv1.Cell{Cell: cell})
+		resp.Cells = append(resp.Cells, &apiv1.Cell{Cell: cell, WatermarkMs: watermark})
 	}
 	return connect.NewResponse(resp), nil
+}
+
+// answerPart returns the watermark of an answer for many cells.
+func (f *fakeCluster) answerPart() int64 {
+	if f.slowParts.Load() && f.parts.Add(1) > 1 {
+		time.Sleep(2100 * time.Millisecond)
+	}
+	return time.Now().UnixMilli()
 }
 
 func (n *fakeNode) GetMultiplier(_ context.Context, req *connect.Request[apiv1.GetMultiplierRequest]) (*connect.Response[apiv1.Multiplier], error) {
@@ -292,9 +304,10 @@ func (n *fakeNode) GetMultiplier(_ context.Context, req *connect.Request[apiv1.G
 
 func (n *fakeNode) ReadMultipliers(_ context.Context, req *connect.Request[apiv1.ReadMultipliersRequest]) (*connect.Response[apiv1.ReadMultipliersResponse], error) {
 	resp := &apiv1.ReadMultipliersResponse{}
+	watermark := n.answerPart()
 	for _, cell := range req.Msg.Cells {
 		if price := n.price.Load(); price != nil {
-			resp.Multipliers = append(resp.Multipliers, &apiv1.Multiplier{Cell: cell, Epoch: price.Epoch, Version: price.Version})
+			resp.Multipliers = append(resp.Multipliers, &apiv1.Multiplier{Cell: cell, Epoch: price.Epoch, Version: price.Version, WatermarkMs: watermark})
 		}
 	}
 	return connect.NewResponse(resp), nil

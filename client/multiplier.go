@@ -61,6 +61,7 @@ type Price struct {
 // Multipliers reads the multipliers of any number of cells, in order, with the
 // guarantee of Multiplier. A cell that can't be had now fails alone.
 func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error) {
+	age := beginAgeing()
 	prices, err := scatter(ctx, c.divide(cells, false), func(ctx context.Context, g group) ([]Price, error) {
 		req := &apiv1.ReadMultipliersRequest{}
 		req.Cells, req.Products = c.names(g.cells)
@@ -85,7 +86,14 @@ func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error)
 	if err != nil {
 		return nil, err
 	}
-	return prices, c.mend(ctx, cells, prices)
+	err = c.mend(ctx, cells, prices)
+	fresh := age.freshFrom()
+	for _, p := range prices {
+		if p.Multiplier != nil && p.WatermarkMs < fresh {
+			p.Partial = true
+		}
+	}
+	return prices, err
 }
 
 // mend reads one by one the prices that are missing or out of date.

@@ -53,7 +53,13 @@ func (c *Client) Cells(ctx context.Context, cells []Cell, o ReadOptions) ([]*api
 	// Asking a standby may save a request. But a range counts far more cheaply while
 	// nobody reads it, so that is not worth it for a call that would disturb them all.
 	few := len(cells) < len(c.table.Load().own.ranges)
-	return scatter(ctx, c.divide(cells, few), func(ctx context.Context, g group) ([]*apiv1.Cell, error) { return c.readGroup(ctx, g, o) })
+	age := beginAgeing()
+	answers, err := scatter(ctx, c.divide(cells, few), func(ctx context.Context, g group) ([]*apiv1.Cell, error) { return c.readGroup(ctx, g, o) })
+	fresh := age.freshFrom()
+	for _, answer := range answers {
+		answer.Partial = answer.Partial || answer.WatermarkMs < fresh
+	}
+	return answers, err
 }
 
 func (c *Client) readGroup(ctx context.Context, g group, o ReadOptions) ([]*apiv1.Cell, error) {

@@ -87,3 +87,5 @@ In the second the twin kept 115%, and why was not found: the twin is rationed on
 - **Shedding streams.** They are bounded by memory alone.
 - **A refusal that is cheaper than `net/http`.** Past the rate at which refusing single reads fills the cores, a node starves.
 - **A limit that stands before any overload.** It would spare the acks of a flood's first 200 ms, but would refuse bursts on any busy machine.
+
+**Parts that waited.** In a read flood the Go client's `Cells` returned parts 7 s old and not `partial`, as each had waited for another part's retries. Both clients now judge the parts again by their own clock, if the call took over 250 ms. Reading the stale parts again was not built: it would add load in an overload, and need not end.

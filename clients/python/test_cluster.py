@@ -122,6 +122,18 @@ class ClusterTest(unittest.TestCase):
         with mock.patch("twinsurge._nodes.Node.stream", return_value=itertools.chain([held_up], itertools.repeat(None))):
             self.assertEqual(next(east.watch())["multiplier"], read["multiplier"])
 
+    def test_a_page_that_waited_for_a_later_one_is_partial(self):
+        client = self.connect("east")
+        ask, pages = client._ask, []
+
+        def hold_the_second(*args, **named):
+            time.sleep(2.1 if pages else 0)
+            pages.append(ask(*args, **named))
+            return pages[-1]
+
+        client._ask = hold_the_second
+        self.assertTrue(client.cells([CELL] * 1001)[0]["partial"])
+
     def test_an_area_is_read_and_mirrored(self) -> None:
         centre, cell, quiet, circle = (48.8584, 2.2945), "891fb46741bffff", "891fb467413ffff", "48.8584,2.2945,1km"
         east, west = self.connect("east"), self.connect("west", pinned=True)

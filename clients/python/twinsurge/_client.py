@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Optional
 from urllib.parse import quote, urlencode
 
-from ._mirror import Mirror
+from ._mirror import _FRESH_MS, Mirror
 from ._nodes import Call, Error, Node, by_standing, worth_retrying
 from ._process import PerProcess
 
@@ -23,6 +23,7 @@ _GATHER = 0.05  # seconds for which the cells of older ones are gathered into on
 _RECOUNT_WAIT = 15.0  # for a past window of a huge crowd
 _FINAL_WAIT = 5.0  # for the history of the last few seconds, which a node gives once it is final
 _AREA_WAIT = 3.0  # for a range that is changing hands
+_SKEW = 0.25  # seconds by which clocks may differ
 _TWINS = {"east": "west", "west": "east"}
 _EVENT_PATH = re.compile(r"batches\[(\d+)\]\.events\[(\d+)\]((?:\.([^:]*))?: .*)", re.S)
 
@@ -116,11 +117,13 @@ class Client:
 
     def cells(self, cells, **options):
         """Reads any number of cells, in order, and all with one window_end_ms."""
+        began = time.monotonic()
         readings, wait = [], _RECOUNT_WAIT if options.get("window_end_ms") else 0
         for i in range(0, len(cells), _MAX_CELLS):
             request = {"cells": list(map(_hex, cells[i : i + _MAX_CELLS])), **options}
             readings += self._ask("/v1/cells:read", request, wait, streamed=("ReadStream", "cells", request))["cells"]
             options["window_end_ms"] = readings[0]["window_end_ms"]
+        _mark_aged(readings, began)
         return readings
 
     def multiplier(self, cell, *, product=""):
@@ -152,6 +155,7 @@ class Client:
 
         It reads every page, and keeps the order that multiplier promises. In a cut it asks both regions if it can, and "refused" has the zones that are still missing.
         """
+        began = time.monotonic()
         query = {"area": _areas(area), "above": str(above), "top": top, "product": product}
         answer = _all_pages(query, lambda path: self._ask(path, wait=_AREA_WAIT))
         owners = {r["owner_region"] for r in answer["refused"] if r["reason"] == "not_owner"}
@@ -166,6 +170,7 @@ class Client:
         latest = {m["cell"]: m for m in sorted(answer["multipliers"], key=lambda m: (m["epoch"], m["version"]))}
         admitted = [m if self._admit(m) else self.multiplier(cell, product=product) for cell, m in latest.items()]
         answer["multipliers"] = sorted((m for m in admitted if m["multiplier"] > above), key=lambda m: (-m["multiplier"], m["cell"]))[: top or None]
+        _mark_aged([answer, *answer["multipliers"]], began)
         return answer
 
     def mirror(self, area: Any = None, *, product: str = "", allow_partial: bool = False) -> Mirror:
@@ -409,6 +414,14 @@ def _areas(area: Any) -> list:
     if not (areas := list(map(_hex, area))):
         raise Error("invalid", "area: the list is empty; leave it out for everywhere")
     return areas
+
+
+def _mark_aged(parts: list[dict], began: float) -> None:
+    """Marks as partial the parts that have grown stale while later ones were read. After a quick call the nodes' verdict stands, whatever this clock says."""
+    if time.monotonic() - began > _SKEW:
+        fresh_from = time.time() * 1000 - _FRESH_MS
+        for part in parts:
+            part["partial"] = part["partial"] or part["watermark_ms"] < fresh_from
 
 
 def _all_pages(query: dict, get: Callable[[str], dict]) -> dict:
