@@ -122,3 +122,4 @@ The split of the log, shedding, probation, areas and the fixes of the open bugs 
 | 7105289 | A takeover beside a twin that holds the log's time back waited 8 s for each order, and an order lasts about 3 s. So it took effect again and again, and the command never ended. | The wait counts from the start of the hold. |
 | 7109825 | After overrides in both regions, the east's ranges had strayed, and miscounted the west's events. Status blamed the region whose events differed, so it asked for a rebuild of the sound one. | A digest says whether its copy has strayed, and that counts for more. |
 | 7112101 | None of the system's. Every disk was put back, and then one node got a copy from the stretch that this had undone. Status named the two histories, as the runbook says, but the simulator's operator heeded that only after a restore of both regions. | It also does after every disk of one is put back. |
+| 7114501 | A second override from an empty disk led an empty log, beside the abandoned nodes' that the twin had admitted. Neither gave way, and a new node went back and forth between them. | A log that was never paired gives way to an earlier one that the twin has admitted, even while it runs. It did so already after any restart. |

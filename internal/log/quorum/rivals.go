@@ -77,6 +77,8 @@ func (g *Group) meet(from string, theirs rival) {
 		}
 	case g.outlivedBy(theirs) && g.displacedBy(theirs) && g.dispensable(theirs):
 		g.giveWay(wal.State{Lineage: theirs.Lineage})
+	case blank && theirs.Term < state.Lineage.Term && theirs.verdict == quorumpb.Verdict_VERDICT_ADMITTED:
+		g.giveWay(wal.State{Lineage: theirs.Lineage}) // as it would below, after a restart
 	case g.running(): // no other stranger's word ends a log that is running
 	case theirs.Term < state.Lineage.Term:
 		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && blank && g.inForce(theirs) {

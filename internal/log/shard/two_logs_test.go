@@ -329,3 +329,21 @@ func TestADiskThatReturnsAfterARebuildRejoinsAndStrandsNoRange(t *testing.T) {
 		t.Error("a range that has read only the rebuilt log can't go on")
 	}
 }
+
+// That override descends from the first, so it can't tell that the abandoned nodes' log is the one which it replaced. But it holds nothing.
+func TestAFurtherOverrideFromAnEmptyDiskJoinsTheLogThatTheTwinAdmits(t *testing.T) {
+	t.Parallel()
+	w := newTwoLogs(t, 1, true)
+	w.overrideFromAnEmptyDisk()
+	first := w.survivor.group.Lineage()
+	w.kill(w.survivor)
+	w.goOnAlone(w.survivor)
+	if w.survivor.leader == nil || w.survivor.group.Lineage() <= first {
+		t.Fatal("the survivor leads no further override")
+	}
+	w.restartAbandoned()
+	w.cut = false
+	w.on(w.abandoned, func() { w.admitted(east) })
+	w.sendTo(w.abandoned, span("s", 0, 10))
+	w.awaitOneLog(w.abandoned[0])
+}
