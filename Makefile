@@ -1,5 +1,5 @@
 # Everything here but "console" needs only Go and a C compiler.
-.PHONY: build demo test-packages test test-all test-slow race race-packages race-simulated race-clusters lint links generate proto reference console
+.PHONY: build demo test-packages test test-all test-slow race race-packages race-simulated race-clusters lint links generate proto kernels reference console
 
 # The end-to-end tests run by themselves, since each starts six or more nodes, and
 # never from the cache, which knows nothing of the binary that they build.
@@ -48,10 +48,15 @@ lint:
 links:
 	cd tools && go run ./linkcheck
 
-generate: proto reference
+generate: proto kernels reference
 
 proto:
 	cd tools && go run ./protogen
+
+# The vector loops.
+kernels:
+	cd tools && for package in event event/column; do \
+		go run ./kernels -pkg $${package##*/} -out ../internal/$$package/kernels_amd64.s -stubs ../internal/$$package/kernels_amd64.go || exit; done
 
 # The pages of commands and metrics, from the code.
 reference:

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"math/bits"
 	"slices"
 	"sync"
-	"unsafe"
+
+	"github.com/twinsurge/twinsurge/internal/event/column"
 )
 
 // A block packs events column by column, each column as offsets from its least
@@ -56,8 +56,8 @@ func AppendBlock(dst []byte, events []Event) []byte {
 		}
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(events)))
-	for _, column := range [...][]uint64{times, cells, tags, actors, fares} {
-		dst = appendColumn(dst, column)
+	for _, values := range [...][]uint64{times, cells, tags, actors, fares} {
+		dst = column.Append(dst, values)
 	}
 	return dst
 }
@@ -71,115 +71,158 @@ func BlockLen(block []byte) (int, error) {
 	return int(n), nil
 }
 
+// chunkEvents is how many events are unpacked at a time. Their columns stay in the first cache.
+const chunkEvents = 512
+
+// unpacker takes a block apart, a chunk at a time.
+type unpacker struct {
+	n                          int
+	times, cells, tags, actors column.Column
+	rest                       column.Reader // from the fares on
+	chunk                      struct{ times, cells, tags, actors [chunkEvents]uint64 }
+	wanted                     [chunkEvents]uint16
+	fared                      [MaxBlockEvents]uint32 // for each event that has a fare, its place
+	copied                     []byte
+}
+
+var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
+
+// open reports whether the block has its first four columns.
+func (u *unpacker) open(block []byte) bool {
+	u.n, u.rest = openBlock(block, &u.copied)
+	u.times, u.cells, u.tags, u.actors = u.rest.Next(u.n), u.rest.Next(u.n), u.rest.Next(u.n), u.rest.Next(u.n)
+	return !u.rest.Bad
+}
+
+// release lets go of the block too, which may be part of something large.
+func (u *unpacker) release() {
+	u.times, u.cells, u.tags, u.actors, u.rest = column.Column{}, column.Column{}, column.Column{}, column.Column{}, column.Reader{}
+	unpackers.Put(u)
+}
+
+// load fills the chunk with the events from one on, and returns how many those are.
+func (u *unpacker) load(from int) int {
+	n := min(u.n-from, chunkEvents)
+	u.times.Unpack(u.chunk.times[:n], from)
+	u.cells.Unpack(u.chunk.cells[:n], from)
+	u.tags.Unpack(u.chunk.tags[:n], from)
+	u.actors.Unpack(u.chunk.actors[:n], from)
+	return n
+}
+
+// get fills in event i of the chunk, but for its fare.
+func (u *unpacker) get(e *Event, i int, origin Origin) {
+	i &= chunkEvents - 1
+	tag := u.chunk.tags[i]
+	e.Time, e.Cell, e.Actor = Millis(u.chunk.times[i]), Cell(u.chunk.cells[i]), u.chunk.actors[i]
+	e.FareCents, e.Kind, e.Origin = 0, Kind(tag&tagKind), Origin(tag>>tagOriginShift)|origin
+}
+
+// setFares gives the first n of fared their fares, if they are in dst. It reports whether the block ends with those, and each has 32 bits.
+func (u *unpacker) setFares(dst []Event, n int) bool {
+	fares := u.rest.Next(n)
+	if u.rest.Bad {
+		return false
+	}
+	var all uint64
+	for i, place := range u.fared[:n] {
+		fare := fares.At(i)
+		if all |= fare; int(place) < len(dst) {
+			dst[place].FareCents = uint32(fare)
+		}
+	}
+	return len(u.rest.Rest) == 0 && all <= math.MaxUint32
+}
+
 // DecodeBlock appends a block's events to dst. It checks the form of the
 // block, not whether its cells and times make sense.
 func DecodeBlock(dst []Event, block []byte) ([]Event, error) {
-	loan := bytePool.Get().(*[]byte)
-	defer bytePool.Put(loan)
-	n, r := openBlock(block, loan)
-	times, cells, tags, actors := r.next(n), r.next(n), r.next(n), r.next(n)
-	if r.bad {
+	u := unpackers.Get().(*unpacker)
+	defer u.release()
+	if !u.open(block) {
 		return dst, ErrBadBlock
 	}
-	dst = slices.Grow(dst, n)
-	out := dst[len(dst) : len(dst)+n]
-	var withFare, allTags, allFares uint64
-	for i := range out {
-		tag := tags.at(i)
-		e := &out[i]
-		e.Time, e.Cell, e.Actor = Millis(times.at(i)), Cell(cells.at(i)), actors.at(i)
-		e.FareCents, e.Kind, e.Origin = uint32(tag&tagHasFare), Kind(tag&tagKind), Origin(tag>>tagOriginShift)
-		withFare, allTags = withFare+tag/tagHasFare&1, allTags|tag
-	}
-	fares := r.next(int(withFare))
-	for i, taken := 0, 0; taken < int(withFare) && !r.bad; i++ {
-		if out[i].FareCents != 0 {
-			fare := fares.at(taken)
-			out[i].FareCents, allFares, taken = uint32(fare), allFares|fare, taken+1
+	dst = slices.Grow(dst, u.n)
+	out := dst[len(dst) : len(dst)+u.n]
+	var withFare, allTags uint64
+	for from := 0; from < u.n; from += chunkEvents {
+		for i, tag := range u.chunk.tags[:u.load(from)] {
+			u.get(&out[from+i], i, 0)
+			u.fared[uint16(withFare)] = uint32(from + i)
+			withFare += tag / tagHasFare & 1
+			allTags |= tag
 		}
 	}
-	if r.bad || len(r.rest) > 0 || allTags >= tagLimit || allFares > math.MaxUint32 {
+	if allTags >= tagLimit || !u.setFares(out, int(withFare)) {
 		return dst, ErrBadBlock
 	}
-	return dst[:len(dst)+n], nil
+	return dst[:len(dst)+u.n], nil
 }
 
 // AppendRanges appends the range, out of so many, of each of a block's events. The block must have been checked.
 func AppendRanges(dst []Range, block []byte, ranges int) ([]Range, error) {
-	loan := bytePool.Get().(*[]byte)
-	defer bytePool.Put(loan)
-	n, r := openBlock(block, loan)
-	_, cells := r.next(n), r.next(n)
-	if r.bad {
+	u := unpackers.Get().(*unpacker)
+	defer u.release()
+	if !u.open(block) {
 		return dst, ErrBadBlock
 	}
-	dst = slices.Grow(dst, n)
-	out := dst[len(dst) : len(dst)+n]
-	for i := range out {
-		out[i] = Cell(cells.at(i)).Range(ranges)
+	dst = slices.Grow(dst, u.n)
+	for from := 0; from < u.n; from += chunkEvents {
+		cells := u.chunk.cells[:min(u.n-from, chunkEvents)]
+		u.cells.Unpack(cells, from)
+		hashCells(dst[len(dst)+from:len(dst)+from+len(cells)], cells, ranges)
 	}
-	return dst[:len(dst)+n], nil
+	return dst[:len(dst)+u.n], nil
 }
 
-// ScatterBlock unpacks event i of a checked block into dst[places[i]], with origin added to its
-// own, and passes over those whose places are not in dst. It returns the rest of places.
-func ScatterBlock(dst []Event, places []uint32, block []byte, origin Origin) ([]uint32, error) {
-	loan := bytePool.Get().(*[]byte)
-	defer bytePool.Put(loan)
-	n, r := openBlock(block, loan)
-	times, cells, tags, actors := r.next(n), r.next(n), r.next(n), r.next(n)
-	if r.bad {
-		return places, ErrBadBlock
+// ScatterBlock unpacks each event of a checked block, with origin added to its own, into the next place of its range: event i
+// goes to dst[next[ranges[i]]], and that entry of next moves on. It passes over the ranges whose next place is Unwanted. It returns the rest of ranges.
+func ScatterBlock(dst []Event, next []uint32, ranges []Range, block []byte, origin Origin) ([]Range, error) {
+	u := unpackers.Get().(*unpacker)
+	defer u.release()
+	if !u.open(block) {
+		return ranges, ErrBadBlock
 	}
-	picks := pickPool.Get().(*picks)
-	defer pickPool.Put(picks)
-	wanted, withFare := picks.find(places[:n], len(dst), &tags)
-	fares := r.next(len(withFare))
-	if r.bad {
-		return places, ErrBadBlock
-	}
-	for _, i := range wanted {
-		e, tag := &dst[places[i]], tags.at(int(i))
-		e.Time, e.Cell, e.Actor = Millis(times.at(int(i))), Cell(cells.at(int(i))), actors.at(int(i))
-		e.FareCents, e.Kind, e.Origin = 0, Kind(tag&tagKind), Origin(tag>>tagOriginShift)|origin
-	}
-	for fare, i := range withFare {
-		if place := places[i]; int(place) < len(dst) {
-			dst[place].FareCents = uint32(fares.at(fare))
+	var places [chunkEvents]uint32
+	var withFare uint64
+	for from := 0; from < u.n; from += chunkEvents {
+		// This loop has no branch, which the processor would guess wrong for every third event.
+		var wanted uint32
+		for i, r := range ranges[from:][:u.load(from)] {
+			place := next[r]
+			isWanted := ^place >> 31
+			next[r] = place + isWanted
+			places[wanted%chunkEvents], u.wanted[wanted%chunkEvents] = place, uint16(i)
+			wanted += isWanted
+			u.fared[uint16(withFare)] = place
+			withFare += u.chunk.tags[i%chunkEvents] / tagHasFare & 1
+		}
+		for j, place := range places[:wanted] {
+			u.get(&dst[place], int(u.wanted[j]), origin)
 		}
 	}
-	return places[n:], nil
-}
-
-// picks is room for lists of a block's events.
-type picks struct{ wanted, withFare [MaxBlockEvents]uint16 }
-
-var pickPool = sync.Pool{New: func() any { return new(picks) }}
-
-// find lists the events whose places are below end, and those that have a fare.
-// It has no branch, which the processor would guess wrong for every third event.
-func (p *picks) find(places []uint32, end int, tags *column) (wanted, withFare []uint16) {
-	var w, f uint64
-	for i, place := range places {
-		p.wanted[uint16(w)], p.withFare[uint16(f)] = uint16(i), uint16(i)
-		w, f = w+(uint64(place)-uint64(end))>>63, f+tags.at(i)/tagHasFare&1
+	if !u.setFares(dst, int(withFare)) {
+		return ranges, ErrBadBlock
 	}
-	return p.wanted[:w], p.withFare[:f]
+	return ranges[u.n:], nil
 }
+
+// Unwanted is the next place of a range that ScatterBlock is to pass over.
+const Unwanted = 1 << 31
 
 // openBlock returns a block's length and its columns. Every value is read as a whole
 // word, so unless there is room after the block, it reads them from a copy in buf.
-func openBlock(block []byte, buf *[]byte) (int, columnReader) {
+func openBlock(block []byte, buf *[]byte) (int, column.Reader) {
 	n, err := BlockLen(block)
 	if err != nil {
-		return 0, columnReader{bad: true}
+		return 0, column.Reader{Bad: true}
 	}
-	if cap(block)-len(block) < overread {
-		*buf = append(slices.Grow((*buf)[:0], len(block)+overread), block...)
+	if cap(block)-len(block) < column.Overread {
+		*buf = append(slices.Grow((*buf)[:0], len(block)+column.Overread), block...)
 		block = *buf
 	}
 	_, size := binary.Uvarint(block)
-	return n, columnReader{rest: block[size:]}
+	return n, column.Reader{Rest: block[size:]}
 }
 
 // CheckBlock returns the error that DecodeBlock would.
@@ -187,94 +230,28 @@ func CheckBlock(block []byte) error {
 	loan := bytePool.Get().(*[]byte)
 	defer bytePool.Put(loan)
 	n, r := openBlock(block, loan)
-	_, _, tags, _ := r.next(n), r.next(n), r.next(n), r.next(n)
-	if r.bad {
+	_, _, tags, _ := r.Next(n), r.Next(n), r.Next(n), r.Next(n)
+	if r.Bad {
 		return ErrBadBlock
 	}
 	var withFare, allTags, allFares uint64
 	for i := range n {
-		tag := tags.at(i)
+		tag := tags.At(i)
 		withFare, allTags = withFare+tag/tagHasFare&1, allTags|tag
 	}
-	fares := r.next(int(withFare))
-	for i := 0; i < int(withFare) && !r.bad; i++ {
-		allFares |= fares.at(i)
+	fares := r.Next(int(withFare))
+	for i := 0; i < int(withFare) && !r.Bad; i++ {
+		allFares |= fares.At(i)
 	}
-	if r.bad || len(r.rest) > 0 || allTags >= tagLimit || allFares > math.MaxUint32 {
+	if r.Bad || len(r.Rest) > 0 || allTags >= tagLimit || allFares > math.MaxUint32 {
 		return ErrBadBlock
 	}
 	return nil
 }
 
-// appendColumn writes base, shift and width, then (v-base)>>shift for each value.
-func appendColumn(dst []byte, values []uint64) []byte {
-	if len(values) == 0 {
-		return dst
+// hashCells gives each cell's range, out of so many. It leaves what it can to the processor's vector unit.
+func hashCells(dst []Range, cells []uint64, ranges int) {
+	for i := hashVectors(dst, cells, ranges); i < len(dst); i++ {
+		dst[i] = Cell(cells[i]).Range(ranges)
 	}
-	base := slices.Min(values)
-	var used uint64
-	for _, v := range values {
-		used |= v - base
-	}
-	shift := uint(bits.TrailingZeros64(used)) % 64
-	width := uint(bits.Len64(used >> shift))
-	dst = slices.Grow(dst, binary.MaxVarintLen64+2+len(values)*int(width)/8+8)
-	dst = append(binary.AppendUvarint(dst, base), byte(shift), byte(width))
-	var word uint64
-	var filled uint
-	for _, v := range values {
-		v = (v - base) >> shift
-		word |= v << filled
-		if filled += width; filled >= 64 {
-			dst = binary.LittleEndian.AppendUint64(dst, word)
-			filled -= 64
-			word = v >> (width - filled)
-		}
-	}
-	return binary.LittleEndian.AppendUint64(dst, word)[:len(dst)+int(filled+7)/8]
-}
-
-// overread is how far past the end of a column at may look.
-const overread = 9
-
-type column struct {
-	data              unsafe.Pointer
-	base, scale, mask uint64
-	width             uint
-}
-
-// at returns value i, which must be one of those that the column was opened for. It checks
-// no bounds, which would be half its cost: columnReader.next has done that for all of them.
-func (c *column) at(i int) uint64 {
-	bit := uint(i) * c.width
-	bytes := (*[overread]byte)(unsafe.Add(c.data, bit/8))
-	v := binary.LittleEndian.Uint64(bytes[:]) >> (bit % 8)
-	if c.width > 56 {
-		v |= uint64(bytes[8]) << (64 - bit%8)
-	}
-	return c.base + v&c.mask*c.scale
-}
-
-// columnReader reads bytes that have overread more in their capacity.
-type columnReader struct {
-	rest []byte
-	bad  bool
-}
-
-// next finds a column of n values.
-func (r *columnReader) next(n int) column {
-	if r.bad || n == 0 {
-		return column{}
-	}
-	base, size := binary.Uvarint(r.rest)
-	if r.bad = size <= 0 || len(r.rest) < size+2; r.bad {
-		return column{}
-	}
-	shift, width, data := uint(r.rest[size]), uint(r.rest[size+1]), r.rest[size+2:]
-	size = (n*int(width) + 7) / 8
-	if r.bad = shift > 63 || width > 64 || len(data) < size; r.bad {
-		return column{}
-	}
-	r.rest = data[size:]
-	return column{unsafe.Pointer(&data[:size+overread][0]), base, 1 << shift, 1<<width - 1, width}
 }

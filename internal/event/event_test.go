@@ -77,17 +77,23 @@ func checkScatter(t *testing.T, block []byte, all []Event) {
 	if err != nil || len(ranges) != 1+len(all) {
 		t.Fatalf("%d events gave %d ranges: error %v", len(all), len(ranges)-1, err)
 	}
-	got, want, places := make([]Event, len(all)), make([]Event, len(all)), make([]uint32, len(all)+1)
-	for i, e := range all { // backwards, and without range 0
+	next := []uint32{Unwanted, 0, 0, 0, 0}
+	var want []Event
+	for r := Range(4); r > 0; r-- { // backwards, and without range 0
+		next[r] = uint32(len(want))
+		for _, e := range all {
+			if e.Origin |= 1; e.Cell.Range(5) == r {
+				want = append(want, e)
+			}
+		}
+	}
+	for i, e := range all {
 		if ranges[1+i] != e.Cell.Range(5) {
 			t.Fatalf("%v is not in range %d", e.Cell, ranges[1+i])
 		}
-		if places[i] = uint32(len(all)); ranges[1+i] != 0 {
-			places[i], e.Origin = uint32(len(all)-1-i), e.Origin|1
-			got[places[i]].FareCents, want[places[i]] = 9, e
-		}
 	}
-	if rest, err := ScatterBlock(got, places, block, 1); err != nil || len(rest) != 1 || !slices.Equal(got, want) {
+	got := slices.Repeat([]Event{{FareCents: 9}}, len(want))
+	if rest, err := ScatterBlock(got, next, append(ranges[1:], 0), block, 1); err != nil || len(rest) != 1 || !slices.Equal(got, want) {
 		t.Fatalf("scattering gave %v, not %v: error %v", got, want, err)
 	}
 }
@@ -111,7 +117,7 @@ func FuzzDecodeBlock(f *testing.F) {
 		}
 		if err != nil {
 			_, _ = AppendRanges(nil, block, 1)
-			_, _ = ScatterBlock(make([]Event, 1), make([]uint32, MaxBlockEvents), block, 0)
+			_, _ = ScatterBlock(nil, []uint32{Unwanted}, make([]Range, MaxBlockEvents), block, 0)
 			return
 		}
 		checkScatter(t, block, events)

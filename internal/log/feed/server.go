@@ -94,10 +94,10 @@ type split struct {
 // spareSplits holds the splits that no cache has, and that their readers have finished with.
 var spareSplits spares[split]
 
-// sorting is the range of each of an entry's events, and its place in a split.
+// sorting is the range of each of an entry's events, and each range's next place in a split.
 type sorting struct {
 	ranges []event.Range
-	places []uint32
+	next   []uint32
 }
 
 // spareSortings is shared by a node's Servers, which run one after another and so find it in the cache.
@@ -345,7 +345,7 @@ func (s *Server) split(entry *split, batches []Batch, only []bool) *split {
 		mustBeSound(err)
 		entry.firstTwin, entry.lastTwin = cmp.Or(entry.firstTwin, b.TwinClosed), max(entry.lastTwin, b.TwinClosed)
 	}
-	next := make([]uint32, s.cluster.Ranges)
+	next := append(loan.next[:0], make([]uint32, s.cluster.Ranges)...)
 	for _, r := range ranges {
 		next[r]++
 	}
@@ -353,20 +353,15 @@ func (s *Server) split(entry *split, batches []Batch, only []bool) *split {
 		if only == nil || only[r] {
 			next[r], starts[r+1] = starts[r], starts[r]+n
 		} else {
-			next[r], starts[r+1] = uint32(len(ranges)), starts[r] // past the end, and so passed over
+			next[r], starts[r+1] = event.Unwanted, starts[r]
 		}
 	}
-	places := slices.Grow(loan.places[:0], len(ranges))[:len(ranges)]
-	for i, r := range ranges {
-		places[i] = next[r]
-		next[r]++
-	}
-	*loan = sorting{ranges, places}
+	*loan = sorting{ranges, next}
 	wanted := int(starts[len(next)])
 	entry.events, entry.skipped = slices.Grow(entry.events[:0], wanted)[:wanted], len(ranges)-wanted
 	clear(entry.events) // brings them into the cache in order, for less than the scattered writes would
 	for _, b := range batches {
-		places, err = event.ScatterBlock(entry.events, places, b.Block, b.Origin)
+		ranges, err = event.ScatterBlock(entry.events, next, ranges, b.Block, b.Origin)
 		mustBeSound(err)
 	}
 	return entry

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package event
+
+func hashVectors([]Range, []uint64, int) int { return 0 }
