@@ -139,7 +139,7 @@ def frozen_in_cap_and_handover(run):
 @scenario(hooks=True, caps=True, witness=True)
 def frozen_region_wakes_to_reads(run):
     """A region is frozen amid reads and taken over on the witness's word. Reads wait in its sockets when it wakes, once while it is isolated."""
-    run.excuse(*JUMPS, "view_wrong", "area_lacks", "stream_gap", "history_lacks")
+    run.excuse("price_jump")
     for names, isolated, seconds in (EASTS, True, 11), (WESTS, False, 11), (EASTS, False, 4), (WESTS, True, 6):
         go, frozen = threading.Event(), threading.Event()
 
@@ -173,7 +173,7 @@ def frozen_region_wakes_to_reads(run):
 
 # Writes that share a beat.
 
-@scenario(caps=True)
+@scenario(caps=True, narrow=True)
 def writes_on_a_beat(run):
     """Forty plain clients write at two nodes: good batches, resends, rivals for one identity and hang-ups. Each gets its own answer, through crashes."""
     stop, rounds, numbers = threading.Event(), [], itertools.count()
@@ -240,7 +240,7 @@ def writes_on_a_beat(run):
 
 # Areas of several pages.
 
-@scenario(narrow=True, flags=["--price-step", "4"])
+@scenario(narrow=True)
 def many_surges(run):
     """12,000 cells rest above 1.0. Every page, `top` and a mirror give exactly those, through a crash, a move, a rescale, a cap and a cut."""
     from twinsurge import Client, Error
