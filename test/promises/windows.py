@@ -127,7 +127,8 @@ class PlainWindows:
             wrong = [(f"figure {i}", g, a, b) for i, (g, a, b) in enumerate(zip(got, least, most)) if not a <= g <= b]
             if may <= must:
                 exact += 1
-                wrong += [("free_drivers", c["free_drivers"], free)] * bool(self.flags and int(c["free_drivers"]) != free)
+                if self.flags and int(c["free_drivers"]) != free:
+                    wrong.append(("free_drivers", c["free_drivers"], free))
             if [e + w - b for e, w, b in zip(*(listed(c["shards"][s]) for s in (*REGIONS, "both")))] != got[:5]:
                 wrong.append(("shards", c["shards"]))
             if wrong:
