@@ -25,10 +25,13 @@ const (
 )
 
 // peer is what a leader has heard from the other region.
+//
+// The last greeting may be a late one, or another incarnation's. So what either log has lost is decided by recorded, and never by pairing.
 type peer struct {
-	pairing    *shardpb.Pairing
-	succeeds   uint64 // see Greeting.succeeds
-	wholeAt    int64  // see Greeting.whole_at
+	pairing    *shardpb.Pairing // of the last greeting
+	recorded   *shardpb.Pairing // of the last greeting of the recorded twin, which Life has heard too
+	succeeds   uint64           // see Greeting.succeeds
+	wholeAt    int64            // see Greeting.whole_at
 	heardAt    time.Duration
 	mismatch   string
 	superseded bool // a rebuild has replaced this log, or the log that this one knows as its twin
@@ -93,6 +96,7 @@ func (s *Stage) Hear(node string, g *shardpb.Greeting, received event.Millis) bo
 		return false
 	}
 	s.life.Hear(g.Recovery, testedLog{s.View, received}, s.Uptime())
+	s.peer.recorded = theirs
 	s.peer.wholeAt = g.WholeAt
 	if g.Draining {
 		s.drain.twinUntil = s.Uptime() + drainLasts

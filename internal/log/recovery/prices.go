@@ -52,13 +52,13 @@ type hole struct{ after, through int64 }
 
 // twinsHole is in the twin's log: the twin may have lost steps that this log merged.
 func (s *Stage) twinsHole(received event.Millis) hole {
-	if s.peer.superseded || s.peer.pairing.GetForgot() == shardpb.Loss_LOSS_NONE {
+	if s.peer.superseded || s.peer.recorded.GetForgot() == shardpb.Loss_LOSS_NONE {
 		return hole{}
 	}
 	if s.twinRefused() || s.life.Stage() == Refused { // so the position stands still
-		return hole{s.peer.pairing.IntactThrough, max(s.peer.pairing.OverriddenAt, int64(received))}
+		return hole{s.peer.recorded.IntactThrough, max(s.peer.recorded.OverriddenAt, int64(received))}
 	}
-	return hole{s.peer.pairing.IntactThrough, s.peer.pairing.OverriddenAt}
+	return hole{s.peer.recorded.IntactThrough, s.peer.recorded.OverriddenAt}
 }
 
 // ownHole is in this log. The twin's offset doesn't show which steps the twin lacks, as the offset may be in another history.

@@ -66,6 +66,7 @@ func (s *Stage) Adopt(e *shardpb.Entry, in Inputs) {
 // forgetFindings drops what was found about a pair of logs that has ended.
 func (s *Stage) forgetFindings() {
 	s.judge = s.newJudge(nil)
+	s.peer.recorded = nil
 	s.lostPrices = false
 	s.leftOut = 0
 	s.incoming = nil

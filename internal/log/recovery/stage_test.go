@@ -3,6 +3,8 @@ package recovery
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/ledger/ledgertest"
@@ -119,5 +121,37 @@ func TestARefusedLogReplaysItsTailAndTheTwinAnswersAfterTheLastEntry(t *testing.
 	receipt := west.MergedTail(new(shardpb.Merged), false)[0].Body.(*shardpb.Receipt)
 	if !east.HearTailReceipt(receipt) || !east.TailReplayed() || !west.life.State().Record.Outdated {
 		t.Fatalf("after %v the tail is not replayed, or the east's other lives still count", receipt)
+	}
+}
+
+// The survivor's greeting from before it adopted the new log arrives after the one that admits the life.
+func TestARefillDeclaresItsGapThoughALateGreetingComesLast(t *testing.T) {
+	log := ledgertest.Empty(t, event.West)
+	log.Append(t, &shardpb.Entry{Pairing: &shardpb.Pairing{Incarnation: 7, TwinIncarnation: 1, Phase: shardpb.Phase_PHASE_SEEDING, ShadowFrom: 2000}})
+	west := NewStage(log.View, Origin{Life: 70}, ledger.Elections{})
+	late := admitted(t, event.East).Greeting(1000, ledger.Latest{})
+	admitting := proto.CloneOf(late)
+	admitting.Pairing.TwinIncarnation = 7
+	admitting.Pairing.TwinRebuiltAt = 2000
+	admitting.Recovery.Record.Life = 70
+	west.Hear("a", admitting, 0)
+	west.Hear("a", late, 0)
+	west.AdvanceUntimed(Inputs{Voters: 3})
+	if s := west.life.State(); s.Stage != Admitted || len(s.Gaps) != 1 || s.Gaps[0].AfterMs != 1000 {
+		t.Fatalf("the refill's life is %v", s)
+	}
+}
+
+func TestALogOwesItsTwinsLostPricesThoughAnotherIncarnationGreetsLast(t *testing.T) {
+	east := admitted(t, event.East)
+	forgetful := proto.CloneOf(admitted(t, event.West).Greeting(0, ledger.Latest{}))
+	forgetful.Pairing.Forgot = shardpb.Loss_LOSS_PRICES
+	forgetful.Pairing.OverriddenAt = 2000
+	stranger := proto.CloneOf(forgetful)
+	stranger.Pairing = &shardpb.Pairing{Incarnation: 99}
+	east.Hear("a", forgetful, 0)
+	east.Hear("b", stranger, 0)
+	if east.pricesReturned(0) {
+		t.Fatal("the log could start over with prices that the twin has lost")
 	}
 }
