@@ -25,7 +25,8 @@ func (r *run) checkSurvey(n *server, got *board.Publication) error {
 		right = right && s.Publications[i] == *got
 	} else {
 		right = right && got.Value == rule.Par && s.Watermark <= got.Watermark &&
-			(got.UnlessStep == 0 || s.UnlessStep == got.UnlessStep) && (got.Until == 0 || s.Until != 0 && s.Until <= got.Until)
+			(got.UnlessStep == 0 || s.UnlessStep == got.UnlessStep) && (got.Until == 0 || s.Until != 0 && s.Until <= got.Until) &&
+			(got.DraftUntil == 0 || s.DraftUntil == got.DraftUntil) && s.NextStep == got.NextStep
 	}
 	if !right {
 		return fmt.Errorf("area differs: %s gave %+v, and at the same moment surveyed %+v", n.Name, *got, s)

@@ -456,3 +456,33 @@ func TestNoOutgoingPriceOutlastsItsDateThoughTimeSeemsToStandStill(t *testing.T)
 		})
 	}
 }
+
+// Seed 7116934 in short. The holder wakes with its clocks behind, and is read at once. Its pause begins at every stage of a step.
+// The judge holds each read to the history at its true time.
+func TestAWokenHolderGivesNoPriceThatAStepHasReplaced(t *testing.T) {
+	for name, leads := range map[string]bool{"it leads one other voter": true, "it follows": false} {
+		t.Run(name, func(t *testing.T) {
+			for phase := time.Duration(0); phase < 250*ms; phase += 35 * ms {
+				steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
+					cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return (east.holderOf(c) == east.leaderOf(0)) == leads })]
+					holder := east.holderOf(cell)
+					pause := 1200 * ms // within its lease
+					if leads {
+						dead := east.find(east.replicasOf(cell)[1])
+						defer dead.hold()()
+						dead.Kill()
+						r.pass(5 * time.Second)
+						pause = 3 * time.Second
+					}
+					r.clients.cells = append(r.clients.cells, cell)
+					r.crowd(east, cell, event.RideRequest)
+					r.pass(500*ms + phase)
+					holder.pauseWithClocks(pause)
+					r.askEveryNode(cell, pause+time.Second)
+					r.pass(5 * time.Second)
+					east.awaitPrice(cell)
+				})
+			}
+		})
+	}
+}

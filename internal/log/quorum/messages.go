@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -30,7 +32,7 @@ func (g *Group) Receive(from string, e *quorumpb.Envelope) {
 	case *quorumpb.Envelope_Dismissal:
 		g.receiveDismissal(body.Dismissal)
 	case *quorumpb.Envelope_RollCall:
-		g.receiveRollCall(from, body.RollCall)
+		g.receiveRollCall(from, e, body.RollCall)
 	case *quorumpb.Envelope_Canvass:
 		g.receiveCanvass(from, body.Canvass)
 	case *quorumpb.Envelope_Pledge:
@@ -50,9 +52,8 @@ func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 	}
 	now := g.env.Uptime()
 	p := g.peer(m.GetFrom(), from)
-	if p.heard = now; e.UptimeMs >= p.uptimeMs {
-		p.uptimeMs, p.clock, p.diskLow, p.free = e.UptimeMs, event.Millis(e.ClockMs-now.Milliseconds()), e.DiskLow, e.DiskFree
-	}
+	p.heard = now
+	p.takeReadings(e, now)
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= g.raft.BasicStatus().GetTerm() {
@@ -104,6 +105,13 @@ func (g *Group) plausible(m *raftpb.Message) bool {
 		return true
 	}
 	return false
+}
+
+// takeReadings keeps what a message says of the peer's clock and disk, unless a later one has come.
+func (p *peer) takeReadings(e *quorumpb.Envelope, now time.Duration) {
+	if e.UptimeMs >= p.uptimeMs {
+		p.uptimeMs, p.clock, p.diskLow, p.free = e.UptimeMs, event.Millis(e.ClockMs-now.Milliseconds()), e.DiskLow, e.DiskFree
+	}
 }
 
 func (g *Group) peer(id uint64, node string) *peer {

@@ -19,6 +19,7 @@ type rollCall struct {
 
 // Confirm calls done once a majority has said, after now, that this replica still leads. So no
 // other leader had applied anything by now, whatever the clocks read. Nothing waits for a disk.
+// VoterClocks then has new readings of that majority's clocks.
 // If it stops leading or is swamped, done is never called.
 func (g *Group) Confirm(done func()) {
 	if g.leading && len(g.rollCall.next) < maxAwaitingRollCall {
@@ -52,13 +53,16 @@ func (g *Group) sendRollCall(node string, call *quorumpb.RollCall) {
 }
 
 // receiveRollCall answers only under the ID that was called, since a voter that has restarted may have forgotten a later term.
-func (g *Group) receiveRollCall(from string, call *quorumpb.RollCall) {
+func (g *Group) receiveRollCall(from string, e *quorumpb.Envelope, call *quorumpb.RollCall) {
 	switch c := &g.rollCall; {
 	case call.GetTerm() != g.raft.BasicStatus().GetTerm():
 	case call.GetLeader() != g.id && call.GetVoter() == g.id:
 		g.sendRollCall(from, call)
 	case call.GetLeader() == g.id && call.Seq == c.seq && c.called != nil && !slices.Contains(c.present, call.Voter):
 		c.present = append(c.present, call.Voter)
+		if p := g.peers[call.Voter]; p != nil {
+			p.takeReadings(e, g.env.Uptime())
+		}
 		g.countPresent()
 	}
 }

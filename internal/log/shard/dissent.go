@@ -29,6 +29,17 @@ func (d *dissent) trusts(commit event.Millis, voters []event.Millis, twin *twinC
 	if d.since == 0 {
 		d.since = now
 	}
+	return d.outvoted(commit, voters, twin, now)
+}
+
+// doubts reports whether the log's time may be so far behind that the dates of its steps have passed unseen.
+func (d *dissent) doubts(commit event.Millis, voters []event.Millis, twin *twinClock, now time.Duration) bool {
+	return farAhead(slices.Max(voters), commit) && (d.since == 0 || !d.outvoted(commit, voters, twin, now))
+}
+
+func farAhead(clock, commit event.Millis) bool { return clock-commit > millis(clocksAgreeWithin) }
+
+func (d *dissent) outvoted(commit event.Millis, voters []event.Millis, twin *twinClock, now time.Duration) bool {
 	supports := func(clock event.Millis) bool { return max(clock-commit, commit-clock) <= millis(clocksAgreeWithin) }
 	support := 0
 	for _, clock := range voters {

@@ -55,6 +55,10 @@ type Publication struct {
 	UnlessStep uint64
 	// Until is set if a committed step is about to replace the publication: a log that has passed this time shows that the owner's clocks have stood still.
 	Until event.Millis
+	// DraftUntil is the same for a step in flight, whose date has yet to come by the owner's clocks.
+	DraftUntil event.Millis
+	// NextStep is the seq of the first step that the owner has yet to apply. It is set only in the owner's answer to a read.
+	NextStep uint64
 	// CapsUntil is the commit time, in the lease's log, by which a cap may bind that the owner has not heard of.
 	// It is set only in the owner's answer to a read, and only above par.
 	CapsUntil event.Millis
@@ -73,7 +77,8 @@ func (p *Publication) Obeys(caps *lease.Confirmed) bool {
 
 // ConfirmedBy reports whether an answer may be given out, on the word of a question that left after it was asked for.
 func (p *Publication) ConfirmedBy(c *lease.Confirmed) bool {
-	return c.Covers(p.Cell, p.Epoch) && c.Within(p.CapsUntil) && c.Within(p.Until) && c.LacksFor(p.Cell, p.UnlessStep)
+	return c.Covers(p.Cell, p.Epoch) && c.Within(p.CapsUntil) && c.Within(p.Until) && c.Within(p.DraftUntil) && c.LacksFor(p.Cell, p.UnlessStep) &&
+		(!c.TimeInDoubt() || p.Until == 0 && c.LacksFor(p.Cell, p.NextStep))
 }
 
 // Toward returns the publication that follows q at the tick after now, on the way to

@@ -40,14 +40,15 @@ type Survey struct {
 	// Last is zero unless Limit has cut the answer short. Nothing is then known of the prices that rank after it.
 	Last Price
 
-	// UnlessStep and Until are as in a Publication, for the cells that are left out.
-	UnlessStep uint64
-	Until      event.Millis
+	// These are as in a Publication, for the cells that are left out.
+	UnlessStep, NextStep uint64
+	Until, DraftUntil    event.Millis
 }
 
 // ConfirmedBy is Publication.ConfirmedBy for the cells that a region's survey of an area leaves out.
 func (s *Survey) ConfirmedBy(c *lease.Confirmed, id event.Range, area *event.Area, r event.Region) bool {
-	return c.CoversArea(id, s.Term, area, s.Zones, r) && c.Within(s.Until) && c.Lacks(id, s.UnlessStep)
+	return c.CoversArea(id, s.Term, area, s.Zones, r) && c.Within(s.Until) && c.Within(s.DraftUntil) && c.Lacks(id, s.UnlessStep) &&
+		(!c.TimeInDoubt() || s.Until == 0 && c.Lacks(id, s.NextStep))
 }
 
 // Progress is a holder's word that, with its region's steps up to Commit, every price of the zones that Zones gives

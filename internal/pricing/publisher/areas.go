@@ -40,6 +40,7 @@ func (p *Publisher) Survey(id event.Range, q *board.Query) (board.Survey, error)
 	}
 
 	p.enter(id, r, locked, tenure)
+	s.NextStep = r.applied + 1
 	windows := min(locked.Watermark(), books.oldest().through, tenure.Sure(p.env.Uptime()))
 	checkedAt, inTerm := r.checkedAt, r.checked.Book != nil
 	for _, step := range slices.Backward(r.schedule.upcoming) { // until its date, an area that a step changes is as old as the check before
@@ -106,9 +107,7 @@ func (p *Publisher) rank(r *priced, q *board.Query, s *board.Survey) []board.Pri
 	}
 	now, moving := p.env.Now(), r.schedule.moving
 	for i := range q.Area.Among(len(moving), func(i int) event.Cell { return moving[i] }) {
-		if r.inFlight() && r.schedule.mayHaveMoved(moving[i], now) {
-			s.UnlessStep = r.proposed
-		}
+		s.UnlessStep, s.DraftUntil = r.draftTerms(moving[i], now)
 		break // the date is the same for all
 	}
 

@@ -73,9 +73,8 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 	if next != nil {
 		out.Until = next.inForceBy()
 	}
-	if r.inFlight() && r.schedule.mayHaveMoved(cell, now) {
-		out.UnlessStep = r.proposed
-	}
+	out.UnlessStep, out.DraftUntil = r.draftTerms(cell, now)
+	out.NextStep = r.applied + 1
 	c := &window.Change{Cell: cell}
 	c.Distinct, c.Slot = locked.Windows().Distinct(cell)
 	in := inputs(terms.Rule, locked.Windows(), c)

@@ -67,10 +67,16 @@ func (s *schedule) noteDraft(published []board.Dated, first bool) {
 	}
 }
 
-// mayHaveMoved reports whether the step in flight would be in force for a cell by now, if the log has accepted it.
-func (s *schedule) mayHaveMoved(cell event.Cell, now event.Millis) bool {
-	_, moving := slices.BinarySearch(s.moving, cell)
-	return moving && s.movingFrom <= max(s.present, now)
+// draftTerms returns the UnlessStep and DraftUntil of a cell's publication. Both are zero unless the step in flight would replace it.
+func (r *priced) draftTerms(cell event.Cell, now event.Millis) (unlessStep uint64, until event.Millis) {
+	s := &r.schedule
+	switch _, moving := slices.BinarySearch(s.moving, cell); {
+	case !r.inFlight() || !moving:
+		return 0, 0
+	case s.movingFrom <= max(s.present, now):
+		return r.proposed, 0
+	}
+	return 0, s.movingFrom + timing.Lagging
 }
 
 // awaits reports whether a publication has yet to come into force. One that a wrong clock has dated far ahead is not waited for.

@@ -1810,7 +1810,9 @@ type Confirmation struct {
 	// Where in the log all of that was true.
 	ReadIndex *ReadIndex `protobuf:"bytes,6,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
 	// Set if the twin may take the zones over by the witness's leave.
-	Bound         *Bound `protobuf:"bytes,7,opt,name=bound,proto3" json:"bound,omitempty"`
+	Bound *Bound `protobuf:"bytes,7,opt,name=bound,proto3" json:"bound,omitempty"`
+	// A voter's clock is far ahead of the log, and may be right. The date of any accepted step may then have passed. No read_index is given.
+	TimeInDoubt   bool `protobuf:"varint,8,opt,name=time_in_doubt,json=timeInDoubt,proto3" json:"time_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1892,6 +1894,13 @@ func (x *Confirmation) GetBound() *Bound {
 		return x.Bound
 	}
 	return nil
+}
+
+func (x *Confirmation) GetTimeInDoubt() bool {
+	if x != nil {
+		return x.TimeInDoubt
+	}
+	return false
 }
 
 // ReadIndex is a leader's place in its log, which a majority has confirmed.
@@ -2446,7 +2455,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tonly_caps\x18\x03 \x01(\bR\bonlyCaps\x12\"\n" +
-	"\rpassed_on_for\x18\x04 \x01(\tR\vpassedOnFor\"\xd8\x02\n" +
+	"\rpassed_on_for\x18\x04 \x01(\tR\vpassedOnFor\"\xfc\x02\n" +
 	"\fConfirmation\x125\n" +
 	"\bquestion\x18\x01 \x01(\v2\x19.twinsurge.lease.QuestionR\bquestion\x124\n" +
 	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12,\n" +
@@ -2455,7 +2464,8 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x0fregister_digest\x18\x05 \x01(\x06R\x0eregisterDigest\x129\n" +
 	"\n" +
 	"read_index\x18\x06 \x01(\v2\x1a.twinsurge.lease.ReadIndexR\treadIndex\x12,\n" +
-	"\x05bound\x18\a \x01(\v2\x16.twinsurge.lease.BoundR\x05bound\"e\n" +
+	"\x05bound\x18\a \x01(\v2\x16.twinsurge.lease.BoundR\x05bound\x12\"\n" +
+	"\rtime_in_doubt\x18\b \x01(\bR\vtimeInDoubt\"e\n" +
 	"\tReadIndex\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
