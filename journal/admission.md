@@ -57,7 +57,7 @@ On the normal path, eight runs each at scale 0.25 gave 302,000 events a CPU-seco
 
 ## The second round
 
-On quiet cores two of those three still missed, and so did the review's `flood` on two cores: 52 to 76 of 250 reads were partial, in three runs of three.
+On quiet cores two of those three still missed, and so did a separate `flood` on two cores: 52 to 76 of 250 reads were partial, in three runs of three.
 
 | cause | change |
 |---|---|
@@ -91,7 +91,7 @@ It is now charged for the rows found.
 
 ## How many mechanisms
 
-A review counted 23. Of those 15 are left, and two are new, for things that nothing had bounded: [the budgets of stores](budgets.md) and the table of connections.
+The code had 23. Of those 15 are left, and two are new, for things that nothing had bounded: [the budgets of stores](budgets.md) and the table of connections.
 
 | | left | gone |
 |---|---|---|

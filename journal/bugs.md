@@ -1,6 +1,6 @@
 # Bugs, and what found them
 
-Each was in committed code. "Review" is a separate reading of the code, by itself or against a measurement.
+Each was in committed code. "Rereading" is a separate reading of the code, by itself or against a measurement.
 `git show` on a hash has the fix, and most often the test that now holds it.
 
 ## Counts and logs
@@ -19,24 +19,24 @@ Each was in committed code. "Review" is a separate reading of the code, by itsel
 | node | A new data directory's own name was never synced, so a power cut could take a region's logs. | simulator | 304c056 |
 | log/wal | Entries that the cache still served were handed to a file's `Write`, which may change them. Harmless with real files. | the shard's tests under `-race` | 30ffa54 |
 | log/shard | After an override lost data in one region, the other's log stopped in a loop, looking for its trimmed copy of an event. | simulator, 1 of about 10,000 | afbf215 |
-| log/shard | Merging a resend that both regions had taken was quadratic in its batches, so one shipment would depose each leader in turn. | review | c67cf94 |
-| log/shard | Entries were bounded only by bytes, and 50,000 equal events pack into about 30, so a client could make an entry that no reader could unpack. | review | c67cf94 |
-| log/shard | A twin's entry of over 2 MiB that followed a leap in its commit time waited nearly as long as the leap. | review | c67cf94 |
-| log/feed | A peer's stretch could unpack to 4,000 times its size. | review | 068b981 |
+| log/shard | Merging a resend that both regions had taken was quadratic in its batches, so one shipment would depose each leader in turn. | rereading | c67cf94 |
+| log/shard | Entries were bounded only by bytes, and 50,000 equal events pack into about 30, so a client could make an entry that no reader could unpack. | rereading | c67cf94 |
+| log/shard | A twin's entry of over 2 MiB that followed a leap in its commit time waited nearly as long as the leap. | rereading | c67cf94 |
+| log/feed | A peer's stretch could unpack to 4,000 times its size. | rereading | 068b981 |
 | log/feed | A node kept reading its own log replica after the log had dropped it, so moving a replica paused watermarks for about 1.1 s. | `bench --scenario concert` at full load | 8d73497 |
 | log/quorum | A late copy of an old message replaced a peer's newer reading, so clocks that were wrong at different times made a majority, and commit time jumped an hour. | simulator | f25c9a5 |
 | log/shard | A flood in one region starved the other's own senders. | a run on separate machines | dfbab44 |
 | log/shard, state | A drain sped up until ranges lagged, and its events were counted inside reads: a read p99 of 400 to 2,200 ms. | `bench --scenario long-cut` at full size | 5e68269 |
 | platform/mesh | A new node that led a log before the twin's plan listed it got no receipts, so the watermark passed 2 s during an add. | chaos, `stale` | b64f0b3 |
-| log/quorum | After an override had left one voter, that node came back on a disk from that time and elected itself unasked, losing acknowledged events. | review, then the simulator with one of its rules taken out | 2ae3bea |
+| log/quorum | After an override had left one voter, that node came back on a disk from that time and elected itself unasked, losing acknowledged events. | rereading, then the simulator with one of its rules taken out | 2ae3bea |
 | log/quorum | A log with four voters waited for a dead node although two voters still ran. One node that died twice could bring that about. | chaos seed 312329132, `stuck` | a9a5771 |
-| log/quorum | Two voters that an override had left took each other for everyone, even after both had restarted. | review of 2ae3bea, with Spin's `NO_SEAT` | 0d87236 |
+| log/quorum | Two voters that an override had left took each other for everyone, even after both had restarted. | rereading 2ae3bea, with Spin's `NO_SEAT` | 0d87236 |
 | log/quorum | When a sole voter's disk went back, the next election didn't count as an override, so the epochs in the lost entries were used again. | simulator, 4 of 2,500 seeds thick with overrides | 6954eee |
 | state/checkpoint | A crash in a store's first commit could leave a catalog without its pack. It was seen as damage, and never served. | `TestCrashAtEveryWrite` | d23855a |
-| state/window | A range over 5 s behind its log sent every read to the recount from disk. | review | eae58be |
+| state/window | A range over 5 s behind its log sent every read to the recount from disk. | rereading | eae58be |
 | log/shard | A small cluster drained a backlog as fast as its CPU allowed, with acks and reads taking a second. | `long-cut` on three cores | 91523da |
 | log/shard | The stronger region took a flood faster than its twin could count it, so an overload went on as a backlog. | a full-size `paused-owner` | 3499d73 |
-| log/shard | The fix for that also held a healthy region to twice its usual traffic while its twin answered but merged nothing: with full disks, or after a change of leader in a one-way cut. | review, then `TestATwinThatAnswersButMergesNothingHoldsNothingBack` | ff52b62 |
+| log/shard | The fix for that also held a healthy region to twice its usual traffic while its twin answered but merged nothing: with full disks, or after a change of leader in a one-way cut. | rereading, then `TestATwinThatAnswersButMergesNothingHoldsNothingBack` | ff52b62 |
 | log/quorum | After an override, damage took committed entries from the only disk that had them. Every candidate was rightly refused, but status gave no reason, and no command could end the wait. | simulator seed 426782, at 419de34 | f533046 |
 | platform/clock | A step forward of every clock in both regions was ignored for 10 minutes. | inferred from a benchmark's watermark | 7b5326c |
 | platform/clock | With that fix, a region that had fewer nodes running than the other followed a step of the other's clocks alone, within seconds. | a second reading | e3cd215 |
@@ -47,16 +47,16 @@ Each was in committed code. "Review" is a separate reading of the code, by itsel
 | log/dedupe, log/shard | Identities took nearly three times the memory that was counted for them, and the untrimmed log grew with them, for an hour. | an 80-minute `bench` | 8dd4626 |
 | state, log | A move loaded, copied and caught up at full speed, and on few cores other cells missed the steady gate. | `bench --scenario concert` | 05dd527 to a8faf65 |
 | node | It did not sync the files that it found. After a plain copy it told others that it held logs and checkpoints, which its next power cut could take. | an outside check, on 8 machines | 34140be |
-| node | That sync refused to start if a folder could not be listed, as `lost+found` can't where the log has a disk of its own. | review of 34140be | `TestTheLogMayHaveADiskOfItsOwn` |
+| node | That sync refused to start if a folder could not be listed, as `lost+found` can't where the log has a disk of its own. | rereading 34140be | `TestTheLogMayHaveADiskOfItsOwn` |
 | log/shard | A rebuilt region was handed its twin's identities but not its count of clashes, and reported none. | the second check | 0961863 |
 | state/checkpoint | A rebuild loaded checkpoints from before its log's start, found them stranded, and loaded those ranges again. | watching a rebuild under load | 1a286e8 |
 | state/replica, log/feed | A small node took as much memory in an overload as a large one: 1 GiB of unsaved events, and a buffer for each core. | `bench --scenario paused-owner` | cdd7cfb, 9459e63 |
 | log/feed, state/replica | The logs were not kept for a range that was loading. A load of over 40 s was stranded and begun again, so a removal under load might never end. | a 15-minute `concert` at the full load | b62ff96 |
-| state/window | A range whose repeats came to more than 2M events in one checkpoint wrote one that passed verification but could never be loaded, and the log was trimmed behind it. | review | d1e8286 |
+| state/window | A range whose repeats came to more than 2M events in one checkpoint wrote one that passed verification but could never be loaded, and the log was trimmed behind it. | rereading | d1e8286 |
 | log/quorum | An operator's word to abandon a node still stood after that node had rejoined. When another then lost its disk, the third elected itself without asking it, and acknowledged events were lost. | simulator, seed 2319 | `TestAnAbandonedReplicaThatHasRejoinedIsWaitedForAgain` |
 | state/checkpoint | In a rebuild, a keeper's checkpoint of the old log was too early to replace what the replicas had fetched, yet hid the twin's newer ones from them. The rebuild never ended. | simulator, seeds 633 and 86615 | `TestARebuildPassesOverAKeepersCheckpointOfTheOldLog` |
 | cluster/health | A rebuild was started over when one log had opened and another was about to. That one was passed over, and then opened, so no checkpoint of the twin's suited both. Status said to wait, for ever. | simulator, seed 42361 | `TestARebuildThatLeftALogOpenBeginsAgain`; [why so](overrides.md#a-rebuild-that-cannot-end) |
-| log/shard | After two rebuilds in quick succession, a late greeting from the first could be adopted. That disowned the second, with any events that it had acknowledged and not yet shipped. | simulator seed 52816, and review | 90e402c |
+| log/shard | After two rebuilds in quick succession, a late greeting from the first could be adopted. That disowned the second, with any events that it had acknowledged and not yet shipped. | simulator seed 52816, and rereading | 90e402c |
 | log/shard | **A lost event.** After [one override had undone another](overrides.md#an-override-that-undoes-another), a resend was acknowledged as a duplicate of an entry that the twin had passed over. | simulator seed 17210 | e8fa5f0, 644b3db |
 
 ## Prices
@@ -64,7 +64,7 @@ Each was in committed code. "Review" is a separate reading of the code, by itsel
 | where | what was wrong | found by | fix |
 |---|---|---|---|
 | ownership/zone | Each takeover ran the terms ahead of the clock, so a later one by the other region came out lower, and an epoch went back. | simulator | f9f0b1e |
-| ownership/lease | After an override, a holder still in the stale table kept a term below one given out in the lost entries. | review | 238a74a |
+| ownership/lease | After an override, a holder still in the stale table kept a term below one given out in the lost entries. | rereading | 238a74a |
 | ownership/lease | A holder asked to yield a range bid for it again at once, kept it and was asked again, so nobody published it for minutes. | simulator, 4 of 3,000 | dd8ac6f |
 | ownership/lease | After that fix, a holder that was yielding when its shard changed leader renewed at the old one for ever. | simulator, 1 of 3,000 | 0bfb6ed |
 | state/replica | A node that woke from a freeze took its leases back at once, with its own old prices: 5.0, 2.0, 5.0. | chaos, `price_reset` | d04d8b1 |
@@ -72,22 +72,22 @@ Each was in committed code. "Review" is a separate reading of the code, by itsel
 | pricing/price | A read vouched for 1.0 in a cell whose first events were still waiting to be counted. | chaos, `price_stale` | 8bbc1c2 |
 | pricing/price | Once an idle cell was forgotten, every unpriced cell of its range showed a higher version with no publication. | chaos, `price_step`, beside the full load | 9308841 |
 | ownership/lease | Two overrides that knew nothing of each other both counted as the first, and shared epochs. | the simulator with one of its rules taken out | d65e7aa |
-| state/replica | A standby that was cut off from the log still bid as in step, so on its return it could get the lease up to a second before its prices were started afresh. | review of 19387cd | a58c78b |
+| state/replica | A standby that was cut off from the log still bid as in step, so on its return it could get the lease up to a second before its prices were started afresh. | rereading 19387cd | a58c78b |
 | state/replica | A standby woken from a long freeze was handed a lease while still climbing to the target by itself, so 3.7 fell to 2.5. | chaos, `price_reset` | dd1f39b |
 | state/replica | A standby that was frozen while the log stood still woke with old prices that no floor ruled out, so 5.0 fell to 3.7. | chaos seed 2839648188, `price_reset` | 0824cb4 |
-| state/replica | When the publisher was dead, a standby that was still catching up got the lease, brought back its price from before the gap, and climbed from there. | review, then `TestAStandbyDoesNotBidWhileItCatchesUp` | 1684d5b |
+| state/replica | When the publisher was dead, a standby that was still catching up got the lease, brought back its price from before the gap, and climbed from there. | rereading, then `TestAStandbyDoesNotBidWhileItCatchesUp` | 1684d5b |
 | ownership/lease | A snapshot with a holding but not its session, which no table writes, panicked the node at the next override. | `FuzzTable` | cae0c41 |
 | log/feed, state/checkpoint | **Totals lost.** A keeper came back on a disk from before a rebuild. For a moment its log replica told both replicas of a range that their positions were of another log, and each replaced its checkpoint by the keeper's old one. Now a log that ends before a position can't strand it, and a checkpoint isn't given up for an earlier one that nobody runs. Either is enough. | simulator seed 303573, at cae0c41 | `TestAReplicaKeepsItsCheckpointOverAnOlderOneThatNobodyRuns` |
 | ownership/lease | A dead holder's last bid still counted as steady, so a zone could move to a region 2 s after its restart. No wrong price was seen. | a check of a changed test | d37626d |
 | log/shard | A leader's clock went back for a moment, and commit time waited 2 s before following it forward again. A takeover given in that wait took its term from the old time, below the twin's earlier takeover. | simulator seed 406203, at 419de34 | d7fb33d |
-| pricing/price | A quote was kept for every cell that had ever surged. | review | 0fd9492 |
+| pricing/price | A quote was kept for every cell that had ever surged. | rereading | 0fd9492 |
 | log/shard | A zone handed back after a takeover, or moved soon after a cut, went on from the new owner's own old price: 1.0, then 4.5. | an outside check | a8d71cc |
 | state/replica | After a stale majority, a restarted replica published before it had seen what the last owner had: 1.0, then 1.9. | an outside check | a8d71cc |
 | state/replica | A step late in a pause of a log left a moving price with that old watermark for a whole second: 2.08 s during an add. That cause is inferred; a test shows the same figure. | an outside check | 04a4bb1 |
-| ownership/lease | A range with a new load was released only once every voucher of its shard had run out, and nobody published it meanwhile: 1.09 s in the package's test. | review of 7cdb16b | `TestANewLoadWaitsForNoOtherRangesVoucher` |
-| state/replica | A range that came with a floor beyond its prices was vouched for all the same. The voucher was never sent, but put off the release by up to a second. | review of 7cdb16b | `TestARangeThatOwesAFloorIsNotVouchedFor` |
+| ownership/lease | A range with a new load was released only once every voucher of its shard had run out, and nobody published it meanwhile: 1.09 s in the package's test. | rereading 7cdb16b | `TestANewLoadWaitsForNoOtherRangesVoucher` |
+| state/replica | A range that came with a floor beyond its prices was vouched for all the same. The voucher was never sent, but put off the release by up to a second. | rereading 7cdb16b | `TestARangeThatOwesAFloorIsNotVouchedFor` |
 | state/replica | Replicas stepped at their own moments, so in a fast swing a planned handover moved a price by up to 1.3. | the second check | 8df3ae6 |
-| state/replica | After that fix a node that kept failing took the lease back each time, a deputy that trailed bid for a lease that it couldn't use, and one that took over gave a watermark 2.3 s old. | review of 8df3ae6 | 2488cae |
+| state/replica | After that fix a node that kept failing took the lease back each time, a deputy that trailed bid for a lease that it couldn't use, and one that took over gave a watermark 2.3 s old. | rereading 8df3ae6 | 2488cae |
 | state/replica | A publisher that was short of CPU kept its lease while its multipliers were up to 3.7 s old, beside a standby that was level. | the second check | 9992185 |
 | state/replica | With that fix, a move made laggards of healthy nodes, and a multiplier paused for 2.2 s. | a full-size `concert` | 8e850c3 |
 | state/replica | **A price went back.** A former holder took the lease again with prices that were still on their way down, after another had started at the targets: 1.6, then 3.6. | chaos seed 2451679832 (`price_reset`) | d1aeeb9, 16a0b70 |
@@ -96,16 +96,16 @@ Each was in committed code. "Review" is a separate reading of the code, by itsel
 | pricing/publisher | While a newly smoothed price waited for its neighbours, it was called right up to the change of policy. This one had been stopped in mid-climb by a log without a leader, so its watermark was 1.4 s too late. The first fix caused the next row. | chaos seed 425718936, at c36c8cf (`price_stale`) | `TestAPriceClimbsOnAndStaysFreshAsSmoothingComesAndGoes` |
 | pricing/publisher | A new holder whose cell waited for its neighbours went back to the watermark of its range's last step, up to 19 s before. | chaos seed 425718936 at 67ab692 (`stale`), and the outside check | `TestAPriceStaysFreshIfSmoothingBeginsAsItsLeaseChangesHands` |
 | pricing/publisher | **A wrong price.** That wait ended by the clock, so if a neighbour's holder was late, it counted as 1.0. | chaos on a starved machine, at 4be95cd (`price_inputs`) | `TestTurningSmoothingOnMovesNoPriceWhileItsNeighboursAreLate` |
-| pricing/publisher | A cell that kept its old rule announced its target by that rule, so its neighbours' first smoothed price mixed two policies. | review of b0e8ab3 | `TestAPolicyThatTurnsSmoothingOnMixesInNoTargetOfTheOneBefore` |
+| pricing/publisher | A cell that kept its old rule announced its target by that rule, so its neighbours' first smoothed price mixed two policies. | rereading b0e8ab3 | `TestAPolicyThatTurnsSmoothingOnMixesInNoTargetOfTheOneBefore` |
 | pricing/publisher | A silent cell beside a surge was called right under a new policy for one tick before it moved. | chaos seed 43274, at a9f6a08 (`price_stale`) | `TestASilentCellIsNotCalledRightUnderAPolicyThatWillMoveIt` |
-| pricing/publisher | A holder that had just started, and was waiting for its rings, could date a step by its predecessor's watermark, which might be later than its own. | review of b6e2081 | None: it is a `min` |
+| pricing/publisher | A holder that had just started, and was waiting for its rings, could date a step by its predecessor's watermark, which might be later than its own. | rereading b6e2081 | None: it is a `min` |
 | pricing/board | **A wrong smoothed price.** A neighbour's target lapsed by the hearer's clock, though an outage or restarts had kept its range from repeating it. | chaos seed 907071466, at 5648ecc (`price_inputs`, `price_stale`) | `TestANeighboursTargetOutlastsItsSilence` |
-| pricing/publisher | **A wrong smoothed price.** A node that slept through a time without smoothing took its rings for complete, though their targets had been withdrawn. | review of e4e5112 | `TestANodeThatSleptWhileSmoothingWasOffWaitsForItsNeighbours` |
+| pricing/publisher | **A wrong smoothed price.** A node that slept through a time without smoothing took its rings for complete, though their targets had been withdrawn. | rereading e4e5112 | `TestANodeThatSleptWhileSmoothingWasOffWaitsForItsNeighbours` |
 | pricing/publisher | In a cut, a new holder gave out the price that it had inherited for up to a tick, though it was above a cap that was by then 2.2 s old. The answers were partial. It now waits for its first step. | the outside check, seed 836182536, at 6bf8f57 (`cap_in_time`) | `TestANewHolderGivesNoPriceAboveItsCeiling` |
-| pricing/publisher | So did a holder that woke from a freeze with its lease still running, up to 2.05 s after the cap. [No holder gives a price above a cap that it knows of now](runs/second-round.md#three-fixes-after-review). | review of 09400a9 | d31a061 |
-| pricing/history | **A wrong past price.** If a takeover missed a cell's first publication, nothing was restated, so `at_ms` went on giving that one while 1.0 was in force. The history now keeps claims too. | review of b6e2081 | `TestATakeoverThatMissedACellsFirstPublicationEndsIt` |
-| pricing/history | Once a publication and its restatement had expired, `at_ms` gave it under the later owner's epoch and name. Replicas expire at different times, so the regions differed meanwhile. | review of ccb417e, by a random comparison of two regions | `TestAPublicationThatWasRestatedIsTheSameOnceItHasExpired` |
-| log/shard | An override that lost publications and no events left the two histories different, and both regions were called healthy. | review of ccb417e | `TestPricesThatTheTwinHoldsComeBackAfterAnOverride` |
+| pricing/publisher | So did a holder that woke from a freeze with its lease still running, up to 2.05 s after the cap. [No holder gives a price above a cap that it knows of now](runs/second-round.md#three-more-fixes). | rereading 09400a9 | d31a061 |
+| pricing/history | **A wrong past price.** If a takeover missed a cell's first publication, nothing was restated, so `at_ms` went on giving that one while 1.0 was in force. The history now keeps claims too. | rereading b6e2081 | `TestATakeoverThatMissedACellsFirstPublicationEndsIt` |
+| pricing/history | Once a publication and its restatement had expired, `at_ms` gave it under the later owner's epoch and name. Replicas expire at different times, so the regions differed meanwhile. | rereading ccb417e, by a random comparison of two regions | `TestAPublicationThatWasRestatedIsTheSameOnceItHasExpired` |
+| log/shard | An override that lost publications and no events left the two histories different, and both regions were called healthy. | rereading ccb417e | `TestPricesThatTheTwinHoldsComeBackAfterAnOverride` |
 | pricing/history | After a takeover that had missed a publication, the regions gave the same past price under different epochs, and the taker's was below the missed one. | the outside check, seed 979618222, at 7e10ab8 (`history_at`) | b6e2081 |
 
 ## Gateway and client
@@ -115,8 +115,8 @@ Each was in committed code. "Review" is a separate reading of the code, by itsel
 | gateway | A read of many multipliers waited a second for handovers, first in its own region and then in the twin, and gave the cells that it had got first as partial. The first release had this too. It now asks again for those. | chaos seed 3993953755, at ccb417e (`stale`) | `TestWaitingForOneCellMakesNoOtherPartial` |
 | gateway | A replica 5 s behind gave its stale answer whenever the fresh one took over 150 ms. | `TestAStaleReplicaYieldsToTheFresher` | ae45a91 |
 | gateway | `too_old` became `unavailable` while a hedged append was out, and a hedge that had stored the events could go unnoticed. | `TestRefusalsOfSeveralShardsMakeOneTruthfulAnswer` | 68b2ce8 |
-| gateway | Behind a slow leader, a send went to both followers every 100 ms; and shared reads fell back to single calls once a node took 300 ms. | review | 1ce0406 |
-| gateway | On a node without tokens, any web page could post events or a takeover. | review | 312a913 |
+| gateway | Behind a slow leader, a send went to both followers every 100 ms; and shared reads fell back to single calls once a node took 300 ms. | rereading | 1ce0406 |
+| gateway | On a node without tokens, any web page could post events or a takeover. | rereading | 312a913 |
 | gateway | On nodes short of CPU, requests in search of a leader kept one from being elected, for as long as clients kept coming. | an outside check | 50b4754 |
 | gateway | A stream that had lost a publisher made up for it with reads. A read's watermark says that the value is still right, so a fresh price appeared with a later watermark than its demand and supply had. | chaos seed 864176399 (`price_inputs`) | 7cc6c30 |
 | gateway | A frozen replica used up 250 of the 600 ms after which the twin is taken to be cut off, so a slow second replica made a read `not_owner`. | `TestAMultiplierReadWaitsWhileItsLeaseMoves`, once, under `-race` on busy cores | 13b3d1e mended only the first lap; 88aa684 |
@@ -130,8 +130,8 @@ Each was in committed code. "Review" is a separate reading of the code, by itsel
 | client | Each cell of a failed shared read was asked for alone, on a new connection: 17,000 from one sender. | `bench` on separate machines | 8972978 |
 | client | After a failover, the writes that tried the way home filled the window, and little else left. | a full-size power cut | 84ec7d6 |
 | console | A click that took over 250 ms picked no cell, and without a GPU the press alone could take that. | `TestConsoleOfTheDemo`, on busy cores | 7b7876a |
-| gateway | A subscriber that read under about 50 KB a second was dropped as if it had stopped: the kernel held 4 MiB of its stream, and no write returned within the deadline. Slow subscribers were also dropped once a million cells waited for them. | the second check; then `ss -tm`, and review | 34ee435 |
-| platform/mesh | A message of a type that only a newer node knows closed the connection, and lost those behind it. | review | abaf525 |
+| gateway | A subscriber that read under about 50 KB a second was dropped as if it had stopped: the kernel held 4 MiB of its stream, and no write returned within the deadline. Slow subscribers were also dropped once a million cells waited for them. | the second check; then `ss -tm`, and rereading | 34ee435 |
+| platform/mesh | A message of a type that only a newer node knows closed the connection, and lost those behind it. | rereading | abaf525 |
 | gateway, client, node | A restarted region spent more CPU on refusing reads and their retries than on loading, which on two cores had one thread. It could take over 60 s. | the second check | e4a6708, 1a286e8 |
 | gateway | A replica that had stopped for a full disk answered `disk_full`, and the send went no further, though the other two had a leader. `chaos` didn't see it, as it judges no pause during such a fault. | the second check, by a pause in its record | 8ed78ae |
 | gateway, client | A past window of a cell with 29M riders takes 2.5 s to recount. Each layer hedged that with more recounts, and gave up when one of those was refused, so no answer came for minutes. | the final reads of a 10-minute `concert` | de99800 |
@@ -155,12 +155,12 @@ Each was in committed code. "Review" is a separate reading of the code, by itsel
 | cluster/registry | A leader of etcd sent its damaged database to a joining member, and that node's process ended. | chaos, `damaged_etcd`, with frequent snapshots | be32836 |
 | cluster/registry | On a full disk etcd's start never returned, and kept its port. The other nodes deferred to that one, so the region had no planner even once there was room. | chaos seed 540975247, `full_etcd` | 044e3ba |
 | cluster/coordinator | A node that founds a generation takes the plan with the highest version, even one from a disk of the region's life before a rebuild. A removed node is then a member again, and down for good. | chaos seed 540975247, at 044e3ba (`stuck`) | 35573ca |
-| cluster/coordinator | A founder on a disk from before a rebuild still took its old plan if only nodes that it had never known were up: their calls made its majority, and it never asked them. | review of 35573ca | 036744c |
+| cluster/coordinator | A founder on a disk from before a rebuild still took its old plan if only nodes that it had never known were up: their calls made its majority, and it never asked them. | rereading 35573ca | 036744c |
 | log/feed | Each node that took ranges in had every log's follower unpack many seconds of its whole log, so moves under a heavy load aged the watermark to 5 s. | 100 machines at 12M events a second | c92d382 |
-| cluster/planner | Ratings followed neighbours that came and went, so moves never ended. In the model, 50 machines of which 10 changed speed at random every 30 s made 660 copies in 15 minutes, after the first 5; now 79. | review of c92d382 | `TestMachinesThatAreSlowByTurnsComeToRest` |
+| cluster/planner | Ratings followed neighbours that came and went, so moves never ended. In the model, 50 machines of which 10 changed speed at random every 30 s made 660 copies in 15 minutes, after the first 5; now 79. | rereading c92d382 | `TestMachinesThatAreSlowByTurnsComeToRest` |
 | planner, state/replica | In a rebuild, standbys gave way to live work while the logs waited for them, so under load it took many minutes. | the second check | 1a286e8 |
 | planner, state/replica | After a region's restart, the ranges of one slow node waited for all of another's standbys to load: 69 s. | the second check | 30a9179 |
-| planner, state/checkpoint | A restarted node was taken to serve its ranges until it had verified its checkpoints. | review | 1a286e8 |
+| planner, state/checkpoint | A restarted node was taken to serve its ranges until it had verified its checkpoints. | rereading | 1a286e8 |
 | planner | A drain made the machines of a four-node region look slow, and ranges moved in the middle of it. | `bench --scenario long-cut` on separate machines | 43e9c38 |
 
 ## Harnesses

@@ -127,7 +127,7 @@ In a cut, the east took a cap of 1.0. A quarter of a second later east-1 froze, 
 | `892a102000fffff` | 1.99 s | At 2.03 and 2.04 s | 2.20 s |
 | `892a1020013ffff` | 2.20 s | At 2.24 s | 2.35 s |
 
-**The system was late, and the rule is right.** The contract has every multiplier of the region that took a cap obey it within 2 s, "even in a cut", and neither it nor the guide excepts a failover.
+**The system was late, and the rule is right.** Promise 8 has every multiplier of the region that took a cap obey it within 2 s, also in a cut, and neither it nor the guide excepts a failover.
 From outside, a new holder gives out the price that it inherits, and applies the cap only at its first step, about 0.2 s later. The failover itself was no slower than usual.
 The answers were marked partial and their watermarks were below the cap's commit, so the rule of safety, `cap`, held. The run was not repeated, and the rule was not changed.
 
@@ -155,7 +155,7 @@ With one node down, a multiplier was missing for 2.6 s at most. The trials were 
 
 ## At 1829226
 
-After [three more fixes](runs/second-round.md#three-fixes-after-review), the scripts ran unchanged, once each, on one machine.
+After [three more fixes](runs/second-round.md#three-more-fixes), the scripts ran unchanged, once each, on one machine.
 
 | run | seed | faults | events | cell reads | multipliers | oldest watermark in calm or a rescale | slowest takeover | result |
 |---|---|--:|--:|--:|--:|--:|--:|---|

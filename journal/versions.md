@@ -11,7 +11,7 @@ reason: its state record had grown from 40 bytes to 72 with no change of version
 | option | why not |
 |---|---|
 | Refuse every unknown version | One flipped bit in one header would keep a node down until a person came. `chaos` flips such bits. |
-| Go by the checksum | A segment's header has none. A snapshot whose version was changed by hand fails its checksum, so the report's own steps would still lose the data. |
+| Go by the checksum | A segment's header has none. A snapshot whose version was changed by hand fails its checksum, so the steps that showed the bug would still lose the data. |
 | Give versions odd parity | 3 on every file of every node would be taken for damage. |
 
 So a file is excused only if it is alone, one bit from a known version, and unproven by a checksum. That needs the whole directory, so the check is in `node` and not in each

@@ -16,7 +16,7 @@ Windows that give no prices don't count. Below cluster version 3, as beside a tw
 A log's own backlog may still be up to 3 s when it hands over, so an answer can be partial for the last moment of a drain. That breaks no promise, since it says so, and the 2 s are owed only once a backlog has drained.
 
 **The other half** of the row, 106 of 86,464 multipliers partial in calm, has no known cause. [PROM-10](PROM-10-partial-in-a-rescale.md) has since taken up to 0.3 s off a moving price's age.
-Whether that was enough takes those 360 machines, and it stays among [the known issues](../../docs/known-issues.md#delays-that-no-test-shows).
+Whether that was enough takes those 360 machines, and it stays among [the known issues](../../docs/known-issues.md).
 It did break the promise of freshness, so it is listed with [the older failures](recorded-earlier.md) that no test can show.
 
 **Tests.** `TestZonesGoHomeOnlyWhenEveryLogHasCaughtUp` and `TestNothingElseKeepsAZoneAway` in internal/harness/sim, and `home_with_a_log_down` in test/promises.

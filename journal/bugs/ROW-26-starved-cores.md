@@ -2,7 +2,7 @@
 
 No bug was found beyond the starving. The runs were at 4be95cd, on cores that were starved on purpose, and [only the names of the rules](../runs/second-round.md) are on record.
 
-All three rules are limits on wall-clock time, which a node without CPU can't keep. `stale` for want of CPU is among [the known issues](../../docs/known-issues.md#delays-that-no-test-shows).
+All three rules are limits on wall-clock time, which a node without CPU can't keep. `stale` for want of CPU is among [the known issues](../../docs/known-issues.md).
 What would be a bug is a cluster that stays paused or stuck once it has CPU again.
 
 **Test.** `TestAStarvedClusterServesAgainAsSoonAsItHasCPU`, in the simulator, stalls actors on every node for 30 s, for up to 3 s at a time. Within 5 s of the last stall, every cell must have one publisher and every range be fresh.

@@ -17,4 +17,4 @@ Each broke a promise of time, and none gave a wrong answer. All four were read a
 - **25** may have gone with [PROM-10](PROM-10-partial-in-a-rescale.md). It takes those 360 machines.
 - **27** had other work on the same disk or memory in both runs, and nothing timed the disk. An ack waits for a sync on two of three replicas, and there all shared one disk. It takes 30 minutes at the full load on a quiet machine, with syncs timed beside it.
 - **28** was one stall, at 98b3198, on virtual machines whose hosts took up to a quarter of their time. The same load at fed893f had none. It takes those 20 machines.
-- **30** comes of loading checkpoints on two-core machines that were over 90% busy, and is among [the known issues](../../docs/known-issues.md#delays-that-no-test-shows). At their light loads, `chaos` and the outside check allow 90 s until health. It takes separate machines at 400,000 events a second.
+- **30** comes of loading checkpoints on two-core machines that were over 90% busy, and is among [the known issues](../../docs/known-issues.md). At their light loads, `chaos` and the outside check allow 90 s until health. It takes separate machines at 400,000 events a second.

@@ -138,6 +138,8 @@ deduplication or standby, and is not in this repository. In events per CPU-secon
 | Flink | 148,000 to 204,000 | 191,000 |
 | twinsurge, through the Go client | 214,000 to 230,000 | 545,000 |
 
+At `49e901c7` the two took turns again at scale 0.1, three times each, with full windows and no reads. Flink handled 204,000 to 215,000, and twinsurge 199,000 to 217,000.
+
 ## Cost against load
 
     bin/twinsurge bench --scale $SCALE --reads 0 --duration 30s --json

@@ -22,16 +22,16 @@ For 1429, a zone's term that leaps past the second of a takeover's order now cou
 
 Of the four at 09400a9, none lost an event or miscounted:
 
-- 52816, a rebuild that never ended, and 45829, a takeover that was carried out but not reported in time, led to [fixes](#three-fixes-after-review).
+- 52816, a rebuild that never ended, and 45829, a takeover that was carried out but not reported in time, led to [fixes](#three-more-fixes).
 - 58554: a clock that was an hour ahead while other nodes were frozen carried a log's commit time with it, and a rebuild then waits for that hour. Real nodes also have `clock.Steady` in the way, which the simulated ones lack. It is left.
 - 47496, **an epoch that went back**: a machine was suspended for 2.9 s, and its time of day set back by 2.99 s meanwhile. Both of its clocks had thus stood still, which no lease survives. It is outside the assumption that clocks run at nearly the same rate, and a known limit. The seed still fails.
 
-## Three fixes after review
+## Three more fixes
 
-- **A late greeting** (90e402c). The survivor of a rebuild adopted whichever new log it had last heard. In 52816 that was one from the rebuild before, in a message 8 s late. I took it for a loss of time only.
+- **A late greeting** (90e402c). The survivor of a rebuild adopted whichever new log it had last heard. In 52816 that was one from the rebuild before, in a message 8 s late. It was first taken for a loss of time only.
   A separate check injected such a greeting after the new log had opened, and 100 to 250 ms of acknowledged events were left in a region that status then said to empty. Incarnations are random, so they have no order.
   A new log now names the one that it found recorded, and is adopted only if that is still so. No timer is involved.
-- **A cap and a holder that wakes** (d31a061). My first try refused a price above the cap only if the holder's last finished tick was over 1 s old, to spare reads a wait after every cap. It took two more fields, and failed 3 of the test's 24 runs, presumably as a tick can finish between waking and hearing of the cap.
+- **A cap and a holder that wakes** (d31a061). The first try refused a price above the cap only if the holder's last finished tick was over 1 s old, to spare reads a wait after every cap. It took two more fields, and failed 3 of the test's 24 runs, presumably as a tick can finish between waking and hearing of the cap.
   The rule that stayed has no time in it: a holder gives no price above a cap that it knows of. Those reads wait for one step. A holder that wakes and has *not* yet heard can still give the old price, marked partial, for as long as its lease runs.
 - **Orders are asked after every 100 ms**, not 200 (1829226). A takeover takes 1.8 s, and in 45829 the simulated operator's limit of 2 s fell just before the next question, every time. This only adds margin. The real command allows 4 s.
 
@@ -108,7 +108,7 @@ A bare loop of syncs had a p99 of 5 ms in a minute in which the gate held; it di
 | commit | settings | |
 |---|---|---|
 | [09400a9](results/full-load/steady-8-cores-09400a9.json) | the defaults | Every limit on latency held in the first 158 intervals: acks 46 ms, single reads 11, fresh 307. Then **the disk was full**, and 45 million events were shed. Disk grew by 6.8%, against 5. |
-| 1829226 | `--price-history-share 0.01` | I blamed the history of prices, and was wrong: a node had 0.8 GB of it, among 8.4 GB of checkpoints. Those hold 31 minutes of events, and the sizing guide had said 15. I stopped it after 20 minutes, with 5.6 GB left. One read's p99 had been 38 ms, and acks were at 110 to 142 ms in its last minute. |
+| 1829226 | `--price-history-share 0.01` | The history of prices was blamed, wrongly: a node had 0.8 GB of it, among 8.4 GB of checkpoints. Those hold 31 minutes of events, and the sizing guide had said 15. It was stopped after 20 minutes, with 5.6 GB left. One read's p99 had been 38 ms, and acks were at 110 to 142 ms in its last minute. |
 | [1829226](results/full-load/steady-8-cores-1829226.json) | `--history 5m` | Memory and disk levelled off, but **acks missed in 23 intervals**, by up to 7.8 s, and a multiplier's watermark was 2.9 s old. The first miss came as packages were being installed on the same disk. Nothing timed the disk, so the cause of the others is not known. |
 
 **At 644b3db, at scale 0.3**, with every other core of the machine busy. Neither recount was wrong, and both gates were missed. The concert was not run again.
