@@ -1,6 +1,6 @@
 # LOG-40: a late greeting kept a refilled log from declaring its gap
 
-**How it showed.** In simulator seed 8100175. The west was lost with acknowledged events that had not crossed, and was rebuilt. The east's watermark for the west then passed those events, in reads that listed no gap.
+**How it showed.** In simulator seeds 8100175 and 7119732. The west was lost with acknowledged events that had not crossed, and was rebuilt. The east's watermark for the west then passed those events, in reads that listed no gap.
 
 **Cause.** A life declares a refill's gap as it opens, and learned that it was a refill from the last greeting that the leader had heard, from anyone.
 The survivor's greeting from before the rebuild was delayed, and arrived between the greeting that admitted the life and the next entry. The life opened as if the cluster were being founded.
