@@ -40,7 +40,7 @@ func (r *run) attend() {
 				r.Reached["a log waits for checkpoints"] = 1
 			}
 			// Only then may a range have lost every checkpoint.
-			lost = lost || r.excuses.Grant("abandon_lost_entries", s.LostEntries) || s.AheadAlone != "" && r.excuses.Grant("range_lost", g.forfeited || r.shape.wildClocks)
+			lost = lost || r.excuses.Grant("abandon_lost_entries", s.LostEntries) || s.AheadAlone != "" && r.excuses.Grant("range_lost", g.forfeited)
 			if s.TrimmedMs > 0 {
 				r.Reached["log trimmed"] = 1
 			}
@@ -381,8 +381,8 @@ func takeOver(g *region, d time.Duration) func() {
 		r.After(orderTimeout+r.shape.weather.StraggleFor, func() {
 			r.storm.takingOver = false
 			g.outages--
-			if r.excuses.Grant("restart_witness", r.thirdSite.holdsBound(g.id.Twin())) { // as the runbook says: it may take the survivor for dead
-				r.thirdSite.restart()
+			if r.thirdSite.holdsBound(g.id.Twin()) {
+				r.Reached["takeover that the witness missed"]++
 			}
 			release()
 		})

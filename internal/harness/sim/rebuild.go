@@ -93,7 +93,7 @@ func (g *region) attendRebuild() {
 		r.Reached["rebuild that could not end"] = 1
 	}
 	if slices.ContainsFunc(status.GetProblems(), func(p *apiv1.Problem) bool { return strings.Contains(p.What, "no node has a checkpoint") }) {
-		if r.Reached["range without a checkpoint"] = 1; !r.excuses.Grant("range_lost", g.forfeited || r.shape.wildClocks) {
+		if r.Reached["range without a checkpoint"] = 1; !r.excuses.Grant("range_lost", g.forfeited) {
 			r.fail(fmt.Errorf("false alarm: the %v says that it has lost a range: %v", g.id, status.Ranges))
 		}
 	}
