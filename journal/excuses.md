@@ -18,8 +18,8 @@ The test can't see a new condition that bypasses the function. That is left to w
 
 | judge | excuse | |
 |---|---|---|
-| simulator | `restart_witness` | The operator restarts the witness after a takeover, "as the runbook says". That step left the runbook with the fix of [AUD-3](bugs/AUD-3-takeover-unheard-by-witness.md). So the seeds don't try what an operator now does. |
-| simulator | `range_lost` | In any seed with wrong clocks, a range may lose every checkpoint and be abandoned, though nothing was given up. No document says that wrong clocks can cost that. The reads are still recounted. |
+| simulator | `restart_witness` | The operator restarts the witness after a takeover, "as the runbook says". That step left the runbook with the fix of [AUD-3](bugs/AUD-3-takeover-unheard-by-witness.md). So the seeds didn't try what an operator now does. Since removed. |
+| simulator | `range_lost` | In any seed with wrong clocks, a range may lose every checkpoint and be abandoned, though nothing was given up. No document says that wrong clocks can cost that. The reads are still recounted. Since removed for clocks. |
 | promises | `cap_late` | Both `shuffle` scenarios set the 2 s of promise 8 aside throughout, though it is promised in any fault. `chaos` and test/outside have no such excuse. |
 | promises | `slow_disks_partial` | It excuses a `partial` flag that contradicts its own watermark. Slow disks may make an answer old, but not mislabel it. |
 | chaos | `node_fails_in_rescale` | Any node may refuse everything for a whole rescale, and not only one that joins or leaves. test/outside times each node that stays. |

@@ -32,6 +32,8 @@ type peer struct {
 	heardAt    time.Duration
 	mismatch   string
 	superseded bool // a rebuild has replaced this log, or the log that this one knows as its twin
+	// adopted says that the greeting which the Life last heard is a survivor's. pairing may be of an earlier one that came late.
+	adopted bool
 }
 
 // Mismatch returns what is wrong between the two logs' incarnations, or "".
@@ -93,6 +95,7 @@ func (s *Stage) Hear(node string, g *shardpb.Greeting, received event.Millis) bo
 		return false
 	}
 	s.life.Hear(g.Recovery, testedLog{s.View, received}, s.Uptime())
+	s.peer.adopted = theirs.TwinRebuiltAt != 0
 	s.peer.wholeAt = g.WholeAt
 	if g.Draining {
 		s.drain.twinUntil = s.Uptime() + drainLasts

@@ -79,7 +79,7 @@ func (s *Stage) stranded() bool {
 
 func (s *Stage) facts(in Inputs) Facts {
 	f := Facts{Uptime: s.Uptime(), Voters: in.Voters, Closed: s.Applied.Closed(), OwnsTime: s.Tip.Open(),
-		Refilling: !s.Tip.Open() && s.peer.pairing.GetTwinRebuiltAt() != 0, Now: in.Now, Confirmed: s.Applied.TwinSaw(), Received: in.Received}
+		Refilling: !s.Tip.Open() && s.peer.adopted, Now: in.Now, Confirmed: s.Applied.TwinSaw(), Received: in.Received}
 	if s.Applied.Recovery().GetLife() == s.life.State().Life {
 		f.Age = f.Uptime - in.LifeSeenAt
 	}

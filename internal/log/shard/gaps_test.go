@@ -5,8 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -32,6 +37,34 @@ func (w *twins) wantGapAt(lost event.Millis) {
 	if w.settle(); !declares(w.leader(west), lost) {
 		w.t.Errorf("the west's watermark has passed %d, and it declares %v", lost, w.leader(west).ledger.Recovery().Gaps)
 	}
+}
+
+// Seed 7119732. The late greeting says nothing of a rebuild, so the new log took its admission for a founding.
+func TestALostRegionDeclaresItsGapThoughAGreetingFromBeforeTheRebuildComesLate(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	w.cut = true
+	lost := w.acknowledged(span("s", 0, 5))
+	w.wipe(east)
+	w.cut = false
+	survivor := w.leader(west)
+	late := &shardpb.Receipt{Greeting: survivor.greeting()}
+	lose := w.Lose
+	w.Lose = func(from, to actor.Addr, msg proto.Message) bool {
+		n := w.nodes[east][slices.Index(names, to.Node)]
+		if from.Region == west && to.Region == east && n.leader != nil && n.ledger.Recovery().GetStage() != recovery.Admitted && survivor.ledger.Recovery().GetRecord() != nil {
+			w.After(0, func() {
+				n.Receive(from, msg)
+				if survivor.ledger.Pairing().TwinRebuiltAt != 0 {
+					n.Receive(from, late)
+				}
+			})
+			return true
+		}
+		return lose(from, to, msg)
+	}
+	w.refill(east)
+	w.wantGapAt(lost)
 }
 
 // The entries that the twin has beyond the copy are empty, so the log is admitted. They still show that it has gone back.
