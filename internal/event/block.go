@@ -72,7 +72,7 @@ func BlockLen(block []byte) (int, error) {
 }
 
 // chunkEvents is how many events are unpacked at a time. Their columns stay in the first cache.
-const chunkEvents = 512
+const chunkEvents = 256
 
 // unpacker takes a block apart, a chunk at a time.
 type unpacker struct {
@@ -81,7 +81,7 @@ type unpacker struct {
 	rest                       column.Reader // from the fares on
 	chunk                      struct{ times, cells, tags, actors [chunkEvents]uint64 }
 	wanted                     [chunkEvents]uint16
-	fared                      [MaxBlockEvents]uint32 // for each event that has a fare, its place
+	fared                      []uint32 // for each event that has a fare, its place; as long as the block
 	copied                     []byte
 }
 
@@ -91,6 +91,7 @@ var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
 func (u *unpacker) open(block []byte) bool {
 	u.n, u.rest = openBlock(block, &u.copied)
 	u.times, u.cells, u.tags, u.actors = u.rest.Next(u.n), u.rest.Next(u.n), u.rest.Next(u.n), u.rest.Next(u.n)
+	u.fared = slices.Grow(u.fared[:0], u.n)[:u.n]
 	return !u.rest.Bad
 }
 
@@ -145,10 +146,11 @@ func DecodeBlock(dst []Event, block []byte) ([]Event, error) {
 	dst = slices.Grow(dst, u.n)
 	out := dst[len(dst) : len(dst)+u.n]
 	var withFare, allTags uint64
+	fared := u.fared
 	for from := 0; from < u.n; from += chunkEvents {
 		for i, tag := range u.chunk.tags[:u.load(from)] {
 			u.get(&out[from+i], i, 0)
-			u.fared[uint16(withFare)] = uint32(from + i)
+			fared[withFare] = uint32(from + i)
 			withFare += tag / tagHasFare & 1
 			allTags |= tag
 		}
@@ -185,6 +187,7 @@ func ScatterBlock(dst []Event, next []uint32, ranges []Range, block []byte, orig
 	}
 	var places [chunkEvents]uint32
 	var withFare uint64
+	fared := u.fared
 	for from := 0; from < u.n; from += chunkEvents {
 		// This loop has no branch, which the processor would guess wrong for every third event.
 		var wanted uint32
@@ -194,7 +197,7 @@ func ScatterBlock(dst []Event, next []uint32, ranges []Range, block []byte, orig
 			next[r] = place + isWanted
 			places[wanted%chunkEvents], u.wanted[wanted%chunkEvents] = place, uint16(i)
 			wanted += isWanted
-			u.fared[uint16(withFare)] = place
+			fared[withFare] = place
 			withFare += u.chunk.tags[i%chunkEvents] / tagHasFare & 1
 		}
 		for j, place := range places[:wanted] {
