@@ -10,4 +10,4 @@ The survivor's greeting from before the rebuild was delayed, and arrived between
 **The same kind.** The prices that a log owes its twin before it starts over went by the last greeting too. One from another incarnation made the twin seem to have lost none. It now goes by the recorded twin's.
 The other readers of the last greeting either check that it is the recorded twin's, or only hold up an order or a pairing until the next one.
 
-**Tests.** `TestARefillDeclaresItsGapThoughALateGreetingComesLast` and `TestALogOwesItsTwinsLostPricesThoughAnotherIncarnationGreetsLast` in internal/log/recovery.
+**Tests.** `TestARefillDeclaresItsGapThoughALateGreetingComesLast` and `TestALogOwesItsTwinsLostPricesThoughAnotherIncarnationGreetsLast` in internal/log/recovery, and `TestALostRegionDeclaresItsGapThoughAGreetingFromBeforeTheRebuildComesLate` in internal/log/shard.

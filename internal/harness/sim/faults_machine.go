@@ -116,7 +116,6 @@ func freeze(g *region, d time.Duration) func() {
 // pauseWithClocks is what a hypervisor may do: neither of the machine's clocks moves meanwhile.
 func (n *server) pauseWithClocks(d time.Duration) {
 	n.region.run.paused = true
-	n.wakesAt = n.region.run.Now() + event.Millis(d.Milliseconds())
 	n.Suspend(d)
 	n.region.run.After(d, func() { n.ClockError -= d })
 	n.region.run.After(d+5*time.Second, func() { n.ClockError += d })

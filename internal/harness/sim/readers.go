@@ -16,7 +16,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/serve"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
-	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // readSomething asks every node of both regions for one cell's multiplier, as
@@ -44,7 +43,6 @@ func (r *run) readPrice(n *server, cell event.Cell) bool {
 	}
 	r.fail(r.checkSurvey(n, &got))
 	read := &priceRead{n: n, id: n.id, got: got, at: r.Elapsed(), now: r.Now()}
-	read.onWaking = n.wakesAt <= read.now && read.now < n.wakesAt+event.Millis(timing.Heartbeat/ms)
 	r.priceReads = append(r.priceReads, read)
 	settle := func(given bool) {
 		read.settled, read.given = true, given
@@ -74,7 +72,6 @@ type priceRead struct {
 	got            board.Publication
 	at             time.Duration
 	now            event.Millis // the true time
-	onWaking       bool         // from a pause with its clocks, so the node has yet to hear that time has passed
 	settled, given bool
 }
 

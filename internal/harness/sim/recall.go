@@ -23,11 +23,10 @@ const (
 // A showing is a publication that clients were given, from one true time to another.
 type showing struct {
 	board.Publication
-	by           *region
-	first, last  event.Millis
-	asOf         [2]event.Millis // the least and the greatest that came with it
-	latestDate   event.Millis    // see run.latestDate
-	lastOnWaking bool            // see priceRead
+	by          *region
+	first, last event.Millis
+	asOf        [2]event.Millis // the least and the greatest that came with it
+	latestDate  event.Millis    // see run.latestDate
 }
 
 // mayBeLost goes by its making too, as a range that outlives its log's entries gives their last publication again.
@@ -102,11 +101,10 @@ func (r *run) noteShown(read *priceRead) {
 	shown := r.shown[read.got.Cell]
 	if n := len(shown) - 1; n >= 0 && shown[n].Epoch == read.got.Epoch && shown[n].Quote == read.got.Quote {
 		shown[n].last = read.now
-		shown[n].lastOnWaking = read.onWaking
 		shown[n].asOf = [2]event.Millis{min(shown[n].asOf[0], read.got.AsOf), max(shown[n].asOf[1], read.got.AsOf)}
 		return
 	}
-	r.shown[read.got.Cell] = append(shown, showing{read.got, read.n.region, read.now, read.now, [2]event.Millis{read.got.AsOf, read.got.AsOf}, r.latestDate(read), read.onWaking})
+	r.shown[read.got.Cell] = append(shown, showing{read.got, read.n.region, read.now, read.now, [2]event.Millis{read.got.AsOf, read.got.AsOf}, r.latestDate(read)})
 }
 
 // latestDate bounds the time that a publication may name. Once a log has run ahead in a spell, that goes by how far it came.
@@ -249,10 +247,7 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 		misdated := c.allowed == earlier && (s.by.inSpell(s.last) || r.regions[got.Region].inSpell(r.madeAt(&got.Quote))) || c.allowed == later && s.latestDate > s.first+lead
 		// A log that ran ahead gave times that had yet to come when it was taken over. docs/guarantees.md excepts those.
 		overruled := c.allowed == same && c.at > s.last+lead && r.prices.TakenOver(s.Cell, uint64(s.Epoch), uint64(got.Epoch))
-		// Until a step's date a holder gives the price before. Only the holder that committed the step can wake to that.
-		unaware := c.allowed == earlier && s.lastOnWaking && got.Epoch == s.Epoch && got.Version == s.Version+1
-		if order != same && order != c.allowed && !r.excuses.Grant("clocks_dates", misdated) && !r.excuses.Grant("overruled", overruled) &&
-			!r.excuses.Grant("woke_before_date", unaware) {
+		if order != same && order != c.allowed && !r.excuses.Grant("clocks_dates", misdated) && !r.excuses.Grant("overruled", overruled) {
 			return fmt.Errorf("not in force at %s: %s has %+v at %d, and clients were given %+v from %d to %d", c.what, h.node, *got, c.at, s.Publication, s.first, s.last)
 		}
 		r.Reached["past price judged"]++

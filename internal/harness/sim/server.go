@@ -20,7 +20,6 @@ type server struct {
 	*life
 
 	domain   string
-	wakesAt  event.Millis  // the true time at which its last pause with its clocks ends
 	runDelay time.Duration // what it tells the planner; scripts set it
 
 	view    *plan.View // cached on its disk
