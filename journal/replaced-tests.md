@@ -123,7 +123,7 @@ The split of the log, shedding, probation, areas and the fixes of the open bugs 
 | 7109825 | After overrides in both regions, the east's ranges had strayed, and miscounted the west's events. Status blamed the region whose events differed, so it asked for a rebuild of the sound one. | A digest says whether its copy has strayed, and that counts for more. |
 | 7112101 | None of the system's. Every disk was put back, and then one node got a copy from the stretch that this had undone. Status named the two histories, as the runbook says, but the simulator's operator heeded that only after a restore of both regions. | It also does after every disk of one is put back. |
 | 7114501 | A second override from an empty disk led an empty log, beside the abandoned nodes' that the twin had admitted. Neither gave way, and a new node went back and forth between them. | A log that was never paired gives way to an earlier one that the twin has admitted, even while it runs. It did so already after any restart. |
-| 7116934 | None that the guarantees cover. A holder that led a log of two running voters was paused with its clocks, 40 ms before a step's date. As it woke it gave the price before, with a right `as_of_ms`. | The excuse `woke_before_date`. To heed the other voter's clock would close it, but one fast clock would then hold up every read of a moving price until its date. |
+| 7116934 | None that the guarantees cover. A holder that led a log of two running voters was paused with its clocks, 40 ms before a step's date. As it woke it gave the price before, with a right `as_of_ms`. | At first an excuse, `woke_before_date`. It went with the fix: see [JUDGE-6](bugs/JUDGE-6-a-woken-holder-gives-a-replaced-price.md). |
 | 7119732 | **An undeclared loss.** A greeting from before a rebuild came late, just as the emptied region's log was admitted. The log took that for a founding, and declared no gap for what its disks had acknowledged. | It goes by the greeting that admits it. |
 
 The simulator's operator no longer restarts the witness after a takeover, and wrong clocks no longer excuse a range without a checkpoint. 600 fresh seeds passed without either, but none of them had a takeover that the witness missed.
