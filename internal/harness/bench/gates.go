@@ -62,7 +62,7 @@ func gatesOf(r *Report) []Gate {
 	case KillDomain:
 		return append(gates, domainGates(r)...)
 	case KillRegion:
-		return append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("restart_s", r.RestartS, 20))
+		return append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("restart_s", r.RestartS, 15))
 	case Overload:
 		return append(gates, trialGates(r)...)
 	case PausedOwner:
