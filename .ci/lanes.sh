@@ -3,10 +3,28 @@
 
 mapfile -t cores < <(taskset -cp $$ | sed 's/.*: //' | tr , '\n' | while IFS=- read -r from to; do seq "$from" "${to:-$from}"; done)
 results=$(mktemp -d)
-trap 'rm -r "$results"' EXIT
+scratch=
+trap clean_up EXIT
 : >"$results/steps"
 lanes=()
 shared_out=0
+
+# Lanes can't have a disk each, and one's builds stall another's fsyncs for seconds. So builds and
+# temporary files go to memory, if there is enough, and the disk is left to the steps that ask for it.
+on_disk=$results
+if ((${#cores[@]} >= 32 && $(df --output=avail -BG /dev/shm | tr -dc 0-9) >= 48)); then
+	scratch=$(mktemp -d -p /dev/shm)
+	export TMPDIR=$scratch GOCACHE=$scratch/go-cache
+fi
+
+# clean_up keeps the logs and records of a run that failed.
+clean_up() {
+	if grep -q '^== FAIL' "$results/steps"; then
+		rm -rf ${scratch:+"$scratch/go-cache"}
+	else
+		rm -rf "$results" ${scratch:+"$scratch"}
+	fi
+}
 
 # step COMMAND... runs one check, and prints its output when it has ended. A failure stops no other check.
 step() {
