@@ -46,8 +46,8 @@ from scenarios import (
 
 
 @contextlib.contextmanager
-def benched(run, seconds, flags):
-    """The benchmark loads the cluster meanwhile, and then recounts."""
+def benched(run, seconds, flags, steady=None):
+    """The benchmark loads the cluster meanwhile, and then recounts. By the promise that `steady` names, none of its cells may pause for 5 s."""
     urls = [arg for region in REGIONS for arg in ("--" + region, ",".join(run.known[name]["url"] for name in run.nodes(region)))]
     command = [run.binary, "bench", *urls, "--json", "--duration", f"{seconds}s", "--settle", "2s", "--seed", str(seed := random.getrandbits(30)), *flags.split()]
     run.step(f"bench {flags}, with seed {seed}")
@@ -69,6 +69,7 @@ def benched(run, seconds, flags):
         report = json.loads(out.read() or "{}")
         run.say(f"bench: { {key: report.get(key) for key in ('events_per_s', 'cells_read_per_s', 'goodput_share', 'max_pause_ms', 'cells_checked', 'wrong')} }")
         run.expect(not report.get("wrong"), "P2", "bench_wrong", (said + progress.read())[-1500:])
+        run.expect(not steady or report.get("max_pause_ms", 0) <= 5000, steady, "bench_paused", f"for {report.get('max_pause_ms')} ms")
         run.expect(not process.returncode, "P49", "bench_failed", (said + progress.read())[-600:])
 
 
@@ -343,7 +344,7 @@ def power_cuts_on_reused_segments(run):
 def rush_while_a_domain_is_lost(run):
     """A domain of each region is dead, in a rush of reads, until it has been replaced. Then it returns."""
     lost = "east-1", "east-4", "west-2", "west-5"
-    with benched(run, 80, "--scenario rush --scale 0.01 --fill 2m"), run.owe("P73", *ALL):
+    with benched(run, 80, "--scenario rush --scale 0.01 --fill 2m", steady="P73"), run.owe("P73", *ALL):
         sleep(5)
         run.kill(*lost)
         sleep(45)
