@@ -33,7 +33,6 @@ from scenarios import (
     E2,
     E3,
     EASTS,
-    JUMPS,
     W1,
     W2,
     W3,
