@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -23,7 +22,7 @@ const (
 
 	// Answering for one cell costs as much as counting this many events, and a stream as much as this many a second.
 	eventsPerRead, eventsPerStream = 20, 2000
-	// So few reads a second of a range, or streams from a node, move nothing.
+	// So few reads a second of the busiest range, or streams from a node, move nothing.
 	idleReads, idleStreams = 100, 50
 )
 
@@ -33,23 +32,7 @@ type load struct {
 	at     time.Duration
 	rate   float64 // events a second
 	memory float64
-
-	reads  float64 // a second, at all its replicas together
-	readAt time.Duration
 }
-
-// countReads takes in what one copy has answered between two reports.
-func (l *load) countReads(before, after *apiv1.RangeCopy, now time.Duration) {
-	l.reads *= math.Exp(-max(now-l.readAt, 0).Seconds() / smoothing.Seconds())
-	l.readAt = now
-	if after.GetReads() > before.GetReads() {
-		l.reads += float64(after.GetReads()-before.GetReads()) / smoothing.Seconds()
-	}
-}
-
-// readWeight is in events a second. Each replica is weighed with all of the range's reads, which
-// it gets once the other is lost. So a placement that is level leaves room for any failure domain's loss.
-func (l *load) readWeight() float64 { return eventsPerRead * max(l.reads-idleReads, 0) }
 
 // streamWeight is what a node's streams cost, in events a second.
 func (n *node) streamWeight() float64 {

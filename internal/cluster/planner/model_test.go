@@ -31,6 +31,7 @@ type region struct {
 	rates     []float64
 	readRates []float64 // by range; the lease holder answers them
 	noise     float64
+	staggered bool          // while no move is in progress, each machine reports once an Interval, at a moment of its own
 	lease     []string      // by range
 	voters    [][]string    // by shard, the leader first
 	copyTime  time.Duration // added to each step of a copy
@@ -113,9 +114,13 @@ func (w *region) settle(limit time.Duration) time.Duration {
 func (w *region) step() {
 	w.t.Helper()
 	w.now += Pace(len(w.machines))
-	for _, name := range slices.Sorted(maps.Keys(w.machines)) {
-		if m := w.machines[name]; !m.dead {
-			w.planner.Observe(w.report(m), w.now)
+	for i, name := range slices.Sorted(maps.Keys(w.machines)) {
+		m := w.machines[name]
+		if m.dead {
+			continue
+		}
+		if report := w.report(m); w.reportsNow(i) {
+			w.planner.Observe(report, w.now)
 			m.reported = w.now
 		}
 	}
@@ -125,6 +130,11 @@ func (w *region) step() {
 		w.check(previous)
 		w.obey()
 	}
+}
+
+func (w *region) reportsNow(machine int) bool {
+	pace := Pace(len(w.machines))
+	return !w.staggered || moving(w.plan) || (int(w.now/pace)+2*machine)%int(Interval(len(w.machines))/pace) == 0
 }
 
 func (w *region) report(m *machine) Report {

@@ -70,6 +70,7 @@ type heard struct {
 	at      time.Duration
 	savedAt time.Duration // when it could last save, as far as this planner has heard
 	copies  map[int]*apiv1.RangeCopy
+	reads   readRates
 }
 
 // New returns a planner that has heard from nobody.
@@ -103,13 +104,11 @@ func (pl *Planner) Observe(r Report, now time.Duration) {
 		if i := int(c.GetRange()); i < len(pl.loads) {
 			h.copies[i] = c
 			pl.loads[i].observe(c, now)
-			if last != nil && last.copies[i] != nil {
-				pl.loads[i].countReads(last.copies[i], c, now)
-			}
 		}
 	}
 	if last != nil {
 		h.record = last.record
+		h.reads = countReads(last, h)
 		h.effort = last.effort.next(h, now-last.at)
 		if h.cannotSave() || pl.unable(last) && h.ReserveUsed > 0 {
 			h.savedAt = last.savedAt

@@ -138,11 +138,12 @@ func (r *round) recallStrays(i int, strays []string) {
 // rangeGroups describes the ranges to the balancer.
 func (r *round) rangeGroups() []*group {
 	weights := weigh(r.loads)
+	reads := r.readWeights()
 	groups := make([]*group, len(r.next.Ranges))
 	for i, g := range r.next.Ranges {
 		listed := slices.Concat(g.Replicas, g.Keepers)
 		gr := r.newGroup(listed, g.Goal)
-		gr.reads = r.loads[i].readWeight()
+		gr.reads = reads[i]
 		gr.weight = weights[i] + gr.reads
 		gr.cost = 1 / float64(len(groups))
 		if slices.ContainsFunc(gr.sources, func(n *node) bool { return n.report != nil }) {
