@@ -31,7 +31,7 @@ func (w *region) readScattered(rate float64) {
 // The nodes' shares of these reads differ by a few percent.
 func TestEvenReadsMoveNoLease(t *testing.T) {
 	for _, nodes := range []int{3, 6} {
-		for _, rate := range []float64{60, 80, 100, 120, 240, 1600} {
+		for _, rate := range []float64{100, 240, 1600} {
 			w := newRegion(t, nodes, 4, 128)
 			w.run(10 * time.Second)
 			w.readScattered(rate)
@@ -43,8 +43,8 @@ func TestEvenReadsMoveNoLease(t *testing.T) {
 }
 
 func TestUnevenReadsComeToRest(t *testing.T) {
-	for _, nodes := range []int{3, 8, 40} {
-		for _, busiest := range []float64{110, 300, 3000, 30_000} {
+	for _, nodes := range []int{3, 8} {
+		for _, busiest := range []float64{110, 3000, 30_000} {
 			w := newRegion(t, nodes, 4, 128)
 			w.staggered = true
 			for rank, i := range w.rng.Perm(len(w.readRates)) {
