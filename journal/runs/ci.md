@@ -1,0 +1,26 @@
+# CI in lanes
+
+**The problem.** `.ci/run` took 42 to 53 minutes on 32 cores, mostly idle. The target is 20, with no check dropped and no limit loosened. **It is missed.**
+
+**The design.** What goes by simulated time shares all cores first. Then five lanes run side by side, on cores of their own.
+
+| step, in s | first run | second | CPU-s, second |
+|---|--:|--:|--:|
+| Builds, lint, Spin, 1,000 seeds, the log under the race detector | 321 | 279 | 3,900 |
+| Fuzzing | 309 | 181 | 3,000 |
+| Clusters under the race detector, 16 cores | 973 | 1,135 | 11,300 |
+| `make test`, 5 cores | 759 | 810 | 2,300 |
+| Two chaos runs, the outside check and the slow tests, 3 cores | 716 | 761 | 970 |
+| Planted bugs in chaos, 4 cores | 756 | 873 | 2,900 |
+| Planted bugs in the simulator, and packages under the race detector, 4 cores | 591 + 319 | 600 + 502 | 2,600 |
+| All | 1,709 | 1,595 | 27,000 |
+
+Both ran beside other builds and tests at a lower priority, and both failed somewhere.
+
+**What was learnt**
+
+- **The work is bound by CPU.** A seed takes 1 s on a quiet machine and 2 s on a full one, so 32 virtual cores are about 16 real ones. The next gain must come from less work: an idle cluster under the race detector takes about two cores.
+- **Lanes share the disk.** In the second run, 7 GB of dirty build output took every ack from 7 ms to 250 to 400 ms, and chaos failed on `stale`. Builds and most clusters now go to memory, and chaos and the outside check have the disk.
+- **Lanes share ports.** One process took the ports of another's cluster while that was down. A block is now reserved until its cluster's data is deleted.
+- **Fuzzing.** One worker for 160 s made 1.2 to 4.4 times the executions of 32 workers for 5 s, in five targets, so it now has 96 s. Thirty-six builds each instrumented the same packages, which was about 3,000 CPU-s; one build now goes first.
+- **Not tried:** starting the race lane at once. The other work would then have 7 cores for 11,000 CPU-s.
