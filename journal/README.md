@@ -101,12 +101,14 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [last-faults](runs/last-faults.md) | Chaos and the simulator, after the last fixes |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What the fixes since 03d6772 cost in CPU |
 | [clients](runs/clients.md) | The clients, the connectors and `send`, with three brokers and a secured cluster |
+| [ci](runs/ci.md) | Where CI's time goes, and what its lanes could not keep apart |
 | [inputs](runs/inputs.md) | Kafka topics, files and proxies, checked on one commit |
 | [summary](runs/summary.md) | The figures at 03d6772 in one place, with their profiles and comparisons |
 | [one-machine](runs/one-machine.md) | Cost and latency on one machine, against earlier commits |
 | [full-load](runs/full-load.md) | The full load and its failures, on eight machines |
 | [catch-up](runs/catch-up.md) | Drains, moves and restarts, on small machines and at the full load |
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
+| [separate-machines](runs/separate-machines.md) | Real power cuts, and the standard reads on 24 and 96 machines |
 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
 and [certificates and tokens](../docs/guides/security.md).
