@@ -38,6 +38,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [upgrades](upgrades.md) | Why an upgrade goes a region at a time |
 | [placement](placement.md) | How one function places 3 nodes or 500 |
 | [window-of-moves](window-of-moves.md) | Why a lost domain starts few moves, and what made its return dear |
+| [reads-at-rest](reads-at-rest.md) | Why leases kept moving under a steady load of reads |
 | [probation](probation.md) | How a slow node is told from an overload, and loses its duties with nothing copied |
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
 | [hot-cell](hot-cell.md) | Why 359 machines gave out with idle cores, and what a large cluster costs |

@@ -59,4 +59,4 @@ The bare server had two cores and Go's spare threads, as the nodes did. At 4,000
 the clocks for each cell, and 0.6 as JSON. The rest is garbage and the wake-ups of three nodes and their voters, which are paid for each map. Keeping neighbouring cells in one range would save both.
 
 **A map's p99 was 300 to 410 ms in every run, against a median of 5 to 12.** A map of scattered cells needs nearly every range, and so waits out every change of a lease: 100 to 250 ms, until the new holder has read up to its grant.
-In one run of 17 s, with no fault and no events, 41 leases went to one node in one second, and 18 more moved in the next eight. Why the planner moved them was not found out. The host was busy, which may have put a node on probation.
+In one run of 17 s, with no fault and no events, 41 leases went to one node in one second, and 18 more moved in the next eight. [The causes](reads-at-rest.md) were the cluster's start and the planner's weights for reads.
