@@ -51,12 +51,18 @@ type lane struct {
 
 func (p piece) weight() int { return p.events + pieceWeight + p.surcharge }
 
-func (c *Client) enqueue(n *node, p piece) {
+// enqueue takes the pieces all at once, so that no beat sends only the first few.
+func (c *Client) enqueue(n *node, pieces []piece) {
 	l := &n.lane
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p.lane, p.queuedAt = l, time.Now()
-	l.pieces, l.queued = append(l.pieces, p), l.queued+p.weight()
+	now := time.Now()
+	for _, p := range pieces {
+		p.lane = l
+		p.queuedAt = now
+		l.pieces = append(l.pieces, p)
+		l.queued += p.weight()
+	}
 	c.dispatch(l)
 }
 

@@ -94,8 +94,13 @@ func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, e
 
 func (c *Client) enqueueAll(pieces []piece) {
 	own := c.table.Load().own
-	for _, p := range pieces {
-		c.enqueue(c.best(own, shardRoute(p.shard)), p)
+	for len(pieces) > 0 {
+		n := 1
+		for n < len(pieces) && pieces[n].shard == pieces[0].shard {
+			n++
+		}
+		c.enqueue(c.best(own, shardRoute(pieces[0].shard)), pieces[:n])
+		pieces = pieces[n:]
 	}
 }
 

@@ -85,6 +85,7 @@ func (c *Client) sift(pieces []piece, err error) (rest []piece) {
 	if !ok {
 		return pieces
 	}
+	var sifted, again []piece
 	for i, p := range pieces {
 		refused := p.refusedBy(b, i)
 		if len(refused) == 0 {
@@ -93,8 +94,12 @@ func (c *Client) sift(pieces []piece, err error) (rest []piece) {
 		}
 		stretches := p.without(refused)
 		p.expect(len(stretches), refused)
-		c.enqueueAll(stretches)
-		c.settle([]piece{p}, []Ack{{}}, nil)
+		again = append(again, stretches...)
+		sifted = append(sifted, p)
+	}
+	if len(sifted) > 0 { // together, or a slow machine would send the stretches a few at each beat
+		c.enqueueAll(again)
+		c.settle(sifted, make([]Ack, len(sifted)), nil)
 	}
 	return rest
 }

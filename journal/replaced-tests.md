@@ -127,3 +127,6 @@ The split of the log, shedding, probation, areas and the fixes of the open bugs 
 | 7119732 | **An undeclared loss.** A greeting from before a rebuild came late, just as the emptied region's log was admitted. The log took that for a founding, and declared no gap for what its disks had acknowledged. | It goes by the greeting that admits it. |
 
 The simulator's operator no longer restarts the witness after a takeover, and wrong clocks no longer excuse a range without a checkpoint. 600 fresh seeds passed without either, but none of them had a takeover that the witness missed.
+
+Four tests then failed only under the race detector, and each was mended in the code, with its limits as they were. Its pools drop a quarter of what is put, which showed a block's unpacker to be 278 KB; it is now 9 KB, and decodes as fast.
+It makes `slices.Grow` allocate twice, which a piece's reader now avoids. And on a slow machine the client sent the stretches between refused events a few at each beat: 43 to 53 requests on an eighth of a core, and now 20.

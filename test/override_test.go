@@ -18,7 +18,10 @@ func (c *cluster) goOnFromC(whileDown func()) {
 	c.kill(nodeA, nodeB)
 	c.wipe(nodeA, nodeB)
 	c.start(nodeC)
-	eventually(c.t, "C goes on alone", func() error { return execute("", "region", "abandon", nodeA, nodeB, "--yes", "--dir", c.dir).err })
+	eventually(c.t, "C goes on alone", func() error {
+		o := execute("", "region", "abandon", nodeA, nodeB, "--yes", "--dir", c.dir)
+		return unless(o.err == nil, "%v: %s%s", o.err, o.stdout, o.stderr)
+	})
 	c.start(nodeA, nodeB)
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -95,7 +94,10 @@ func (r *Reader) fill(start, end int64) bool {
 	for start < end {
 		have := len(r.buffer)
 		want := int(min(end-start, int64(max(have, 2*maxReadAhead))))
-		r.buffer = slices.Grow(r.buffer, want)[:have+want]
+		if cap(r.buffer) < have+want { // slices.Grow allocates twice under the race detector
+			r.buffer = append(make([]byte, 0, max(have+want, cap(r.buffer)*5/4)), r.buffer...)
+		}
+		r.buffer = r.buffer[:have+want]
 		if n, err := r.file.ReadAt(r.buffer[have:], start); n < want {
 			return r.fail(fmt.Errorf("reading at %d: %w", start, err))
 		}
