@@ -130,3 +130,7 @@ The simulator's operator no longer restarts the witness after a takeover, and wr
 
 Four tests then failed only under the race detector, and each was mended in the code, with its limits as they were. Its pools drop a quarter of what is put, which showed a block's unpacker to be 278 KB; it is now 9 KB, and decodes as fast.
 It makes `slices.Grow` allocate twice, which a piece's reader now avoids. And on a slow machine the client sent the stretches between refused events a few at each beat: 43 to 53 requests on an eighth of a core, and now 20.
+
+`chaos` blamed a stampede for a send whose event was 90 s ahead on purpose. An earlier round's clocks had left the node in doubt, so it answered `unavailable` where it would have said `too_new`. The excuse `refusal_put_off` covers only that, and two doctored records hold it to mistimed events.
+
+Read again up to the freeze, with nothing weakened: the quorum reads' tests and planted bugs, the naming of the excuses, the blocks' tests, and the window of moves, which now allows one listed copy for each log.

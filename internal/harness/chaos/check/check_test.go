@@ -80,6 +80,8 @@ var doctorings = []struct {
 		s.under(record.Conditions{Mode: record.Faulty, Stampede: true})
 		setWatermark(s.read, 1000, true)
 	}},
+	{"a doubted clock puts off the refusal of a mistimed event", kept, func(s *story) { s.doubtInAStampede(90_000) }},
+	{"a doubted clock puts off good events", Spread, func(s *story) { s.doubtInAStampede(0) }},
 	{"a slow node makes another partial", Spread, func(s *story) {
 		s.under(record.Conditions{Mode: record.Faulty, Impaired: []string{"east-7"}})
 		s.unanswered.Node = "east-7"
@@ -220,4 +222,12 @@ func (s *story) expect(t *testing.T, breaks Rule) {
 	if verdict := s.judge(); breaks == kept && verdict.Violations > 0 || breaks != kept && verdict.ByRule[breaks] == 0 {
 		t.Errorf("want %q, got %+v", breaks, verdict.Examples)
 	}
+}
+
+// doubtInAStampede has a node that doubts its clock refuse a send, whose first event is moved so many milliseconds on.
+func (s *story) doubtInAStampede(by int64) {
+	s.under(record.Conditions{Mode: record.Faulty, Stampede: true, ClockOff: true})
+	call := refuse(s.unanswered, 503, "unavailable")
+	call.Message = "this node's clock is in doubt"
+	call.Send.Batches[0].Events[0].TimeMS += by
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"strings"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
@@ -69,11 +70,28 @@ func (c *Checker) checkAck(call *record.Call) {
 }
 
 func (c *Checker) checkAge(call *record.Call, e *event) {
-	at, slack := record.FromMS(e.timeMS), ageSlack+c.setup.ClockSlack
-	outside := call.Start.Sub(at) > c.setup.MaxAge+slack || at.Sub(call.End) > maxAhead+slack
-	if outside && !c.excuses.Grant("clocks_age", c.timeline.clockOff(call.Start, call.End)) {
+	if at := record.FromMS(e.timeMS); c.mistimed(call, at) && !c.excuses.Grant("clocks_age", c.timeline.clockOff(call.Start, call.End)) {
 		c.blame(call, Admission, "an event with time %v was acknowledged", at)
 	}
+}
+
+// mistimed reports whether an event's time was surely outside the age limits.
+func (c *Checker) mistimed(call *record.Call, at record.Time) bool {
+	slack := ageSlack + c.setup.ClockSlack
+	return call.Start.Sub(at) > c.setup.MaxAge+slack || at.Sub(call.End) > maxAhead+slack
+}
+
+// refusalPutOff reports whether a send that no node may take was only told to come again, by a node that still doubts its clock.
+func (c *Checker) refusalPutOff(call *record.Call) bool {
+	if call.Send == nil || call.Reason != "unavailable" || !strings.Contains(call.Message, "clock is in doubt") {
+		return false
+	}
+	for _, content := range eventsOf(call.Send) {
+		if c.mistimed(call, record.FromMS(content.TimeMS)) {
+			return c.excuses.Grant("refusal_put_off", c.timeline.clockOff(0, call.End))
+		}
+	}
+	return false
 }
 
 // checkReuse fails an ack for e if the region knew another version before it was

@@ -15,6 +15,7 @@ func (c *Checker) checkStampede(call *record.Call) {
 	switch {
 	case isPartial(call):
 		c.blame(call, Spread, "in a stampede, a %s was partial", workOf(call))
+	case c.refusalPutOff(call):
 	case !Served(call) && (call.Send != nil || !c.excuses.Grant("overloaded", toldToWait(call))):
 		c.blame(call, Spread, "in a stampede, a %s ended in %d %s %s %v", workOf(call), call.Status, call.Reason, call.Message, refusedOf(call))
 	}

@@ -17,6 +17,7 @@ func (c *Checker) checkSurvivor(call *record.Call) {
 	switch {
 	case isPartial(call):
 		c.blame(call, Spread, "a %s was partial", workOf(call))
+	case c.refusalPutOff(call):
 	case !Served(call) && !c.excuses.Grant("overloaded", toldToWait(call)) || len(notOwned(call)) > 0:
 		c.blame(call, Spread, "a %s ended in %d %s %s %v", workOf(call), call.Status, call.Reason, call.Message, refusedOf(call))
 	default:
