@@ -43,6 +43,7 @@ race-clusters:
 lint:
 	@files=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...) tools); [ -z "$$files" ] || { echo "run gofmt -w on:" $$files; exit 1; }
 	go vet ./...
+	cd tools && go run ./arraycheck
 	go tool -modfile=tools/go.mod staticcheck ./...
 
 links:

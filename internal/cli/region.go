@@ -201,7 +201,8 @@ func newAbandonCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		status, err := cluster[region].Status(ctx)
+		survivors := cluster[region]
+		status, err := survivors.Status(ctx)
 		if err != nil {
 			return err
 		}
@@ -209,7 +210,7 @@ func newAbandonCommand() *cobra.Command {
 		if len(shards) == 0 {
 			return fmt.Errorf("no log of %s is waiting for %s; 'twinsurge node remove' retires a node without risk", region, names)
 		}
-		if err := cluster[region].ConfirmSilent(ctx, status, nodes); err != nil {
+		if err := survivors.ConfirmSilent(ctx, status, nodes); err != nil {
 			return err
 		}
 		risk := fmt.Sprintf("Log shards %v of %s are waiting for %s.\n\n%s", shards, region, names, abandonRisk)
@@ -221,7 +222,7 @@ func newAbandonCommand() *cobra.Command {
 		if err := consent(ctx, risk); err != nil {
 			return err
 		}
-		return confirmed(cmd, cluster[region].Abandon(ctx, what, progressTo(cmd)),
+		return confirmed(cmd, survivors.Abandon(ctx, what, progressTo(cmd)),
 			"The logs go on without %s. They take events once they are on two disks and the other region has admitted them; 'twinsurge status' gives the next step. After that, have senders resend their last events.", names)
 	})
 }

@@ -141,7 +141,8 @@ func (a *areaRead) survey(ctx context.Context, ranges []*surveyedRange) error {
 			disowned := r.by[0].answered() && r.by[1].answered() && time.Since(start) < timing.Failover
 			for region := range r.by {
 				if (r.by[region] == nil || disowned) && !r.whole(a.Area, a.Cluster.Home) {
-					due[region] = append(due[region], r)
+					list := &due[region]
+					*list = append(*list, r)
 					thorough = thorough || disowned
 				}
 			}

@@ -101,15 +101,16 @@ const (
 // a Status that says so, with no Node. It fails only if it is turned away.
 func (c Cluster) Statuses(ctx context.Context) (statuses [2]*apiv1.Status, err error) {
 	for r := range c {
-		if len(c[r].URLs) == 0 { // the regions may not have met when c was discovered
-			found, _ := Discover(ctx, c[event.Region(r).Twin()].ways(), c[r].HTTP)
-			c[r].URLs = found[r].URLs
+		if region := &c[r]; len(region.URLs) == 0 { // the regions may not have met when c was discovered
+			found, _ := Discover(ctx, c[event.Region(r).Twin()].ways(), region.HTTP)
+			region.URLs = found[r].URLs
 		}
 	}
 	var errs [2]error
 	var calls sync.WaitGroup
 	for r, region := range c {
-		calls.Go(func() { statuses[r], errs[r] = region.Status(ctx) })
+		status := &statuses[r]
+		calls.Go(func() { *status, errs[r] = region.Status(ctx) })
 	}
 	calls.Wait()
 	for r, err := range errs {

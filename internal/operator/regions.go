@@ -99,8 +99,9 @@ func WaitingFor(status *apiv1.Status, nodes []string, lostEntries bool) (shards 
 // Rebuild refills a region from its twin, if its status asks for that, and returns
 // once it has caught up. One that still has data starts over first. Zone terms then lie beyond after.
 func (c Cluster) Rebuild(ctx context.Context, lost event.Region, after uint32, progress Progress) error {
+	region := c[lost]
 	return Poll(ctx, progress, func() (string, error) {
-		status, err := c[lost].Status(ctx)
+		status, err := region.Status(ctx)
 		if err != nil {
 			return setback(err)
 		}
@@ -110,12 +111,12 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, after uint32, p
 			overridden, differ = max(overridden, s.OverriddenMs), differ || len(s.Forgetful) > 0 || slices.Contains(s.LackingPrices, lost.Twin().String())
 		}
 		if !status.NeedsRebuild && pairing["rebuilding"] == 0 && status.Partial { // the node may be cut off from the rest, as an abandoned one is
-			c[lost] = c[lost].rotated()
+			region = region.rotated()
 		}
 		if status.NeedsRebuild && Emptied(status) {
 			_, err = ask(ctx, c[lost.Twin()], node.RebuildTwin, &apiv1.RebuildTwinRequest{AfterTerm: after})
 		} else if status.NeedsRebuild {
-			_, err = ask(ctx, c[lost].upIn(status), node.StartOver, &apiv1.StartOverRequest{})
+			_, err = ask(ctx, region.upIn(status), node.StartOver, &apiv1.StartOverRequest{})
 		}
 		switch paired := pairing["paired"]; {
 		case err != nil:

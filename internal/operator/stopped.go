@@ -24,7 +24,8 @@ func (c Cluster) ConfirmStopped(ctx context.Context, region event.Region, status
 	if twinAnswered = err == nil; twinAnswered {
 		c.learn(routes)
 	}
-	unlisted := c[region].at(c[region].URLs...)
+	own := c[region]
+	unlisted := own.at(own.URLs...)
 	unlisted.URLs = slices.DeleteFunc(slices.Clone(unlisted.URLs), func(url string) bool {
 		return slices.ContainsFunc(status.Nodes, func(n *apiv1.NodeStatus) bool { return n.Url == url })
 	})

@@ -72,7 +72,7 @@ func (d *docket) add(h heard) {
 }
 
 func (d *docket) decide(mark int64) {
-	var copies [2][]heard
+	copies := new([2][]heard)
 	var strayed [2]bool
 	for _, h := range d.heard {
 		if h.MarkMs == mark {

@@ -36,8 +36,8 @@ type Map struct {
 func newMap(seed uint64, cells int, shape Shape) *Map {
 	m := &Map{inArea: map[event.Cell]bool{}}
 	m.addZones(seed % Areas)
-	var owned [2][]event.Cell
-	var weights [2][]float64
+	owned := new([2][]event.Cell)
+	weights := new([2][]float64)
 	var total [2]float64
 	ranked := make([]event.Cell, cells)
 	for rank := range ranked {
