@@ -51,7 +51,7 @@ func check(root fs.FS, names []string) (problems []string) {
 		var links []string
 		if path.Ext(name) == ".md" {
 			links = parse(source).links
-		} else {
+		} else if path.Ext(name) != ".patch" { // whose paths are those of the tree that it would make
 			for _, page := range mention.FindAll(source, -1) {
 				links = append(links, "/"+string(page))
 			}
