@@ -38,6 +38,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [upgrades](upgrades.md) | Why an upgrade goes a region at a time |
 | [placement](placement.md) | How one function places 3 nodes or 500 |
 | [window-of-moves](window-of-moves.md) | Why a lost domain starts few moves, and what made its return dear |
+| [reads-at-rest](reads-at-rest.md) | Why leases kept moving under a steady load of reads |
 | [probation](probation.md) | How a slow node is told from an overload, and loses its duties with nothing copied |
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
 | [hot-cell](hot-cell.md) | Why 359 machines gave out with idle cores, and what a large cluster costs |
@@ -101,15 +102,17 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [last-faults](runs/last-faults.md) | Chaos and the simulator, after the last fixes |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What the fixes since 03d6772 cost in CPU |
 | [clients](runs/clients.md) | The clients, the connectors and `send`, with three brokers and a secured cluster |
+| [ci](runs/ci.md) | Where CI's time goes, and what its lanes could not keep apart |
 | [inputs](runs/inputs.md) | Kafka topics, files and proxies, checked on one commit |
 | [summary](runs/summary.md) | The figures at 03d6772 in one place, with their profiles and comparisons |
 | [one-machine](runs/one-machine.md) | Cost and latency on one machine, against earlier commits |
 | [full-load](runs/full-load.md) | The full load and its failures, on eight machines |
 | [catch-up](runs/catch-up.md) | Drains, moves and restarts, on small machines and at the full load |
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
+| [separate-machines](runs/separate-machines.md) | Real power cuts, and the standard reads on 24 and 96 machines |
 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
 and [certificates and tokens](../docs/guides/security.md).
 
 The folders hold the throwaway programs behind some of the numbers: [log-trials](log-trials/README.md), [wal-trial](wal-trial/main.go),
-[link-trial](link-trial/main.go) and [api-transport](api-transport/trial.go). Two trials are patches: [kafka-streams-trial](kafka-streams-trial.patch) and [one-way-in-trial](one-way-in-trial.patch). None is part of the binary.
+[link-trial](link-trial/main.go) and [api-transport](api-transport/trial.go). Two trials are patches: [kafka-streams-trial](kafka-streams-trial.patch) and [one-way-in-trial](one-way-in-trial.patch). None is part of the binary. [Work that is not ready](patches/README.md) is kept as patches too.
