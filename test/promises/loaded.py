@@ -281,6 +281,7 @@ def many_surges(run):
     stop.set()
     for thread in threads:
         thread.join(30)
+    run.expect(not any(thread.is_alive() for thread in threads), "P61", "read_hangs", "a read has outlasted its timeout")
     run.expect(len(done) == 3, "P49", "unexercised", str(done))
     commit = int(run.call(E1, "POST", "/v1/caps", {"max": 1.0, "areas": areas})[1]["commit_ms"])
     while mirror.watermark_ms < commit and now() < commit + 10_000:
