@@ -134,3 +134,9 @@ It makes `slices.Grow` allocate twice, which a piece's reader now avoids. And on
 `chaos` blamed a stampede for a send whose event was 90 s ahead on purpose. An earlier round's clocks had left the node in doubt, so it answered `unavailable` where it would have said `too_new`. The excuse `refusal_put_off` covers only that, and two doctored records hold it to mistimed events.
 
 Read again up to the freeze, with nothing weakened: the quorum reads' tests and planted bugs, the naming of the excuses, the blocks' tests, and the window of moves, which now allows one listed copy for each log.
+
+## A successor under a lower epoch
+
+Seed 7200265 failed "not in force at its first read". A zone's term rose while a committed step waited for its date. A read gave the price in force under the new epoch, and the history has its successor under the old one, so the judge took that for earlier.
+The judge now orders by version within a region, if the successor is dated after the read's `as_of_ms`. That is looser for a first read, and stricter for a last. A second reading found no wrong answer, and added the condition on `as_of_ms`; it did not trace streams or mirrors.
+Promise 6 says that a new epoch may give the last publication, where here it gave the last that was in force.

@@ -243,6 +243,9 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 			order = same
 		} else if got.Epoch > s.Epoch || got.Epoch == s.Epoch && got.Version > s.Version {
 			order = later
+		} else if got.Region == s.by.id && got.Version > s.Version && got.Published > max(s.Published, s.asOf[1]) {
+			// The epoch rose while a committed step waited for its date. Reads bear the new epoch, and the history the one that the step was made under.
+			order = later
 		}
 		misdated := c.allowed == earlier && (s.by.inSpell(s.last) || r.regions[got.Region].inSpell(r.madeAt(&got.Quote))) || c.allowed == later && s.latestDate > s.first+lead
 		// A log that ran ahead gave times that had yet to come when it was taken over. docs/guarantees.md excepts those.
