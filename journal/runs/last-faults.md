@@ -23,3 +23,17 @@ No seed lost an event or counted one twice.
 | 310001 to 315000 | c706591b | none |
 | 315001 to 325000 | ffab2fa4 | 323989 (JUDGE-1, open) |
 | 325001 to 330000 | bf6cc9df | none |
+
+## After the redesign of recovery
+
+**Chaos**, 20 minutes each with every kind of fault, at 1cf0f9f2, on four cores each with the data in memory. Neither showed a loss, a wrong answer or an epoch going back, and both failed on time.
+
+| seed | witness | events | violations |
+|---|---|--:|---|
+| 1640047991 | no | 1,492,358 | 9 `stale`, the first at 2.1 to 2.3 s just after `wrong_clock_cut`, not traced. 2 `spread`, which were the judge's: see `refusal_put_off` |
+| 226620110 | yes | 1,507,229 | 56 `spread`: partial and refused prices in a stampede, during which the machine stalled for 625 ms. Not traced |
+
+Other load shared their cores at times. Afterwards 100 s of stampedes, and 100 s of stampedes, slow nodes and clock jumps, had no violation.
+
+**Seeds.** 19,500 from 7100000 ran while the code changed, and seven failed. Five were faults of the system and are fixed, LOG-40 and JUDGE-6 among them; 7106077 is a takeover's exception, and 7112101 was the simulated operator's.
+2,500 from 7200000 ran at d68fc87d, and two failed: 7200265 was the judge's, and 7202101 is JUDGE-7.
