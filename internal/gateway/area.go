@@ -73,11 +73,11 @@ func (g *Gateway) parseAreaQuery(ctx context.Context, req *apiv1.ReadAreaRequest
 	q = board.Query{Above: rule.Par, Highest: req.Top > 0}
 	switch {
 	case req.Above != nil && !(*req.Above >= 1):
-		return q, invalid("above", "it must be at least 1.0: a cell that is not listed is at 1.0")
+		return q, schema.Invalid("above", "it must be at least 1.0: a cell that is not listed is at 1.0")
 	case req.Top > maxAreaCells:
-		return q, invalid("top", "it may be at most %d: leave it out, and page through all with after", maxAreaCells)
+		return q, schema.Invalid("top", "it may be at most %d: leave it out, and page through all with after", maxAreaCells)
 	case req.Top > 0 && req.After != "":
-		return q, invalid("after", "an answer to top has only one page: leave one of them out")
+		return q, schema.Invalid("after", "an answer to top has only one page: leave one of them out")
 	case req.Above != nil:
 		const roundingError = 1e-9
 		q.Above = rule.Tenths(min(*req.Above*10+roundingError, math.MaxUint16))
@@ -88,7 +88,7 @@ func (g *Gateway) parseAreaQuery(ctx context.Context, req *apiv1.ReadAreaRequest
 	if req.After != "" {
 		after, refused := schema.Cell("after", req.After, g.grid.Resolution)
 		if refused != nil {
-			return q, invalid("after", "%.32q is not the next of an earlier page", req.After)
+			return q, schema.Invalid("after", "%.32q is not the next of an earlier page", req.After)
 		}
 		q.After = after.For(q.Product)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -64,10 +65,10 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 
 func (g *Gateway) shardOfPage(req *apiv1.ListBatchesRequest) (event.Shard, *refusal.Error) {
 	if req.GetPage() > math.MaxUint64>>event.PageBits {
-		return 0, invalid("page", "its seqs don't fit in 64 bits")
+		return 0, schema.Invalid("page", "its seqs don't fit in 64 bits")
 	}
 	if uint64(req.GetSkip())+uint64(req.GetCount()) > 1<<event.PageBits || req.GetSkip() > 0 && req.GetCount() == 0 {
-		return 0, invalid("count", "it must go with skip, and the two may add up to %d at most", 1<<event.PageBits)
+		return 0, schema.Invalid("count", "it must go with skip, and the two may add up to %d at most", 1<<event.PageBits)
 	}
 	return event.ShardOf(req.GetSource(), req.GetPage()<<event.PageBits, g.Cluster.Shards), checkSource(req.GetSource())
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -17,8 +16,6 @@ import (
 
 var scratchEvents = sync.Pool{New: func() any { return new([]event.Event) }}
 
-var errTooManyEvents = refusal.New(refusal.TooLarge, "a request may hold at most %d events: split it", maxEvents)
-
 // countEvents counts a request's events without unpacking any.
 func countEvents(req *apiv1.SendRequest) (int, error) {
 	total := 0
@@ -27,16 +24,16 @@ func countEvents(req *apiv1.SendRequest) (int, error) {
 		if len(batch.GetPacked()) > 0 {
 			n, err := event.BlockLen(batch.Packed)
 			if err != nil {
-				return 0, within(invalid("packed", "%v", err), "batches[%d]", b)
+				return 0, schema.Within(schema.Invalid("packed", "%v", err), "batches[%d]", b)
 			}
 			total += n
 		}
 	}
 	switch {
-	case total > maxEvents || len(req.Batches) > maxEvents:
-		return 0, errTooManyEvents
+	case total > schema.MaxEvents || len(req.Batches) > schema.MaxEvents:
+		return 0, schema.ErrTooManyEvents
 	case total == 0 && !slices.ContainsFunc(req.Batches, (*apiv1.Batch).GetReserved):
-		return 0, invalid("batches", "there are no events: send at least one batch with at least one of them")
+		return 0, schema.Invalid("batches", "there are no events: send at least one batch with at least one of them")
 	}
 	return total, nil
 }
@@ -57,7 +54,7 @@ func (g *Gateway) partsOf(client admission.Client, req *apiv1.SendRequest) (part
 	for b, batch := range req.Batches {
 		events, err := g.eventsOf(batch, (*scratch)[:0], now)
 		if err != nil {
-			return nil, within(err, "batches[%d]", b)
+			return nil, schema.Within(err, "batches[%d]", b)
 		}
 		*scratch = events
 		if batch.GetReserved() && len(events) == 0 {
@@ -81,7 +78,7 @@ func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, now event.Mill
 	}
 	if len(batch.Packed) > 0 {
 		if len(batch.Events) > 0 {
-			return nil, invalid("packed", "give either events or packed, not both")
+			return nil, schema.Invalid("packed", "give either events or packed, not both")
 		}
 		var err *refusal.Error
 		if dst, err = g.unpack(dst, batch.Packed); err != nil {
@@ -91,19 +88,19 @@ func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, now event.Mill
 	for i, in := range batch.Events {
 		e, err := schema.Event(in, g.grid)
 		if err != nil {
-			return nil, within(err, "events[%d]", i)
+			return nil, schema.Within(err, "events[%d]", i)
 		}
 		dst = append(dst, e)
 	}
 	if len(dst) > 0 && batch.FirstSeq > math.MaxUint64-uint64(len(dst)-1) {
-		return nil, invalid("first_seq", "the seqs of %d events from %d don't fit in 64 bits: go on under a new source", len(dst), batch.FirstSeq)
+		return nil, schema.Invalid("first_seq", "the seqs of %d events from %d don't fit in 64 bits: go on under a new source", len(dst), batch.FirstSeq)
 	}
 	return dst, g.checkAges(dst, now)
 }
 
 func checkSource(source string) *refusal.Error {
 	if len(source) == 0 || len(source) > event.MaxSourceBytes || !utf8.ValidString(source) {
-		return invalid("source", "it must be 1 to %d bytes of UTF-8, and has %d", event.MaxSourceBytes, len(source))
+		return schema.Invalid("source", "it must be 1 to %d bytes of UTF-8, and has %d", event.MaxSourceBytes, len(source))
 	}
 	return nil
 }
@@ -112,7 +109,7 @@ func checkSource(source string) *refusal.Error {
 func (g *Gateway) unpack(dst []event.Event, block []byte) ([]event.Event, *refusal.Error) {
 	dst, err := event.DecodeBlock(dst, block)
 	if err != nil {
-		return nil, invalid("packed", "%v", err)
+		return nil, schema.Invalid("packed", "%v", err)
 	}
 	for i := range dst {
 		if err := dst[i].Check(g.grid); err != nil {
@@ -184,10 +181,10 @@ func (g *Gateway) parseCells(req manyCells) ([]event.Cell, error) {
 		return nil, refused
 	}
 	if len(products) > 0 && (len(products) != len(hexes) || req.GetProduct() != "") {
-		return nil, invalid("products", "give one for each of the %d cells, or else one product for all", len(hexes))
+		return nil, schema.Invalid("products", "give one for each of the %d cells, or else one product for all", len(hexes))
 	}
-	if len(hexes) > maxCells {
-		return nil, refusal.New(refusal.TooLarge, "cells: a request may name at most %d, and this one has %d: split it", maxCells, len(hexes))
+	if len(hexes) > schema.MaxCells {
+		return nil, refusal.New(refusal.TooLarge, "cells: a request may name at most %d, and this one has %d: split it", schema.MaxCells, len(hexes))
 	}
 	cells := make([]event.Cell, len(hexes))
 	for i, hex := range hexes {
@@ -208,11 +205,3 @@ func (g *Gateway) parseCells(req manyCells) ([]event.Cell, error) {
 func (g *Gateway) productOf(cell event.Cell) string { return g.grid.Products.Name(cell.Product()) }
 
 // invalid refuses a field. Its message starts with the field's name.
-func invalid(field, format string, args ...any) *refusal.Error {
-	return refusal.New(refusal.Invalid, "%s: %s", field, fmt.Sprintf(format, args...))
-}
-
-// within extends a refused field's name to a path, such as batches[2].events[7].kind.
-func within(err *refusal.Error, parent string, index int) *refusal.Error {
-	return refusal.New(err.Reason, "%s.%s", fmt.Sprintf(parent, index), err.Message)
-}

@@ -79,11 +79,11 @@ func (c protoCodec) Unmarshal(data []byte, into any) error {
 
 func (d decoder) proto(data []byte, m proto.Message) error {
 	req, isSend := m.(*apiv1.SendRequest)
-	if isSend && quick.Proto(data, d.grid, maxEvents, req) {
+	if isSend && quick.Proto(data, d.grid, schema.MaxEvents, req) {
 		return nil
 	}
 	if isSend && oversizedProto(data) {
-		return errTooManyEvents
+		return schema.ErrTooManyEvents
 	}
 	if proto.Unmarshal(data, m) != nil {
 		return errUndecodable
@@ -101,7 +101,7 @@ func oversizedProto(request []byte) bool {
 		batches++
 		eachField(batch, eventsField, func([]byte) { events++ })
 	})
-	return max(batches, events) > maxEvents
+	return max(batches, events) > schema.MaxEvents
 }
 
 // eachField visits a repeated message field, as far as the message is well formed.
@@ -165,24 +165,24 @@ func appendProtoJSON(dst []byte, m proto.Message) ([]byte, error) {
 
 func (d decoder) json(data []byte, m proto.Message) error {
 	data, err := jsonText(data, m)
-	if len(data) == 0 || quick.JSON(data, d.grid, maxEvents, m) {
+	if len(data) == 0 || quick.JSON(data, d.grid, schema.MaxEvents, m) {
 		return err
 	}
 	_, isSend := m.(*apiv1.SendRequest)
 	if isSend && oversizedJSON(data) {
-		return errTooManyEvents
+		return schema.ErrTooManyEvents
 	}
 	err = protojson.Unmarshal(data, m)
 	if err == nil {
 		return checkErasure(data, m)
 	}
 	if !json.Valid(data) {
-		return invalid("body", "it is not JSON: %s", complaint(err, true))
+		return schema.Invalid("body", "it is not JSON: %s", complaint(err, true))
 	}
 	if refused := blame(data, m); refused != nil {
 		return refused
 	}
-	return invalid("body", "%s", complaint(err, true))
+	return schema.Invalid("body", "%s", complaint(err, true))
 }
 
 // rest fills a request from its body, query and path. The body is JSON
@@ -200,9 +200,9 @@ func (d decoder) rest(r *http.Request, path map[string]string, req proto.Message
 	}
 	for field, value := range path {
 		if notText(value) {
-			return invalid(field, "it is not UTF-8")
+			return schema.Invalid(field, "it is not UTF-8")
 		} else if err := runtime.PopulateFieldFromPath(req, field, value); err != nil {
-			return invalid(field, "%v", err)
+			return schema.Invalid(field, "%v", err)
 		}
 	}
 	return nil
@@ -212,7 +212,7 @@ func (d decoder) rest(r *http.Request, path map[string]string, req proto.Message
 func decodeQuery(raw string, path map[string]string, req proto.Message) error {
 	query, err := url.ParseQuery(raw)
 	if err != nil {
-		return invalid("query", "%v", err)
+		return schema.Invalid("query", "%v", err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(query)) {
 		field := schema.Field(name, req.ProtoReflect().Descriptor())
@@ -220,12 +220,12 @@ func decodeQuery(raw string, path map[string]string, req proto.Message) error {
 			return schema.Unknown(name, req.ProtoReflect().Descriptor())
 		}
 		if _, inPath := path[field.TextName()]; inPath || req.ProtoReflect().Has(field) {
-			return invalid(name, "it is given twice")
+			return schema.Invalid(name, "it is given twice")
 		} else if slices.ContainsFunc(query[name], notText) {
-			return invalid(name, "it is not UTF-8")
+			return schema.Invalid(name, "it is not UTF-8")
 		}
 		if err := runtime.PopulateQueryParameters(req, url.Values{name: query[name]}, &utilities.DoubleArray{}); err != nil {
-			return invalid(name, "%v", err)
+			return schema.Invalid(name, "%v", err)
 		}
 	}
 	return nil
@@ -236,7 +236,7 @@ func notText(value string) bool { return !utf8.ValidString(value) }
 
 // oversizedJSON reports whether there are more objects than a request within the limits can have.
 func oversizedJSON(request []byte) bool {
-	const most = 1 + 2*maxEvents // every event in a batch of its own
+	const most = 1 + 2*schema.MaxEvents // every event in a batch of its own
 	if bytes.Count(request, []byte("{")) <= most {
 		return false
 	}
@@ -281,7 +281,7 @@ func blame(object []byte, m proto.Message) *refusal.Error {
 				return refused
 			}
 			// protojson spells it in camel case.
-			return invalid(name, "%s", strings.Replace(complaint(err, false), "field "+field.JSONName(), "field "+name, 1))
+			return schema.Invalid(name, "%s", strings.Replace(complaint(err, false), "field "+field.JSONName(), "field "+name, 1))
 		}
 	}
 	return nil
@@ -301,9 +301,9 @@ func blameElement(field protoreflect.FieldDescriptor, list []byte, m proto.Messa
 		}
 		if err := protojson.Unmarshal(object, element); err != nil {
 			if refused := blame(object, element); refused != nil {
-				return within(refused, name+"[%d]", i)
+				return schema.Within(refused, name+"[%d]", i)
 			}
-			return invalid(fmt.Sprintf("%s[%d]", name, i), "%s", complaint(err, false))
+			return schema.Invalid(fmt.Sprintf("%s[%d]", name, i), "%s", complaint(err, false))
 		}
 	}
 	return nil
@@ -316,7 +316,7 @@ var (
 
 // complaint rewords an error of protojson's.
 func complaint(err error, withPosition bool) string {
-	text := libraryPrefix.ReplaceAllString(printable(err.Error()), "")
+	text := libraryPrefix.ReplaceAllString(refusal.Printable(err.Error()), "")
 	if withPosition {
 		return text
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 )
 
 // Packed events and counters hardly compress, and a small compressed body
@@ -32,7 +33,7 @@ func uncompressedOnly(next http.Handler) http.Handler {
 			if name == "" || name == "identity" {
 				continue
 			}
-			refused := invalid("body", "it is compressed with %.20q; turn compression off", name)
+			refused := schema.Invalid("body", "it is compressed with %.20q; turn compression off", name)
 			w.Header().Set(header.accepted, "identity")
 			if rpcErrors.IsSupported(r) {
 				err := connect.NewError(connect.CodeUnimplemented, refused)
@@ -52,7 +53,7 @@ func uncompressedOnly(next http.Handler) http.Handler {
 func jsonText(body []byte, m proto.Message) ([]byte, error) {
 	body = bytes.TrimPrefix(body, []byte("\ufeff"))
 	if bytes.IndexByte(body[:min(len(body), 4)], 0) >= 0 {
-		return nil, invalid("body", "it is not JSON in UTF-8: it looks like UTF-16, or is compressed or binary")
+		return nil, schema.Invalid("body", "it is not JSON in UTF-8: it looks like UTF-16, or is compressed or binary")
 	}
 	if len(bytes.TrimSpace(body)) > 0 {
 		return body, nil
@@ -62,7 +63,7 @@ func jsonText(body []byte, m proto.Message) ([]byte, error) {
 	if isOrder || message.Fields().Len() == 0 {
 		return nil, nil
 	}
-	return nil, invalid("body", "it is empty; send a JSON object")
+	return nil, schema.Invalid("body", "it is empty; send a JSON object")
 }
 
 // checkErasure refuses a request that would remove every rule of the policy, if it looks like what a failed step leaves:
@@ -76,7 +77,7 @@ func checkErasure(text []byte, m proto.Message) error {
 	var given struct{ Rules json.RawMessage }
 	json.Unmarshal(text, &given)
 	if string(given.Rules) == "null" || given.Rules == nil && proto.Size(req) == 0 {
-		return invalid("rules", `they are missing or null; to remove them all, send {"rules": []}, or in protobuf give if_version or request_id`)
+		return schema.Invalid("rules", `they are missing or null; to remove them all, send {"rules": []}, or in protobuf give if_version or request_id`)
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -57,13 +56,7 @@ func public(r *refusal.Error) *refusal.Error {
 	if _, known := outcomes[reason]; !known {
 		reason = refusal.Unavailable
 	}
-	return &refusal.Error{Reason: reason, Message: printable(r.Message), Wait: r.Wait}
-}
-
-// printable makes a message that quotes bad input fit for a protobuf string.
-func printable(message string) string {
-	const longest = 2000
-	return strings.ToValidUTF8(message[:min(len(message), longest)], "?")
+	return &refusal.Error{Reason: reason, Message: refusal.Printable(r.Message), Wait: r.Wait}
 }
 
 func setRefusalHeaders(h http.Header, r *refusal.Error) {

@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -36,9 +37,9 @@ func TestExpressCallsMeetTheSameLimits(t *testing.T) {
 			wait    time.Duration
 		}{
 			"past the budget": {express.Send, sendOf(&apiv1.Batch{Packed: make([]byte, 3<<20)}), refusal.Overloaded, time.Second},
-			"past the limit":  {express.Send, sendOf(&apiv1.Batch{Packed: make([]byte, maxSendBytes)}), refusal.TooLarge, 0},
-			"a long read":     {express.ReadCells, wrapperspb.Bytes(make([]byte, maxReadBytes)), refusal.TooLarge, 0},
-			"many events":     {express.Send, sendOf(&apiv1.Batch{Events: make([]*apiv1.Event, maxEvents+1)}), refusal.TooLarge, 0},
+			"past the limit":  {express.Send, sendOf(&apiv1.Batch{Packed: make([]byte, schema.MaxSendBytes)}), refusal.TooLarge, 0},
+			"a long read":     {express.ReadCells, wrapperspb.Bytes(make([]byte, schema.MaxReadBytes)), refusal.TooLarge, 0},
+			"many events":     {express.Send, sendOf(&apiv1.Batch{Events: make([]*apiv1.Event, schema.MaxEvents+1)}), refusal.TooLarge, 0},
 			"a full disk":     {express.Send, sendOf(packed("full", 0, someEvents(1))), refusal.DiskFull, 5 * time.Second},
 			"not a request":   {express.Send, wrapperspb.Bytes([]byte{0xff}), refusal.Invalid, 0},
 			"no such method":  {200, new(apiv1.GetRoutesRequest), refusal.Invalid, 0},

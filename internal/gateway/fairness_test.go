@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
@@ -127,7 +128,7 @@ func TestOneClientsPastReadsDoNotHoldUpAnothers(t *testing.T) {
 			inMadeUpTime(t, func(t *testing.T) {
 				n := newWorld(t, func(c *Config) { c.State, c.Admission = crowdedPast{c.State}, admission.New(4, 256<<20) }).nodes[0][at]
 				end := (testNow.Second() - 10).Millis()
-				body := fmt.Sprintf(`{"cells":["%s"],"window_end_ms":%d}`, strings.Join(slices.Repeat([]string{testCell.String()}, maxCells), `","`), end)
+				body := fmt.Sprintf(`{"cells":["%s"],"window_end_ms":%d}`, strings.Join(slices.Repeat([]string{testCell.String()}, schema.MaxCells), `","`), end)
 				defer time.Sleep(recountPatience + time.Second) // until what was forwarded has given up
 				defer crowd(t, 40, func(ctx context.Context, _ int) { n.from(ctx, greedy, "/v1/cells:read", strings.NewReader(body)) })()
 				for range 10 {

@@ -157,7 +157,7 @@ func (g *Gateway) parseRecall(req *relaypb.RecallRequest, mayHaveWaited bool) (q
 	case refused != nil:
 		return q, refused
 	case q.To < q.From:
-		return q, invalid("to_ms", "it is before from_ms")
+		return q, schema.Invalid("to_ms", "it is before from_ms")
 	case q.From != 0 && q.From < oldest && req.GetScan() == nil:
 		return q, tooOld(q.field, q.start)
 	case q.To < oldest:
@@ -172,13 +172,13 @@ func tooOld(field string, start event.Millis) *refusal.Error {
 
 func (g *Gateway) parseScan(req *apiv1.ScanHistoryRequest, q *recollection) *refusal.Error {
 	if int64(req.GetRange()) >= int64(g.Cluster.Ranges) {
-		return invalid("range", "this cluster has the ranges 0 to %d", g.Cluster.Ranges-1)
+		return schema.Invalid("range", "this cluster has the ranges 0 to %d", g.Cluster.Ranges-1)
 	}
 	q.id, q.From, q.To = event.Range(req.GetRange()), event.Millis(req.GetFromMs()), event.Millis(req.GetToMs())
 	q.Limit = int(min(cmp.Or(req.GetLimit(), maxScanned), maxScanned))
 	var ok bool
 	if q.After, q.Trail, ok = history.ParseCursor(req.GetCursor()); !ok {
-		return invalid("cursor", "give that of an earlier page, or none")
+		return schema.Invalid("cursor", "give that of an earlier page, or none")
 	}
 	zone, err := g.parseZone(req.GetZone())
 	q.Zone = zone
@@ -216,7 +216,7 @@ func (g *Gateway) checkCursor(ctx context.Context, cursor history.Cursor, marks 
 	case partial(marks.Least(), now) || g.mayBeBehind(ctx, now):
 		return refusal.New(refusal.Unavailable, "cursor: it is %d ms in the future, by a clock that may be behind: try again, or ask the other region", lead)
 	default:
-		return invalid("cursor", "it is %d ms in the future, so it was given while the clocks were wrong: start again without one; see Wrong clocks in docs/guides/runbook.md", lead)
+		return schema.Invalid("cursor", "it is %d ms in the future, so it was given while the clocks were wrong: start again without one; see Wrong clocks in docs/guides/runbook.md", lead)
 	}
 }
 
@@ -308,7 +308,7 @@ func (g *Gateway) listed(view history.View, q *recollection, incomplete bool) (*
 func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Millis) (*apiv1.ScanHistoryResponse, error) {
 	page, err := view.Next(q.Query)
 	if errors.Is(err, history.ErrAstray) {
-		return nil, invalid("cursor", "it was given before a rebuild or a restore that took its time back, and would pass over later publications: "+
+		return nil, schema.Invalid("cursor", "it was given before a rebuild or a restore that took its time back, and would pass over later publications: "+
 			"start again without one; see Wrong clocks in docs/guides/runbook.md")
 	}
 	res := &apiv1.ScanHistoryResponse{Cursor: history.FormatCursor(page.Next, page.Trail), More: page.More, Skipped: page.Skipped,

@@ -17,6 +17,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
@@ -115,7 +116,7 @@ func TestBadRequestsAreNamedAndStoreNothing(t *testing.T) {
 			{"/v1/events", `{"batches":[]}`, 400, "invalid", "batches"},
 			{"/v1/events", `{"batches":[{`, 400, "invalid", "not JSON"},
 			{"/v1/events", `[]`, 400, "invalid", "body"},
-			{"/v1/events", afterGood(list(goodEvent, maxEvents-1)), 413, "too_large", "50000 events"},
+			{"/v1/events", afterGood(list(goodEvent, schema.MaxEvents-1)), 413, "too_large", "50000 events"},
 			{"/v1/events", afterGood(list("{}", 1_000_000)), 413, "too_large", "50000 events"},
 			{"/v1/events", afterGood(goodEvent) + strings.Repeat(" ", 20<<20), 413, "too_large", "16 MiB"},
 			{"/v1/cells:read", `{"cells":[` + list(`"892a100d2c3ffff"`, 1001) + "]}", 413, "too_large", "1000"},
@@ -157,7 +158,7 @@ func TestRefusalsOverGRPCCarryTheirReason(t *testing.T) {
 		for want, batches := range map[refusal.Reason][]*apiv1.Batch{
 			refusal.Invalid: {packed("a", 0, forged), packed("a", 0, []event.Event{{Time: testNow, Cell: 5}})},
 			refusal.TooOld:  {packed("a", 0, []event.Event{{Time: -1 << 63, Cell: testCell}})},
-			refusal.TooLarge: {packed("a", 0, slices.Repeat(someEvents(1), maxEvents+1)), {Packed: make([]byte, maxSendBytes+10)},
+			refusal.TooLarge: {packed("a", 0, slices.Repeat(someEvents(1), schema.MaxEvents+1)), {Packed: make([]byte, schema.MaxSendBytes+10)},
 				{Events: slices.Repeat([]*apiv1.Event{{}}, 200_000)}},
 		} {
 			for _, batch := range batches {

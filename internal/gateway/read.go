@@ -74,7 +74,7 @@ func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, mi
 		return nil, err
 	}
 	if minWatermarkMs < 0 {
-		return nil, invalid("min_watermark_ms", "give a time in Unix milliseconds, such as an ack's commit_ms")
+		return nil, schema.Invalid("min_watermark_ms", "give a time in Unix milliseconds, such as an ack's commit_ms")
 	}
 	readings, err := g.read(ctx, cells, end, event.Millis(minWatermarkMs))
 	if err != nil {
@@ -101,7 +101,7 @@ func (g *Gateway) windowEnd(end event.Millis) (event.Second, error) {
 	earliest := (now - millis(g.Cluster.History+timing.Skew)).Second().Millis()
 	latest := ((now + millis(timing.Skew)).Second() + 1).Millis()
 	if end%1000 != 0 || end < earliest || end > latest {
-		return 0, invalid("window_end_ms", "%d must be a whole second from %d to %d (%v ago until the end of the second now open)",
+		return 0, schema.Invalid("window_end_ms", "%d must be a whole second from %d to %d (%v ago until the end of the second now open)",
 			end, earliest, latest, g.Cluster.History)
 	}
 	return end.Second(), nil

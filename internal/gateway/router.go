@@ -18,6 +18,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/log/ingest"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -36,7 +37,7 @@ type router struct {
 	framed  map[protoreflect.MethodDescriptor]framedHandler
 }
 
-var errUndecodable = invalid("body", "it can't be decoded")
+var errUndecodable = schema.Invalid("body", "it can't be decoded")
 
 // restHandler answers a REST request, or returns the error to answer with.
 type restHandler func(w http.ResponseWriter, r *http.Request, path map[string]string) error
@@ -134,9 +135,9 @@ func (r *router) connectOptions(method protoreflect.MethodDescriptor) connect.Ha
 }
 
 func (r *router) newDoor(method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority) *door {
-	d := &door{r.gateway, need, priority, method.IsStreamingServer(), maxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer()), !namesCells(method)}
+	d := &door{r.gateway, need, priority, method.IsStreamingServer(), schema.MaxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer()), !namesCells(method)}
 	if need == security.Write {
-		d.bodyLimit = maxSendBytes
+		d.bodyLimit = schema.MaxSendBytes
 	}
 	return d
 }

@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -49,7 +50,7 @@ func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*
 
 func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limit int, err error) {
 	if int64(req.Range) >= int64(g.Cluster.Ranges) {
-		return 0, 0, invalid("range", "this cluster has the ranges 0 to %d", g.Cluster.Ranges-1)
+		return 0, 0, schema.Invalid("range", "this cluster has the ranges 0 to %d", g.Cluster.Ranges-1)
 	}
 	if req.After != "" {
 		base := 16
@@ -58,7 +59,7 @@ func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limi
 		}
 		raw, err := strconv.ParseUint(req.After, base, 64)
 		if after = event.Cell(raw); err != nil || !g.grid.Holds(after) {
-			return 0, 0, invalid("after", "give the cell of the previous page's last row")
+			return 0, 0, schema.Invalid("after", "give the cell of the previous page's last row")
 		}
 	}
 	return after, int(min(cmp.Or(req.Limit, defaultScanRows), maxScanRows)), nil

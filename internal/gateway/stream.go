@@ -18,6 +18,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -34,7 +35,7 @@ const (
 )
 
 var (
-	errNotOneRequest = invalid("body", "a message of this stream holds an id and exactly one request, in protobuf's binary form")
+	errNotOneRequest = schema.Invalid("body", "a message of this stream holds an id and exactly one request, in protobuf's binary form")
 	errStreamStalled = refusal.New(refusal.Unavailable, "the stream has been idle, or in the middle of a message, for too long: open another")
 )
 

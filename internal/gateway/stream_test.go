@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -90,7 +91,7 @@ func TestAStreamEndsWithItsReason(t *testing.T) {
 		want refusal.Reason
 	}{
 		"past the budget":  {sized(3 << 20), refusal.Overloaded},
-		"past the limit":   {sized(maxSendBytes), refusal.TooLarge},
+		"past the limit":   {sized(schema.MaxSendBytes), refusal.TooLarge},
 		"no request":       {&apiv1.SendStreamRequest{Id: 2}, refusal.Invalid},
 		"an unknown field": {unknown, refusal.Invalid},
 		"the node stops":   {nil, refusal.Unavailable},

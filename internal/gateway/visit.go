@@ -9,6 +9,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -31,7 +32,7 @@ const (
 	// A client's reads leave its writes one part in writesPart of the node's request memory.
 	writesPart = 8
 	// maxDiscardBytes is how much of a refused body is still read.
-	maxDiscardBytes = 4 * maxSendBytes
+	maxDiscardBytes = 4 * schema.MaxSendBytes
 )
 
 // visit is one request's stay at the gateway: its context, its body and the
@@ -114,7 +115,7 @@ func (v *visit) awaitAdmission(bodyBytes int) error {
 	}
 	likely := bodyBytes * bodyCopies
 	if v.priority == admission.Read {
-		likely = min(bodyBytes/bytesPerName, maxCells) * bytesPerQuote
+		likely = min(bodyBytes/bytesPerName, schema.MaxCells) * bytesPerQuote
 	}
 	if refused := v.gateway.Admission.Admit(v.Context, v.flow(), costOf(likely)); refused != nil {
 		return refused

@@ -116,7 +116,7 @@ func (g *Gateway) parseWatched(ctx context.Context, req *apiv1.WatchMultipliersR
 	if req.Zone == "" {
 		return g.parseArea(ctx, req.Area)
 	} else if len(req.Area) > 0 {
-		return nil, invalid("zone", "give either zone or area, not both")
+		return nil, schema.Invalid("zone", "give either zone or area, not both")
 	}
 	zone, err := g.parseZone(req.Zone)
 	if err != nil {
@@ -137,10 +137,10 @@ func (g *Gateway) parseZone(hex string) (event.Cell, error) {
 	}
 	zone, err := event.ParseCell(hex)
 	if err != nil {
-		return 0, invalid("zone", "%v", err)
+		return 0, schema.Invalid("zone", "%v", err)
 	}
 	if zone.Zone() != zone {
-		return 0, invalid("zone", "%v has resolution %d, and a zone has 3: try %v", zone, zone.Resolution(), zone.Zone())
+		return 0, schema.Invalid("zone", "%v has resolution %d, and a zone has 3: try %v", zone, zone.Resolution(), zone.Zone())
 	}
 	return zone, nil
 }

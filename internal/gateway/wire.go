@@ -177,7 +177,7 @@ func encodeRefusal(r *refusal.Error) *relaypb.Refusal {
 	if r == nil {
 		return nil
 	}
-	return &relaypb.Refusal{Reason: string(r.Reason), Message: printable(r.Message), TryNode: r.TryNode, NoRoom: r.NoRoom, Dormant: r.Dormant, Resource: r.Resource}
+	return &relaypb.Refusal{Reason: string(r.Reason), Message: refusal.Printable(r.Message), TryNode: r.TryNode, NoRoom: r.NoRoom, Dormant: r.Dormant, Resource: r.Resource}
 }
 
 func decodeRefusal(r *relaypb.Refusal) *refusal.Error {

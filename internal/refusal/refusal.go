@@ -5,6 +5,7 @@ package refusal
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -69,4 +70,10 @@ func ReasonOf(err error) Reason {
 		return e.Reason
 	}
 	return Unavailable
+}
+
+// Printable makes a message that quotes bad input fit for a protobuf string.
+func Printable(message string) string {
+	const longest = 2000
+	return strings.ToValidUTF8(message[:min(len(message), longest)], "?")
 }

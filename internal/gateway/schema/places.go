@@ -38,10 +38,10 @@ func Location(field, text string, resolution int) (event.Cell, *refusal.Error) {
 func position(field, lat, lng string) (point h3.LatLng, _ *refusal.Error) {
 	var err error
 	if point.Lat, err = strconv.ParseFloat(strings.TrimSpace(lat), 64); err != nil || !(point.Lat >= -90 && point.Lat <= 90) {
-		return point, invalid(field, "the latitude %.32q must be degrees from -90 to 90, as in 40.75,-73.99", lat)
+		return point, Invalid(field, "the latitude %.32q must be degrees from -90 to 90, as in 40.75,-73.99", lat)
 	}
 	if point.Lng, err = strconv.ParseFloat(strings.TrimSpace(lng), 64); err != nil || !(point.Lng >= -180 && point.Lng <= 180) {
-		return point, invalid(field, "the longitude %.32q must be degrees from -180 to 180, as in 40.75,-73.99", lng)
+		return point, Invalid(field, "the longitude %.32q must be degrees from -180 to 180, as in 40.75,-73.99", lng)
 	}
 	return point, nil
 }
@@ -50,7 +50,7 @@ func position(field, lat, lng string) (point h3.LatLng, _ *refusal.Error) {
 func Circle(field, text string) (c grid.Circle, refused *refusal.Error) {
 	parts := strings.SplitN(text, ",", 4)
 	if len(parts) != 3 {
-		return c, invalid(field, "a circle is LAT,LNG,RADIUS, such as 40.75,-73.99,5km")
+		return c, Invalid(field, "a circle is LAT,LNG,RADIUS, such as 40.75,-73.99,5km")
 	}
 	if c.Centre, refused = position(field, parts[0], parts[1]); refused != nil {
 		return c, refused
@@ -62,7 +62,7 @@ func Circle(field, text string) (c grid.Circle, refused *refusal.Error) {
 		c.Km /= 1000
 	}
 	if err != nil || !hasUnit || !(c.Km >= 0 && c.Km <= maxRadiusKm) {
-		return c, invalid(field, "the radius %.32q must be in m or km, such as 500m or 5km, and at most %dkm", parts[2], maxRadiusKm)
+		return c, Invalid(field, "the radius %.32q must be in m or km, such as 500m or 5km, and at most %dkm", parts[2], maxRadiusKm)
 	}
 	return c, nil
 }
@@ -100,9 +100,9 @@ func areaParts(field, text string, resolution int) ([]event.Cell, *refusal.Error
 	case 0:
 		cell, err := event.ParseCell(text)
 		if err != nil {
-			return nil, invalid(field, "%v, nor a circle such as 40.75,-73.99,5km", err)
+			return nil, Invalid(field, "%v, nor a circle such as 40.75,-73.99,5km", err)
 		} else if cell.Resolution() > resolution {
-			return nil, invalid(field, "%v has resolution %d, which is finer than this cluster's %d: try %v", cell, cell.Resolution(), resolution, cell.Parent(resolution))
+			return nil, Invalid(field, "%v has resolution %d, which is finer than this cluster's %d: try %v", cell, cell.Resolution(), resolution, cell.Parent(resolution))
 		}
 		return []event.Cell{cell}, nil
 	case 1:

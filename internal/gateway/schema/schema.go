@@ -22,11 +22,11 @@ import (
 func Event(in *apiv1.Event, grid event.Grid) (event.Event, *refusal.Error) {
 	switch kind := in.GetKind(); {
 	case kind < apiv1.Kind_DRIVER_AVAILABLE || kind > apiv1.Kind_TRIP_COMPLETED:
-		return event.Event{}, invalid("kind", "use DRIVER_AVAILABLE, DRIVER_BUSY, RIDE_REQUEST or TRIP_COMPLETED")
+		return event.Event{}, Invalid("kind", "use DRIVER_AVAILABLE, DRIVER_BUSY, RIDE_REQUEST or TRIP_COMPLETED")
 	case in.TimeMs == 0:
 		return event.Event{}, refusal.New(refusal.Invalid, "%v", event.ErrNoTime)
 	case in.Actor == nil:
-		return event.Event{}, invalid("actor", "it is missing: give the number of the driver or rider")
+		return event.Event{}, Invalid("actor", "it is missing: give the number of the driver or rider")
 	}
 	cell, err := place(in, grid.Resolution)
 	if err == nil {
@@ -41,7 +41,7 @@ func place(in *apiv1.Event, resolution int) (event.Cell, *refusal.Error) {
 	case in.Cell != "":
 		return Cell("cell", in.Cell, resolution)
 	case in.Lat == nil && in.Lng == nil:
-		return 0, invalid("cell", "it is missing: give an H3 index in hex, or lat and lng")
+		return 0, Invalid("cell", "it is missing: give an H3 index in hex, or lat and lng")
 	}
 	missing := new(math.NaN())
 	return Place(*cmp.Or(in.Lat, missing), *cmp.Or(in.Lng, missing), resolution)
@@ -51,13 +51,13 @@ func place(in *apiv1.Event, resolution int) (event.Cell, *refusal.Error) {
 func Place(lat, lng float64, resolution int) (event.Cell, *refusal.Error) {
 	switch {
 	case !(math.Abs(lat) <= 90):
-		return 0, invalid("lat", "give degrees from -90 to 90")
+		return 0, Invalid("lat", "give degrees from -90 to 90")
 	case !(math.Abs(lng) <= 180):
-		return 0, invalid("lng", "give degrees from -180 to 180")
+		return 0, Invalid("lng", "give degrees from -180 to 180")
 	}
 	cell := event.Cell(h3.LatLngToCell(h3.NewLatLng(lat, lng), resolution))
 	if !cell.Valid() {
-		return 0, invalid("lat", "no cell of resolution %d lies there", resolution)
+		return 0, Invalid("lat", "no cell of resolution %d lies there", resolution)
 	}
 	return cell, nil
 }
@@ -69,7 +69,7 @@ func Cell(field, hex string, resolution int) (event.Cell, *refusal.Error) {
 		err = cell.CheckResolution(resolution)
 	}
 	if err != nil {
-		return 0, invalid(field, "%v", err)
+		return 0, Invalid(field, "%v", err)
 	}
 	return cell, nil
 }
@@ -78,7 +78,7 @@ func Cell(field, hex string, resolution int) (event.Cell, *refusal.Error) {
 func Product(field, name string, grid event.Grid) (event.Product, *refusal.Error) {
 	product, err := grid.Products.Find(name)
 	if err != nil {
-		return 0, invalid(field, "%v", err)
+		return 0, Invalid(field, "%v", err)
 	}
 	return product, nil
 }
@@ -110,7 +110,7 @@ func KnownFields(m protoreflect.Message) *refusal.Error {
 	if unknown := m.GetUnknown(); len(unknown) > 0 {
 		number, _, _ := protowire.ConsumeTag(unknown)
 		if field := m.Descriptor().Fields().ByNumber(number); field != nil {
-			return invalid(field.TextName(), "it is not encoded as a %v", field.Kind())
+			return Invalid(field.TextName(), "it is not encoded as a %v", field.Kind())
 		}
 		return Unknown(fmt.Sprint("field ", number), m.Descriptor())
 	}
@@ -140,9 +140,9 @@ func Unknown(name string, in protoreflect.MessageDescriptor) *refusal.Error {
 		names[i] = in.Fields().Get(i).TextName()
 	}
 	if name = fmt.Sprintf("%.64s", name); len(names) == 0 {
-		return invalid(name, "unknown field: this call takes none")
+		return Invalid(name, "unknown field: this call takes none")
 	}
-	return invalid(name, "unknown field: the fields here are %s", strings.Join(names, ", "))
+	return Invalid(name, "unknown field: the fields here are %s", strings.Join(names, ", "))
 }
 
 // Field returns the field that JSON or a query means by a name, or nil.
@@ -153,6 +153,12 @@ func Field(name string, in protoreflect.MessageDescriptor) protoreflect.FieldDes
 	return in.Fields().ByJSONName(name)
 }
 
-func invalid(field, format string, args ...any) *refusal.Error {
+// Invalid refuses a request for one of its fields.
+func Invalid(field, format string, args ...any) *refusal.Error {
 	return refusal.New(refusal.Invalid, "%s: %s", field, fmt.Sprintf(format, args...))
+}
+
+// Within extends a refused field's name to a path, such as batches[2].events[7].kind.
+func Within(err *refusal.Error, parent string, index int) *refusal.Error {
+	return refusal.New(err.Reason, "%s.%s", fmt.Sprintf(parent, index), err.Message)
 }
