@@ -11,6 +11,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -43,16 +44,16 @@ func (g *Gateway) readArea(ctx context.Context, req *apiv1.ReadAreaRequest) (*ap
 		waiting, cancel = context.WithTimeout(ctx, patience)
 		defer cancel()
 	}
-	a := g.newAreaRead(query, clientIn(ctx))
+	a := g.newAreaRead(query, transport.ClientIn(ctx))
 	defer a.release()
 	quotes, next, err := a.page(waiting, int(cmp.Or(req.Top, maxAreaCells)))
 	if err != nil {
 		return nil, err
 	}
-	if err := visitOf(ctx).hold(len(quotes) * bytesPerQuote); err != nil {
+	if err := transport.VisitOf(ctx).Hold(len(quotes) * transport.BytesPerQuote); err != nil {
 		return nil, err
 	}
-	visitOf(ctx).resume(len(quotes))
+	transport.VisitOf(ctx).Resume(len(quotes))
 	slices.SortStableFunc(quotes, func(p, q *quote) int { return cmp.Compare(q.Value, p.Value) })
 	res, now := &apiv1.ReadAreaResponse{Multipliers: make([]*apiv1.Multiplier, len(quotes)), Refused: a.refusals()}, g.Latest()
 	watermark := a.watermark()
@@ -102,16 +103,15 @@ func (g *Gateway) parseArea(ctx context.Context, texts []string) (*event.Area, *
 	if len(texts) == 0 {
 		return g.everywhere, nil
 	}
-	v := visitOf(ctx)
-	if !v.permit.Held() {
-		v.permit = g.Admission.CPU.Resume(v.client)
-		defer v.releasePermit()
+	v := transport.VisitOf(ctx)
+	if v.TakePermit() {
+		defer v.ReleasePermit()
 	}
 	area, refused := schema.Area("area", texts, g.grid.Resolution)
 	if refused != nil {
 		return nil, refused
 	}
-	return area, refusalOf(v.hold(max(len(area.Parts())-fewParts, 0) * bytesPerPart))
+	return area, transport.RefusalOf(v.Hold(max(len(area.Parts())-fewParts, 0) * bytesPerPart))
 }
 
 // page returns the first cells by the query's rank, and the last of them if there are more.
@@ -202,7 +202,7 @@ func (a *areaRead) refusals() (refusals []*apiv1.Refused) {
 	}
 	lacks := map[lack]bool{}
 	for _, q := range a.unread {
-		lacks[lack{q.Cell.Zone(), q.region, public(q.refused).Reason}] = true
+		lacks[lack{q.Cell.Zone(), q.region, transport.Public(q.refused).Reason}] = true
 	}
 	var seen []*surveyedRange // ranges mostly fail alike, and an area may have 41,162 zones
 	for _, r := range a.ranges {

@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -32,13 +33,13 @@ func (g *Gateway) twinMayHideBatches() bool {
 
 // listBatches asks the leader of the page's log.
 func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
-	v, here := visitOf(ctx), g.placement(g.Region)
+	v, here := transport.VisitOf(ctx), g.placement(g.Region)
 	log, refused := g.shardOfPage(req)
 	switch {
 	case refused != nil:
 		return nil, refused
-	case !v.grant.MayWriteAs(req.Source):
-		return nil, refusal.New(refusal.Forbidden, "source: this token may write only as sources that begin with %q", v.grant.SourcePrefix)
+	case !v.Grant.MayWriteAs(req.Source):
+		return nil, refusal.New(refusal.Forbidden, "source: this token may write only as sources that begin with %q", v.Grant.SourcePrefix)
 	case req.Count == 0 && g.twinMayHideBatches(): // a count is given only for seqs that this region is known to have
 		return nil, errTwinTooOld
 	}
@@ -48,7 +49,7 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 		Nodes: func(*apiv1.ListBatchesRequest) []*peer { return g.placement(g.Region).shards[log].leaderFirst() },
 		Ask: func(to *peer, _ []*apiv1.ListBatchesRequest, done func([]answer, error)) {
 			go func() {
-				res, err := g.batchesAt(to, &relaypb.ListBatchesRequest{Question: req, Client: string(v.client)})
+				res, err := g.batchesAt(to, &relaypb.ListBatchesRequest{Question: req, Client: string(v.Client)})
 				done([]answer{res}, err)
 			}()
 		},
@@ -57,10 +58,10 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 			here.learn(&here.shards[log], from, refused)
 			return refused == nil || refused.Reason != refusal.Elsewhere
 		}}
-	if run(ctx, &s); found == nil {
+	if run(ctx, g, &s); found == nil {
 		return nil, cmp.Or(refused, refusal.New(refusal.Unavailable, "no leader of the log answered in time: try again"))
 	}
-	return found, v.hold(len(found.Batches) * bytesPerStoredBatch)
+	return found, v.Hold(len(found.Batches) * bytesPerStoredBatch)
 }
 
 func (g *Gateway) shardOfPage(req *apiv1.ListBatchesRequest) (event.Shard, *refusal.Error) {
@@ -102,7 +103,7 @@ func (g *Gateway) batchesHere(client admission.Client, req *apiv1.ListBatchesReq
 	count := cmp.Or(int(req.Count), 1<<event.PageBits)
 	g.Log.Batches(log, req.Source, first+uint64(req.Skip), count, func(b shard.Batches, err error) { found = b; answered <- err })
 	if err := <-answered; err != nil {
-		return nil, refusalOf(err)
+		return nil, transport.RefusalOf(err)
 	}
 	res := &apiv1.ListBatchesResponse{Watermarks: fillWatermarks(&apiv1.Watermarks{}, found.Through)}
 	for _, r := range found.Records {

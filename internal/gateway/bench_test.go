@@ -14,6 +14,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 )
 
@@ -50,7 +51,7 @@ func BenchmarkRequests(b *testing.B) {
 	} {
 		body, isText := c.request.(json.RawMessage)
 		if !isText && c.path[1] == 'v' {
-			body, _ = appendJSON(nil, c.request.(proto.Message))
+			body, _ = transport.AppendJSON(nil, c.request.(proto.Message))
 		} else if !isText {
 			body = mustMarshal(c.request.(proto.Message))
 		}

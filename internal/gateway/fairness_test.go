@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
@@ -63,7 +64,7 @@ func crowd(t *testing.T, size int, request func(ctx context.Context, i int)) (di
 func TestAReadersStreamsDoNotStopWrites(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		const streams = 200
-		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = streams * bytesPerVisit }).nodes[0][1]
+		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = streams * transport.BytesPerVisit }).nodes[0][1]
 		defer crowd(t, streams, func(ctx context.Context, _ int) {
 			n.from(ctx, greedy, "/v1/multipliers:watch?zone="+testCell.Zone().String(), nil)
 		})()
@@ -77,7 +78,7 @@ func TestAReadersStreamsDoNotStopWrites(t *testing.T) {
 func TestAClientsReadsLeaveMemoryForItsOwnWrites(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		const reads = 200
-		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = reads * bytesPerVisit }).nodes[0][1]
+		n := newWorld(t, func(c *Config) { c.MaxBytesInFlight = reads * transport.BytesPerVisit }).nodes[0][1]
 		defer crowd(t, reads, func(ctx context.Context, _ int) { n.from(ctx, greedy, "/v1/cells:read", unfinished{ctx}) })()
 		if w := n.from(t.Context(), greedy, "/v1/events", strings.NewReader(afterGood(goodEvent))); w.Code != http.StatusOK {
 			t.Errorf("its write: %d %s", w.Code, w.Body)

@@ -3,20 +3,14 @@ package gateway
 import (
 	"context"
 	"iter"
-	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
-	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -39,10 +33,10 @@ type update struct {
 // follow streams an area's snapshot and then its steps through send.
 func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Product, send func(update) error) error {
 	const bytesPerRange = 64
-	if err := visitOf(ctx).hold(g.Cluster.Ranges * bytesPerRange); err != nil {
+	if err := transport.VisitOf(ctx).Hold(g.Cluster.Ranges * bytesPerRange); err != nil {
 		return err
 	}
-	limitUnsent(ctx)
+	transport.LimitUnsent(ctx)
 	f := g.watches.Follow(area, product)
 	defer f.Close()
 	if err := g.sendSnapshot(ctx, f, area, product, send); err != nil {
@@ -57,7 +51,7 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 			u.tells = true
 			u.watermark = g.presentWatermark(watermark)
 			silence.Reset(longestUntold)
-			if err := visitOf(ctx).authorize(); err != nil { // the token may have run out, or been revoked
+			if err := transport.VisitOf(ctx).Authorize(); err != nil { // the token may have run out, or been revoked
 				return err
 			}
 		}
@@ -72,7 +66,7 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 		case <-silence.C:
 			u = update{tells: true}
 		case <-g.life.Done():
-			return errStopping
+			return transport.ErrStopping
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -85,7 +79,7 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 
 func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *event.Area, product event.Product, send func(update) error) error {
 	snapshots, heldBytes, err := g.snapshot(ctx, f, area, product)
-	defer g.Admission.Memory.Give(clientIn(ctx), heldBytes)
+	defer g.Admission.Memory.Give(transport.ClientIn(ctx), heldBytes)
 	if err != nil {
 		return err
 	}
@@ -101,14 +95,14 @@ func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *eve
 	return nil
 }
 
-// watchWithSnapshot sends publications, and between them the messages without a cell that appendWatchLine describes.
+// watchWithSnapshot sends publications, and between them messages without a cell: the end of the snapshot, and watermarks.
 func (g *Gateway) watchWithSnapshot(ctx context.Context, area *event.Area, product event.Product, send func(iter.Seq[*apiv1.Multiplier]) error) error {
 	return g.follow(ctx, area, product, func(u update) error {
 		size := 0
 		for _, step := range u.steps {
 			size += step.MemoryBytes()
 		}
-		return visitOf(ctx).holdWhile(size, func() error { return send(g.lines(u)) })
+		return transport.VisitOf(ctx).HoldWhile(size, func() error { return send(g.lines(u)) })
 	})
 }
 
@@ -128,18 +122,6 @@ func (g *Gateway) lines(u update) iter.Seq[*apiv1.Multiplier] {
 			yield(&apiv1.Multiplier{WatermarkMs: int64(u.watermark), Partial: partial(u.watermark, g.Latest())})
 		}
 	}
-}
-
-// appendWatchLine gives the end of a snapshot, and a watermark, only their own fields. Zeros would look like a price.
-func appendWatchLine(line []byte, m *apiv1.Multiplier) ([]byte, error) {
-	switch {
-	case m.Cell != "":
-		return appendJSON(line, m)
-	case m.GetSnapshotDone():
-		return append(line, `{"snapshot_done":true}`...), nil
-	}
-	line = strconv.AppendInt(append(line, `{"watermark_ms":"`...), m.WatermarkMs, 10)
-	return append(strconv.AppendBool(append(line, `","partial":`...), m.Partial), '}'), nil
 }
 
 func (g *Gateway) mirror(ctx context.Context, req *apiv1.MirrorMultipliersRequest, send func(iter.Seq[*apiv1.MirrorUpdate]) error) error {
@@ -170,29 +152,6 @@ func (g *Gateway) mirror(ctx context.Context, req *apiv1.MirrorMultipliersReques
 			last.AgeMs = int64(g.Latest() - u.watermark)
 		}
 		parts = nil
-		return visitOf(ctx).holdWhile(size+min(size, maxUpdateBytes)*answerCopies, func() error { return send(slices.Values(updates)) })
+		return transport.VisitOf(ctx).HoldWhile(size+min(size, maxUpdateBytes)*transport.AnswerCopies, func() error { return send(slices.Values(updates)) })
 	})
-}
-
-func (r *router) serveMirror(method protoreflect.MethodDescriptor) {
-	overREST := func(w http.ResponseWriter, hr *http.Request, path map[string]string) error {
-		var req apiv1.MirrorMultipliersRequest
-		if err := r.decoder.rest(hr, path, &req); err != nil {
-			return err
-		}
-		var line []byte
-		return streamLines(w, func(start func()) error {
-			return r.gateway.mirror(hr.Context(), &req, func(updates iter.Seq[*apiv1.MirrorUpdate]) error {
-				start()
-				return streamTo(w, updates, func(u *apiv1.MirrorUpdate) (err error) {
-					if line, err = appendJSON(line[:0], u); err == nil {
-						_, err = w.Write(append(line, '\n'))
-					}
-					return err
-				})
-			})
-		})
-	}
-	overConnect := connect.NewServerStreamHandler(procedure(method), streamOverConnect(r.gateway.mirror), r.connectOptions(method))
-	r.mount(method, r.newDoor(method, security.Read, admission.Control), overConnect, overREST)
 }

@@ -16,6 +16,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 )
 
 // The fake log panics if a bad span or event reaches it.
@@ -35,7 +36,7 @@ func FuzzREST(f *testing.F) {
 			method = http.MethodGet
 		}
 		res := serveBriefly(handler, method, &url.URL{Path: "/v1/" + path[min(len(path), 4):], RawQuery: query}, "", []byte(body))
-		if res.Code >= 400 && (res.Header().Get(reasonHeader) == "" || !json.Valid(res.Body.Bytes())) {
+		if res.Code >= 400 && (res.Header().Get(transport.ReasonHeader) == "" || !json.Valid(res.Body.Bytes())) {
 			t.Errorf("%d without a reason or without JSON: %s", res.Code, res.Body)
 		}
 	})

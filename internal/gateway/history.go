@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -47,11 +48,11 @@ func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*rela
 	if err != nil {
 		return nil, err
 	}
-	visit := visitOf(ctx)
-	req.Client = string(visit.client)
+	visit := transport.VisitOf(ctx)
+	req.Client = string(visit.Client)
 	// It waits here rather than at a replica, where it would take up a connection between nodes.
 	if left := time.Duration(q.final-g.Clock.Now()) * time.Millisecond; left > 0 && q.waits {
-		releasePermit(ctx)
+		transport.ReleasePermit(ctx)
 		sleep(ctx, left)
 	}
 	found, err := g.recallIn(ctx, g.Region, q.id, req)
@@ -64,8 +65,8 @@ func (g *Gateway) recall(ctx context.Context, req *relaypb.RecallRequest) (*rela
 		return nil, err
 	}
 	size := len(found.List.GetPublications()) + len(found.Scan.GetRecords())
-	visit.resume(size)
-	return found, visit.hold(size * bytesPerQuote)
+	visit.Resume(size)
+	return found, visit.Hold(size * transport.BytesPerQuote)
 }
 
 // recallIn asks one region's replicas. They may have kept different amounts of the history, so only the last one's "too old" is final.
@@ -90,7 +91,7 @@ func (g *Gateway) recallIn(ctx context.Context, region event.Region, id event.Ra
 				defer to.calls.Give(client, 1)
 				res, err := call(to, timing.SlowCall, req, to.relay.Recall)
 				done([]answer{res}, err)
-			}(withoutVisit(ctx))
+			}(transport.WithoutVisit(ctx))
 		},
 		Settle: func(_ int, _ *peer, a *answer) bool {
 			switch r := decodeRefusal((*a).Refusal); {
@@ -107,7 +108,7 @@ func (g *Gateway) recallIn(ctx context.Context, region event.Region, id event.Ra
 			return false
 		},
 		Enough: func(int) bool { return found != nil || refused != nil }}
-	if run(ctx, &s); found == nil {
+	if run(ctx, g, &s); found == nil {
 		return nil, cmp.Or(refused, refusal.New(refusal.Unavailable, "no replica of range %d answered in time: try again", id))
 	}
 	return found, nil
@@ -182,7 +183,7 @@ func (g *Gateway) parseScan(req *apiv1.ScanHistoryRequest, q *recollection) *ref
 	}
 	zone, err := g.parseZone(req.GetZone())
 	q.Zone = zone
-	return refusalOf(err)
+	return transport.RefusalOf(err)
 }
 
 func (r relay) Recall(ctx context.Context, req *connect.Request[relaypb.RecallRequest]) (*connect.Response[relaypb.RecallResponse], error) {
@@ -199,7 +200,7 @@ func (g *Gateway) recallHere(ctx context.Context, req *relaypb.RecallRequest) *r
 	} else if _, refused := errors.AsType[*refusal.Error](err); !refused { // the range's other replica has its own disk
 		err = refusal.New(refusal.Elsewhere, "this node can't read the history from its disk: %v", err)
 	}
-	return &relaypb.RecallResponse{Refusal: encodeRefusal(refusalOf(err))}
+	return &relaypb.RecallResponse{Refusal: encodeRefusal(transport.RefusalOf(err))}
 }
 
 // errScanOverHole keeps a cursor from passing publications that a rebuild will bring back.

@@ -18,13 +18,14 @@ import (
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 func reasonOf(err error) refusal.Reason {
 	if e, ok := errors.AsType[*connect.Error](err); ok {
-		return refusal.Reason(e.Meta().Get(reasonHeader))
+		return refusal.Reason(e.Meta().Get(transport.ReasonHeader))
 	}
 	return ""
 }
@@ -139,7 +140,7 @@ func TestBadRequestsAreNamedAndStoreNothing(t *testing.T) {
 			res, body := w.nodes[0][1].curl(t, c.path, c.body)
 			var answer struct{ Message string }
 			json.Unmarshal([]byte(body), &answer)
-			if res.StatusCode != c.status || res.Header.Get(reasonHeader) != string(c.reason) || !strings.Contains(answer.Message, c.names) {
+			if res.StatusCode != c.status || res.Header.Get(transport.ReasonHeader) != string(c.reason) || !strings.Contains(answer.Message, c.names) {
 				t.Errorf("%s %.300s:\n got %d %s\nwant %d, %s, naming %s", c.path, c.body, res.StatusCode, body, c.status, c.reason, c.names)
 			}
 		}
@@ -214,8 +215,8 @@ func TestEveryMethodOfTheSchemaIsServed(t *testing.T) {
 				if methods.Get(i).IsStreamingClient() {
 					want = http.StatusHTTPVersionNotSupported
 				}
-				if res, _ := n.curl(t, procedure(methods.Get(i)), "{}"); res.StatusCode != want {
-					t.Errorf("%s: got %s", procedure(methods.Get(i)), res.Status)
+				if res, _ := n.curl(t, transport.Procedure(methods.Get(i)), "{}"); res.StatusCode != want {
+					t.Errorf("%s: got %s", transport.Procedure(methods.Get(i)), res.Status)
 				}
 			}
 		}

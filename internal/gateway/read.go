@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -26,8 +27,6 @@ const (
 	// A read waits up to watermarkWait for min_watermark_ms, in slices of
 	// watermarkSlice at each replica, so that a stuck one can't use it all up.
 	watermarkWait, watermarkSlice = timing.Fresh, timing.Poll
-
-	fewCells = 32 // about the most that a client gathers from single reads
 
 	bytesPerCell = 4 << 10 // a reading, its message and its JSON
 )
@@ -61,7 +60,7 @@ func (g *Gateway) readCells(ctx context.Context, req *apiv1.ReadCellsRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := visitOf(ctx).hold(len(cells) * bytesPerCell); err != nil {
+	if err := transport.VisitOf(ctx).Hold(len(cells) * bytesPerCell); err != nil {
 		return nil, err
 	}
 	answers, err := g.answerCells(ctx, cells, req.WindowEndMs, req.MinWatermarkMs)
@@ -80,7 +79,7 @@ func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, mi
 	if err != nil {
 		return nil, err
 	}
-	visitOf(ctx).resume(len(cells))
+	transport.VisitOf(ctx).Resume(len(cells))
 	now := g.Latest()
 	messages, answers := make([]cellMessage, len(cells)), make([]*apiv1.Cell, len(cells))
 	for i, r := range readings {
@@ -148,7 +147,7 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		return r.Watermarks.Least() >= minWatermark && now-r.Watermarks[region] < timing.Stale
 	}
 	live := end >= now.Second() // and so in memory
-	if len(cells) <= fewCells && live && region == g.Region {
+	if len(cells) <= transport.FewCells && live && region == g.Region {
 		if readings := g.readAtOnce(cells, end, good); readings != nil {
 			return readings, nil
 		}
@@ -198,10 +197,10 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		wanting := best[i].Watermarks.Least() < minWatermark || partial(best[i].Watermarks[region], now) && s.Expecting()
 		return !wanting || time.Since(start) >= watermarkWait
 	}
-	run(ctx, &s)
+	run(ctx, g, &s)
 	for i, r := range best {
 		if r == nil && refused == nil && g.placement(region).rangeOf(cells[i]).cold {
-			return nil, errLoading
+			return nil, transport.ErrLoading
 		} else if r == nil {
 			return nil, cmp.Or(refused, errNoReplica)
 		}
@@ -230,9 +229,11 @@ func fresher(region event.Region, a, b replica.Watermarks, wanted event.Millis) 
 
 // askRead shares a call only among reads that wait for nothing.
 func (g *Gateway) askRead(ctx context.Context, to *peer, queries []query, live bool, minWatermark event.Millis, done func([]reading, error)) {
-	switch client := clientIn(ctx); {
+	switch client := transport.ClientIn(ctx); {
 	case to == g.self:
-		go func() { done(g.readHere(withoutVisit(ctx), client, admission.Resumed, queries, minWatermark), nil) }()
+		go func() {
+			done(g.readHere(transport.WithoutVisit(ctx), client, admission.Resumed, queries, minWatermark), nil)
+		}()
 	case live && minWatermark == 0:
 		to.reads.Ask(queries, done)
 	default:
@@ -282,7 +283,7 @@ func (g *Gateway) readHere(ctx context.Context, client admission.Client, priorit
 			permit.End()
 			permit = queue.Resume(client)
 		}
-		readings[i].refused = refusalOf(g.State.Read(q.cell, q.end, &readings[i].Reading))
+		readings[i].refused = transport.RefusalOf(g.State.Read(q.cell, q.end, &readings[i].Reading))
 	}
 	return readings
 }

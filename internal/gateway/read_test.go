@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -333,7 +334,7 @@ func TestACutRefusesOnlyTheTwinsCellsAndOnlyWhileItLasts(t *testing.T) {
 			t.Fatalf("got %v, %v", res, err)
 		}
 		eventually(t, "the cut is known", func() bool { return west.knownCut(t.Context(), []event.Cell{testCell}) })
-		if res, body := west.curl(t, "/v1/cells/892a100d2c3ffff/multiplier", ""); res.StatusCode != 503 || res.Header.Get(reasonHeader) != "not_owner" {
+		if res, body := west.curl(t, "/v1/cells/892a100d2c3ffff/multiplier", ""); res.StatusCode != 503 || res.Header.Get(transport.ReasonHeader) != "not_owner" {
 			t.Errorf("got %s %s", res.Status, body)
 		}
 		w.cut.Store(false)

@@ -18,7 +18,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/platform/security"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -38,7 +38,7 @@ func (g *Gateway) byRegion(api http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", api)
 	mux.Handle(own+"/", http.StripPrefix(own, api))
-	mux.Handle(twin+"/", http.StripPrefix(twin, g.forBrowsers(g.newTwinProxy())))
+	mux.Handle(twin+"/", http.StripPrefix(twin, g.port.ForBrowsers(g.newTwinProxy())))
 	return mux
 }
 
@@ -50,9 +50,9 @@ func (g *Gateway) ForTwin() (string, http.Handler) {
 		r.RemoteAddr = r.Header.Get(clientHeader)
 		// The peer port has none of the client port's time limits.
 		control := http.NewResponseController(w)
-		control.SetReadDeadline(time.Now().Add(slowClientLimit))
-		control.SetWriteDeadline(time.Now().Add(2 * slowClientLimit))
-		g.api.ServeHTTP(w, r)
+		control.SetReadDeadline(time.Now().Add(transport.SlowClientLimit))
+		control.SetWriteDeadline(time.Now().Add(2 * transport.SlowClientLimit))
+		g.port.Handler().ServeHTTP(w, r)
 	}))
 }
 
@@ -79,15 +79,13 @@ func (g *Gateway) newTwinProxy() *twinProxy {
 }
 
 func (p *twinProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	address := admission.Address(r.RemoteAddr)
-	grant, err := p.g.authorize(address, r.Header.Get("Authorization"), security.AnyScope)
+	client, err := p.g.port.ClientOf(r)
 	if err != nil {
-		writeRefusal(w, refusalOf(err))
+		transport.WriteRefusal(w, transport.RefusalOf(err))
 		return
 	}
-	client := clientOf(grant, address)
 	if refused := p.calls.Take(client, 1); refused != nil {
-		writeRefusal(w, refused)
+		transport.WriteRefusal(w, refused)
 		return
 	}
 	defer p.calls.Give(client, 1)
@@ -200,6 +198,6 @@ type renewingBody struct {
 
 func (b renewingBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.control.SetWriteDeadline(time.Now().Add(slowClientLimit))
+	b.control.SetWriteDeadline(time.Now().Add(transport.SlowClientLimit))
 	return n, err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
@@ -35,13 +34,6 @@ type choice struct {
 	// again and again would take the cores that loading needs, so one lap is all it gets.
 	cold bool
 }
-
-var errLoading = refusal.New(refusal.Unavailable, "the replicas of the cell's range are still loading: try again in a second, or ask the other region")
-
-// errStarting is the only Unavailable with a Retry-After, which so holds for every read at
-// this node. Searching for answers, or even refusing each retry, would take most of the cores that loading needs.
-var errStarting = &refusal.Error{Reason: refusal.Unavailable, Wait: 500 * time.Millisecond,
-	Message: "this node is loading ranges that its region is waiting for, and serves none yet: ask another node or the other region, or try again in a second"}
 
 // SetView tells the gateway where things live now.
 func (g *Gateway) SetView(v *plan.View) {
@@ -213,4 +205,16 @@ func (p *placement) describe(region event.Region) *apiv1.Routes_Region {
 		out.Ranges = append(out.Ranges, indexes(p.ranges[r].planned))
 	}
 	return out
+}
+
+// isNode reports whether a URL is that of a member of either region.
+func (g *Gateway) isNode(url string) bool {
+	if routing := g.routing.Load(); routing != nil {
+		for _, region := range routing {
+			if region.plan != nil && slices.ContainsFunc(region.plan.Members, func(m plan.Member) bool { return m.URL == url }) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -24,7 +25,7 @@ func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*
 	if err = cmp.Or(g.placed(), err); err != nil {
 		return nil, err
 	}
-	client := visitOf(ctx).client
+	client := transport.VisitOf(ctx).Client
 	type page = *apiv1.ScanRangeResponse
 	var found page
 	s := search[*apiv1.ScanRangeRequest, page]{Questions: []*apiv1.ScanRangeRequest{req}, Hedge: timing.Silence, Patience: timing.SlowCall,
@@ -41,11 +42,11 @@ func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*
 			found = *p
 			return true
 		}}
-	if run(ctx, &s); found == nil {
+	if run(ctx, g, &s); found == nil {
 		return nil, refusal.New(refusal.Unavailable, "no replica of range %d answered in time: try again", req.Range)
 	}
 	// Most pages are far short of their limit, and the replica's few slots bound those still being made.
-	return found, visitOf(ctx).hold(len(found.Rows) * bytesPerRow)
+	return found, transport.VisitOf(ctx).Hold(len(found.Rows) * bytesPerRow)
 }
 
 func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limit int, err error) {

@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -45,16 +46,16 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 	if err != nil {
 		return nil, err
 	}
-	v := visitOf(ctx)
+	v := transport.VisitOf(ctx)
 	for b, batch := range req.Batches {
-		if !v.grant.MayWriteAs(batch.GetSource()) {
-			return nil, refusal.New(refusal.Forbidden, "batches[%d].source: this token may write only as sources that begin with %q", b, v.grant.SourcePrefix)
+		if !v.Grant.MayWriteAs(batch.GetSource()) {
+			return nil, refusal.New(refusal.Forbidden, "batches[%d].source: this token may write only as sources that begin with %q", b, v.Grant.SourcePrefix)
 		}
 	}
-	if err := v.hold(events*bytesPerEvent + len(req.Batches)*bytesPerBatch); err != nil {
+	if err := v.Hold(events*bytesPerEvent + len(req.Batches)*bytesPerBatch); err != nil {
 		return nil, err
 	}
-	parts, err := g.partsOf(v.client, req)
+	parts, err := g.partsOf(v.Client, req)
 	if err != nil {
 		return nil, err
 	}
@@ -83,8 +84,8 @@ func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.
 	for i := range receipts {
 		receipts[i].refused = errNoLeader
 	}
-	v, visited := ctx.Value(visitKey{}).(*visit)
-	p := g.writers.enter(visited && v.gathered, time.Now())
+	v := transport.VisitIn(ctx)
+	p := g.writers.enter(v != nil && v.Gathered, time.Now())
 	defer g.writers.leave()
 	var tried attempts
 	full := fullDisks{}
@@ -106,8 +107,8 @@ func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.
 			receipts[i] = *r
 			return r.refused == nil || r.refused.Reason != refusal.Unavailable || r.refused.Dormant
 		}}
-	run(ctx, &s)
-	releasePermit(ctx)
+	run(ctx, g, &s)
+	transport.ReleasePermit(ctx)
 	res, refused := sum(receipts)
 	switch {
 	case refused == nil:
@@ -192,7 +193,7 @@ func (g *Gateway) appendHere(parts []part, done func([]receipt)) {
 	for i, p := range parts {
 		// The log keeps the slice, and we may need ours for another node.
 		g.Log.Append(p.shard, p.client, slices.Clone(p.spans), func(ack shard.Ack, err error) {
-			receipts[i] = receipt{ack, refusalOf(err)}
+			receipts[i] = receipt{ack, transport.RefusalOf(err)}
 			if int(answered.Add(1)) == len(parts) {
 				done(receipts)
 			}

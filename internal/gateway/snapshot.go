@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -34,9 +35,9 @@ type rangeSnapshot = relaypb.Snapshots_Snapshot
 // snapshot returns one for each of a follower's ranges, from this region's replicas, once all of its prices are in force.
 // It charges them to the client, and returns how much that is.
 func (g *Gateway) snapshot(ctx context.Context, f *watch.Follower, area *event.Area, product event.Product) (_ []*rangeSnapshot, heldBytes int, _ error) {
-	start, now, client := time.Now(), g.Clock.Now(), clientIn(ctx)
+	start, now, client := time.Now(), g.Clock.Now(), transport.ClientIn(ctx)
 	// A stream passes its door unasked, but its snapshot is a large read.
-	if refused := g.Admission.Admit(ctx, admission.Flow{Client: client, Priority: admission.Read}, costOf(len(f.Ranges())*rangeWorthBytes)); refused != nil {
+	if refused := g.Admission.Admit(ctx, admission.Flow{Client: client, Priority: admission.Read}, transport.CostOf(len(f.Ranges())*rangeWorthBytes)); refused != nil {
 		return nil, 0, refused
 	}
 	from, err := g.awaitTails(ctx, f)
@@ -53,7 +54,7 @@ func (g *Gateway) snapshot(ctx context.Context, f *watch.Follower, area *event.A
 			Ask: func(to *peer, ids []event.Range, done func([]*rangeSnapshot, error)) {
 				req := &relaypb.SnapshotRequest{Ranges: convert[uint32](ids), Area: convert[uint64](area.Parts()), Product: uint32(product), FromMs: convert[int64](from),
 					MinWatermarkMs: int64(now), WaitMs: uint32(max(snapshotWait-time.Since(start), 0).Milliseconds()), Client: string(client)}
-				go func() { done(g.askSnapshots(withoutVisit(ctx), to, req)) }()
+				go func() { done(g.askSnapshots(transport.WithoutVisit(ctx), to, req)) }()
 			},
 			Settle: func(i int, _ *peer, answer **rangeSnapshot) bool {
 				refused, size := decodeRefusal((*answer).Refusal), 0
@@ -72,7 +73,7 @@ func (g *Gateway) snapshot(ctx context.Context, f *watch.Follower, area *event.A
 				}
 				return refused == nil || overloaded != nil
 			}}
-		if run(ctx, &s); slices.Contains(got, nil) {
+		if run(ctx, g, &s); slices.Contains(got, nil) {
 			return nil, heldBytes, cmp.Or(overloaded, errNoSnapshot)
 		}
 		snapshots = append(snapshots, got...)
@@ -146,7 +147,7 @@ func (g *Gateway) snapshotHere(client admission.Client, id event.Range, area *ev
 	defer permit.End()
 	x, err := g.Areas.Excerpt(id, area, product, from)
 	if err != nil {
-		return &rangeSnapshot{Refusal: encodeRefusal(refusalOf(err))}
+		return &rangeSnapshot{Refusal: encodeRefusal(transport.RefusalOf(err))}
 	}
 	out := &rangeSnapshot{Zones: encodeZones(x.Zones), LeadMs: int64(x.Lead)}
 	for i := range x.Steps {
@@ -181,7 +182,7 @@ func (g holders) Progress(ctx context.Context, region event.Region, ids []event.
 			return m.Refusal == nil
 		}}
 	s.Enough = func(int) bool { return !s.Expecting() }
-	run(ctx, &s)
+	run(ctx, g.Gateway, &s)
 }
 
 func (g *Gateway) askProgress(ctx context.Context, to *peer, req *relaypb.ProgressRequest) ([]*relaypb.ProgressResponse_Progress, error) {
@@ -206,7 +207,7 @@ func (r relay) Progress(_ context.Context, req *connect.Request[relaypb.Progress
 	res := new(relaypb.ProgressResponse)
 	for _, id := range ids {
 		p, err := r.g.Areas.Progress(id)
-		res.Ranges = append(res.Ranges, &relaypb.ProgressResponse_Progress{Refusal: encodeRefusal(refusalOf(err)),
+		res.Ranges = append(res.Ranges, &relaypb.ProgressResponse_Progress{Refusal: encodeRefusal(transport.RefusalOf(err)),
 			Zones: encodeZones(p.Zones), CommitMs: int64(p.Commit), WatermarkMs: int64(p.Watermark)})
 	}
 	return connect.NewResponse(res), nil

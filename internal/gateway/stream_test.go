@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -115,7 +116,7 @@ func TestAStreamEndsWithItsReason(t *testing.T) {
 					n.Close()
 				}
 				_, err := stream.Receive()
-				if reasonOf(err) != test.want || (time.Since(start) >= idleClientLimit) != (name == "it is left alone") {
+				if reasonOf(err) != test.want || (time.Since(start) >= transport.IdleClientLimit) != (name == "it is left alone") {
 					t.Errorf("after %v it ended with %v", time.Since(start), err)
 				}
 				stream.CloseRequest()
@@ -132,7 +133,7 @@ func TestAStreamThatTakesNoAnswersIsDropped(t *testing.T) {
 		stream := n.client.ReadStream(t.Context())
 		req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Cells{Cells: &apiv1.ReadCellsRequest{Cells: hexes(someCells[:300])}}}
 		for start := time.Now(); stream.Send(req) == nil; time.Sleep(50 * time.Millisecond) {
-			if time.Since(start) > 3*slowClientLimit {
+			if time.Since(start) > 3*transport.SlowClientLimit {
 				t.Fatalf("it is still open, and holds %d bytes", n.Admission.Memory.Used())
 			}
 		}

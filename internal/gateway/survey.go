@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -42,7 +43,7 @@ func (s *survey) reason() refusal.Reason {
 	if s == nil || s.refused == nil {
 		return refusal.Unavailable
 	}
-	return public(s.refused).Reason
+	return transport.Public(s.refused).Reason
 }
 
 // surveyedRange is what is known of one range.
@@ -126,8 +127,8 @@ func (a *areaRead) survey(ctx context.Context, ranges []*surveyedRange) error {
 	for _, r := range ranges {
 		r.by = [2]*survey{}
 	}
-	releasePermit(ctx)
-	ctx = withoutVisit(ctx)
+	transport.ReleasePermit(ctx)
+	ctx = transport.WithoutVisit(ctx)
 	for start, thorough := time.Now(), false; len(due[0])+len(due[1]) > 0; {
 		var twin sync.WaitGroup
 		var twinErr *refusal.Error
@@ -204,11 +205,11 @@ func (a *areaRead) surveyIn(ctx context.Context, region event.Region, ranges []*
 		Settle: func(i int, from *peer, answer *survey) bool {
 			there := a.placement(region)
 			if answer.refused == nil {
-				answer.refused = a.Admission.Memory.Take(a.client, len(answer.quotes)*bytesPerQuote)
+				answer.refused = a.Admission.Memory.Take(a.client, len(answer.quotes)*transport.BytesPerQuote)
 			}
 			switch heardAt[i] = s.Listened(); {
 			case answer.refused == nil:
-				a.held.Add(int64(len(answer.quotes) * bytesPerQuote))
+				a.held.Add(int64(len(answer.quotes) * transport.BytesPerQuote))
 				answer.came = time.Now()
 				a.surveyedZones.Store(new(answer.Zones))
 				if ranges[i].by[region] = answer; answer.Term != 0 {
@@ -232,7 +233,7 @@ func (a *areaRead) surveyIn(ctx context.Context, region event.Region, ranges []*
 			}
 			return answered || overloaded != nil || a.placement(region).ranges[ids[i]].cold
 		}}
-	run(ctx, &s)
+	run(ctx, a.Gateway, &s)
 	return overloaded
 }
 
@@ -243,7 +244,7 @@ func (g *Gateway) surveysHere(ctx context.Context, client admission.Client, ids 
 	var owned []int
 	for i, id := range ids {
 		s, err := g.Areas.Survey(id, &heading)
-		if surveys[i] = (survey{Survey: s, refused: refusalOf(err)}); err != nil || !s.Zones.Shares(q.Area, g.Cluster.Home, g.Region) {
+		if surveys[i] = (survey{Survey: s, refused: transport.RefusalOf(err)}); err != nil || !s.Zones.Shares(q.Area, g.Cluster.Home, g.Region) {
 			continue
 		}
 		owned = append(owned, i)
@@ -277,7 +278,7 @@ func (g *Gateway) surveyHere(id event.Range, q *board.Query, answers confirming.
 	s, err := g.Areas.Survey(id, q)
 	switch confirmed := answers.Lease(id); {
 	case err != nil:
-		return survey{refused: refusalOf(err)}
+		return survey{refused: transport.RefusalOf(err)}
 	case confirmed != nil && !confirmed.Lacks(id, s.UnlessStep):
 		return survey{refused: errStepInFlight}
 	case !s.ConfirmedBy(confirmed, id, q.Area, g.Region):
@@ -336,7 +337,7 @@ func (r relay) Survey(ctx context.Context, req *connect.Request[relaypb.SurveyRe
 	}
 	cells := 0
 	defer func() {
-		r.g.Admission.Charge(admission.Flow{Client: client, Priority: admission.Relayed}, costOf(cells*bytesPerQuote))
+		r.g.Admission.Charge(admission.Flow{Client: client, Priority: admission.Relayed}, transport.CostOf(cells*transport.BytesPerQuote))
 	}()
 	for _, s := range r.g.surveysHere(ctx, client, ids, q) {
 		cells += len(s.quotes)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,7 +16,9 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -67,19 +70,22 @@ func TestAnswersThatAreNotTakenAreCharged(t *testing.T) {
 // fillingCaps has its client's other requests take the rest of its memory while a cap is being set.
 type fillingCaps struct {
 	apiv1connect.UnimplementedPricingHandler
+	memory *admission.Budget
 }
 
-func (fillingCaps) SetCap(ctx context.Context, _ *connect.Request[apiv1.SetCapRequest]) (*connect.Response[apiv1.Cap], error) {
-	v := visitOf(ctx)
+func (f fillingCaps) SetCap(ctx context.Context, _ *connect.Request[apiv1.SetCapRequest]) (*connect.Response[apiv1.Cap], error) {
 	for n := 1 << 30; n > 0; n /= 2 {
-		v.gateway.Admission.Memory.Take(v.client, n)
+		f.memory.Take(Caller(ctx), n)
 	}
 	return connect.NewResponse(&apiv1.Cap{Reason: "a storm"}), nil
 }
 
 func TestAnOrderThatWasCarriedOutIsNotRefusedForItsAnswer(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
-		n := newWorld(t, func(c *Config) { c.Pricing = fillingCaps{} }).nodes[0][1]
+		n := newWorld(t, func(c *Config) {
+			c.Admission = admission.New(runtime.GOMAXPROCS(0), 256<<20)
+			c.Pricing = fillingCaps{memory: c.Admission.Memory}
+		}).nodes[0][1]
 		if w := n.from(t.Context(), greedy, "/v1/caps", strings.NewReader("{}")); w.Code != http.StatusOK {
 			t.Errorf("the cap is set, and the answer is %d %s", w.Code, w.Body)
 		}
@@ -99,7 +105,7 @@ func TestWhatAStreamHasTakenIsChargedUntilItIsSent(t *testing.T) {
 		}
 		n.publish(published...)
 		time.Sleep(time.Second)
-		if held := n.Admission.Memory.Used() - bytesPerVisit; held < int64(bytesPerTaken) {
+		if held := n.Admission.Memory.Used() - transport.BytesPerVisit; held < int64(bytesPerTaken) {
 			t.Errorf("the publications that wait are charged as %d bytes", held)
 		}
 	})

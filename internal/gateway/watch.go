@@ -14,26 +14,13 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
-	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// maxUnsentBytes is how much of a stream may wait in the kernel. Left alone, Linux takes
-// 4 MiB, which go stale there, and lets the writer on only once a third has been read.
-// A subscriber that takes longer than slowClientLimit over that would seem to have stopped.
-const maxUnsentBytes = 32 << 10
-
 const bytesPerTaken = int(unsafe.Sizeof(watch.Publication{}))
-
-var errStopping = refusal.New(refusal.Unavailable, "this node is stopping: go to another")
-
-func limitUnsent(ctx context.Context) {
-	if conn, ok := connectionOf(ctx); ok {
-		socket.LimitUnsent(conn.Conn, maxUnsentBytes)
-	}
-}
 
 // watch streams an area's publications through send, calling it first with none.
 // After each timing.Report of silence it sends none again, so that the receiver can tell quiet from dead.
@@ -49,8 +36,8 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 	if req.Snapshot {
 		return g.watchWithSnapshot(ctx, area, product, send)
 	}
-	limitUnsent(ctx)
-	s := g.watches.Join(area, product, visitOf(ctx).client)
+	transport.LimitUnsent(ctx)
+	s := g.watches.Join(area, product, transport.VisitOf(ctx).Client)
 	defer g.watches.Leave(s)
 	quiet := time.NewTimer(timing.Silence) // the headers are held back until the hub wakes s, so that a client that has them misses nothing
 	defer quiet.Stop()
@@ -59,7 +46,7 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 		case <-s.Ready():
 		case <-quiet.C:
 		case <-g.life.Done():
-			return errStopping
+			return transport.ErrStopping
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -67,10 +54,10 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 		if err != nil {
 			return err
 		}
-		if err := visitOf(ctx).authorize(); err != nil { // the token may have run out, or been revoked
+		if err := transport.VisitOf(ctx).Authorize(); err != nil { // the token may have run out, or been revoked
 			return err
 		}
-		if err := visitOf(ctx).holdWhile(cap(published)*bytesPerTaken, func() error { return send(g.messages(published)) }); err != nil {
+		if err := transport.VisitOf(ctx).HoldWhile(cap(published)*bytesPerTaken, func() error { return send(g.messages(published)) }); err != nil {
 			return err
 		}
 		quiet.Reset(timing.Report)
@@ -120,7 +107,7 @@ func (g *Gateway) parseWatched(ctx context.Context, req *apiv1.WatchMultipliersR
 	}
 	zone, err := g.parseZone(req.Zone)
 	if err != nil {
-		return nil, refusalOf(err)
+		return nil, transport.RefusalOf(err)
 	}
 	return g.parseArea(ctx, []string{zone.Parent(min(zone.Resolution(), g.grid.Resolution)).String()})
 }

@@ -17,6 +17,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -201,7 +202,7 @@ func TestASubscriberStaysForAsLongAsItReads(t *testing.T) {
 		}
 
 		publisher.publish(publications(cells[:900], rounds+1)...)
-		time.Sleep(slowClientLimit + time.Second)
+		time.Sleep(transport.SlowClientLimit + time.Second)
 		if n.watches.Subscribers() != 0 || n.watches.HeldBytes() != 0 {
 			t.Errorf("one that stopped reading is still there, with %d bytes", n.watches.HeldBytes())
 		}

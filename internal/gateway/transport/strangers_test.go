@@ -1,4 +1,4 @@
-package gateway
+package transport
 
 import (
 	"net"
@@ -16,7 +16,7 @@ import (
 
 // porch is a secured node's client port, whose handler never reads a body, and never ends.
 type porch struct {
-	*Gateway
+	*Port
 	t     *testing.T
 	token string
 
@@ -34,9 +34,9 @@ func newPorch(t *testing.T) *porch {
 		t.Fatal(err)
 	}
 	token, _, _ := authority.IssueToken("friend", []security.Scope{security.Read}, "", time.Hour)
-	g := &Gateway{Config: Config{Credentials: credentials, Admission: admission.New(1, 256<<20)}}
-	g.holdings = g.newHoldings()
-	return &porch{Gateway: g, t: t, token: token}
+	p := &Port{Config: Config{Credentials: credentials, Admission: admission.New(1, 256<<20)}}
+	p.holdings = p.newHoldings()
+	return &porch{Port: p, t: t, token: token}
 }
 
 // connect opens so many streams on a new HTTP/2 connection, and returns when each has come as far as it can.

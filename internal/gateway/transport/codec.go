@@ -1,4 +1,4 @@
-package gateway
+package transport
 
 import (
 	"bytes"
@@ -130,7 +130,7 @@ func (c jsonCodec) Name() string { return c.name }
 
 func (jsonCodec) Marshal(m any) ([]byte, error) {
 	if m, ok := m.(proto.Message); ok {
-		return appendJSON(nil, m)
+		return AppendJSON(nil, m)
 	}
 	return nil, errNotOneRequest
 }
@@ -144,7 +144,7 @@ func (c jsonCodec) Unmarshal(data []byte, into any) error {
 	return nil
 }
 
-func appendJSON(dst []byte, m proto.Message) ([]byte, error) {
+func AppendJSON(dst []byte, m proto.Message) ([]byte, error) {
 	if dst, ok := quick.AppendJSON(dst, m); ok {
 		return dst, nil
 	}

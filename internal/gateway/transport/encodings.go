@@ -1,4 +1,4 @@
-package gateway
+package transport
 
 import (
 	"bytes"
@@ -14,7 +14,7 @@ import (
 
 // Packed events and counters hardly compress, and a small compressed body
 // could claim far more memory than it was charged for.
-var withoutGzip = connect.WithCompression("gzip", nil, nil)
+var WithoutGzip = connect.WithCompression("gzip", nil, nil)
 
 // compressionHeaders pairs the header in which each protocol names a request's compression with the one that lists what a server takes.
 var compressionHeaders = [...]struct{ used, accepted string }{
@@ -40,7 +40,7 @@ func uncompressedOnly(next http.Handler) http.Handler {
 				setRefusalHeaders(err.Meta(), refused)
 				rpcErrors.Write(w, r, err)
 			} else {
-				writeRefusal(w, refused)
+				WriteRefusal(w, refused)
 			}
 			return
 		}

@@ -1,4 +1,4 @@
-package gateway
+package transport
 
 import (
 	"bufio"
@@ -45,24 +45,24 @@ type streamed struct {
 	answerField protowire.Number
 }
 
-// serveStream mounts a method whose messages each wrap a request of a unary method that is
+// ServeStream mounts a method whose messages each wrap a request of a unary method that is
 // already served. Each takes that method's door, so a stream gains no share that calls wouldn't have.
-func (r *router) serveStream(method protoreflect.MethodDescriptor, need security.Scope) {
+func (p *Port) ServeStream(method protoreflect.MethodDescriptor, need security.Scope) {
 	carried := map[protowire.Number]streamed{}
-	for unary, serve := range r.framed {
+	for unary, serve := range p.framed {
 		if in := fieldOfType(method.Input(), unary.Input()); in != nil {
 			carried[in.Number()] = streamed{serve, fieldOfType(method.Output(), unary.Output()).Number()}
 		}
 	}
-	handler := connect.NewBidiStreamHandler(procedure(method), func(ctx context.Context, bidi *connect.BidiStream[envelope, encoded]) error {
-		s := &stream{visit: visitOf(ctx), bidi: bidi, carried: carried,
+	handler := connect.NewBidiStreamHandler(Procedure(method), func(ctx context.Context, bidi *connect.BidiStream[envelope, encoded]) error {
+		s := &stream{visit: VisitOf(ctx), bidi: bidi, carried: carried,
 			slots: make(chan struct{}, maxStreamCalls), sending: make(chan struct{}, 1), next: make(chan *streamCall)}
 		if refused := s.visit.refuse(s.run()); refused != nil {
-			return connectError(refused)
+			return ConnectError(refused)
 		}
 		return nil
-	}, r.connectOptions(method))
-	r.mountConnect(method, r.newDoor(method, need, admission.Control), handler)
+	}, p.connectOptions(method))
+	p.mountConnect(method, p.newDoor(method, need, admission.Control), handler)
 }
 
 func fieldOfType(in, kind protoreflect.MessageDescriptor) protoreflect.FieldDescriptor {
@@ -122,7 +122,7 @@ func (e *encoded) appendTo(dst []byte) ([]byte, error) {
 
 // stream serves one client's stream of calls.
 type stream struct {
-	visit   *visit // only for the goroutine that receives
+	visit   *Visit // only for the goroutine that receives
 	bidi    *connect.BidiStream[envelope, encoded]
 	carried map[protowire.Number]streamed
 
@@ -154,7 +154,7 @@ func (s *stream) run() error {
 	s.workers.Wait()
 	close(over)
 	watcher.Wait()
-	control.SetWriteDeadline(time.Now().Add(slowClientLimit)) // for the trailers
+	control.SetWriteDeadline(time.Now().Add(SlowClientLimit)) // for the trailers
 	select {
 	case err = <-cause:
 	default:
@@ -177,11 +177,11 @@ func (s *stream) receive() error {
 		if !known { // it would pass no door, so answering such messages one by one could cost without limit
 			return errNotOneRequest
 		}
-		if err := s.visit.hold(bytesPerVisit / 2); err != nil { // a call that is refused has no visit, but may still wait to be told
+		if err := s.visit.Hold(BytesPerVisit / 2); err != nil { // a call that is refused has no visit, but may still wait to be told
 			return err
 		}
 		s.received.Add(1)
-		call := &streamCall{stream: s, id: in.id, method: method, held: len(in.request) + bytesPerVisit/2}
+		call := &streamCall{stream: s, id: in.id, method: method, held: len(in.request) + BytesPerVisit/2}
 		call.Reset(in.request)
 		s.visit.nextMessage(call.held)
 		select {
@@ -196,7 +196,7 @@ func (s *stream) work(call *streamCall) {
 	from := s.visit // of which only what never changes is used
 	for call != nil {
 		call.method.serve(from.Context, call, from.address, from.authorization, call.Size())
-		from.gateway.Admission.Memory.Give(from.client, call.held)
+		from.port.Admission.Memory.Give(from.Client, call.held)
 		<-s.slots
 		if call = nil; s.spare.Add(1) <= spareWorkers {
 			call = <-s.next
@@ -215,7 +215,7 @@ func (s *stream) watch(control *http.ResponseController, over <-chan struct{}, c
 		default:
 		}
 	}
-	tick, life := time.NewTicker(slowClientLimit), s.visit.gateway.life.Done()
+	tick, life := time.NewTicker(SlowClientLimit), s.visit.port.Life.Done()
 	defer tick.Stop()
 	recheck := time.NewTicker(timing.Report)
 	defer recheck.Stop()
@@ -226,16 +226,16 @@ func (s *stream) watch(control *http.ResponseController, over <-chan struct{}, c
 			return
 		case <-life:
 			life = nil
-			stop(errStopping)
+			stop(ErrStopping)
 		case <-recheck.C:
-			if _, err := s.visit.gateway.authorize(s.visit.address, s.visit.authorization, s.visit.need); err != nil {
+			if _, err := s.visit.port.authorize(s.visit.address, s.visit.authorization, s.visit.need); err != nil {
 				stop(err)
 			}
 		case <-tick.C:
-			if quiet += slowClientLimit; s.received.Load() != received {
+			if quiet += SlowClientLimit; s.received.Load() != received {
 				quiet = 0
 			}
-			if quiet >= idleClientLimit {
+			if quiet >= IdleClientLimit {
 				stop(errStreamStalled)
 			}
 			if s.sent.Load() < offered {

@@ -1,4 +1,4 @@
-package gateway
+package transport
 
 import (
 	"context"
@@ -34,20 +34,20 @@ type holdings struct {
 	streams, strangers *admission.Budget
 }
 
-func (g *Gateway) newHoldings() holdings {
+func (p *Port) newHoldings() holdings {
 	return holdings{
-		admission.NewConnections(g.maxConnections, func(c admission.Client) { g.Admission.Refusals.Count(c, "connections", time.Now()) }),
+		admission.NewConnections(p.maxConnections, func(c admission.Client) { p.Admission.Refusals.Count(c, "connections", time.Now()) }),
 		// Twice that of visits, so that a client which takes its answers meets a refusal first.
-		admission.NewBudget("HTTP/2 streams", 2*g.Admission.Memory.Limit()),
+		admission.NewBudget("HTTP/2 streams", 2*p.Admission.Memory.Limit()),
 		admission.NewBudget("HTTP/2 streams", maxStrangersBytes),
 	}
 }
 
 // maxConnections leaves half of the descriptors to the logs, which fail without one.
-func (g *Gateway) maxConnections() int {
+func (p *Port) maxConnections() int {
 	most := admission.MaxOpenFiles() / 2
-	if g.Memory != nil {
-		most = min(most, int(g.Memory()/memoryPerConnection))
+	if p.Memory != nil {
+		most = min(most, int(p.Memory()/memoryPerConnection))
 	}
 	return most
 }
@@ -89,7 +89,7 @@ func (h holdings) upgradeEnded(r *http.Request) {
 }
 
 // accounted charges each request's connection, and its stream if it has one, to its client.
-func (g *Gateway) accounted(next http.Handler) http.Handler {
+func (p *Port) accounted(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn, _ := connectionOf(r.Context())
 		if r.ProtoMajor == 1 && conn.identified.Load() {
@@ -100,18 +100,18 @@ func (g *Gateway) accounted(next http.Handler) http.Handler {
 			r.Body.Close() // or a body that nobody reads would be kept
 		}
 		address := admission.Address(r.RemoteAddr)
-		grant, stranger := g.identify(conn, address, r)
+		grant, stranger := p.identify(conn, address, r)
 		client := clientOf(grant, address)
 		if stranger == nil && !conn.identified.Swap(true) {
-			g.holdings.connections.Identify(conn.Conn, client)
+			p.holdings.connections.Identify(conn.Conn, client)
 		}
 		if r.ProtoMajor == 1 {
 			next.ServeHTTP(w, r)
 			return
 		}
-		held, refused := g.holdings.holdStream(conn, client, stranger != nil, r)
+		held, refused := p.holdings.holdStream(conn, client, stranger != nil, r)
 		if refused != nil {
-			g.Admission.Refusals.Count(client, refused.Resource, time.Now())
+			p.Admission.Refusals.Count(client, refused.Resource, time.Now())
 			if !conn.identified.Load() { // so no client's requests share it
 				admission.HangUp(conn.Conn)
 			}
@@ -120,7 +120,7 @@ func (g *Gateway) accounted(next http.Handler) http.Handler {
 		defer held.release()
 		if takesBody(r) {
 			r.Body = &chargedBody{r.Body, held, func(refused *refusal.Error) {
-				g.Admission.Refusals.Count(client, refused.Resource, time.Now())
+				p.Admission.Refusals.Count(client, refused.Resource, time.Now())
 				http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0)) // resets the stream
 			}}
 		}
@@ -136,20 +136,20 @@ func takesBody(r *http.Request) bool {
 }
 
 // identify returns what a request's token grants. While its stream waits for that to be checked, it is a stranger's.
-func (g *Gateway) identify(conn *connection, address admission.Client, r *http.Request) (*security.Grant, error) {
+func (p *Port) identify(conn *connection, address admission.Client, r *http.Request) (*security.Grant, error) {
 	authorization := r.Header.Get("Authorization")
-	if r.ProtoMajor > 1 && g.Credentials.MustVerify(authorization) {
-		held, refused := g.holdings.holdStream(conn, address, true, r)
+	if r.ProtoMajor > 1 && p.Credentials.MustVerify(authorization) {
+		held, refused := p.holdings.holdStream(conn, address, true, r)
 		if refused == nil {
 			defer held.release()
-			return g.authorize(address, authorization, security.AnyScope)
+			return p.authorize(address, authorization, security.AnyScope)
 		}
 		// Strangers at the same address must not shut out a good token. The connection's handshake has paid for one check.
-		if conn.spared.Do(func() { g.Credentials.Authorize(authorization, security.AnyScope) }); g.Credentials.MustVerify(authorization) {
+		if conn.spared.Do(func() { p.Credentials.Authorize(authorization, security.AnyScope) }); p.Credentials.MustVerify(authorization) {
 			return nil, refused
 		}
 	}
-	return g.authorize(address, authorization, security.AnyScope)
+	return p.authorize(address, authorization, security.AnyScope)
 }
 
 // streamBytes counts the headers as decoded. One byte on the wire can repeat a header of 4 KiB.

@@ -1,4 +1,4 @@
-package gateway
+package transport
 
 import (
 	"encoding/json"
@@ -12,7 +12,19 @@ import (
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
-const reasonHeader = "Twinsurge-Reason"
+// ReasonHeader names a refusal's reason.
+const ReasonHeader = "Twinsurge-Reason"
+
+// ErrStopping ends the streams of a node that is stopping.
+var ErrStopping = refusal.New(refusal.Unavailable, "this node is stopping: go to another")
+
+// ErrLoading refuses a read of a range that no replica serves yet. Clients come straight back, so it is charged to them, as errStarting is.
+var ErrLoading = refusal.New(refusal.Unavailable, "the replicas of the cell's range are still loading: try again in a second, or ask the other region")
+
+// errStarting is the only Unavailable with a Retry-After, which so holds for every read at
+// this node. Searching for answers, or even refusing each retry, would take most of the cores that loading needs.
+var errStarting = &refusal.Error{Reason: refusal.Unavailable, Wait: 500 * time.Millisecond,
+	Message: "this node is loading ranges that its region is waiting for, and serves none yet: ask another node or the other region, or try again in a second"}
 
 // outcomes gives each reason its status over REST and its code over gRPC.
 var outcomes = map[refusal.Reason]struct {
@@ -33,8 +45,8 @@ var outcomes = map[refusal.Reason]struct {
 	refusal.NotOwner:        {http.StatusServiceUnavailable, connect.CodeUnavailable},
 }
 
-// refusalOf returns the refusal behind err, and nil for nil.
-func refusalOf(err error) *refusal.Error {
+// RefusalOf returns the refusal behind err, and nil for nil.
+func RefusalOf(err error) *refusal.Error {
 	if err == nil {
 		return nil
 	}
@@ -50,8 +62,8 @@ func refusalOf(err error) *refusal.Error {
 	return refusal.New(refusal.Unavailable, "%v", err)
 }
 
-// public returns r as a client may see it.
-func public(r *refusal.Error) *refusal.Error {
+// Public returns r as a client may see it.
+func Public(r *refusal.Error) *refusal.Error {
 	reason := r.Reason
 	if _, known := outcomes[reason]; !known {
 		reason = refusal.Unavailable
@@ -60,7 +72,7 @@ func public(r *refusal.Error) *refusal.Error {
 }
 
 func setRefusalHeaders(h http.Header, r *refusal.Error) {
-	h.Set(reasonHeader, string(r.Reason))
+	h.Set(ReasonHeader, string(r.Reason))
 	if wait := retryAfter(r); wait > 0 {
 		h.Set("Retry-After", strconv.Itoa(int(wait/time.Second)))
 	}
@@ -80,16 +92,17 @@ func retryAfter(r *refusal.Error) time.Duration {
 	return 0
 }
 
-func connectError(r *refusal.Error) *connect.Error {
-	r = public(r)
+// ConnectError returns a refusal as Connect and gRPC give it.
+func ConnectError(r *refusal.Error) *connect.Error {
+	r = Public(r)
 	err := connect.NewError(outcomes[r.Reason].code, r)
 	setRefusalHeaders(err.Meta(), r)
 	return err
 }
 
-// writeRefusal answers a REST request.
-func writeRefusal(w http.ResponseWriter, r *refusal.Error) {
-	r = public(r)
+// WriteRefusal answers a REST request.
+func WriteRefusal(w http.ResponseWriter, r *refusal.Error) {
+	r = Public(r)
 	writeError(w, outcomes[r.Reason].status, r)
 }
 

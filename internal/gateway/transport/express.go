@@ -1,10 +1,11 @@
-package gateway
+package transport
 
 import (
 	"context"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -13,14 +14,15 @@ import (
 var expressMethods = map[express.Method]protoreflect.Name{express.Send: "Send", express.GetCell: "GetCell", express.ReadCells: "ReadCells",
 	express.GetMultiplier: "GetMultiplier", express.ReadMultipliers: "ReadMultipliers", express.GetRoutes: "GetRoutes"}
 
-func (r *router) mountExpress() {
+func (p *Port) mountExpress() {
+	methods := apiv1.File_twinsurge_v1_surge_proto.Services().ByName("Surge").Methods()
 	handle := func(ctx context.Context, call *express.Call) {
-		if handler := r.framed[surgeMethods.ByName(expressMethods[call.Method])]; handler != nil {
+		if handler := p.framed[methods.ByName(expressMethods[call.Method])]; handler != nil {
 			handler(ctx, call, call.From, call.Authorization, call.Size)
 		} else {
 			call.Refuse(refusal.New(refusal.Invalid, "there is no method %d", call.Method))
 		}
 	}
-	r.mux.Handle(express.Path, r.gateway.guarded(security.AnyScope, &express.Server{Life: r.gateway.life, Handle: handle, Ended: r.gateway.holdings.upgradeEnded,
-		SlowLimit: slowClientLimit, IdleLimit: idleClientLimit, MaxDiscard: maxDiscardBytes}))
+	p.mux.Handle(express.Path, p.guarded(security.AnyScope, &express.Server{Life: p.Life, Handle: handle, Ended: p.holdings.upgradeEnded,
+		SlowLimit: SlowClientLimit, IdleLimit: IdleClientLimit, MaxDiscard: maxDiscardBytes}))
 }

@@ -1,4 +1,4 @@
-package gateway
+package transport
 
 import (
 	"context"
@@ -23,14 +23,14 @@ import (
 var services = []string{apiv1connect.SurgeName, apiv1connect.AdminName, apiv1connect.PricingName}
 
 // mountExtras adds what is on the client port but not in the schema.
-func (g *Gateway) mountExtras(mux *http.ServeMux) {
-	small := connect.WithHandlerOptions(withoutGzip, connect.WithReadMaxBytes(4<<10))
-	guard := func(need security.Scope, path string, h http.Handler) { mux.Handle(path, g.guarded(need, h)) }
+func (p *Port) mountExtras(mux *http.ServeMux) {
+	small := connect.WithHandlerOptions(WithoutGzip, connect.WithReadMaxBytes(4<<10))
+	guard := func(need security.Scope, path string, h http.Handler) { mux.Handle(path, p.guarded(need, h)) }
 
 	// Load balancers and supervisors have no token.
 	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("/readyz", g.serveReady)
-	mux.Handle(grpchealth.NewHandler(healthChecker{g}, small))
+	mux.HandleFunc("/readyz", p.serveReady)
+	mux.Handle(grpchealth.NewHandler(healthChecker{p}, small))
 
 	reflector := grpcreflect.NewStaticReflector(services...)
 	for _, newHandler := range []func(*grpcreflect.Reflector, ...connect.HandlerOption) (string, http.Handler){
@@ -39,7 +39,7 @@ func (g *Gateway) mountExtras(mux *http.ServeMux) {
 		guard(security.AnyScope, path, h)
 	}
 	guard(security.AnyScope, "/openapi.yaml", http.FileServerFS(api.OpenAPI))
-	guard(security.Read, "/metrics", promhttp.HandlerFor(g.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	guard(security.Read, "/metrics", promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	guard(security.Admin, "/debug/pprof/", http.HandlerFunc(pprof.Index))
 	guard(security.Admin, "/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	guard(security.Admin, "/debug/pprof/symbol", http.HandlerFunc(pprof.Symbol))
@@ -51,10 +51,10 @@ func (g *Gateway) mountExtras(mux *http.ServeMux) {
 	})))
 }
 
-func (g *Gateway) guarded(need security.Scope, next http.Handler) http.Handler {
+func (p *Port) guarded(need security.Scope, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if _, err := g.authorize(admission.Address(r.RemoteAddr), r.Header.Get("Authorization"), need); err != nil {
-			writeRefusal(w, refusalOf(err))
+		if _, err := p.authorize(admission.Address(r.RemoteAddr), r.Header.Get("Authorization"), need); err != nil {
+			WriteRefusal(w, RefusalOf(err))
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -62,34 +62,34 @@ func (g *Gateway) guarded(need security.Scope, next http.Handler) http.Handler {
 }
 
 // ready says why clients should go to another node, or returns nil.
-func (g *Gateway) ready() error {
-	if g.life.Err() != nil {
-		return errStopping
+func (p *Port) ready() error {
+	if p.Life.Err() != nil {
+		return ErrStopping
 	}
-	if g.Ready != nil {
-		if err := g.Ready(); err != nil {
+	if p.Ready != nil {
+		if err := p.Ready(); err != nil {
 			return err
 		}
 	}
-	return g.placed()
+	return p.Placed()
 }
 
-func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
-	if err := g.ready(); err != nil {
-		writeRefusal(w, refusal.New(refusal.Unavailable, "%v", err))
+func (p *Port) serveReady(w http.ResponseWriter, _ *http.Request) {
+	if err := p.ready(); err != nil {
+		WriteRefusal(w, refusal.New(refusal.Unavailable, "%v", err))
 		return
 	}
 	fmt.Fprintln(w, "ok")
 }
 
 // healthChecker is /readyz for gRPC.
-type healthChecker struct{ g *Gateway }
+type healthChecker struct{ port *Port }
 
 func (h healthChecker) Check(_ context.Context, req *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	switch {
 	case req.Service != "" && !slices.Contains(services, req.Service):
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("the services are %v", services))
-	case h.g.ready() != nil:
+	case h.port.ready() != nil:
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil

@@ -1,4 +1,4 @@
-package gateway
+package transport
 
 import (
 	"time"
@@ -16,30 +16,30 @@ type meters struct {
 	durations *prometheus.HistogramVec
 }
 
-func (g *Gateway) newMeters() meters {
-	with := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"region": g.Region.String(), "node": g.Node}, g.Metrics))
+func (p *Port) newMeters() meters {
+	with := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"region": p.Region.String(), "node": p.Node}, p.Metrics))
 	gauge := func(name, help string, value func() int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
-	gauge("twinsurge_requests_held_bytes", "Memory charged to requests in flight.", g.Admission.Memory.Used)
-	gauge("twinsurge_requests_limit_bytes", "The memory that requests may hold. One client may hold half of it.", g.Admission.Memory.Limit)
+	gauge("twinsurge_requests_held_bytes", "Memory charged to requests in flight.", p.Admission.Memory.Used)
+	gauge("twinsurge_requests_limit_bytes", "The memory that requests may hold. One client may hold half of it.", p.Admission.Memory.Limit)
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_scheduling_delay_seconds", Help: "How long a goroutine waits to run: the node's signal of overload."},
-		func() float64 { delay, _, _ := g.Admission.Limits(); return delay.Seconds() })
+		func() float64 { delay, _, _ := p.Admission.Limits(); return delay.Seconds() })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_read_limit_cores", Help: "The CPU that reads are held to, by an estimate of their cost. 0 while there is no limit."},
-		func() float64 { _, reads, _ := g.Admission.Limits(); return reads })
+		func() float64 { _, reads, _ := p.Admission.Limits(); return reads })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_write_limit_cores", Help: "The same for writes, which are limited only after reads."},
-		func() float64 { _, _, writes := g.Admission.Limits(); return writes })
-	gauge("twinsurge_connections", "Open connections of the client port.", g.holdings.connections.Len)
-	gauge("twinsurge_connections_limit", "How many there may be. Beyond that, the client with the most loses its oldest.", func() int64 { return int64(g.maxConnections()) })
-	gauge("twinsurge_watch_subscribers", "Open streams of multipliers.", g.watches.Subscribers)
+		func() float64 { _, _, writes := p.Admission.Limits(); return writes })
+	gauge("twinsurge_connections", "Open connections of the client port.", p.holdings.connections.Len)
+	gauge("twinsurge_connections_limit", "How many there may be. Beyond that, the client with the most loses its oldest.", func() int64 { return int64(p.maxConnections()) })
+	gauge("twinsurge_watch_subscribers", "Open streams of multipliers.", p.Subscribers)
 	gauge("twinsurge_ready", "1 if /readyz would answer 200.", func() int64 {
-		if g.ready() != nil {
+		if p.ready() != nil {
 			return 0
 		}
 		return 1
 	})
-	if g.Credentials != nil {
-		gauge("twinsurge_certificate_expiry_timestamp_seconds", "When this node's certificate runs out.", func() int64 { return g.Credentials.Expiry().Unix() })
+	if p.Credentials != nil {
+		gauge("twinsurge_certificate_expiry_timestamp_seconds", "When this node's certificate runs out.", func() int64 { return p.Credentials.Expiry().Unix() })
 	}
 	return meters{
 		with.NewCounterVec(prometheus.CounterOpts{Name: "twinsurge_requests_total",
@@ -59,7 +59,7 @@ func (m meters) observer(method string, timed bool) func(start time.Time, refuse
 	}
 	return func(start time.Time, refused *refusal.Error) {
 		if refused != nil {
-			m.requests.WithLabelValues(method, string(public(refused).Reason)).Inc()
+			m.requests.WithLabelValues(method, string(Public(refused).Reason)).Inc()
 			return
 		}
 		ok.Inc()

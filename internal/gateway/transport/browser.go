@@ -1,29 +1,27 @@
-package gateway
+package transport
 
 import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"slices"
 	"strings"
 
-	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
-// forBrowsers lets one node's console read from the others, and keeps other
+// ForBrowsers lets one node's console read from the others, and keeps other
 // sites' pages from acting. Without tokens, any page that an operator has open
 // could otherwise post a takeover to a node on loopback or in their network.
-func (g *Gateway) forBrowsers(next http.Handler) http.Handler {
+func (p *Port) ForBrowsers(next http.Handler) http.Handler {
 	protection := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		origin := r.Header.Get("Origin")
 		switch {
-		case g.rebound(r):
-			writeRefusal(w, refusal.New(refusal.Forbidden, "this node has no certificates, and doesn't answer as %.100q: use its address, or its --advertise name", r.Host))
+		case p.rebound(r):
+			WriteRefusal(w, refusal.New(refusal.Forbidden, "this node has no certificates, and doesn't answer as %.100q: use its address, or its --advertise name", r.Host))
 			return
 		case origin == "":
-		case onlyReads(r) && g.mayRead(origin):
+		case onlyReads(r) && p.mayRead(origin):
 			w.Header().Set("Access-Control-Allow-Origin", origin)
 			w.Header().Add("Vary", "Origin")
 			if r.Method == http.MethodOptions {
@@ -32,7 +30,7 @@ func (g *Gateway) forBrowsers(next http.Handler) http.Handler {
 				return
 			}
 		case protection.Check(r) != nil:
-			writeRefusal(w, refusal.New(refusal.Forbidden, "a page from %.100q may not make this call: make it from a server", origin))
+			WriteRefusal(w, refusal.New(refusal.Forbidden, "a page from %.100q may not make this call: make it from a server", origin))
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -43,15 +41,15 @@ func (g *Gateway) forBrowsers(next http.Handler) http.Handler {
 // name at this node, which makes the node that page's own origin. A certificate
 // rules that out. An exposed node has names that it doesn't know, such as a load
 // balancer's, so it keeps pages only from acting.
-func (g *Gateway) rebound(r *http.Request) bool {
-	if g.Credentials != nil || g.Exposed && (r.Header.Get("Origin") == "" || onlyReads(r)) {
+func (p *Port) rebound(r *http.Request) bool {
+	if p.Credentials != nil || p.Exposed && (r.Header.Get("Origin") == "" || onlyReads(r)) {
 		return false
 	}
 	name := strings.ToLower((&url.URL{Host: r.Host}).Hostname())
 	if _, err := netip.ParseAddr(name); err == nil || !strings.Contains(name, ".") || strings.HasSuffix(name, ".localhost") {
 		return false // no stranger's name server decides where these lead
 	}
-	return !strings.EqualFold(name, g.Advertise)
+	return !strings.EqualFold(name, p.Advertise)
 }
 
 // onlyReads reports whether a request, or the one that it is a preflight for, changes nothing.
@@ -66,8 +64,8 @@ func onlyReads(r *http.Request) bool {
 
 // mayRead admits any origin if there are tokens, since a page sends only a
 // token that it was given. Otherwise it admits nodes, and the browser's own machine.
-func (g *Gateway) mayRead(origin string) bool {
-	if g.Credentials != nil {
+func (p *Port) mayRead(origin string) bool {
+	if p.Credentials != nil {
 		return true
 	}
 	if u, err := url.Parse(origin); err == nil {
@@ -75,12 +73,5 @@ func (g *Gateway) mayRead(origin string) bool {
 			return true
 		}
 	}
-	if routing := g.routing.Load(); routing != nil {
-		for _, region := range routing {
-			if region.plan != nil && slices.ContainsFunc(region.plan.Members, func(m plan.Member) bool { return m.URL == origin }) {
-				return true
-			}
-		}
-	}
-	return false
+	return p.IsNode(origin)
 }

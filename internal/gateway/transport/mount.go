@@ -1,4 +1,4 @@
-package gateway
+package transport
 
 import (
 	"cmp"
@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
-	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/genproto/googleapis/api/annotations"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -24,18 +23,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
-
-// router serves each method of the schema twice: through Connect, which speaks
-// gRPC too, and at the REST path that the method is annotated with. The busy ones
-// are also served in frames, on streams and express connections.
-type router struct {
-	gateway *Gateway
-	meters  meters
-	mux     *http.ServeMux
-	rest    *runtime.ServeMux
-	decoder decoder
-	framed  map[protoreflect.MethodDescriptor]framedHandler
-}
 
 var errUndecodable = schema.Invalid("body", "it can't be decoded")
 
@@ -53,28 +40,28 @@ type frame interface {
 // token, its limits, the budget, the queue and the metrics.
 type framedHandler func(ctx context.Context, call frame, address admission.Client, authorization string, size int64)
 
-// serve mounts a method that has one answer. Its requests wait for permits, unless
+// Serve mounts a method that has one answer. Its requests wait for permits, unless
 // their priority is Control: routes and an operator's calls are most wanted in an overload.
-func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority, answer func(context.Context, *Req) (*Res, error)) {
+func Serve[Req, Res any](p *Port, method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority, answer func(context.Context, *Req) (*Res, error)) {
 	if need != security.Admin { // an order that was carried out must not be refused, and its answer is about the size of its request
 		answer = charged(answer)
 	}
 	overConnect := func(ctx context.Context, req *connect.Request[decoded[Req]]) (*connect.Response[Res], error) {
-		v := visitOf(ctx)
-		defer v.releasePermit()
+		v := VisitOf(ctx)
+		defer v.ReleasePermit()
 		if err := cmp.Or(v.awaitPermit(), req.Msg.err); err != nil {
-			return nil, connectError(v.refuse(err))
+			return nil, ConnectError(v.refuse(err))
 		}
 		res, err := answer(ctx, &req.Msg.request)
 		if err != nil {
-			return nil, connectError(v.refuse(err))
+			return nil, ConnectError(v.refuse(err))
 		}
 		v.refused = nil
 		return connect.NewResponse(res), nil
 	}
 	overREST := func(w http.ResponseWriter, hr *http.Request, path map[string]string) error {
-		v, req := visitOf(hr.Context()), new(Req)
-		if err := r.decoder.rest(hr, path, any(req).(proto.Message)); err != nil {
+		v, req := VisitOf(hr.Context()), new(Req)
+		if err := p.decoder.rest(hr, path, any(req).(proto.Message)); err != nil {
 			return err
 		}
 		if err := v.awaitPermit(); err != nil {
@@ -86,29 +73,29 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 		}
 		return writeJSON(v, any(res).(proto.Message))
 	}
-	d := r.newDoor(method, need, priority)
-	r.mount(method, d, connect.NewUnaryHandler(procedure(method), overConnect, r.connectOptions(method)), overREST)
-	r.framed[method] = func(ctx context.Context, call frame, address admission.Client, authorization string, size int64) {
+	d := p.newDoor(method, need, priority)
+	p.mount(method, d, connect.NewUnaryHandler(Procedure(method), overConnect, p.connectOptions(method)), overREST)
+	p.framed[method] = func(ctx context.Context, call frame, address admission.Client, authorization string, size int64) {
 		v, err := d.enter(ctx, address, authorization, call, size)
 		defer v.end()
 		req := new(Req)
 		if err == nil {
-			err = express.ReadAll(v, func(body []byte) error { return r.decoder.proto(body, any(req).(proto.Message)) })
+			err = express.ReadAll(v, func(body []byte) error { return p.decoder.proto(body, any(req).(proto.Message)) })
 		}
 		var res *Res
 		if err == nil {
 			res, err = answer(v, req)
 		}
 		if err != nil {
-			refused := public(v.refuse(err))
-			if refused.Wait = retryAfter(refused); v.routed && v.refused.Resource == ingest.Intake {
+			refused := Public(v.refuse(err))
+			if refused.Wait = retryAfter(refused); v.Routed && v.refused.Resource == ingest.Intake {
 				refused.Wait = timing.Poll // the Go client narrows its window too, and a second would leave the log idle
 			}
 			v.release()
 			call.Refuse(refused)
 			return
 		}
-		v.releasePermit()
+		v.ReleasePermit()
 		call.Answer(any(res).(proto.Message))
 	}
 }
@@ -116,26 +103,26 @@ func serve[Req, Res any](r *router, method protoreflect.MethodDescriptor, need s
 // charged has a method's answer charged to its client until it has been taken, unless the method has seen to that.
 func charged[Req, Res any](answer func(context.Context, *Req) (*Res, error)) func(context.Context, *Req) (*Res, error) {
 	return func(ctx context.Context, req *Req) (*Res, error) {
-		v := visitOf(ctx)
+		v := VisitOf(ctx)
 		held := v.held
 		res, err := answer(ctx, req)
 		if err == nil && v.held == held {
-			err = v.holdAnswer(proto.Size(any(res).(proto.Message)))
+			err = v.HoldAnswer(proto.Size(any(res).(proto.Message)))
 		}
 		return res, err
 	}
 }
 
-func procedure(method protoreflect.MethodDescriptor) string {
+func Procedure(method protoreflect.MethodDescriptor) string {
 	return fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())
 }
 
-func (r *router) connectOptions(method protoreflect.MethodDescriptor) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithSchema(method), withoutGzip, r.decoder.codecs())
+func (p *Port) connectOptions(method protoreflect.MethodDescriptor) connect.HandlerOption {
+	return connect.WithHandlerOptions(connect.WithSchema(method), WithoutGzip, p.decoder.codecs())
 }
 
-func (r *router) newDoor(method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority) *door {
-	d := &door{r.gateway, need, priority, method.IsStreamingServer(), schema.MaxReadBytes, r.meters.observer(string(method.Name()), !method.IsStreamingServer()), !namesCells(method)}
+func (p *Port) newDoor(method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority) *door {
+	d := &door{p, need, priority, method.IsStreamingServer(), schema.MaxReadBytes, p.meters.observer(string(method.Name()), !method.IsStreamingServer()), !namesCells(method)}
 	if need == security.Write {
 		d.bodyLimit = schema.MaxSendBytes
 	}
@@ -147,16 +134,16 @@ func namesCells(method protoreflect.MethodDescriptor) bool {
 	return fields.ByName("cell") != nil || fields.ByName("cells") != nil
 }
 
-func (r *router) mountConnect(method protoreflect.MethodDescriptor, d *door, overConnect http.Handler) {
+func (p *Port) mountConnect(method protoreflect.MethodDescriptor, d *door, overConnect http.Handler) {
 	connectDoor := *d
 	connectDoor.bodyLimit += envelopeBytes
 
-	errorWriter := connect.NewErrorWriter(r.decoder.codecs())
-	r.mux.HandleFunc(procedure(method), func(w http.ResponseWriter, hr *http.Request) {
+	errorWriter := connect.NewErrorWriter(p.decoder.codecs())
+	p.mux.HandleFunc(Procedure(method), func(w http.ResponseWriter, hr *http.Request) {
 		v, hr, err := connectDoor.admit(w, hr)
 		defer v.end()
 		if err != nil {
-			errorWriter.Write(w, hr, connectError(v.refuse(err)))
+			errorWriter.Write(w, hr, ConnectError(v.refuse(err)))
 			return
 		}
 		v.refused = errUndecodable // unless Connect gets as far as calling the method
@@ -164,11 +151,11 @@ func (r *router) mountConnect(method protoreflect.MethodDescriptor, d *door, ove
 	})
 }
 
-func (r *router) mount(method protoreflect.MethodDescriptor, restDoor *door, overConnect http.Handler, overREST restHandler) {
-	r.mountConnect(method, restDoor, overConnect)
+func (p *Port) mount(method protoreflect.MethodDescriptor, restDoor *door, overConnect http.Handler, overREST restHandler) {
+	p.mountConnect(method, restDoor, overConnect)
 	rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule)
 	pattern := rule.ProtoReflect().WhichOneof(rule.ProtoReflect().Descriptor().Oneofs().ByName("pattern")) // named for its verb
-	err := r.rest.HandlePath(strings.ToUpper(string(pattern.Name())), rule.ProtoReflect().Get(pattern).String(), func(w http.ResponseWriter, hr *http.Request, path map[string]string) {
+	err := p.rest.HandlePath(strings.ToUpper(string(pattern.Name())), rule.ProtoReflect().Get(pattern).String(), func(w http.ResponseWriter, hr *http.Request, path map[string]string) {
 		v, hr, err := restDoor.admit(w, hr)
 		defer v.end()
 		if err == nil {
@@ -176,7 +163,7 @@ func (r *router) mount(method protoreflect.MethodDescriptor, restDoor *door, ove
 		}
 		if err != nil {
 			v.discardBody()
-			writeRefusal(w, v.refuse(err))
+			WriteRefusal(w, v.refuse(err))
 		}
 	})
 	if err != nil {
@@ -187,12 +174,12 @@ func (r *router) mount(method protoreflect.MethodDescriptor, restDoor *door, ove
 // answers holds buffers for JSON, of which a read of 300 cells fills 400 KB.
 var answers = sync.Pool{New: func() any { return new([]byte) }}
 
-func writeJSON(v *visit, m proto.Message) error {
+func writeJSON(v *Visit, m proto.Message) error {
 	buffer := answers.Get().(*[]byte)
 	defer answers.Put(buffer)
-	body, err := appendJSON((*buffer)[:0], m)
+	body, err := AppendJSON((*buffer)[:0], m)
 	*buffer = body
-	if v.releasePermit(); err != nil {
+	if v.ReleasePermit(); err != nil {
 		return err
 	}
 	w := v.writer

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
+)
+
+var (
+	surgeMethods   = apiv1.File_twinsurge_v1_surge_proto.Services().ByName("Surge").Methods()
+	adminMethods   = apiv1.File_twinsurge_v1_admin_proto.Services().ByName("Admin").Methods()
+	pricingMethods = apiv1.File_twinsurge_v1_pricing_proto.Services().ByName("Pricing").Methods()
+)
+
+// openPort mounts each method of the schema, with the scope that it needs and its priority in an overload.
+func (g *Gateway) openPort() {
+	p := transport.New(transport.Config{Region: g.Region, Node: g.Node, Grid: g.grid, Life: g.life, Logger: g.Logger, Metrics: g.Metrics,
+		Admission: g.Admission, Memory: g.Memory, Credentials: g.Credentials, Advertise: g.Advertise, Exposed: g.Exposed,
+		Ready: g.Ready, Placed: g.placed, Starting: g.Starting, IsNode: g.isNode, Subscribers: g.watches.Subscribers})
+
+	transport.Serve(p, adminMethods.ByName("GetStatus"), security.Read, admission.Control, plain(g.Admin.GetStatus))
+	transport.Serve(p, adminMethods.ByName("InitCluster"), security.Admin, admission.Control, plain(g.Admin.InitCluster))
+	transport.Serve(p, adminMethods.ByName("FindTwin"), security.Read, admission.Control, plain(g.Admin.FindTwin))
+	transport.Serve(p, adminMethods.ByName("RemoveNode"), security.Admin, admission.Control, plain(g.Admin.RemoveNode))
+	transport.Serve(p, adminMethods.ByName("MoveZone"), security.Admin, admission.Control, plain(g.Admin.MoveZone))
+	transport.Serve(p, adminMethods.ByName("TakeOver"), security.Admin, admission.Control, plain(g.Admin.TakeOver))
+	transport.Serve(p, adminMethods.ByName("ResumePricing"), security.Admin, admission.Control, plain(g.Admin.ResumePricing))
+	transport.Serve(p, adminMethods.ByName("StartOver"), security.Admin, admission.Control, plain(g.Admin.StartOver))
+	transport.Serve(p, adminMethods.ByName("RebuildTwin"), security.Admin, admission.Control, plain(g.Admin.RebuildTwin))
+	transport.Serve(p, adminMethods.ByName("AbandonReplicas"), security.Admin, admission.Control, plain(g.Admin.AbandonReplicas))
+	transport.Serve(p, adminMethods.ByName("ScanRange"), security.Read, admission.Control, g.scanRange)
+
+	transport.Serve(p, pricingMethods.ByName("SetCap"), security.Admin, admission.Control, plain(g.Pricing.SetCap))
+	transport.Serve(p, pricingMethods.ByName("ListCaps"), security.Read, admission.Control, plain(g.Pricing.ListCaps))
+	transport.Serve(p, pricingMethods.ByName("LiftCap"), security.Admin, admission.Control, plain(g.Pricing.LiftCap))
+	transport.Serve(p, pricingMethods.ByName("GetPolicy"), security.Read, admission.Control, plain(g.Pricing.GetPolicy))
+	transport.Serve(p, pricingMethods.ByName("PutPolicy"), security.Admin, admission.Control, plain(g.Pricing.PutPolicy))
+	transport.Serve(p, pricingMethods.ByName("ListPolicies"), security.Read, admission.Control, plain(g.Pricing.ListPolicies))
+
+	// The busiest come last, as REST paths are tried from the last to the first.
+	transport.Serve(p, surgeMethods.ByName("ListBatches"), security.Write, admission.Read, g.listBatches)
+	transport.Serve(p, surgeMethods.ByName("ListMultipliers"), security.Read, admission.Read, g.listMultipliers)
+	transport.Serve(p, surgeMethods.ByName("ScanHistory"), security.Read, admission.Read, g.scanHistory)
+	transport.Serve(p, surgeMethods.ByName("ReadArea"), security.Read, admission.Read, g.readArea)
+	transport.Serve(p, surgeMethods.ByName("GetRoutes"), security.AnyScope, admission.Control, g.getRoutes)
+	transport.Serve(p, surgeMethods.ByName("Send"), security.Write, admission.Write, g.send)
+	transport.Serve(p, surgeMethods.ByName("GetCell"), security.Read, admission.Read, g.getCell)
+	transport.Serve(p, surgeMethods.ByName("ReadCells"), security.Read, admission.Read, g.readCells)
+	transport.Serve(p, surgeMethods.ByName("GetMultiplier"), security.Read, admission.Read, g.getMultiplier)
+	transport.Serve(p, surgeMethods.ByName("ReadMultipliers"), security.Read, admission.Read, g.readMultipliers)
+	p.ServeStream(surgeMethods.ByName("SendStream"), security.Write)
+	p.ServeStream(surgeMethods.ByName("ReadStream"), security.Read)
+	p.ServeWatch(surgeMethods.ByName("WatchMultipliers"), g.watch, g.watches.Following)
+	p.ServeMirror(surgeMethods.ByName("MirrorMultipliers"), g.mirror)
+
+	g.port = p
+	g.handler = g.byRegion(p.Handler())
+}
+
+// Handler serves the client port.
+func (g *Gateway) Handler() http.Handler { return g.handler }
+
+// Server returns a server for the client port. If it has a TLSConfig, use ServeTLS.
+func (g *Gateway) Server() *http.Server { return g.port.Server(g.handler) }
+
+// Caller names who made the request that an Admin or Pricing method is serving.
+func Caller(ctx context.Context) admission.Client { return transport.VisitOf(ctx).Client }
+
+// HoldAnswer charges that request for its answer, and for memory which only the answer keeps alive, until the answer has been taken.
+func HoldAnswer(ctx context.Context, encodedBytes, parsedBytes int) error {
+	return transport.VisitOf(ctx).HoldAnswer(encodedBytes + parsedBytes/transport.AnswerCopies)
+}
+
+// plain strips a Connect method of its envelopes.
+func plain[Req, Res any](method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error)) func(context.Context, *Req) (*Res, error) {
+	return func(ctx context.Context, req *Req) (*Res, error) {
+		res, err := method(ctx, connect.NewRequest(req))
+		if err != nil {
+			return nil, err
+		}
+		return res.Msg, nil
+	}
+}

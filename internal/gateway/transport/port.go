@@ -1,0 +1,87 @@
+// Package transport is a node's client port: connections, tokens, codecs, and each request's admission and memory.
+// It carries the schema's methods over REST, Connect, gRPC and express, and knows neither what they do nor any other node.
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// Config is what a Port needs from its gateway.
+type Config struct {
+	Region  event.Region
+	Node    string
+	Grid    event.Grid
+	Life    context.Context // its end closes streams and express connections
+	Logger  *slog.Logger
+	Metrics *prometheus.Registry
+
+	Admission *admission.Controller
+	// Memory returns what the node may use in all, which its connections follow. It may be nil.
+	Memory func() int64
+
+	// Credentials secure the port, unless nil.
+	Credentials *security.Credentials
+	// Advertise is the node's host name, if it has one. Exposed says that it may
+	// be reached from other machines, and so by other names, without Credentials.
+	Advertise string
+	Exposed   bool
+	// IsNode reports whether a URL is that of one of the cluster's nodes.
+	IsNode func(url string) bool
+
+	// Ready says why the node can't take events yet, or returns nil. It may be nil.
+	Ready func() error
+	// Placed returns an error until the node has joined its region. Until then only single calls of priority Control are let in.
+	Placed func() error
+	// Starting reports whether reads should leave the node to load its first ranges. It may be nil.
+	Starting func() bool
+	// Subscribers counts the streams of multipliers, for the metrics.
+	Subscribers func() int64
+}
+
+// Port is a node's client port. It serves each method of the schema twice: through Connect, which speaks
+// gRPC too, and at the REST path that the method is annotated with. The busy ones are also served in
+// frames, on streams and express connections. Mount every method before the first request.
+type Port struct {
+	Config
+	holdings holdings
+	meters   meters
+	decoder  decoder
+	mux      *http.ServeMux
+	rest     *runtime.ServeMux
+	framed   map[protoreflect.MethodDescriptor]framedHandler
+	handler  http.Handler
+}
+
+// New returns a Port that has no methods yet, only health checks, metrics, profiles and the console.
+func New(c Config) *Port {
+	p := &Port{Config: c, decoder: decoder{c.Grid}, mux: http.NewServeMux(), framed: map[protoreflect.MethodDescriptor]framedHandler{}}
+	p.holdings = p.newHoldings()
+	p.meters = p.newMeters()
+	p.rest = runtime.NewServeMux(runtime.WithDisablePathLengthFallback(),
+		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, status int) {
+			writeError(w, status, noSuchCall(r))
+		}))
+	p.mux.Handle("/v1/", p.rest)
+	p.mountExpress()
+	p.mountExtras(p.mux)
+	p.handler = p.ForBrowsers(uncompressedOnly(p.mux))
+	return p
+}
+
+// Handler serves the methods, but doesn't account for connections: see Server.
+func (p *Port) Handler() http.Handler { return p.handler }
+
+func noSuchCall(r *http.Request) *refusal.Error {
+	return refusal.New(refusal.Invalid, "there is no call %s %.100q: docs/reference/api.md lists them", r.Method, r.URL.Path)
+}

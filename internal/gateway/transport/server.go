@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// SlowClientLimit is how long a client may take to send a request, or to take
+// any part of an answer, while it holds a share of the budget.
+const SlowClientLimit = 30 * time.Second
+
+// IdleClientLimit is how long a connection may go without a request.
+const IdleClientLimit = 2 * timing.Idle
+
+// longestQuiet is how long a stream goes without a byte, since proxies close one that seems dead.
+// gRPC gets an HTTP/2 ping then, and a watch over REST a space, which JSON ignores before the next object.
+const longestQuiet = timing.Housekeeping
+
+// Server returns a server for a handler that wraps the Port's own. It speaks HTTP/1.1 and HTTP/2,
+// so that REST and gRPC share the port. If it has a TLSConfig, use ServeTLS.
+func (p *Port) Server(handler http.Handler) *http.Server {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler:           p.accounted(handler),
+		TLSConfig:         p.clientTLS(),
+		Protocols:         protocols,
+		ConnContext:       p.holdings.accepted,
+		ConnState:         p.holdings.changed,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       SlowClientLimit,
+		WriteTimeout:      2 * SlowClientLimit,
+		IdleTimeout:       IdleClientLimit,
+		MaxHeaderBytes:    32 << 10,
+		ErrorLog:          slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1000, MaxReadFrameSize: 64 << 10, WriteByteTimeout: SlowClientLimit,
+			SendPingTimeout: longestQuiet, PingTimeout: IdleClientLimit},
+	}
+}
+
+// clientTLS has each handshake wait for its permit. No token has been shown yet, so they are shared out by address.
+func (p *Port) clientTLS() *tls.Config {
+	config := p.Credentials.ForClients()
+	if config != nil {
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			p.Admission.Handshake(admission.Address(hello.Conn.RemoteAddr().String()))
+			return nil, nil
+		}
+	}
+	return config
+}
