@@ -5,7 +5,7 @@ A write of 10 events over HTTP cost 460 µs more than through the Go client, and
 ## Writes
 
 Plain writes come at any moment, so each log committed as often as it may, 50 times a second, and each leader was woken by every gateway in turn.
-`gateway/beat.go` holds them until the Go clients' beat. It replaces the queue that let forwarded writes leave every 20 ms, at no particular moment.
+`gateway/forward/beat.go` holds them until the Go clients' beat. It replaces the queue that let forwarded writes leave every 20 ms, at no particular moment.
 
 | a node has | a write waits | why |
 |---|---|---|

@@ -22,7 +22,7 @@ var (
 func (g *Gateway) openPort() {
 	p := transport.New(transport.Config{Region: g.Region, Node: g.Node, Grid: g.grid, Life: g.life, Logger: g.Logger, Metrics: g.Metrics,
 		Admission: g.Admission, Memory: g.Memory, Credentials: g.Credentials, Advertise: g.Advertise, Exposed: g.Exposed,
-		Ready: g.Ready, Placed: g.placed, Starting: g.Starting, IsNode: g.isNode, Subscribers: g.watches.Subscribers})
+		Ready: g.Ready, Placed: g.placed, Starting: g.Starting, IsNode: g.peers.IsNode, Subscribers: g.watches.Subscribers})
 
 	transport.Serve(p, adminMethods.ByName("GetStatus"), security.Read, admission.Control, plain(g.Admin.GetStatus))
 	transport.Serve(p, adminMethods.ByName("InitCluster"), security.Admin, admission.Control, plain(g.Admin.InitCluster))

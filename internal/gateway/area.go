@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -54,7 +55,7 @@ func (g *Gateway) readArea(ctx context.Context, req *apiv1.ReadAreaRequest) (*ap
 		return nil, err
 	}
 	transport.VisitOf(ctx).Resume(len(quotes))
-	slices.SortStableFunc(quotes, func(p, q *quote) int { return cmp.Compare(q.Value, p.Value) })
+	slices.SortStableFunc(quotes, func(p, q *forward.Quote) int { return cmp.Compare(q.Value, p.Value) })
 	res, now := &apiv1.ReadAreaResponse{Multipliers: make([]*apiv1.Multiplier, len(quotes)), Refused: a.refusals()}, g.Latest()
 	watermark := a.watermark()
 	for i, q := range quotes {
@@ -99,7 +100,7 @@ func (g *Gateway) parseAreaQuery(ctx context.Context, req *apiv1.ReadAreaRequest
 
 // parseArea draws an area under a permit, which a stream has none of yet, and charges the request for keeping it.
 func (g *Gateway) parseArea(ctx context.Context, texts []string) (*event.Area, *refusal.Error) {
-	const bytesPerPart, fewParts = 64, 16 // which bytesPerVisit covers
+	const bytesPerPart, fewParts = 64, 16 // which transport.BytesPerVisit covers
 	if len(texts) == 0 {
 		return g.everywhere, nil
 	}
@@ -117,7 +118,7 @@ func (g *Gateway) parseArea(ctx context.Context, texts []string) (*event.Area, *
 // page returns the first cells by the query's rank, and the last of them if there are more.
 //
 // Each range is asked for little more than its share. One that was cut short within the page is asked again for more.
-func (a *areaRead) page(ctx context.Context, size int) (quotes []*quote, next event.Cell, err error) {
+func (a *areaRead) page(ctx context.Context, size int) (quotes []*forward.Quote, next event.Cell, err error) {
 	share := float64(size) / float64(len(a.ranges))
 	a.Limit = min(int(share+4*math.Sqrt(share))+4, size+1)
 	for open := a.ranges; len(open) > 0; a.Limit = min(4*a.Limit, maxSurveyCells) {
@@ -126,11 +127,11 @@ func (a *areaRead) page(ctx context.Context, size int) (quotes []*quote, next ev
 		}
 		a.renew(ctx)
 		quotes = a.listed(ctx)
-		slices.SortFunc(quotes, func(p, q *quote) int { return a.Compare(p.price(), q.price()) })
+		slices.SortFunc(quotes, func(p, q *forward.Quote) int { return a.Compare(priceOf(p), priceOf(q)) })
 		var short []*surveyedRange
 		for _, r := range a.ranges {
 			if slices.ContainsFunc(r.by[:], func(s *survey) bool {
-				return s.answered() && s.Last.Cell != 0 && (len(quotes) < size || a.Compare(s.Last, quotes[size-1].price()) < 0)
+				return s.answered() && s.Last.Cell != 0 && (len(quotes) < size || a.Compare(s.Last, priceOf(quotes[size-1])) < 0)
 			}) {
 				short = append(short, r)
 			}
@@ -148,17 +149,17 @@ func (a *areaRead) page(ctx context.Context, size int) (quotes []*quote, next ev
 	return quotes, 0, nil
 }
 
-func (q *quote) price() board.Price { return board.Price{Cell: q.Cell, Value: q.Value} }
+func priceOf(q *forward.Quote) board.Price { return board.Price{Cell: q.Cell, Value: q.Value} }
 
 // listed returns the quotes that the surveys speak for. It reads the unsettled ones as any cell is read.
-func (a *areaRead) listed(ctx context.Context) (listed []*quote) {
+func (a *areaRead) listed(ctx context.Context) (listed []*forward.Quote) {
 	var unsettled []event.Cell
 	for _, r := range a.ranges {
 		for _, s := range r.by {
 			for i := 0; s.answered() && i < len(s.quotes); i++ {
 				switch q := &s.quotes[i]; {
 				case r.speaker(q.Cell.Zone(), a.Cluster.Home) != s:
-				case q.refused != nil:
+				case q.Refused != nil:
 					unsettled = append(unsettled, q.Cell)
 				case q.Value > a.Above:
 					listed = append(listed, q)
@@ -167,10 +168,10 @@ func (a *areaRead) listed(ctx context.Context) (listed []*quote) {
 		}
 	}
 	a.unread = nil
-	for cells := range slices.Chunk(unsettled, maxBatch) {
+	for cells := range slices.Chunk(unsettled, forward.MaxBatch) {
 		quotes := a.quote(ctx, cells)
 		for i := range quotes {
-			if q := &quotes[i]; q.refused != nil {
+			if q := &quotes[i]; q.Refused != nil {
 				a.unread = append(a.unread, q)
 			} else if q.Value > a.Above {
 				listed = append(listed, q)
@@ -202,7 +203,7 @@ func (a *areaRead) refusals() (refusals []*apiv1.Refused) {
 	}
 	lacks := map[lack]bool{}
 	for _, q := range a.unread {
-		lacks[lack{q.Cell.Zone(), q.region, transport.Public(q.refused).Reason}] = true
+		lacks[lack{q.Cell.Zone(), q.Region, transport.Public(q.Refused).Reason}] = true
 	}
 	var seen []*surveyedRange // ranges mostly fail alike, and an area may have 41,162 zones
 	for _, r := range a.ranges {

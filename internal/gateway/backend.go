@@ -1,5 +1,6 @@
 // Package gateway serves the public API. It checks each request, splits it by
 // shard or range, and has each part answered here or by the node that can.
+// Requests come in through package transport, and reach other nodes through package forward.
 package gateway
 
 import (

@@ -12,6 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
@@ -27,13 +28,13 @@ var errTwinTooOld = refusal.New(refusal.Conflict, "batches can't be listed until
 // twinMayHideBatches reports whether the twin was last heard at a version whose `twinsurge send` numbered files otherwise.
 // A list that lacked that program's batches would let today's store the same events again.
 func (g *Gateway) twinMayHideBatches() bool {
-	twin := g.placement(g.Region.Twin()).plan
+	twin := g.peers.Placement(g.Region.Twin()).Plan
 	return twin != nil && slices.ContainsFunc(twin.Members, func(m plan.Member) bool { return m.Reads < 3 })
 }
 
 // listBatches asks the leader of the page's log.
 func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
-	v, here := transport.VisitOf(ctx), g.placement(g.Region)
+	v, here := transport.VisitOf(ctx), g.peers.Placement(g.Region)
 	log, refused := g.shardOfPage(req)
 	switch {
 	case refused != nil:
@@ -46,16 +47,18 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 	type answer = *relaypb.ListBatchesResponse
 	var found *apiv1.ListBatchesResponse
 	s := search[*apiv1.ListBatchesRequest, answer]{Questions: []*apiv1.ListBatchesRequest{req}, Hedge: timing.Silence, Patience: timing.Stuck,
-		Nodes: func(*apiv1.ListBatchesRequest) []*peer { return g.placement(g.Region).shards[log].leaderFirst() },
-		Ask: func(to *peer, _ []*apiv1.ListBatchesRequest, done func([]answer, error)) {
+		Nodes: func(*apiv1.ListBatchesRequest) []*forward.Peer {
+			return g.peers.Placement(g.Region).Shards[log].LeaderFirst()
+		},
+		Ask: func(to *forward.Peer, _ []*apiv1.ListBatchesRequest, done func([]answer, error)) {
 			go func() {
 				res, err := g.batchesAt(to, &relaypb.ListBatchesRequest{Question: req, Client: string(v.Client)})
 				done([]answer{res}, err)
 			}()
 		},
-		Settle: func(_ int, from *peer, a *answer) bool {
-			found, refused = (*a).Answer, decodeRefusal((*a).Refusal)
-			here.learn(&here.shards[log], from, refused)
+		Settle: func(_ int, from *forward.Peer, a *answer) bool {
+			found, refused = (*a).Answer, forward.DecodeRefusal((*a).Refusal)
+			here.Learn(&here.Shards[log], from, refused)
 			return refused == nil || refused.Reason != refusal.Elsewhere
 		}}
 	if run(ctx, g, &s); found == nil {
@@ -74,17 +77,17 @@ func (g *Gateway) shardOfPage(req *apiv1.ListBatchesRequest) (event.Shard, *refu
 	return event.ShardOf(req.GetSource(), req.GetPage()<<event.PageBits, g.Cluster.Shards), checkSource(req.GetSource())
 }
 
-func (g *Gateway) batchesAt(node *peer, req *relaypb.ListBatchesRequest) (*relaypb.ListBatchesResponse, error) {
+func (g *Gateway) batchesAt(node *forward.Peer, req *relaypb.ListBatchesRequest) (*relaypb.ListBatchesResponse, error) {
 	client := admission.Client(req.Client)
-	if node == g.self {
+	if node == g.peers.Self {
 		answer, refused := g.batchesHere(client, req.Question)
-		return &relaypb.ListBatchesResponse{Answer: answer, Refusal: encodeRefusal(refused)}, nil
+		return &relaypb.ListBatchesResponse{Answer: answer, Refusal: forward.EncodeRefusal(refused)}, nil
 	}
-	if refused := node.calls.Take(client, 1); refused != nil {
-		return nil, node.congested(refused)
+	if refused := node.Reserve(client); refused != nil {
+		return nil, refused
 	}
-	defer node.calls.Give(client, 1)
-	return call(node, timing.Stuck, req, node.relay.ListBatches)
+	defer node.Release(client)
+	return forward.Call(node, timing.Stuck, req, node.Relay.ListBatches)
 }
 
 // batchesHere holds one of the few slots for background work, so that such questions can't crowd out the log's writes.
@@ -113,6 +116,6 @@ func (g *Gateway) batchesHere(client admission.Client, req *apiv1.ListBatchesReq
 }
 
 func (r relay) ListBatches(_ context.Context, req *connect.Request[relaypb.ListBatchesRequest]) (*connect.Response[relaypb.ListBatchesResponse], error) {
-	res, err := r.g.batchesAt(r.g.self, req.Msg)
+	res, err := r.g.batchesAt(r.g.peers.Self, req.Msg)
 	return connect.NewResponse(res), err
 }

@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -39,17 +40,17 @@ func countEvents(req *apiv1.SendRequest) (int, error) {
 }
 
 // partsOf checks every event of a request, and cuts its batches into spans for each shard.
-func (g *Gateway) partsOf(client admission.Client, req *apiv1.SendRequest) (parts []part, _ error) {
+func (g *Gateway) partsOf(client admission.Client, req *apiv1.SendRequest) (parts []forward.Part, _ error) {
 	scratch := scratchEvents.Get().(*[]event.Event)
 	defer scratchEvents.Put(scratch)
 	now := g.Clock.Now()
 	add := func(b int, span event.Span) {
 		s := event.ShardOf(span.Source, span.FirstSeq, g.Cluster.Shards)
-		i := slices.IndexFunc(parts, func(p part) bool { return p.shard == s })
+		i := slices.IndexFunc(parts, func(p forward.Part) bool { return p.Shard == s })
 		if i < 0 {
-			i, parts = len(parts), append(parts, part{shard: s, client: client})
+			i, parts = len(parts), append(parts, forward.Part{Shard: s, Client: client})
 		}
-		parts[i].spans, parts[i].batches = append(parts[i].spans, span), append(parts[i].batches, b)
+		parts[i].Spans, parts[i].Batches = append(parts[i].Spans, span), append(parts[i].Batches, b)
 	}
 	for b, batch := range req.Batches {
 		events, err := g.eventsOf(batch, (*scratch)[:0], now)

@@ -176,13 +176,13 @@ func TestALogWithNoLeaderHoldsUpTheCellsOfOthersForOneHedge(t *testing.T) {
 			}
 		}))
 		start := time.Now()
-		quotes, err := w.nodes[0][0].placement(event.East).rangeOf(testCell).planned[0].quote(cellsAround(100))
+		quotes, err := w.nodes[0][0].peers.Placement(event.East).RangeOf(testCell).Planned[0].Quote(cellsAround(100))
 		if took := time.Since(start); err != nil || took > wanHedge {
 			t.Fatalf("got %v after %v", err, took)
 		}
 		for _, q := range quotes {
-			if shard := w.nodes[0][0].leaseShard(q.Cell); (q.refused == nil) != (shard != 0) {
-				t.Errorf("a cell of shard %d got %v", shard, q.refused)
+			if shard := w.nodes[0][0].leaseShard(q.Cell); (q.Refused == nil) != (shard != 0) {
+				t.Errorf("a cell of shard %d got %v", shard, q.Refused)
 			}
 		}
 	})

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
@@ -110,7 +111,7 @@ func (g *Gateway) lines(u update) iter.Seq[*apiv1.Multiplier] {
 	return func(yield func(*apiv1.Multiplier) bool) {
 		for _, step := range u.steps {
 			for p := range step.Publications {
-				if !yield(g.present(&quote{Publication: p.Publication, region: p.Region, node: p.Node}, g.Latest())) {
+				if !yield(g.present(&forward.Quote{Publication: p.Publication, Region: p.Region, Node: p.Node}, g.Latest())) {
 					return
 				}
 			}

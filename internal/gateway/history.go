@@ -13,6 +13,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
@@ -77,24 +78,26 @@ func (g *Gateway) recallIn(ctx context.Context, region event.Region, id event.Ra
 	var found answer
 	var refused *refusal.Error
 	s := search[event.Range, answer]{Questions: []event.Range{id}, Hedge: timing.Silence, Patience: timing.Failover,
-		Nodes: func(id event.Range) []*peer { return g.selfFirst(g.placement(region).ranges[id].planned) },
-		Ask: func(to *peer, _ []event.Range, done func([]answer, error)) {
+		Nodes: func(id event.Range) []*forward.Peer {
+			return g.peers.SelfFirst(g.peers.Placement(region).Ranges[id].Planned)
+		},
+		Ask: func(to *forward.Peer, _ []event.Range, done func([]answer, error)) {
 			go func(ctx context.Context) {
-				if to == g.self {
+				if to == g.peers.Self {
 					done([]answer{g.recallHere(ctx, req)}, nil)
 					return
 				}
-				if refused := to.calls.Take(client, 1); refused != nil {
-					done([]answer{{Refusal: encodeRefusal(to.congested(refused))}}, nil)
+				if refused := to.Reserve(client); refused != nil {
+					done([]answer{{Refusal: forward.EncodeRefusal(refused)}}, nil)
 					return
 				}
-				defer to.calls.Give(client, 1)
-				res, err := call(to, timing.SlowCall, req, to.relay.Recall)
+				defer to.Release(client)
+				res, err := forward.Call(to, timing.SlowCall, req, to.Relay.Recall)
 				done([]answer{res}, err)
 			}(transport.WithoutVisit(ctx))
 		},
-		Settle: func(_ int, _ *peer, a *answer) bool {
-			switch r := decodeRefusal((*a).Refusal); {
+		Settle: func(_ int, _ *forward.Peer, a *answer) bool {
+			switch r := forward.DecodeRefusal((*a).Refusal); {
 			case r == nil:
 				whole := !(*a).At.GetPartial() && !(*a).List.GetPartial()
 				if whole || found == nil {
@@ -200,7 +203,7 @@ func (g *Gateway) recallHere(ctx context.Context, req *relaypb.RecallRequest) *r
 	} else if _, refused := errors.AsType[*refusal.Error](err); !refused { // the range's other replica has its own disk
 		err = refusal.New(refusal.Elsewhere, "this node can't read the history from its disk: %v", err)
 	}
-	return &relaypb.RecallResponse{Refusal: encodeRefusal(transport.RefusalOf(err))}
+	return &relaypb.RecallResponse{Refusal: forward.EncodeRefusal(transport.RefusalOf(err))}
 }
 
 // errScanOverHole keeps a cursor from passing publications that a rebuild will bring back.
@@ -325,7 +328,7 @@ func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Mi
 
 // recorded returns a publication as it was when it was made, and so the same from either region.
 func (g *Gateway) recorded(r *history.Record) *apiv1.Multiplier {
-	m := g.message(&quote{Publication: r.Publication, region: r.Region, node: r.Node}, r.Since())
+	m := g.message(&forward.Quote{Publication: r.Publication, Region: r.Region, Node: r.Node}, r.Since())
 	m.AsOfMs = int64(max(r.Since(), r.Published))
 	if r.Reaffirmed {
 		m.ReaffirmedMs = new(int64(r.Commit))

@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/log/ingest"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -111,7 +112,7 @@ func TestWaitingForALeaderCostsNoMoreForACrowd(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		// Each may have left once before the first refusal came back.
-		if got, most := appends.Load(), replicas*(senders+1+int64(time.Since(start)/refusalTTL)); got > most {
+		if got, most := appends.Load(), replicas*(senders+1+int64(time.Since(start)/forward.RefusalTTL)); got > most {
 			t.Errorf("events were carried to a replica %d times; want at most %d", got, most)
 		}
 		w.set(func() { w.leader[0] = 2 })
@@ -133,7 +134,7 @@ func TestAnOverloadedLogIsLeftAlone(t *testing.T) {
 			}
 		}
 		// A machine that is slow enough has each request hedged to both followers.
-		if got, most := appends.Load(), 3*(1+int64(time.Since(start)/refusalTTL)); got > most {
+		if got, most := appends.Load(), 3*(1+int64(time.Since(start)/forward.RefusalTTL)); got > most {
 			t.Errorf("the logs were asked %d times; want at most %d", got, most)
 		}
 		w.set(func() { clear(w.refusing) })

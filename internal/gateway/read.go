@@ -9,6 +9,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -30,18 +31,6 @@ const (
 
 	bytesPerCell = 4 << 10 // a reading, its message and its JSON
 )
-
-// query asks for a cell's windows.
-type query struct {
-	cell event.Cell
-	end  event.Second
-}
-
-// reading is a replica's answer to a query.
-type reading struct {
-	replica.Reading
-	refused *refusal.Error
-}
 
 func (g *Gateway) getCell(ctx context.Context, req *apiv1.GetCellRequest) (*apiv1.Cell, error) {
 	cell, refused := schema.Subject(req, g.grid)
@@ -134,8 +123,8 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 
 // reachesTwin reports whether one of the twin's replicas of a range may answer.
 func (g *Gateway) reachesTwin(id event.Range) bool {
-	twin := g.placement(g.Region.Twin())
-	return twin.plan != nil && slices.ContainsFunc(twin.ranges[id].planned, (*peer).Reachable)
+	twin := g.peers.Placement(g.Region.Twin())
+	return twin.Plan != nil && slices.ContainsFunc(twin.Ranges[id].Planned, (*forward.Peer).Reachable)
 }
 
 // readIn returns one region's reading for each cell: the first that is fresh and has
@@ -153,22 +142,24 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		}
 	}
 
-	queries, best := make([]query, len(cells)), make([]*replica.Reading, len(cells))
+	queries, best := make([]forward.Query, len(cells)), make([]*replica.Reading, len(cells))
 	for i, cell := range cells {
-		queries[i] = query{cell, end}
+		queries[i] = forward.Query{Cell: cell, End: end}
 	}
 	var refused *refusal.Error
-	s := search[query, reading]{Questions: queries, Hedge: readHedge, Patience: timing.Stuck,
-		Nodes: func(q query) []*peer { return g.selfFirst(g.placement(region).rangeOf(q.cell).planned) },
-		Ask: func(to *peer, queries []query, done func([]reading, error)) {
+	s := search[forward.Query, forward.Reading]{Questions: queries, Hedge: readHedge, Patience: timing.Stuck,
+		Nodes: func(q forward.Query) []*forward.Peer {
+			return g.peers.SelfFirst(g.peers.Placement(region).RangeOf(q.Cell).Planned)
+		},
+		Ask: func(to *forward.Peer, queries []forward.Query, done func([]forward.Reading, error)) {
 			g.askRead(ctx, to, queries, live, minWatermark, done)
 		},
-		Settle: func(i int, _ *peer, r *reading) bool {
-			if r.refused != nil {
-				if r.refused.Reason == refusal.Elsewhere {
+		Settle: func(i int, _ *forward.Peer, r *forward.Reading) bool {
+			if r.Refused != nil {
+				if r.Refused.Reason == refusal.Elsewhere {
 					return false
 				}
-				refused = r.refused
+				refused = r.Refused
 				return !resendable(refused.Reason) && refused.Reason != refusal.Unsound // the other replica may not have strayed
 			}
 			if good(&r.Reading) || best[i] == nil || fresher(region, r.Watermarks, best[i].Watermarks, minWatermark) {
@@ -189,7 +180,7 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 			return overloaded && !past
 		case best[i] == nil:
 			unsound := refused != nil && refused.Reason == refusal.Unsound
-			return overloaded || unsound || time.Since(start) >= timing.Stuck || g.placement(region).rangeOf(cells[i]).cold
+			return overloaded || unsound || time.Since(start) >= timing.Stuck || g.peers.Placement(region).RangeOf(cells[i]).Cold
 		case best[i].Lacking && region == g.Region && g.reachesTwin(cells[0].Range(g.Cluster.Ranges)):
 			return true // its watermark won't move
 		}
@@ -199,7 +190,7 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 	}
 	run(ctx, g, &s)
 	for i, r := range best {
-		if r == nil && refused == nil && g.placement(region).rangeOf(cells[i]).cold {
+		if r == nil && refused == nil && g.peers.Placement(region).RangeOf(cells[i]).Cold {
 			return nil, transport.ErrLoading
 		} else if r == nil {
 			return nil, cmp.Or(refused, errNoReplica)
@@ -228,17 +219,17 @@ func fresher(region event.Region, a, b replica.Watermarks, wanted event.Millis) 
 }
 
 // askRead shares a call only among reads that wait for nothing.
-func (g *Gateway) askRead(ctx context.Context, to *peer, queries []query, live bool, minWatermark event.Millis, done func([]reading, error)) {
+func (g *Gateway) askRead(ctx context.Context, to *forward.Peer, queries []forward.Query, live bool, minWatermark event.Millis, done func([]forward.Reading, error)) {
 	switch client := transport.ClientIn(ctx); {
-	case to == g.self:
+	case to == g.peers.Self:
 		go func() {
 			done(g.readHere(transport.WithoutVisit(ctx), client, admission.Resumed, queries, minWatermark), nil)
 		}()
 	case live && minWatermark == 0:
-		to.reads.Ask(queries, done)
+		to.Reads.Ask(queries, done)
 	default:
-		if refused := to.calls.Take(client, 1); refused != nil {
-			done(slices.Repeat([]reading{{refused: to.congested(refused)}}, len(queries)), nil)
+		if refused := to.Reserve(client); refused != nil {
+			done(slices.Repeat([]forward.Reading{{Refused: refused}}, len(queries)), nil)
 			return
 		}
 		limit := recountPatience
@@ -246,22 +237,22 @@ func (g *Gateway) askRead(ctx context.Context, to *peer, queries []query, live b
 			limit = min(limit, time.Until(deadline))
 		}
 		go func() {
-			defer to.calls.Give(client, 1)
-			done(to.read(client, queries, minWatermark, limit))
+			defer to.Release(client)
+			done(to.Read(client, queries, minWatermark, limit))
 		}()
 	}
 }
 
 // readHere answers from this node's replicas, waiting one watermarkSlice for minWatermark.
-func (g *Gateway) readHere(ctx context.Context, client admission.Client, priority admission.Priority, queries []query, minWatermark event.Millis) []reading {
+func (g *Gateway) readHere(ctx context.Context, client admission.Client, priority admission.Priority, queries []forward.Query, minWatermark event.Millis) []forward.Reading {
 	if minWatermark > 0 {
 		waiting, cancel := context.WithTimeout(ctx, watermarkSlice)
 		for i := 0; i < len(queries) && waiting.Err() == nil; i++ {
-			g.State.Await(waiting, queries[i].cell.Range(g.Cluster.Ranges), minWatermark)
+			g.State.Await(waiting, queries[i].Cell.Range(g.Cluster.Ranges), minWatermark)
 		}
 		cancel()
 	}
-	queue, past := g.Admission.CPU, slices.ContainsFunc(queries, func(q query) bool { return g.isPast(q.end) })
+	queue, past := g.Admission.CPU, slices.ContainsFunc(queries, func(q forward.Query) bool { return g.isPast(q.End) })
 	if past {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, recountPatience)
@@ -270,20 +261,20 @@ func (g *Gateway) readHere(ctx context.Context, client admission.Client, priorit
 	}
 	permit, refused := queue.Join(client, priority)
 	if refused != nil {
-		return slices.Repeat([]reading{{refused: refused}}, len(queries))
+		return slices.Repeat([]forward.Reading{{Refused: refused}}, len(queries))
 	}
 	defer permit.End()
-	readings := make([]reading, len(queries))
+	readings := make([]forward.Reading, len(queries))
 	for i, q := range queries {
 		if ctx.Err() != nil {
-			readings[i].refused = errNoReplica
+			readings[i].Refused = errNoReplica
 			continue
 		}
 		if past && i > 0 { // a thousand crowded cells would keep the slot for minutes
 			permit.End()
 			permit = queue.Resume(client)
 		}
-		readings[i].refused = transport.RefusalOf(g.State.Read(q.cell, q.end, &readings[i].Reading))
+		readings[i].Refused = transport.RefusalOf(g.State.Read(q.Cell, q.End, &readings[i].Reading))
 	}
 	return readings
 }

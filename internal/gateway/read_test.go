@@ -190,7 +190,7 @@ func TestAFrozenReplicaIsPassedOverUntilItWakes(t *testing.T) {
 		if got := asker.cell(t, 0); got.WatermarkMs != int64(testNow-100) {
 			t.Errorf("got %v", got)
 		}
-		frozen := asker.placement(event.East).peers[sleeper.Node]
+		frozen := asker.peers.Placement(event.East).Members[sleeper.Node]
 		if time.Sleep(timing.Beat + time.Millisecond); !frozen.Suspect() {
 			t.Error("the hedge raised no doubt, so reads would wait for the frozen node until a call to it timed out")
 		}

@@ -18,6 +18,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -73,9 +74,7 @@ type chosenNode struct {
 }
 
 func (g *Gateway) newTwinProxy() *twinProxy {
-	transport := &http.Transport{DialContext: g.PeerDial, TLSClientConfig: g.Credentials.ForPeers(), DisableCompression: true,
-		MaxIdleConnsPerHost: maxCalls, IdleConnTimeout: idleLimit, TLSHandshakeTimeout: timing.Failover}
-	return &twinProxy{g: g, client: g.peerClient(transport), calls: admission.NewBudget("calls to other nodes", maxCalls)}
+	return &twinProxy{g: g, client: g.peers.StreamingClient(), calls: admission.NewBudget("calls to other nodes", forward.MaxCalls)}
 }
 
 func (p *twinProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -190,7 +189,7 @@ func (p *twinProxy) readiness(ctx context.Context, base *url.URL) (status int) {
 	return response.StatusCode
 }
 
-// renewingBody gives the client slowClientLimit to take each part of an answer, so that a stream can last.
+// renewingBody gives the client transport.SlowClientLimit to take each part of an answer, so that a stream can last.
 type renewingBody struct {
 	io.ReadCloser
 	control *http.ResponseController

@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -29,16 +30,16 @@ func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*
 	type page = *apiv1.ScanRangeResponse
 	var found page
 	s := search[*apiv1.ScanRangeRequest, page]{Questions: []*apiv1.ScanRangeRequest{req}, Hedge: timing.Silence, Patience: timing.SlowCall,
-		Nodes: func(*apiv1.ScanRangeRequest) []*peer {
-			return g.selfFirst(g.placement(g.Region).ranges[req.Range].planned)
+		Nodes: func(*apiv1.ScanRangeRequest) []*forward.Peer {
+			return g.peers.SelfFirst(g.peers.Placement(g.Region).Ranges[req.Range].Planned)
 		},
-		Ask: func(to *peer, _ []*apiv1.ScanRangeRequest, done func([]page, error)) {
+		Ask: func(to *forward.Peer, _ []*apiv1.ScanRangeRequest, done func([]page, error)) {
 			go func() {
 				res, err := g.scanAt(client, to, req)
 				done([]page{res}, err)
 			}()
 		},
-		Settle: func(_ int, _ *peer, p *page) bool {
+		Settle: func(_ int, _ *forward.Peer, p *page) bool {
 			found = *p
 			return true
 		}}
@@ -66,13 +67,13 @@ func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limi
 	return after, int(min(cmp.Or(req.Limit, defaultScanRows), maxScanRows)), nil
 }
 
-func (g *Gateway) scanAt(client admission.Client, node *peer, req *apiv1.ScanRangeRequest) (*apiv1.ScanRangeResponse, error) {
-	if node != g.self {
-		if refused := node.calls.Take(client, 1); refused != nil {
-			return nil, node.congested(refused)
+func (g *Gateway) scanAt(client admission.Client, node *forward.Peer, req *apiv1.ScanRangeRequest) (*apiv1.ScanRangeResponse, error) {
+	if node != g.peers.Self {
+		if refused := node.Reserve(client); refused != nil {
+			return nil, refused
 		}
-		defer node.calls.Give(client, 1)
-		return call(node, timing.SlowCall, req, node.relay.Scan)
+		defer node.Release(client)
+		return forward.Call(node, timing.SlowCall, req, node.Relay.Scan)
 	}
 	after, limit, err := g.checkScan(req)
 	if err != nil {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -22,23 +22,9 @@ const (
 	appendHedge     = timing.Heartbeat
 	appendRestraint = timing.Silence / 2
 
-	// What a request is charged beyond its body, which may be packed very small.
-	bytesPerEvent, bytesPerBatch = 16, 512
+	// What a request is charged for each event beyond its body, which may be packed very small.
+	bytesPerEvent = 16
 )
-
-// part is the spans of one request that belong to one shard.
-type part struct {
-	client  admission.Client
-	shard   event.Shard
-	spans   []event.Span
-	batches []int // for each span, the index of its batch; only at the node that took the request
-}
-
-// receipt is a shard's answer to a part.
-type receipt struct {
-	shard.Ack
-	refused *refusal.Error
-}
 
 // send checks the whole request before any of it goes to a log.
 func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.SendResponse, error) {
@@ -52,7 +38,7 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 			return nil, refusal.New(refusal.Forbidden, "batches[%d].source: this token may write only as sources that begin with %q", b, v.Grant.SourcePrefix)
 		}
 	}
-	if err := v.Hold(events*bytesPerEvent + len(req.Batches)*bytesPerBatch); err != nil {
+	if err := v.Hold(events*bytesPerEvent + len(req.Batches)*forward.BytesPerBatch); err != nil {
 		return nil, err
 	}
 	parts, err := g.partsOf(v.Client, req)
@@ -68,10 +54,10 @@ var (
 )
 
 // fullDisks lists the replicas that have told one request that they stopped for want of room.
-type fullDisks map[event.Shard][]*peer
+type fullDisks map[event.Shard][]*forward.Peer
 
 // leaveNoQuorum adds one, and reports whether too few are left for the log to have a leader.
-func (f fullDisks) leaveNoQuorum(s event.Shard, replica *peer, planned []*peer) bool {
+func (f fullDisks) leaveNoQuorum(s event.Shard, replica *forward.Peer, planned []*forward.Peer) bool {
 	if slices.Contains(planned, replica) && !slices.Contains(f[s], replica) {
 		f[s] = append(f[s], replica)
 	}
@@ -79,33 +65,35 @@ func (f fullDisks) leaveNoQuorum(s event.Shard, replica *peer, planned []*peer) 
 }
 
 // store takes each part to its shard's leader.
-func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.SendResponse, error) {
-	receipts := make([]receipt, len(parts))
+func (g *Gateway) store(ctx context.Context, parts []forward.Part, batches int) (*apiv1.SendResponse, error) {
+	receipts := make([]forward.Receipt, len(parts))
 	for i := range receipts {
-		receipts[i].refused = errNoLeader
+		receipts[i].Refused = errNoLeader
 	}
 	v := transport.VisitIn(ctx)
-	p := g.writers.enter(v != nil && v.Gathered, time.Now())
-	defer g.writers.leave()
+	p := g.peers.Writers.Enter(v != nil && v.Gathered, time.Now())
+	defer g.peers.Writers.Leave()
 	var tried attempts
 	full := fullDisks{}
-	s := search[part, receipt]{Questions: parts, Hedge: appendHedge, Patience: timing.Stuck, Restraint: appendRestraint,
-		Ask: func(to *peer, parts []part, done func([]receipt, error)) {
-			g.askAppend(to, parts, p, tried.track(done))
+	s := search[forward.Part, forward.Receipt]{Questions: parts, Hedge: appendHedge, Patience: timing.Stuck, Restraint: appendRestraint,
+		Ask: func(to *forward.Peer, parts []forward.Part, done func([]forward.Receipt, error)) {
+			g.peers.AskAppend(to, parts, p, tried.track(done))
 		},
-		Nodes: func(part part) []*peer { return g.placement(g.Region).shards[part.shard].leaderFirst() },
-		Settle: func(i int, from *peer, r *receipt) bool {
-			here := g.placement(g.Region)
-			replicas := &here.shards[parts[i].shard]
-			here.learn(replicas, from, r.refused)
-			if r.refused != nil && r.refused.NoRoom && full.leaveNoQuorum(parts[i].shard, from, replicas.planned) {
-				r.refused = errNoRoom
+		Nodes: func(part forward.Part) []*forward.Peer {
+			return g.peers.Placement(g.Region).Shards[part.Shard].LeaderFirst()
+		},
+		Settle: func(i int, from *forward.Peer, r *forward.Receipt) bool {
+			here := g.peers.Placement(g.Region)
+			replicas := &here.Shards[parts[i].Shard]
+			here.Learn(replicas, from, r.Refused)
+			if r.Refused != nil && r.Refused.NoRoom && full.leaveNoQuorum(parts[i].Shard, from, replicas.Planned) {
+				r.Refused = errNoRoom
 			}
-			if r.refused != nil && r.refused.Reason == refusal.Elsewhere {
+			if r.Refused != nil && r.Refused.Reason == refusal.Elsewhere {
 				return false
 			}
 			receipts[i] = *r
-			return r.refused == nil || r.refused.Reason != refusal.Unavailable || r.refused.Dormant
+			return r.Refused == nil || r.Refused.Reason != refusal.Unavailable || r.Refused.Dormant
 		}}
 	run(ctx, g, &s)
 	transport.ReleasePermit(ctx)
@@ -126,31 +114,31 @@ func (g *Gateway) store(ctx context.Context, parts []part, batches int) (*apiv1.
 
 // sum makes one answer of the shards'. A refusal that asks for a resend comes
 // first, as the sender would otherwise give up on events that are fine.
-func sum(receipts []receipt) (*apiv1.SendResponse, *refusal.Error) {
+func sum(receipts []forward.Receipt) (*apiv1.SendResponse, *refusal.Error) {
 	res := &apiv1.SendResponse{}
 	var final *refusal.Error
 	for _, r := range receipts {
 		switch {
-		case r.refused == nil:
+		case r.Refused == nil:
 			res.CommitMs = max(res.CommitMs, int64(r.Commit))
 			res.Accepted += uint64(r.Accepted)
 			res.Duplicates += uint64(r.Duplicates)
-		case resendable(r.refused.Reason):
-			return nil, r.refused
-		case final == nil || r.refused.Reason == refusal.IdentityReused:
-			final = r.refused
+		case resendable(r.Refused.Reason):
+			return nil, r.Refused
+		case final == nil || r.Refused.Reason == refusal.IdentityReused:
+			final = r.Refused
 		}
 	}
 	return res, final
 }
 
 // byBatch lets a client that gathers many senders' batches give each its own counts.
-func byBatch(parts []part, receipts []receipt, batches int) *apiv1.ByBatch {
+func byBatch(parts []forward.Part, receipts []forward.Receipt, batches int) *apiv1.ByBatch {
 	duplicates := make([]uint32, batches)
 	for i, p := range parts {
 		counts := receipts[i].DuplicatesBySpan
-		for span := range min(len(counts), len(p.batches)) {
-			duplicates[p.batches[span]] += counts[span]
+		for span := range min(len(counts), len(p.Batches)) {
+			duplicates[p.Batches[span]] += counts[span]
 		}
 	}
 	return &apiv1.ByBatch{Duplicates: duplicates}
@@ -162,11 +150,11 @@ type attempts struct {
 	mayHaveStored atomic.Bool
 }
 
-func (a *attempts) track(done func([]receipt, error)) func([]receipt, error) {
+func (a *attempts) track(done func([]forward.Receipt, error)) func([]forward.Receipt, error) {
 	a.out.Add(1)
-	return func(receipts []receipt, err error) {
-		mayStore := func(r receipt) bool {
-			return r.refused == nil || r.refused.Reason == refusal.Unavailable || r.refused.Reason == refusal.IdentityReused
+	return func(receipts []forward.Receipt, err error) {
+		mayStore := func(r forward.Receipt) bool {
+			return r.Refused == nil || r.Refused.Reason == refusal.Unavailable || r.Refused.Reason == refusal.IdentityReused
 		}
 		if err != nil || slices.ContainsFunc(receipts, mayStore) {
 			a.mayHaveStored.Store(true)
@@ -187,13 +175,13 @@ func resendable(reason refusal.Reason) bool {
 }
 
 // appendHere gives one or more parts to this node's logs, without blocking.
-func (g *Gateway) appendHere(parts []part, done func([]receipt)) {
-	receipts := make([]receipt, len(parts))
+func (g *Gateway) appendHere(parts []forward.Part, done func([]forward.Receipt)) {
+	receipts := make([]forward.Receipt, len(parts))
 	var answered atomic.Int32
 	for i, p := range parts {
 		// The log keeps the slice, and we may need ours for another node.
-		g.Log.Append(p.shard, p.client, slices.Clone(p.spans), func(ack shard.Ack, err error) {
-			receipts[i] = receipt{ack, transport.RefusalOf(err)}
+		g.Log.Append(p.Shard, p.Client, slices.Clone(p.Spans), func(ack shard.Ack, err error) {
+			receipts[i] = forward.Receipt{Ack: ack, Refused: transport.RefusalOf(err)}
 			if int(answered.Add(1)) == len(parts) {
 				done(receipts)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
@@ -22,7 +23,7 @@ import (
 // This file holds what a stream with a snapshot needs from other nodes.
 
 const (
-	// snapshotRounds divides the ranges, so that no answer outgrows maxRelayBytes even if the whole world surges.
+	// snapshotRounds divides the ranges, so that no answer outgrows forward.MaxRelayBytes even if the whole world surges.
 	snapshotRounds = 4
 	// snapshotWait is how long a snapshot waits to have every price that a read could have given before it was asked for.
 	snapshotWait = timing.Silence
@@ -50,14 +51,16 @@ func (g *Gateway) snapshot(ctx context.Context, f *watch.Follower, area *event.A
 		got := make([]*rangeSnapshot, len(ids))
 		var overloaded *refusal.Error
 		s := search[event.Range, *rangeSnapshot]{Questions: ids, Hedge: wanHedge, Restraint: snapshotWait + wanHedge, Patience: timing.Failover,
-			Nodes: func(id event.Range) []*peer { return g.selfFirst(g.placement(g.Region).ranges[id].planned) },
-			Ask: func(to *peer, ids []event.Range, done func([]*rangeSnapshot, error)) {
+			Nodes: func(id event.Range) []*forward.Peer {
+				return g.peers.SelfFirst(g.peers.Placement(g.Region).Ranges[id].Planned)
+			},
+			Ask: func(to *forward.Peer, ids []event.Range, done func([]*rangeSnapshot, error)) {
 				req := &relaypb.SnapshotRequest{Ranges: convert[uint32](ids), Area: convert[uint64](area.Parts()), Product: uint32(product), FromMs: convert[int64](from),
 					MinWatermarkMs: int64(now), WaitMs: uint32(max(snapshotWait-time.Since(start), 0).Milliseconds()), Client: string(client)}
 				go func() { done(g.askSnapshots(transport.WithoutVisit(ctx), to, req)) }()
 			},
-			Settle: func(i int, _ *peer, answer **rangeSnapshot) bool {
-				refused, size := decodeRefusal((*answer).Refusal), 0
+			Settle: func(i int, _ *forward.Peer, answer **rangeSnapshot) bool {
+				refused, size := forward.DecodeRefusal((*answer).Refusal), 0
 				for _, step := range (*answer).Steps {
 					size += len(step.Body)
 				}
@@ -105,16 +108,16 @@ func (g *Gateway) awaitTails(ctx context.Context, f *watch.Follower) ([]event.Mi
 	}
 }
 
-func (g *Gateway) askSnapshots(ctx context.Context, to *peer, req *relaypb.SnapshotRequest) ([]*rangeSnapshot, error) {
+func (g *Gateway) askSnapshots(ctx context.Context, to *forward.Peer, req *relaypb.SnapshotRequest) ([]*rangeSnapshot, error) {
 	var res *relaypb.Snapshots
 	var err error
-	if to == g.self {
+	if to == g.peers.Self {
 		res, err = plain(relay{g}.Snapshot)(ctx, req)
 	} else {
-		res, err = call(to, timing.Failover, req, to.relay.Snapshot)
+		res, err = forward.Call(to, timing.Failover, req, to.Relay.Snapshot)
 	}
 	if err != nil || len(res.Snapshots) != len(req.Ranges) {
-		return nil, cmp.Or(err, errBadAnswer)
+		return nil, cmp.Or(err, forward.ErrBadAnswer)
 	}
 	return res.Snapshots, nil
 }
@@ -129,7 +132,7 @@ func (r relay) Snapshot(ctx context.Context, req *connect.Request[relaypb.Snapsh
 	defer cancel()
 	res := new(relaypb.Snapshots)
 	if refused := r.admit(ctx, admission.Client(m.Client), 0, len(ids)*rangeWorthBytes); refused != nil {
-		res.Snapshots = slices.Repeat([]*rangeSnapshot{{Refusal: encodeRefusal(refused)}}, len(ids))
+		res.Snapshots = slices.Repeat([]*rangeSnapshot{{Refusal: forward.EncodeRefusal(refused)}}, len(ids))
 		return connect.NewResponse(res), nil
 	}
 	for _, id := range ids {
@@ -142,12 +145,12 @@ func (r relay) Snapshot(ctx context.Context, req *connect.Request[relaypb.Snapsh
 func (g *Gateway) snapshotHere(client admission.Client, id event.Range, area *event.Area, product event.Product, from event.Millis) *rangeSnapshot {
 	permit, refused := g.Admission.CPU.Join(client, admission.Read)
 	if refused != nil {
-		return &rangeSnapshot{Refusal: encodeRefusal(refused)}
+		return &rangeSnapshot{Refusal: forward.EncodeRefusal(refused)}
 	}
 	defer permit.End()
 	x, err := g.Areas.Excerpt(id, area, product, from)
 	if err != nil {
-		return &rangeSnapshot{Refusal: encodeRefusal(transport.RefusalOf(err))}
+		return &rangeSnapshot{Refusal: forward.EncodeRefusal(transport.RefusalOf(err))}
 	}
 	out := &rangeSnapshot{Zones: encodeZones(x.Zones), LeadMs: int64(x.Lead)}
 	for i := range x.Steps {
@@ -161,22 +164,22 @@ func (g *Gateway) snapshotHere(client admission.Client, id event.Range, area *ev
 type holders struct{ *Gateway }
 
 func (g holders) Progress(ctx context.Context, region event.Region, ids []event.Range, note func(event.Range, board.Progress)) {
-	there := g.placement(region)
-	if there.plan == nil {
+	there := g.peers.Placement(region)
+	if there.Plan == nil {
 		return
 	}
 	type report = relaypb.ProgressResponse_Progress
 	s := search[event.Range, *report]{Questions: ids, Hedge: wanHedge, Patience: timing.Silence, Once: true,
-		Nodes: func(id event.Range) []*peer { // the next round comes soon, so none waits for a node that is silent
-			return slices.DeleteFunc(slices.Clone(there.ranges[id].leaderFirst()), func(p *peer) bool { return !p.Reachable() })
+		Nodes: func(id event.Range) []*forward.Peer { // the next round comes soon, so none waits for a node that is silent
+			return slices.DeleteFunc(slices.Clone(there.Ranges[id].LeaderFirst()), func(p *forward.Peer) bool { return !p.Reachable() })
 		},
-		Ask: func(to *peer, ids []event.Range, done func([]*report, error)) {
+		Ask: func(to *forward.Peer, ids []event.Range, done func([]*report, error)) {
 			go func() { done(g.askProgress(ctx, to, &relaypb.ProgressRequest{Ranges: convert[uint32](ids)})) }()
 		},
-		Settle: func(i int, from *peer, answer **report) bool {
+		Settle: func(i int, from *forward.Peer, answer **report) bool {
 			m := *answer
 			if m.Refusal == nil {
-				there.learn(&there.ranges[ids[i]], from, nil)
+				there.Learn(&there.Ranges[ids[i]], from, nil)
 				note(ids[i], board.Progress{Zones: decodeZones(m.Zones), Commit: event.Millis(m.CommitMs), Watermark: event.Millis(m.WatermarkMs)})
 			}
 			return m.Refusal == nil
@@ -185,16 +188,16 @@ func (g holders) Progress(ctx context.Context, region event.Region, ids []event.
 	run(ctx, g.Gateway, &s)
 }
 
-func (g *Gateway) askProgress(ctx context.Context, to *peer, req *relaypb.ProgressRequest) ([]*relaypb.ProgressResponse_Progress, error) {
+func (g *Gateway) askProgress(ctx context.Context, to *forward.Peer, req *relaypb.ProgressRequest) ([]*relaypb.ProgressResponse_Progress, error) {
 	var res *relaypb.ProgressResponse
 	var err error
-	if to == g.self {
+	if to == g.peers.Self {
 		res, err = plain(relay{g}.Progress)(ctx, req)
 	} else {
-		res, err = call(to, timing.Silence, req, to.relay.Progress)
+		res, err = forward.Call(to, timing.Silence, req, to.Relay.Progress)
 	}
 	if err != nil || len(res.Ranges) != len(req.Ranges) {
-		return nil, cmp.Or(err, errBadAnswer)
+		return nil, cmp.Or(err, forward.ErrBadAnswer)
 	}
 	return res.Ranges, nil
 }
@@ -207,7 +210,7 @@ func (r relay) Progress(_ context.Context, req *connect.Request[relaypb.Progress
 	res := new(relaypb.ProgressResponse)
 	for _, id := range ids {
 		p, err := r.g.Areas.Progress(id)
-		res.Ranges = append(res.Ranges, &relaypb.ProgressResponse_Progress{Refusal: encodeRefusal(transport.RefusalOf(err)),
+		res.Ranges = append(res.Ranges, &relaypb.ProgressResponse_Progress{Refusal: forward.EncodeRefusal(transport.RefusalOf(err)),
 			Zones: encodeZones(p.Zones), CommitMs: int64(p.Commit), WatermarkMs: int64(p.Watermark)})
 	}
 	return connect.NewResponse(res), nil

@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -31,7 +32,7 @@ const maxSurveyCells = 2 * maxAreaCells
 // survey is a region's answer about a range, or its refusal.
 type survey struct {
 	board.Survey
-	quotes  []quote // in place of Publications and Unsettled. The unsettled are refused
+	quotes  []forward.Quote // in place of Publications and Unsettled. The unsettled are refused
 	refused *refusal.Error
 	came    time.Time
 }
@@ -101,8 +102,8 @@ type areaRead struct {
 	board.Query
 	client admission.Client
 	ranges []*surveyedRange
-	unread []*quote     // unsettled cells that could not be read by themselves either
-	held   atomic.Int64 // bytes of the client's memory
+	unread []*forward.Quote // unsettled cells that could not be read by themselves either
+	held   atomic.Int64     // bytes of the client's memory
 }
 
 func (g *Gateway) newAreaRead(q board.Query, client admission.Client) *areaRead {
@@ -198,12 +199,12 @@ func (a *areaRead) surveyIn(ctx context.Context, region event.Region, ranges []*
 	query := a.Query // a call may outlive the search
 	var s search[event.Range, survey]
 	s = search[event.Range, survey]{Questions: ids, Hedge: wanHedge, Patience: timing.Failover,
-		Nodes: func(id event.Range) []*peer { return a.placement(region).ranges[id].leaderFirst() },
-		Ask: func(to *peer, ids []event.Range, done func([]survey, error)) {
+		Nodes: func(id event.Range) []*forward.Peer { return a.peers.Placement(region).Ranges[id].LeaderFirst() },
+		Ask: func(to *forward.Peer, ids []event.Range, done func([]survey, error)) {
 			go func() { done(a.askSurveys(ctx, to, a.client, ids, &query)) }()
 		},
-		Settle: func(i int, from *peer, answer *survey) bool {
-			there := a.placement(region)
+		Settle: func(i int, from *forward.Peer, answer *survey) bool {
+			there := a.peers.Placement(region)
 			if answer.refused == nil {
 				answer.refused = a.Admission.Memory.Take(a.client, len(answer.quotes)*transport.BytesPerQuote)
 			}
@@ -213,7 +214,7 @@ func (a *areaRead) surveyIn(ctx context.Context, region event.Region, ranges []*
 				answer.came = time.Now()
 				a.surveyedZones.Store(new(answer.Zones))
 				if ranges[i].by[region] = answer; answer.Term != 0 {
-					there.learn(&there.ranges[ids[i]], from, nil)
+					there.Learn(&there.Ranges[ids[i]], from, nil)
 				}
 				return answer.Term != 0 || !thorough
 			case answer.refused.Reason == refusal.Overloaded:
@@ -231,7 +232,7 @@ func (a *areaRead) surveyIn(ctx context.Context, region event.Region, ranges []*
 				ranges[i].by[region].refused = errCutOff[region]
 				return true
 			}
-			return answered || overloaded != nil || a.placement(region).ranges[ids[i]].cold
+			return answered || overloaded != nil || a.peers.Placement(region).Ranges[ids[i]].Cold
 		}}
 	run(ctx, a.Gateway, &s)
 	return overloaded
@@ -284,38 +285,38 @@ func (g *Gateway) surveyHere(id event.Range, q *board.Query, answers confirming.
 	case !s.ConfirmedBy(confirmed, id, q.Area, g.Region):
 		return survey{refused: errUnconfirmed}
 	}
-	quotes := make([]quote, 0, len(s.Publications)+len(s.Unsettled))
+	quotes := make([]forward.Quote, 0, len(s.Publications)+len(s.Unsettled))
 	for i := range s.Publications {
 		if p := &s.Publications[i]; answers.Allow(p) {
-			quotes = append(quotes, quote{Publication: *p, region: g.Region, node: g.Node})
+			quotes = append(quotes, forward.Quote{Publication: *p, Region: g.Region, Node: g.Node})
 		} else {
 			s.Unsettled = append(s.Unsettled, p.Cell)
 		}
 	}
 	for _, cell := range s.Unsettled {
-		quotes = append(quotes, quote{refused: errUnconfirmed})
+		quotes = append(quotes, forward.Quote{Refused: errUnconfirmed})
 		quotes[len(quotes)-1].Cell = cell
 	}
 	s.Publications, s.Unsettled = nil, nil
 	return survey{Survey: s, quotes: quotes}
 }
 
-func (g *Gateway) askSurveys(ctx context.Context, to *peer, client admission.Client, ids []event.Range, q *board.Query) ([]survey, error) {
-	if to == g.self {
+func (g *Gateway) askSurveys(ctx context.Context, to *forward.Peer, client admission.Client, ids []event.Range, q *board.Query) ([]survey, error) {
+	if to == g.peers.Self {
 		return g.surveysHere(ctx, client, ids, q), nil
 	}
 	req := &relaypb.SurveyRequest{Ranges: convert[uint32](ids), Area: convert[uint64](q.Area.Parts()), Product: uint32(q.Product),
 		AboveTenths: uint32(q.Above), After: uint64(q.After), Highest: q.Highest, Limit: uint32(q.Limit), Client: string(client)}
-	res, err := call(to, timing.Silence, req, to.relay.Survey)
+	res, err := forward.Call(to, timing.Silence, req, to.Relay.Survey)
 	if err != nil || len(res.Surveys) != len(ids) {
-		return nil, cmp.Or(err, errBadAnswer)
+		return nil, cmp.Or(err, forward.ErrBadAnswer)
 	}
 	surveys := make([]survey, len(ids))
 	for i, m := range res.Surveys {
-		surveys[i] = survey{refused: decodeRefusal(m.Refusal), Survey: board.Survey{Term: m.Term, Zones: decodeZones(m.Zones),
+		surveys[i] = survey{refused: forward.DecodeRefusal(m.Refusal), Survey: board.Survey{Term: m.Term, Zones: decodeZones(m.Zones),
 			Watermark: event.Millis(m.WatermarkMs), Last: board.Price{Cell: event.Cell(m.LastCell), Value: rule.Tenths(m.LastTenths)}}}
 		if m.Quotes != nil {
-			if surveys[i].quotes, err = decodeQuotes(m.Quotes, to.region); err != nil {
+			if surveys[i].quotes, err = forward.DecodeQuotes(m.Quotes, to.Region); err != nil {
 				return nil, err
 			}
 		}
@@ -332,7 +333,7 @@ func (r relay) Survey(ctx context.Context, req *connect.Request[relaypb.SurveyRe
 	q := &board.Query{Area: area, Product: event.Product(m.Product), Above: rule.Tenths(m.AboveTenths), After: event.Cell(m.After), Highest: m.Highest, Limit: int(m.Limit)}
 	client, res := admission.Client(m.Client), new(relaypb.Surveys)
 	if refused := r.admit(ctx, client, 0, len(ids)*rangeWorthBytes); refused != nil {
-		res.Surveys = slices.Repeat([]*relaypb.Surveys_Survey{{Refusal: encodeRefusal(refused)}}, len(ids))
+		res.Surveys = slices.Repeat([]*relaypb.Surveys_Survey{{Refusal: forward.EncodeRefusal(refused)}}, len(ids))
 		return connect.NewResponse(res), nil
 	}
 	cells := 0
@@ -341,10 +342,10 @@ func (r relay) Survey(ctx context.Context, req *connect.Request[relaypb.SurveyRe
 	}()
 	for _, s := range r.g.surveysHere(ctx, client, ids, q) {
 		cells += len(s.quotes)
-		out := &relaypb.Surveys_Survey{Refusal: encodeRefusal(s.refused), Term: s.Term, Zones: encodeZones(s.Zones),
+		out := &relaypb.Surveys_Survey{Refusal: forward.EncodeRefusal(s.refused), Term: s.Term, Zones: encodeZones(s.Zones),
 			WatermarkMs: int64(s.Watermark), LastCell: uint64(s.Last.Cell), LastTenths: uint32(s.Last.Value)}
 		if len(s.quotes) > 0 {
-			out.Quotes = encodeQuotes(s.quotes, r.g.Node)
+			out.Quotes = forward.EncodeQuotes(s.quotes, r.g.Node)
 		}
 		res.Surveys = append(res.Surveys, out)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
@@ -117,11 +118,11 @@ func TestOneClientsReadsOfTheHistoryLeaveCallsForOthers(t *testing.T) {
 			w := newWorld(t)
 			n, replica := w.nodes[0][0], w.nodes[0][1]
 			replica.frozen.Store(true)
-			for range 2 * maxCalls {
+			for range 2 * forward.MaxCalls {
 				go n.from(t.Context(), greedy, path, nil)
 			}
 			time.Sleep(timing.Poll)
-			if out := n.placement(n.Region).ranges[3].planned[0].calls.Used(); out == 0 || out > maxCalls/2 {
+			if out := n.peers.Placement(n.Region).Ranges[3].Planned[0].Calls.Used(); out == 0 || out > forward.MaxCalls/2 {
 				t.Errorf("%s: %d calls are charged to the client", path, out)
 			}
 			replica.frozen.Store(false)
@@ -142,7 +143,7 @@ func (s slowHistory) PriceHistory(id event.Range) (history.View, replica.Waterma
 func TestOneClientsReadsOfTheHistoryHoldUpNoWrite(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		n := newWorld(t, func(c *Config) { c.Prices = slowHistory{c.Prices} }).nodes[0][0]
-		defer crowd(t, maxCalls+maxSharedCalls+50, func(ctx context.Context, _ int) {
+		defer crowd(t, forward.MaxCalls+forward.MaxSharedCalls+50, func(ctx context.Context, _ int) {
 			n.from(ctx, greedy, fmt.Sprintf("/v1/cells/%v/multipliers", testCell), nil)
 		})()
 		start := time.Now()

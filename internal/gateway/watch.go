@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
@@ -68,7 +69,7 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 func (g *Gateway) messages(published []watch.Publication) iter.Seq[*apiv1.Multiplier] {
 	return func(yield func(*apiv1.Multiplier) bool) {
 		for _, p := range published {
-			if !yield(g.present(&quote{Publication: p.Publication, region: p.Region, node: p.Node}, g.Latest())) {
+			if !yield(g.present(&forward.Quote{Publication: p.Publication, Region: p.Region, Node: p.Node}, g.Latest())) {
 				return
 			}
 		}
@@ -79,19 +80,19 @@ func (g *Gateway) messages(published []watch.Publication) iter.Seq[*apiv1.Multip
 type logReplicas struct{ *Gateway }
 
 func (g logReplicas) Tail(attempt int, req *relaypb.TailRequest) *relaypb.TailResponse {
-	replicas := g.placement(g.Region).shards[req.Shard].planned
+	replicas := g.peers.Placement(g.Region).Shards[req.Shard].Planned
 	if len(replicas) == 0 {
 		return nil
 	}
-	nearest := slices.Index(replicas, g.self)
+	nearest := slices.Index(replicas, g.peers.Self)
 	if nearest < 0 {
 		nearest = int(xxhash.Sum64String(g.Node) >> 48) // so that nodes spread over the replicas
 	}
 	p := replicas[(nearest+attempt)%len(replicas)]
-	if p == g.self {
+	if p == g.peers.Self {
 		return g.tailHere(req)
 	}
-	res, _ := call(p, timing.Silence, req, p.relay.Tail)
+	res, _ := forward.Call(p, timing.Silence, req, p.Relay.Tail)
 	return res
 }
 

@@ -144,6 +144,7 @@ func (c jsonCodec) Unmarshal(data []byte, into any) error {
 	return nil
 }
 
+// AppendJSON writes an answer as REST gives it.
 func AppendJSON(dst []byte, m proto.Message) ([]byte, error) {
 	if dst, ok := quick.AppendJSON(dst, m); ok {
 		return dst, nil

@@ -113,6 +113,7 @@ func charged[Req, Res any](answer func(context.Context, *Req) (*Res, error)) fun
 	}
 }
 
+// Procedure returns a method's path in Connect and gRPC.
 func Procedure(method protoreflect.MethodDescriptor) string {
 	return fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())
 }

@@ -131,7 +131,7 @@ type stream struct {
 	spare   atomic.Int32
 	workers sync.WaitGroup
 
-	sending chan struct{} // a lock, for which a call may wait up to twice slowClientLimit
+	sending chan struct{} // a lock, for which a call may wait up to twice SlowClientLimit
 	// These count messages. They stand in for deadlines, which HTTP/2 makes dear to renew.
 	received, offered, sent atomic.Uint64
 }

@@ -27,7 +27,7 @@ const (
 	BytesPerQuote = 1 << 10
 	// FewCells is about the most that a client gathers from single reads.
 	FewCells = 32
-	// bytesPerName is about what a cell takes in a request, and smallReadBytes what fewCells do.
+	// bytesPerName is about what a cell takes in a request, and smallReadBytes what FewCells do.
 	bytesPerName, smallReadBytes = 18, 20 * FewCells
 	// envelopeBytes precede a message over gRPC.
 	envelopeBytes = 5

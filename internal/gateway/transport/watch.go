@@ -20,7 +20,7 @@ import (
 
 // maxUnsentBytes is how much of a stream may wait in the kernel. Left alone, Linux takes
 // 4 MiB, which go stale there, and lets the writer on only once a third has been read.
-// A subscriber that takes longer than slowClientLimit over that would seem to have stopped.
+// A subscriber that takes longer than SlowClientLimit over that would seem to have stopped.
 const maxUnsentBytes = 32 << 10
 
 // Streamer is a method that answers with a stream. It calls send whenever it has messages, and at first perhaps with none.

@@ -1,4 +1,4 @@
-package gateway
+package forward
 
 import (
 	"slices"
@@ -12,15 +12,15 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// refusalTTL is how long one refusal answers for other requests.
-const refusalTTL = timing.Beat
+// RefusalTTL is how long one refusal answers for other requests.
+const RefusalTTL = timing.Beat
 
 // refusalCache remembers which shards a node has just turned events away from.
 //
 // Without it, every waiting request would carry its events to every replica ten
 // times a second while a log has no leader. That is enough work to keep one
 // from being elected, so the outage would feed itself. With it, a node that
-// can't take a shard's events is sent one request's in each refusalTTL.
+// can't take a shard's events is sent one request's in each RefusalTTL.
 type refusalCache struct {
 	mu      sync.Mutex
 	byShard map[event.Shard]cachedRefusal
@@ -35,23 +35,23 @@ type cachedRefusal struct {
 var errNotAnswering = refusal.New(refusal.Elsewhere, "the node is not answering")
 
 // recall returns the refusal that stands, or nil if the node should be asked.
-func (r *refusalCache) recall(p *part, now time.Time) *refusal.Error {
+func (r *refusalCache) recall(p *Part, now time.Time) *refusal.Error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	last, ok := r.byShard[p.shard]
+	last, ok := r.byShard[p.Shard]
 	switch throttled := ok && last.refused.Resource == ingest.Intake; {
-	case !ok || throttled && last.client != p.client:
+	case !ok || throttled && last.client != p.Client:
 	case now.Before(last.until):
 		return last.refused
 	case !throttled: // this request is the probe; a leader's queue must be refilled by more than one
-		last.until = now.Add(refusalTTL)
-		r.byShard[p.shard] = last
+		last.until = now.Add(RefusalTTL)
+		r.byShard[p.Shard] = last
 	}
 	return nil
 }
 
 // note takes the node's answer to a part.
-func (r *refusalCache) note(p *part, refused *refusal.Error, now time.Time) {
+func (r *refusalCache) note(p *Part, refused *refusal.Error, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if refused != nil && (refused.Reason == refusal.Elsewhere || refused.Reason == refusal.Unavailable || refused.Resource == ingest.Intake) {
@@ -60,29 +60,29 @@ func (r *refusalCache) note(p *part, refused *refusal.Error, now time.Time) {
 		}
 		repeated := *refused
 		repeated.TryNode = "" // which would be stale by then
-		r.byShard[p.shard] = cachedRefusal{&repeated, now.Add(refusalTTL), p.client}
-	} else if last, ok := r.byShard[p.shard]; ok && last.refused.Resource != ingest.Intake { // acks of earlier requests don't disprove that
-		delete(r.byShard, p.shard)
+		r.byShard[p.Shard] = cachedRefusal{&repeated, now.Add(RefusalTTL), p.Client}
+	} else if last, ok := r.byShard[p.Shard]; ok && last.refused.Resource != ingest.Intake { // acks of earlier requests don't disprove that
+		delete(r.byShard, p.Shard)
 	}
 }
 
-// askAppend takes parts to a node, less those that it has just refused the like of.
-func (g *Gateway) askAppend(to *peer, parts []part, p pace, done func([]receipt, error)) {
-	receipts, now := make([]receipt, len(parts)), time.Now()
-	var asked []part
+// AskAppend takes parts to a node, less those that it has just refused the like of.
+func (ps *Peers) AskAppend(to *Peer, parts []Part, p pace, done func([]Receipt, error)) {
+	receipts, now := make([]Receipt, len(parts)), time.Now()
+	var asked []Part
 	for i := range parts {
-		if receipts[i].refused = to.refusals.recall(&parts[i], now); receipts[i].refused == nil {
+		if receipts[i].Refused = to.refusals.recall(&parts[i], now); receipts[i].Refused == nil {
 			asked = append(asked, parts[i])
 		}
 	}
-	answered := func(answers []receipt, err error) {
+	answered := func(answers []Receipt, err error) {
 		if err != nil {
-			answers = slices.Repeat([]receipt{{refused: errNotAnswering}}, len(asked))
+			answers = slices.Repeat([]Receipt{{Refused: errNotAnswering}}, len(asked))
 		}
 		for i, now := 0, time.Now(); len(answers) > 0; i++ {
-			if receipts[i].refused == nil {
+			if receipts[i].Refused == nil {
 				receipts[i], answers = answers[0], answers[1:]
-				to.refusals.note(&parts[i], receipts[i].refused, now)
+				to.refusals.note(&parts[i], receipts[i].Refused, now)
 			}
 		}
 		done(receipts, err)
@@ -90,18 +90,18 @@ func (g *Gateway) askAppend(to *peer, parts []part, p pace, done func([]receipt,
 	switch {
 	case len(asked) == 0:
 		done(receipts, nil)
-	case to == g.self && p <= withBurst: // the leader itself waits for the end of a burst
-		g.deliverHere([]parcel{{asked, answered}})
-	case to == g.self:
+	case to == ps.Self && p <= withBurst: // the leader itself waits for the end of a burst
+		ps.deliverHere([]parcel{{asked, answered}})
+	case to == ps.Self:
 		to.appends.post(parcel{asked, answered}, p, now)
 	default:
-		client := asked[0].client
-		if refused := to.calls.Take(client, 1); refused != nil {
-			answered(slices.Repeat([]receipt{{refused: to.congested(refused)}}, len(asked)), nil)
+		client := asked[0].Client
+		if refused := to.Reserve(client); refused != nil {
+			answered(slices.Repeat([]Receipt{{Refused: refused}}, len(asked)), nil)
 			return
 		}
-		to.appends.post(parcel{asked, func(answers []receipt, err error) {
-			to.calls.Give(client, 1)
+		to.appends.post(parcel{asked, func(answers []Receipt, err error) {
+			to.Release(client)
 			answered(answers, err)
 		}}, p, now)
 	}

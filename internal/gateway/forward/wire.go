@@ -1,4 +1,4 @@
-package gateway
+package forward
 
 import (
 	"cmp"
@@ -22,11 +22,11 @@ import (
 // This file holds each of the relay's calls as its caller sees it, next to the
 // encoding of its answer.
 
-func encodeParts(parts []part) *relaypb.AppendRequest {
-	req := &relaypb.AppendRequest{Client: string(parts[0].client)}
+func encodeParts(parts []Part) *relaypb.AppendRequest {
+	req := &relaypb.AppendRequest{Client: string(parts[0].Client)}
 	for _, from := range parts {
 		to := &relaypb.AppendRequest_Part{}
-		for _, span := range from.spans {
+		for _, span := range from.Spans {
 			to.Spans = append(to.Spans, &relaypb.AppendRequest_Span{Source: span.Source, FirstSeq: span.FirstSeq, Block: span.Block, Reserved: span.Reserved})
 		}
 		req.Parts = append(req.Parts, to)
@@ -34,34 +34,36 @@ func encodeParts(parts []part) *relaypb.AppendRequest {
 	return req
 }
 
-func decodeReceipts(res *relaypb.AppendResponse) []receipt {
-	receipts := make([]receipt, len(res.Receipts))
+func decodeReceipts(res *relaypb.AppendResponse) []Receipt {
+	receipts := make([]Receipt, len(res.Receipts))
 	for i, r := range res.Receipts {
 		ack := shard.Ack{Commit: event.Millis(r.CommitMs), Accepted: int(r.Accepted), Duplicates: int(r.Duplicates), DuplicatesBySpan: r.DuplicatesBySpan}
-		receipts[i] = receipt{ack, decodeRefusal(r.Refusal)}
+		receipts[i] = Receipt{ack, DecodeRefusal(r.Refusal)}
 	}
 	return receipts
 }
 
-func encodeReceipts(index int, receipts []receipt) *relaypb.AppendResponse {
+// EncodeReceipts answers the request at that index of a shared call.
+func EncodeReceipts(index int, receipts []Receipt) *relaypb.AppendResponse {
 	res := &relaypb.AppendResponse{Index: uint32(index)}
 	for _, r := range receipts {
-		res.Receipts = append(res.Receipts, &relaypb.AppendResponse_Receipt{Refusal: encodeRefusal(r.refused),
+		res.Receipts = append(res.Receipts, &relaypb.AppendResponse_Receipt{Refusal: EncodeRefusal(r.Refused),
 			CommitMs: int64(r.Commit), Accepted: uint32(r.Accepted), Duplicates: uint32(r.Duplicates), DuplicatesBySpan: r.DuplicatesBySpan})
 	}
 	return res
 }
 
-func (p *peer) read(client admission.Client, queries []query, minWatermark event.Millis, limit time.Duration) ([]reading, error) {
+// Read makes one call for readings.
+func (p *Peer) Read(client admission.Client, queries []Query, minWatermark event.Millis, limit time.Duration) ([]Reading, error) {
 	req := &relaypb.ReadRequest{Client: string(client), Cells: make([]uint64, len(queries)), Ends: make([]int64, len(queries)), MinWatermarkMs: int64(minWatermark)}
 	for i, q := range queries {
-		req.Cells[i], req.Ends[i] = uint64(q.cell), int64(q.end)
+		req.Cells[i], req.Ends[i] = uint64(q.Cell), int64(q.End)
 	}
-	res, err := call(p, limit, req, express.Prefer(p.express, express.RelayRead, p.relay.Read))
+	res, err := Call(p, limit, req, express.Prefer(p.express, express.RelayRead, p.Relay.Read))
 	if err != nil || len(res.Numbers) != len(queries)*numbersPerReading {
-		return nil, cmp.Or(err, errBadAnswer)
+		return nil, cmp.Or(err, ErrBadAnswer)
 	}
-	readings := make([]reading, len(queries))
+	readings := make([]Reading, len(queries))
 	for i := range readings {
 		r, numbers := &readings[i], res.Numbers[i*numbersPerReading:]
 		r.Watermarks = replica.Watermarks{event.Millis(numbers[0]), event.Millis(numbers[1])}
@@ -70,13 +72,14 @@ func (p *peer) read(client admission.Client, queries []query, minWatermark event
 		for at, count := range countsOf(&r.Reading.Reading) {
 			*count = numbers[4+at]
 		}
-		r.refused = decodeRefusal(res.Refusals[uint32(i)])
+		r.Refused = DecodeRefusal(res.Refusals[uint32(i)])
 		_, r.Lacking = slices.BinarySearch(res.Lacking, uint32(i))
 	}
 	return readings, nil
 }
 
-func encodeReadings(readings []reading) *relaypb.ReadResponse {
+// EncodeReadings answers Peer.Read.
+func EncodeReadings(readings []Reading) *relaypb.ReadResponse {
 	res := &relaypb.ReadResponse{Numbers: make([]uint64, 0, len(readings)*numbersPerReading), Refusals: map[uint32]*relaypb.Refusal{}}
 	for i := range readings {
 		r := &readings[i]
@@ -85,8 +88,8 @@ func encodeReadings(readings []reading) *relaypb.ReadResponse {
 		for _, count := range countsOf(&r.Reading.Reading) {
 			res.Numbers = append(res.Numbers, *count)
 		}
-		if r.refused != nil {
-			res.Refusals[uint32(i)] = encodeRefusal(r.refused)
+		if r.Refused != nil {
+			res.Refusals[uint32(i)] = EncodeRefusal(r.Refused)
 		}
 		if r.Lacking {
 			res.Lacking = append(res.Lacking, uint32(i))
@@ -117,43 +120,46 @@ func countsOf(r *window.Reading) (all [countsPerReading]*uint64) {
 	return all
 }
 
-func (p *peer) quote(cells []event.Cell) ([]quote, error) {
+// Quote makes one call for quotes.
+func (p *Peer) Quote(cells []event.Cell) ([]Quote, error) {
 	req := &relaypb.QuoteRequest{Cells: make([]uint64, len(cells))}
 	for i, cell := range cells {
 		req.Cells[i] = uint64(cell)
 	}
-	res, err := call(p, timing.Silence, req, express.Prefer(p.express, express.RelayQuote, p.relay.Quote))
+	res, err := Call(p, timing.Silence, req, express.Prefer(p.express, express.RelayQuote, p.Relay.Quote))
 	if err != nil {
 		return nil, err
 	}
-	quotes, err := decodeQuotes(res, p.region)
+	quotes, err := DecodeQuotes(res, p.Region)
 	if err != nil || len(quotes) != len(cells) {
-		return nil, errBadAnswer
+		return nil, ErrBadAnswer
 	}
 	return quotes, nil
 }
 
 const numbersPerQuote = 13
 
-func encodeQuotes(quotes []quote, node string) *relaypb.Quotes {
+// EncodeQuotes answers Peer.Quote.
+func EncodeQuotes(quotes []Quote, node string) *relaypb.Quotes {
 	res := &relaypb.Quotes{Numbers: make([]uint64, 0, len(quotes)*numbersPerQuote), Refusals: map[uint32]*relaypb.Refusal{}, Node: node}
 	for i := range quotes {
 		q := &quotes[i]
 		res.Numbers = append(res.Numbers, uint64(q.Cell), uint64(q.Value), uint64(q.Previous), q.Demand, q.Supply, uint64(q.Epoch), q.Version,
 			uint64(q.Published), uint64(q.Watermark), q.Policy, q.Cap, uint64(q.AsOf), uint64(len(q.Receipt)))
 		res.Receipts = append(res.Receipts, q.Receipt...)
-		if q.refused != nil {
-			res.Refusals[uint32(i)] = encodeRefusal(q.refused)
+		if q.Refused != nil {
+			res.Refusals[uint32(i)] = EncodeRefusal(q.Refused)
 		}
 	}
 	return res
 }
 
-func decodeQuotes(res *relaypb.Quotes, region event.Region) ([]quote, error) {
+// DecodeQuotes is the inverse of EncodeQuotes, for a node of that region.
+func DecodeQuotes(res *relaypb.Quotes, region event.Region) ([]Quote, error) {
 	if len(res.Numbers)%numbersPerQuote != 0 {
-		return nil, errBadAnswer
+		return nil, ErrBadAnswer
 	}
-	quotes, receipts := make([]quote, len(res.Numbers)/numbersPerQuote), rule.Receipt(res.Receipts)
+	quotes, receipts := make([]Quote, len(res.Numbers)/numbersPerQuote), rule.Receipt(res.Receipts)
 	for i := range quotes {
 		q, n := &quotes[i], res.Numbers[i*numbersPerQuote:]
 		q.Cell = event.Cell(n[0])
@@ -164,23 +170,25 @@ func decodeQuotes(res *relaypb.Quotes, region event.Region) ([]quote, error) {
 		q.Policy, q.Cap = n[9], n[10]
 		q.AsOf = event.Millis(n[11])
 		if n[12] > uint64(len(receipts)) {
-			return nil, errBadAnswer
+			return nil, ErrBadAnswer
 		}
 		q.Receipt, receipts = receipts[:n[12]], receipts[n[12]:]
-		q.region, q.node = region, res.Node
-		q.refused = decodeRefusal(res.Refusals[uint32(i)])
+		q.Region, q.Node = region, res.Node
+		q.Refused = DecodeRefusal(res.Refusals[uint32(i)])
 	}
 	return quotes, nil
 }
 
-func encodeRefusal(r *refusal.Error) *relaypb.Refusal {
+// EncodeRefusal returns nil for nil.
+func EncodeRefusal(r *refusal.Error) *relaypb.Refusal {
 	if r == nil {
 		return nil
 	}
 	return &relaypb.Refusal{Reason: string(r.Reason), Message: refusal.Printable(r.Message), TryNode: r.TryNode, NoRoom: r.NoRoom, Dormant: r.Dormant, Resource: r.Resource}
 }
 
-func decodeRefusal(r *relaypb.Refusal) *refusal.Error {
+// DecodeRefusal is the inverse of EncodeRefusal.
+func DecodeRefusal(r *relaypb.Refusal) *refusal.Error {
 	if r == nil {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package gateway
+package forward
 
 import (
 	"sync"
@@ -40,8 +40,8 @@ type writers struct {
 	crowdedAt atomic.Pointer[time.Time]
 }
 
-// enter counts one more until leave. A request that its sender has gathered waits for no beat.
-func (w *writers) enter(gathered bool, now time.Time) pace {
+// Enter counts one more until Leave. A request that its sender has gathered waits for no beat.
+func (w *writers) Enter(gathered bool, now time.Time) pace {
 	storing := w.storing.Add(1)
 	if storing >= crowdSize {
 		w.crowdedAt.Store(&now)
@@ -58,7 +58,8 @@ func (w *writers) enter(gathered bool, now time.Time) pace {
 	return onHalfBeat
 }
 
-func (w *writers) leave() { w.storing.Add(-1) }
+// Leave ends a request that Enter has counted.
+func (w *writers) Leave() { w.storing.Add(-1) }
 
 // outbox holds the parcels for one node. They all leave when the first is due, or when they fill a call.
 type outbox struct {
@@ -89,7 +90,7 @@ func (o *outbox) hold(one parcel, p pace, now time.Time) (due bool) {
 	o.events += one.events()
 	wait := burstLinger
 	switch {
-	case p == atOnce || len(o.parcels) >= maxSharers:
+	case p == atOnce || len(o.parcels) >= MaxSharers:
 		return true
 	case p == onHalfBeat || p == onBeat && o.events >= plentyOfEvents:
 		wait = untilMultiple(now, timing.Beat/2)
@@ -117,7 +118,7 @@ func (o *outbox) flush() {
 	}
 	o.mu.Unlock()
 	for len(parcels) > 0 { // others may have come since the call was found full
-		n := min(len(parcels), maxSharers)
+		n := min(len(parcels), MaxSharers)
 		o.deliver(parcels[:n:n])
 		parcels = parcels[n:]
 	}
