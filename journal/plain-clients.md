@@ -60,3 +60,31 @@ the clocks for each cell, and 0.6 as JSON. The rest is garbage and the wake-ups 
 
 **A map's p99 was 300 to 410 ms in every run, against a median of 5 to 12.** A map of scattered cells needs nearly every range, and so waits out every change of a lease: 100 to 250 ms, until the new holder has read up to its grant.
 In one run of 17 s, with no fault and no events, 41 leases went to one node in one second, and 18 more moved in the next eight. [The causes](reads-at-rest.md) were the cluster's start and the planner's weights for reads.
+
+## `express` against the public streams
+
+[A trial](plain-clients-streams.patch), made before the gateway was parted, has the Go client use one `SendStream` and one `ReadStream` to each node, through grpc-go. Nodes still forward reads by `express`.
+The nodes had three cores, which other work shared, and their data was in memory. The figures are their cores, in turn, and include about 0.2 of idling.
+
+| from one Go client | `express` | streams |
+|---|---|---|
+| 6,000 multipliers a second | 0.36, 0.42, 0.39 | 0.42, 0.40, 0.47 |
+| 6,000 cells' windows a second | 0.26, 0.28, 0.30 | 0.35, 0.34, 0.28 |
+| `bench --scale 0.05`, once, with all on three cores | 0.99, for 5,700 cells a second | 0.86, for 4,700 |
+| `bench --scale 0.1` | Lost: both were starved of CPU, and reads took seconds | |
+
+**It stays, narrowly.** On average the streams cost 0.04 cores more, which is 7 µs a read, or a third more above idling. But they won three pairs of seven, so this alone doesn't settle it.
+[Earlier runs](one-way-in.md#which-tricks-still-show) had them 16 to 28% dearer at scale 0.3, and equal at scale 1. [Shedding](shedding.md) now also rests on a call's deadline and on a bound of connections, and a message of a stream has neither.
+Measure again at scale 1 on cores of its own before deleting its 600 lines.
+
+## Transport and forwarding
+
+`gateway` was one package, in which the type `Gateway` had 123 methods. It is now three, with no change in behaviour.
+
+| package | lines | knows |
+|---|--:|---|
+| `gateway` | 3,600 | What each call does. `Gateway` has 101 methods |
+| `gateway/transport` | 2,200 | Connections, tokens, codecs and admission; no other node |
+| `gateway/forward` | 1,000 | Peers, routing, shared calls and their encoding; no client's connection |
+
+A request's limits, which both need, went to `gateway/schema`. The searches stay with the calls, since each settles its answers in its own way.
