@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -108,15 +107,5 @@ func (g *region) copyDisks() (putBack func()) {
 			g.nodes[i].start()
 		}
 		g.watchHistory(15 * time.Second)
-	}
-}
-
-// By chance, since any change to the simulated system changes what a seed does.
-func TestAPriceIsNotGivenEarlierThanTheClocksExplain(t *testing.T) {
-	bug := known.ByChance(t, "JUDGE-7")
-	if err := runSeed(t, 7202101).Err; err != nil && strings.Contains(err.Error(), "not in force at its first read") {
-		bug.Errorf("%v", err)
-	} else if err != nil {
-		t.Fatal(err)
 	}
 }

@@ -111,6 +111,7 @@ func (g *Group) plausible(m *raftpb.Message) bool {
 func (p *peer) takeReadings(e *quorumpb.Envelope, now time.Duration) {
 	if e.UptimeMs >= p.uptimeMs {
 		p.uptimeMs, p.clock, p.diskLow, p.free = e.UptimeMs, event.Millis(e.ClockMs-now.Milliseconds()), e.DiskLow, e.DiskFree
+		p.clockExpiry = now + timing.Silence
 	}
 }
 

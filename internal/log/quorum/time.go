@@ -68,11 +68,13 @@ func (g *Group) TimeOfHalf() event.Millis {
 	return clocks[len(clocks)/2]
 }
 
-// VoterClocks returns this node's time and that of the voters that it hears, in order.
+// VoterClocks returns this node's time and that of the voters whose clocks it has read lately, in order.
 func (g *Group) VoterClocks() []event.Millis {
 	clocks := append(make([]event.Millis, 0, 4), g.env.Now())
-	for _, p := range g.voterPeers() {
-		clocks = append(clocks, p.clock+g.uptimeMs())
+	for _, m := range g.roster {
+		if p := g.peers[m.id]; m.voter && p != nil && g.env.Uptime() < p.clockExpiry {
+			clocks = append(clocks, p.clock+g.uptimeMs())
+		}
 	}
 	slices.Sort(clocks)
 	return clocks
