@@ -102,5 +102,5 @@ func (n *node) peerHandler() http.Handler {
 		}
 		stages.ServeHTTP(w, r)
 	})))
-	return mux
+	return n.traffic.countCalls(mux)
 }

@@ -102,7 +102,7 @@ func RunWitness(ctx context.Context, cfg WitnessConfig, logger *slog.Logger) err
 			if err != nil {
 				return err
 			}
-			return serveOn(server, listener)
+			return serveOn(server, listener, nil)
 		})
 	}
 	go credentials.Refresh(running, logger)

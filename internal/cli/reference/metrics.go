@@ -60,6 +60,10 @@ func gatherMetrics() ([]*dto.MetricFamily, error) {
 	}
 	registry := metrics.NewRegistry(metrics.Node{Name: "east-1", Clock: stillClock{}, TargetFailures: func() uint64 { return 0 },
 		Levels: func() map[rule.Tenths]uint64 { return nil },
+		Traffic: func() metrics.Traffic {
+			one := map[string]uint64{"kind": 1}
+			return metrics.Traffic{Sent: one, PeerCalls: one}
+		},
 		Report: func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy) {
 			serving := filled(new(apiv1.RangeCopy))
 			serving.State = "serving"

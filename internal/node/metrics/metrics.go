@@ -28,8 +28,9 @@ type Node struct {
 	Report func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy)
 	// Levels counts cells by their multipliers. It may be nil.
 	Levels func() map[rule.Tenths]uint64
-	// TargetFailures may be nil too.
+	// TargetFailures and Traffic may be nil too.
 	TargetFailures func() uint64
+	Traffic        func() Traffic
 }
 
 // NewRegistry returns the node's metrics, with those of its process and of the Go runtime.
@@ -59,6 +60,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	s.ranges(copies)
+	if c.Traffic != nil {
+		s.traffic(c.Traffic())
+	}
 	if c.Levels != nil {
 		s.levels(c.Levels())
 	}
@@ -113,7 +117,6 @@ func (s scrape) node(n *apiv1.NodeStatus, ranges int) {
 	s.gauge("disk_used_bytes", "Disk that this node's data takes.", n.GetDiskUsedBytes())
 	s.gauge("disk_free_bytes", "Disk that is left for it.", n.GetDiskFreeBytes())
 	s.counter("wan_sent_bytes_total", "Bytes sent to the other region.", n.GetWanSentBytes())
-	s.counter("messages_total", "Messages exchanged with other nodes.", n.GetMessages())
 	for _, r := range n.GetRefusedClients() {
 		s.labels = prometheus.Labels{"client": r.Client, "resource": r.Resource}
 		s.counter("client_refusals_total", "Requests refused because a client had used up its share of a resource. Only the 16 most refused of the last five minutes are listed.", r.Refusals)

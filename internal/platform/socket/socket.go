@@ -11,10 +11,13 @@ package socket
 import "net"
 
 // Listener applies Wrap to what it accepts.
-type Listener struct{ net.Listener }
+type Listener struct {
+	net.Listener
+	Meter *Meter
+}
 
 // Accept implements net.Listener.
 func (l Listener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
-	return Wrap(c), err
+	return Wrap(c, l.Meter), err
 }

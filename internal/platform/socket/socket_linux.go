@@ -16,14 +16,16 @@ const maxQuietBytes = 128 << 10
 
 type conn struct {
 	*net.TCPConn
-	raw syscall.RawConn
+	raw   syscall.RawConn
+	meter *Meter
 }
 
 // Wrap returns a connection that behaves like c, which may be nil or of any kind.
-func Wrap(c net.Conn) net.Conn {
+func Wrap(c net.Conn, meter *Meter) net.Conn {
 	if tcp, ok := c.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &conn{tcp, raw}
+			meter.add(raw)
+			return &conn{tcp, raw, meter}
 		}
 	}
 	return c
@@ -40,6 +42,11 @@ func LimitUnsent(c net.Conn, bytes int) {
 			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 		}
 	}
+}
+
+func (c *conn) Close() error {
+	c.meter.remove(c.raw)
+	return c.TCPConn.Close()
 }
 
 func (c *conn) Read(p []byte) (n int, err error) {

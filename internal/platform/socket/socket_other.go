@@ -2,10 +2,15 @@
 
 package socket
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
 
 // Wrap returns c.
-func Wrap(c net.Conn) net.Conn { return c }
+func Wrap(c net.Conn, _ *Meter) net.Conn { return c }
 
 // LimitUnsent does nothing.
 func LimitUnsent(net.Conn, int) {}
+
+func countSegments(syscall.RawConn) (segments, bool) { return segments{}, false }

@@ -22,12 +22,12 @@ func pair(t *testing.T) (net.Conn, net.Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	far, err := Listener{listener}.Accept()
+	far, err := Listener{Listener: listener}.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { near.Close(); far.Close() })
-	return Wrap(near), far
+	return Wrap(near, nil), far
 }
 
 func TestBytesArriveWholeThroughFullBuffers(t *testing.T) {
