@@ -490,6 +490,40 @@ paths:
                         application/json:
                             schema:
                                 $ref: '#/components/schemas/ListPoliciesResponse'
+    /v1/products:
+        get:
+            tags:
+                - Catalog
+            operationId: Catalog_ListProducts
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ListProductsResponse'
+        post:
+            tags:
+                - Catalog
+            description: Adds a product, for good.
+            operationId: Catalog_AddProduct
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/AddProductRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/Product'
     /v1/ranges/{range}/cells:
         get:
             tags:
@@ -682,6 +716,12 @@ paths:
                 - Surge
             description: Tells a client where things live, so that it can skip a hop.
             operationId: Surge_GetRoutes
+            parameters:
+                - name: fresh
+                  in: query
+                  description: Makes sure of every product and signal whose declaration has returned. Without it they may be a moment late.
+                  schema:
+                    type: boolean
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'
@@ -691,6 +731,80 @@ paths:
                         application/json:
                             schema:
                                 $ref: '#/components/schemas/Routes'
+    /v1/settings:
+        get:
+            tags:
+                - Catalog
+            operationId: Catalog_GetSettings
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/Settings'
+        patch:
+            tags:
+                - Catalog
+            description: Changes history, price-history or zone-home, and leaves the rest.
+            operationId: Catalog_UpdateSettings
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/UpdateSettingsRequest'
+                required: true
+            responses:
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/Settings'
+    /v1/signals:
+        get:
+            tags:
+                - Catalog
+            operationId: Catalog_ListSignals
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ListSignalsResponse'
+    /v1/signals/{name}:
+        put:
+            tags:
+                - Catalog
+            description: Declares a signal, for good. A cluster may have 32. Another keep for the same name is a "conflict".
+            operationId: Catalog_PutSignal
+            parameters:
+                - name: name
+                  in: path
+                  description: A letter, and then up to 31 letters, digits and underscores.
+                  required: true
+                  schema:
+                    type: string
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/PutSignalRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/Signal'
     /v1/status:
         get:
             tags:
@@ -756,6 +870,12 @@ components:
         AbandonReplicasResponse:
             type: object
             properties: {}
+        AddProductRequest:
+            type: object
+            properties:
+                name:
+                    type: string
+                    description: Up to 32 letters, digits and _.-
         Batch:
             type: object
             properties:
@@ -880,6 +1000,11 @@ components:
                     items:
                         $ref: '#/components/schemas/Gap'
                     description: The gaps that may bear on a window that can be read, or whose events can still be sent again. Status lists older ones too.
+                signal_totals:
+                    type: object
+                    additionalProperties:
+                        $ref: '#/components/schemas/SignalTotals'
+                    description: By name, for each signal that the cell has seen.
         Counts:
             type: object
             properties:
@@ -925,8 +1050,14 @@ components:
                     format: double
                 product:
                     type: string
-                    description: 'One of the cluster''s --products. Left out, here and in a read or a watch: the default product.'
-            description: time_ms, kind, actor and a place must be given.
+                    description: 'One of the cluster''s products. Left out, here and in a read or a watch: the default product.'
+                signal:
+                    type: string
+                    description: 'In place of kind: one of the cluster''s signals. Its event has a value, and no fare.'
+                value:
+                    type: integer
+                    format: sint32
+            description: time_ms, actor, a place, and either a kind or a signal must be given.
         FindTwinResponse:
             type: object
             properties:
@@ -1023,6 +1154,22 @@ components:
                 truncated:
                     type: boolean
                     description: Set if more are kept than a listing holds.
+        ListProductsResponse:
+            type: object
+            properties:
+                products:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Product'
+                    description: In the order of their numbers, without the default product.
+        ListSignalsResponse:
+            type: object
+            properties:
+                signals:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Signal'
+                    description: In the order of their numbers.
         Lives:
             type: object
             properties:
@@ -1260,6 +1407,22 @@ components:
                     type: string
                 next_step:
                     type: string
+        Product:
+            type: object
+            properties:
+                name:
+                    type: string
+                number:
+                    type: integer
+                    description: What stands for it in a packed block.
+                    format: uint32
+                commit_ms:
+                    type: string
+                    description: As in a signal. They are empty for a product of --products.
+                set_by:
+                    type: string
+                set_in:
+                    type: string
         PutPolicyRequest:
             type: object
             properties:
@@ -1273,6 +1436,17 @@ components:
                 request_id:
                     type: string
                     description: A random number makes the call safe to repeat. Left out, the node draws one.
+        PutSignalRequest:
+            type: object
+            properties:
+                name:
+                    type: string
+                    description: A letter, and then up to 31 letters, digits and underscores.
+                keep:
+                    type: array
+                    items:
+                        type: string
+                    description: Any of count, sum, distinct (actors) and last (the value of the latest event; of two at one time, the higher).
         RangeCopy:
             type: object
             properties:
@@ -1484,6 +1658,11 @@ components:
                 cluster:
                     type: string
                     description: The cluster's name, as status gives it.
+                signals:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Signal'
+                    description: Its signals, with only their names, numbers and what they keep.
             description: 'Routes are hints: a request sent to the wrong node is forwarded.'
         Routes_Choice:
             type: object
@@ -1674,6 +1853,24 @@ components:
                 product:
                     type: string
                     description: One of the cluster's --products, or "default". Left out, it covers all.
+        Settings:
+            type: object
+            properties:
+                version:
+                    type: string
+                    description: Counts the changes, those of signals and products included.
+                settings:
+                    type: object
+                    additionalProperties:
+                        type: string
+                    description: Every setting, by the name of its flag.
+                commit_ms:
+                    type: string
+                    description: Of the last change, as in a signal.
+                set_by:
+                    type: string
+                set_in:
+                    type: string
         ShardStatus:
             type: object
             properties:
@@ -1893,6 +2090,60 @@ components:
                 both:
                     $ref: '#/components/schemas/Counts'
             description: 'Totals by the region that first took each event in: totals = east + west - both.'
+        Signal:
+            type: object
+            properties:
+                name:
+                    type: string
+                keep:
+                    type: array
+                    items:
+                        type: string
+                number:
+                    type: integer
+                    description: What stands for it in a packed block.
+                    format: uint32
+                commit_ms:
+                    type: string
+                    description: When it was declared, by whom (a token's holder, or else an address), and in which region.
+                set_by:
+                    type: string
+                set_in:
+                    type: string
+        SignalTotals:
+            type: object
+            properties:
+                totals:
+                    $ref: '#/components/schemas/SignalTotals_Part'
+                east:
+                    $ref: '#/components/schemas/SignalTotals_Part'
+                west:
+                    $ref: '#/components/schemas/SignalTotals_Part'
+                both:
+                    $ref: '#/components/schemas/SignalTotals_Part'
+            description: A signal's events of all time, whatever it keeps, split as in Shards.
+        SignalTotals_Part:
+            type: object
+            properties:
+                count:
+                    type: string
+                sum:
+                    type: string
+        SignalWindow:
+            type: object
+            properties:
+                count:
+                    type: string
+                sum:
+                    type: string
+                distinct:
+                    type: string
+                    description: Of actors.
+                last:
+                    type: integer
+                    description: The value of the window's latest event; of two at one time, the higher. An empty window gives 0.
+                    format: sint32
+            description: Each is given only if the signal keeps it.
         StartOverRequest:
             type: object
             properties: {}
@@ -2013,6 +2264,14 @@ components:
                     type: integer
                     description: 'The highest term under which the region now prices: the upper 32 bits of an epoch.'
                     format: uint32
+        UpdateSettingsRequest:
+            type: object
+            properties:
+                settings:
+                    type: object
+                    additionalProperties:
+                        type: string
+                    description: 'As the flags would give them: {"price-history": "72h", "zone-home": "832a10fffffffff=west"}. Zones that aren''t named keep their homes.'
         Watermarks:
             type: object
             properties:
@@ -2032,6 +2291,11 @@ components:
                     type: string
                 riders:
                     type: string
+                signals:
+                    type: object
+                    additionalProperties:
+                        $ref: '#/components/schemas/SignalWindow'
+                    description: Every signal that is declared, by name.
             description: A window covers [window_end_ms - 1000 * seconds, window_end_ms) in event time.
     responses:
         Refusal:
@@ -2079,6 +2343,10 @@ tags:
       description: |-
         Admin is for operators. Each call acts on the region of the node that is
          asked, and is safe to repeat.
+    - name: Catalog
+      description: |-
+        Catalog changes a running cluster. A change needs both regions, so in a cut it is "unavailable", and may
+         then still be made when the link returns. Once a call has returned, every node goes by it. Each is safe to repeat.
     - name: Pricing
       description: |-
         Pricing steers the multipliers while the cluster runs. Any node of either region

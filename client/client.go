@@ -104,6 +104,7 @@ type Client struct {
 	end     context.CancelFunc
 
 	table   atomic.Pointer[table]
+	grid    atomic.Pointer[Grid]
 	stale   chan struct{} // signalled when the table has led somewhere wrong
 	room    *semaphore.Weighted
 	seen    *versions
@@ -156,18 +157,6 @@ func (c *Client) ClusterName() string { return c.table.Load().name }
 
 // Resolution returns the H3 resolution of the cluster's cells. It refuses any other.
 func (c *Client) Resolution() int { return c.Grid().Resolution }
-
-// Grid returns the resolution of the cluster's cells, and the names of its products.
-func (c *Client) Grid() Grid { return c.table.Load().grid }
-
-// Product returns the one of that name, or fails with Invalid if the cluster has none such.
-func (c *Client) Product(name string) (Product, error) {
-	product, err := c.Grid().Products.Find(name)
-	if err != nil {
-		return 0, &Error{Reason: Invalid, Message: "product: " + err.Error()}
-	}
-	return product, nil
-}
 
 // CellOf returns the cell and product that a multiplier is for.
 func (c *Client) CellOf(m *apiv1.Multiplier) (Cell, error) {

@@ -11,10 +11,12 @@ import "github.com/twinsurge/twinsurge/internal/event"
 //	Cell      Cell   // where, and for which product
 //	Actor     uint64 // the driver or the rider
 //	FareCents uint32 // of a TripCompleted
-//	Kind      Kind
+//	Kind      Kind   // one of the four, or a signal's
 //	Origin    Origin // the cluster's: leave it zero
 //
 //	Check(Grid) error // what a cluster with that grid would refuse it for, apart from its age
+//	SetValue(int32)   // of a signal's event. It is kept in FareCents
+//	Value() int32
 type Event = event.Event
 
 // Cell is a uint64 that holds an H3 cell index, for one Product. Its methods are:
@@ -38,10 +40,11 @@ type Cell = event.Cell
 // [Client.Product], give it to Cell.For, and send to or read the cell that you get.
 type Product = event.Product
 
-// Grid says which cells a cluster counts. Its fields and methods are:
+// Grid says which cells and signals a cluster counts. Its fields and methods are:
 //
 //	Resolution int
 //	Products   Products // a []string of their names
+//	Signals    Signals  // a slice, with the Name and Keep of each
 //
 //	Holds(Cell) bool // whether that is a cell, of any resolution, for one of the products
 type Grid = event.Grid
@@ -51,7 +54,9 @@ type Grid = event.Grid
 //	Second() Second // an int64: the Unix second that it falls in
 type Millis = event.Millis
 
-// Kind says what happened.
+// Kind says what happened. [Client.Signal] gives that of a signal. Its method is:
+//
+//	Signal() Signal // a uint8: the signal's number, or zero for the four below
 type Kind = event.Kind
 
 // The kinds of event.

@@ -13,7 +13,6 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 const (
@@ -32,7 +31,6 @@ type table struct {
 	own  *region
 	twin *region // nil if it is unknown, or the Client is pinned
 
-	grid event.Grid
 	name string // the cluster's
 	seed string // the last of Config.URLs to have answered
 }
@@ -167,7 +165,7 @@ func (c *Client) informants() []target {
 
 // adopt replaces the table, and reports false if routes lacks the own region.
 func (c *Client) adopt(routes *apiv1.Routes, informant *node) bool {
-	next := table{grid: event.Grid{Resolution: int(routes.Resolution), Products: routes.Products}, name: routes.Cluster}
+	next := table{name: routes.Cluster}
 	preferred := c.cfg.Region
 	if old := c.table.Load(); old != nil {
 		preferred, next.twin = old.own.name, old.twin
@@ -191,6 +189,11 @@ func (c *Client) adopt(routes *apiv1.Routes, informant *node) bool {
 	}
 	if next.own == nil {
 		return false
+	}
+	if old := c.table.Load(); old == nil || old.name != next.name {
+		c.grid.Store(gridOf(routes))
+	} else {
+		c.extendGrid(routes)
 	}
 	c.table.Store(&next)
 	c.forgetNodesOutside(next.own, next.twin)

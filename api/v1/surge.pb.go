@@ -77,7 +77,7 @@ func (Kind) EnumDescriptor() ([]byte, []int) {
 	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{0}
 }
 
-// time_ms, kind, actor and a place must be given.
+// time_ms, actor, a place, and either a kind or a signal must be given.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When it happened, in Unix milliseconds.
@@ -90,8 +90,11 @@ type Event struct {
 	FareCents uint32   `protobuf:"varint,5,opt,name=fare_cents,json=fareCents,proto3" json:"fare_cents,omitempty"`
 	Lat       *float64 `protobuf:"fixed64,6,opt,name=lat,proto3,oneof" json:"lat,omitempty"`
 	Lng       *float64 `protobuf:"fixed64,7,opt,name=lng,proto3,oneof" json:"lng,omitempty"`
-	// One of the cluster's --products. Left out, here and in a read or a watch: the default product.
-	Product       string `protobuf:"bytes,8,opt,name=product,proto3" json:"product,omitempty"`
+	// One of the cluster's products. Left out, here and in a read or a watch: the default product.
+	Product string `protobuf:"bytes,8,opt,name=product,proto3" json:"product,omitempty"`
+	// In place of kind: one of the cluster's signals. Its event has a value, and no fare.
+	Signal        string `protobuf:"bytes,9,opt,name=signal,proto3" json:"signal,omitempty"`
+	Value         int32  `protobuf:"zigzag32,10,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +183,20 @@ func (x *Event) GetProduct() string {
 		return x.Product
 	}
 	return ""
+}
+
+func (x *Event) GetSignal() string {
+	if x != nil {
+		return x.Signal
+	}
+	return ""
+}
+
+func (x *Event) GetValue() int32 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
 }
 
 // The i-th event of a batch has the identity (source, first_seq + i).
@@ -814,11 +831,13 @@ func (x *Counts) GetFareCents() uint64 {
 
 // A window covers [window_end_ms - 1000 * seconds, window_end_ms) in event time.
 type Window struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seconds       uint32                 `protobuf:"varint,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
-	Counts        *Counts                `protobuf:"bytes,2,opt,name=counts,proto3" json:"counts,omitempty"`
-	Drivers       uint64                 `protobuf:"varint,3,opt,name=drivers,proto3" json:"drivers,omitempty"`
-	Riders        uint64                 `protobuf:"varint,4,opt,name=riders,proto3" json:"riders,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Seconds uint32                 `protobuf:"varint,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Counts  *Counts                `protobuf:"bytes,2,opt,name=counts,proto3" json:"counts,omitempty"`
+	Drivers uint64                 `protobuf:"varint,3,opt,name=drivers,proto3" json:"drivers,omitempty"`
+	Riders  uint64                 `protobuf:"varint,4,opt,name=riders,proto3" json:"riders,omitempty"`
+	// Every signal that is declared, by name.
+	Signals       map[string]*SignalWindow `protobuf:"bytes,5,rep,name=signals,proto3" json:"signals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +900,153 @@ func (x *Window) GetRiders() uint64 {
 	return 0
 }
 
+func (x *Window) GetSignals() map[string]*SignalWindow {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
+// Each is given only if the signal keeps it.
+type SignalWindow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count *uint64                `protobuf:"varint,1,opt,name=count,proto3,oneof" json:"count,omitempty"`
+	Sum   *int64                 `protobuf:"zigzag64,2,opt,name=sum,proto3,oneof" json:"sum,omitempty"`
+	// Of actors.
+	Distinct *uint64 `protobuf:"varint,3,opt,name=distinct,proto3,oneof" json:"distinct,omitempty"`
+	// The value of the window's latest event; of two at one time, the higher. An empty window gives 0.
+	Last          *int32 `protobuf:"zigzag32,4,opt,name=last,proto3,oneof" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignalWindow) Reset() {
+	*x = SignalWindow{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignalWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignalWindow) ProtoMessage() {}
+
+func (x *SignalWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignalWindow.ProtoReflect.Descriptor instead.
+func (*SignalWindow) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SignalWindow) GetCount() uint64 {
+	if x != nil && x.Count != nil {
+		return *x.Count
+	}
+	return 0
+}
+
+func (x *SignalWindow) GetSum() int64 {
+	if x != nil && x.Sum != nil {
+		return *x.Sum
+	}
+	return 0
+}
+
+func (x *SignalWindow) GetDistinct() uint64 {
+	if x != nil && x.Distinct != nil {
+		return *x.Distinct
+	}
+	return 0
+}
+
+func (x *SignalWindow) GetLast() int32 {
+	if x != nil && x.Last != nil {
+		return *x.Last
+	}
+	return 0
+}
+
+// A signal's events of all time, whatever it keeps, split as in Shards.
+type SignalTotals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Totals        *SignalTotals_Part     `protobuf:"bytes,1,opt,name=totals,proto3" json:"totals,omitempty"`
+	East          *SignalTotals_Part     `protobuf:"bytes,2,opt,name=east,proto3" json:"east,omitempty"`
+	West          *SignalTotals_Part     `protobuf:"bytes,3,opt,name=west,proto3" json:"west,omitempty"`
+	Both          *SignalTotals_Part     `protobuf:"bytes,4,opt,name=both,proto3" json:"both,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignalTotals) Reset() {
+	*x = SignalTotals{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignalTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignalTotals) ProtoMessage() {}
+
+func (x *SignalTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignalTotals.ProtoReflect.Descriptor instead.
+func (*SignalTotals) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SignalTotals) GetTotals() *SignalTotals_Part {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+func (x *SignalTotals) GetEast() *SignalTotals_Part {
+	if x != nil {
+		return x.East
+	}
+	return nil
+}
+
+func (x *SignalTotals) GetWest() *SignalTotals_Part {
+	if x != nil {
+		return x.West
+	}
+	return nil
+}
+
+func (x *SignalTotals) GetBoth() *SignalTotals_Part {
+	if x != nil {
+		return x.Both
+	}
+	return nil
+}
+
 type Watermarks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	East          int64                  `protobuf:"varint,1,opt,name=east,proto3" json:"east,omitempty"`
@@ -891,7 +1057,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1069,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1082,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Watermarks) GetEast() int64 {
@@ -944,7 +1110,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1122,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1135,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lives) GetEast() uint32 {
@@ -1002,7 +1168,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1180,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1193,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Gap) GetRegion() string {
@@ -1070,7 +1236,7 @@ type Shards struct {
 
 func (x *Shards) Reset() {
 	*x = Shards{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1248,7 @@ func (x *Shards) String() string {
 func (*Shards) ProtoMessage() {}
 
 func (x *Shards) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1261,7 @@ func (x *Shards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shards.ProtoReflect.Descriptor instead.
 func (*Shards) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Shards) GetEast() *Counts {
@@ -1138,14 +1304,16 @@ type Cell struct {
 	// The lives that the watermarks are of.
 	Lives *Lives `protobuf:"bytes,11,opt,name=lives,proto3" json:"lives,omitempty"`
 	// The gaps that may bear on a window that can be read, or whose events can still be sent again. Status lists older ones too.
-	Gaps          []*Gap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*Gap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// By name, for each signal that the cell has seen.
+	SignalTotals  map[string]*SignalTotals `protobuf:"bytes,13,rep,name=signal_totals,json=signalTotals,proto3" json:"signal_totals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1325,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1338,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cell) GetCell() string {
@@ -1257,6 +1425,13 @@ func (x *Cell) GetGaps() []*Gap {
 	return nil
 }
 
+func (x *Cell) GetSignalTotals() map[string]*SignalTotals {
+	if x != nil {
+		return x.SignalTotals
+	}
+	return nil
+}
+
 type GetMultiplierRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -1269,7 +1444,7 @@ type GetMultiplierRequest struct {
 
 func (x *GetMultiplierRequest) Reset() {
 	*x = GetMultiplierRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1456,7 @@ func (x *GetMultiplierRequest) String() string {
 func (*GetMultiplierRequest) ProtoMessage() {}
 
 func (x *GetMultiplierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1469,7 @@ func (x *GetMultiplierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMultiplierRequest.ProtoReflect.Descriptor instead.
 func (*GetMultiplierRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetMultiplierRequest) GetCell() string {
@@ -1332,7 +1507,7 @@ type ListMultipliersRequest struct {
 
 func (x *ListMultipliersRequest) Reset() {
 	*x = ListMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1519,7 @@ func (x *ListMultipliersRequest) String() string {
 func (*ListMultipliersRequest) ProtoMessage() {}
 
 func (x *ListMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1532,7 @@ func (x *ListMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*ListMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListMultipliersRequest) GetCell() string {
@@ -1400,7 +1575,7 @@ type ListMultipliersResponse struct {
 
 func (x *ListMultipliersResponse) Reset() {
 	*x = ListMultipliersResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1587,7 @@ func (x *ListMultipliersResponse) String() string {
 func (*ListMultipliersResponse) ProtoMessage() {}
 
 func (x *ListMultipliersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1600,7 @@ func (x *ListMultipliersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultipliersResponse.ProtoReflect.Descriptor instead.
 func (*ListMultipliersResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListMultipliersResponse) GetPublications() []*Multiplier {
@@ -1460,7 +1635,7 @@ type ScanHistoryRequest struct {
 
 func (x *ScanHistoryRequest) Reset() {
 	*x = ScanHistoryRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1647,7 @@ func (x *ScanHistoryRequest) String() string {
 func (*ScanHistoryRequest) ProtoMessage() {}
 
 func (x *ScanHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1660,7 @@ func (x *ScanHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ScanHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanHistoryRequest) GetRange() uint32 {
@@ -1555,7 +1730,7 @@ type ScanHistoryResponse struct {
 
 func (x *ScanHistoryResponse) Reset() {
 	*x = ScanHistoryResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1742,7 @@ func (x *ScanHistoryResponse) String() string {
 func (*ScanHistoryResponse) ProtoMessage() {}
 
 func (x *ScanHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1755,7 @@ func (x *ScanHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ScanHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanHistoryResponse) GetRecords() []*ScanHistoryResponse_Record {
@@ -1663,7 +1838,7 @@ type ReadMultipliersRequest struct {
 
 func (x *ReadMultipliersRequest) Reset() {
 	*x = ReadMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1850,7 @@ func (x *ReadMultipliersRequest) String() string {
 func (*ReadMultipliersRequest) ProtoMessage() {}
 
 func (x *ReadMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1863,7 @@ func (x *ReadMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*ReadMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadMultipliersRequest) GetCells() []string {
@@ -1736,7 +1911,7 @@ type ReadMultipliersResponse struct {
 
 func (x *ReadMultipliersResponse) Reset() {
 	*x = ReadMultipliersResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1923,7 @@ func (x *ReadMultipliersResponse) String() string {
 func (*ReadMultipliersResponse) ProtoMessage() {}
 
 func (x *ReadMultipliersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1936,7 @@ func (x *ReadMultipliersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMultipliersResponse.ProtoReflect.Descriptor instead.
 func (*ReadMultipliersResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadMultipliersResponse) GetMultipliers() []*Multiplier {
@@ -1798,7 +1973,7 @@ type ReadAreaRequest struct {
 
 func (x *ReadAreaRequest) Reset() {
 	*x = ReadAreaRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1985,7 @@ func (x *ReadAreaRequest) String() string {
 func (*ReadAreaRequest) ProtoMessage() {}
 
 func (x *ReadAreaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1998,7 @@ func (x *ReadAreaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAreaRequest.ProtoReflect.Descriptor instead.
 func (*ReadAreaRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadAreaRequest) GetArea() []string {
@@ -1885,7 +2060,7 @@ type ReadAreaResponse struct {
 
 func (x *ReadAreaResponse) Reset() {
 	*x = ReadAreaResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2072,7 @@ func (x *ReadAreaResponse) String() string {
 func (*ReadAreaResponse) ProtoMessage() {}
 
 func (x *ReadAreaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2085,7 @@ func (x *ReadAreaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAreaResponse.ProtoReflect.Descriptor instead.
 func (*ReadAreaResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadAreaResponse) GetMultipliers() []*Multiplier {
@@ -1960,7 +2135,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2147,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2160,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{26}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Refused) GetCell() string {
@@ -2056,7 +2231,7 @@ type Multiplier struct {
 
 func (x *Multiplier) Reset() {
 	*x = Multiplier{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2243,7 @@ func (x *Multiplier) String() string {
 func (*Multiplier) ProtoMessage() {}
 
 func (x *Multiplier) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2256,7 @@ func (x *Multiplier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Multiplier.ProtoReflect.Descriptor instead.
 func (*Multiplier) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{27}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Multiplier) GetCell() string {
@@ -2228,7 +2403,7 @@ type SendStreamRequest struct {
 
 func (x *SendStreamRequest) Reset() {
 	*x = SendStreamRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2415,7 @@ func (x *SendStreamRequest) String() string {
 func (*SendStreamRequest) ProtoMessage() {}
 
 func (x *SendStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2428,7 @@ func (x *SendStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendStreamRequest.ProtoReflect.Descriptor instead.
 func (*SendStreamRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{28}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SendStreamRequest) GetId() uint64 {
@@ -2284,7 +2459,7 @@ type SendStreamResponse struct {
 
 func (x *SendStreamResponse) Reset() {
 	*x = SendStreamResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2471,7 @@ func (x *SendStreamResponse) String() string {
 func (*SendStreamResponse) ProtoMessage() {}
 
 func (x *SendStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2484,7 @@ func (x *SendStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendStreamResponse.ProtoReflect.Descriptor instead.
 func (*SendStreamResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SendStreamResponse) GetId() uint64 {
@@ -2377,7 +2552,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2564,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2577,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{30}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadStreamRequest) GetId() uint64 {
@@ -2500,7 +2675,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2687,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2700,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadStreamResponse) GetId() uint64 {
@@ -2635,7 +2810,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2822,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2835,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{32}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Refusal) GetReason() string {
@@ -2699,7 +2874,7 @@ type WatchMultipliersRequest struct {
 
 func (x *WatchMultipliersRequest) Reset() {
 	*x = WatchMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2886,7 @@ func (x *WatchMultipliersRequest) String() string {
 func (*WatchMultipliersRequest) ProtoMessage() {}
 
 func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2899,7 @@ func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*WatchMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchMultipliersRequest) GetZone() string {
@@ -2766,7 +2941,7 @@ type MirrorMultipliersRequest struct {
 
 func (x *MirrorMultipliersRequest) Reset() {
 	*x = MirrorMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2953,7 @@ func (x *MirrorMultipliersRequest) String() string {
 func (*MirrorMultipliersRequest) ProtoMessage() {}
 
 func (x *MirrorMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2966,7 @@ func (x *MirrorMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*MirrorMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{34}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MirrorMultipliersRequest) GetArea() []string {
@@ -2825,7 +3000,7 @@ type MirrorUpdate struct {
 
 func (x *MirrorUpdate) Reset() {
 	*x = MirrorUpdate{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +3012,7 @@ func (x *MirrorUpdate) String() string {
 func (*MirrorUpdate) ProtoMessage() {}
 
 func (x *MirrorUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +3025,7 @@ func (x *MirrorUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorUpdate.ProtoReflect.Descriptor instead.
 func (*MirrorUpdate) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{35}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MirrorUpdate) GetArea() []uint64 {
@@ -2889,14 +3064,16 @@ func (x *MirrorUpdate) GetAgeMs() int64 {
 }
 
 type GetRoutesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Makes sure of every product and signal whose declaration has returned. Without it they may be a moment late.
+	Fresh         bool `protobuf:"varint,1,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3085,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3098,14 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{36}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *GetRoutesRequest) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
 }
 
 // Routes are hints: a request sent to the wrong node is forwarded.
@@ -2934,14 +3118,16 @@ type Routes struct {
 	// Its products, besides the default one. In a packed block they are numbered from 1 in this order.
 	Products []string `protobuf:"bytes,3,rep,name=products,proto3" json:"products,omitempty"`
 	// The cluster's name, as status gives it.
-	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// Its signals, with only their names, numbers and what they keep.
+	Signals       []*Signal `protobuf:"bytes,5,rep,name=signals,proto3" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3139,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3152,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Routes) GetRegions() []*Routes_Region {
@@ -2997,6 +3183,13 @@ func (x *Routes) GetCluster() string {
 	return ""
 }
 
+func (x *Routes) GetSignals() []*Signal {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
 // Events that were stored together: a batch, or the part of one that was new.
 type ListBatchesResponse_Stored struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3010,7 +3203,7 @@ type ListBatchesResponse_Stored struct {
 
 func (x *ListBatchesResponse_Stored) Reset() {
 	*x = ListBatchesResponse_Stored{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3215,7 @@ func (x *ListBatchesResponse_Stored) String() string {
 func (*ListBatchesResponse_Stored) ProtoMessage() {}
 
 func (x *ListBatchesResponse_Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,6 +3252,58 @@ func (x *ListBatchesResponse_Stored) GetDigest() uint32 {
 	return 0
 }
 
+type SignalTotals_Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Sum           int64                  `protobuf:"zigzag64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignalTotals_Part) Reset() {
+	*x = SignalTotals_Part{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignalTotals_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignalTotals_Part) ProtoMessage() {}
+
+func (x *SignalTotals_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignalTotals_Part.ProtoReflect.Descriptor instead.
+func (*SignalTotals_Part) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *SignalTotals_Part) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *SignalTotals_Part) GetSum() int64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 type ScanHistoryResponse_Record struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Multiplier *Multiplier            `protobuf:"bytes,1,opt,name=multiplier,proto3" json:"multiplier,omitempty"`
@@ -3072,7 +3317,7 @@ type ScanHistoryResponse_Record struct {
 
 func (x *ScanHistoryResponse_Record) Reset() {
 	*x = ScanHistoryResponse_Record{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3329,7 @@ func (x *ScanHistoryResponse_Record) String() string {
 func (*ScanHistoryResponse_Record) ProtoMessage() {}
 
 func (x *ScanHistoryResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3342,7 @@ func (x *ScanHistoryResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHistoryResponse_Record.ProtoReflect.Descriptor instead.
 func (*ScanHistoryResponse_Record) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{21, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *ScanHistoryResponse_Record) GetMultiplier() *Multiplier {
@@ -3139,7 +3384,7 @@ type MirrorUpdate_Step struct {
 
 func (x *MirrorUpdate_Step) Reset() {
 	*x = MirrorUpdate_Step{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[41]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3396,7 @@ func (x *MirrorUpdate_Step) String() string {
 func (*MirrorUpdate_Step) ProtoMessage() {}
 
 func (x *MirrorUpdate_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[41]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3409,7 @@ func (x *MirrorUpdate_Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorUpdate_Step.ProtoReflect.Descriptor instead.
 func (*MirrorUpdate_Step) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{35, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *MirrorUpdate_Step) GetOwnerRegion() string {
@@ -3220,7 +3465,7 @@ type Routes_Node struct {
 
 func (x *Routes_Node) Reset() {
 	*x = Routes_Node{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[42]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3477,7 @@ func (x *Routes_Node) String() string {
 func (*Routes_Node) ProtoMessage() {}
 
 func (x *Routes_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[42]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3490,7 @@ func (x *Routes_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Node.ProtoReflect.Descriptor instead.
 func (*Routes_Node) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *Routes_Node) GetName() string {
@@ -3279,7 +3524,7 @@ type Routes_Choice struct {
 
 func (x *Routes_Choice) Reset() {
 	*x = Routes_Choice{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[43]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3536,7 @@ func (x *Routes_Choice) String() string {
 func (*Routes_Choice) ProtoMessage() {}
 
 func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[43]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3549,7 @@ func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Choice.ProtoReflect.Descriptor instead.
 func (*Routes_Choice) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37, 1}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{39, 1}
 }
 
 func (x *Routes_Choice) GetNodes() []uint32 {
@@ -3327,7 +3572,7 @@ type Routes_Region struct {
 
 func (x *Routes_Region) Reset() {
 	*x = Routes_Region{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[44]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3584,7 @@ func (x *Routes_Region) String() string {
 func (*Routes_Region) ProtoMessage() {}
 
 func (x *Routes_Region) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[44]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3597,7 @@ func (x *Routes_Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Region.ProtoReflect.Descriptor instead.
 func (*Routes_Region) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37, 2}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{39, 2}
 }
 
 func (x *Routes_Region) GetName() string {
@@ -3394,7 +3639,7 @@ var File_twinsurge_v1_surge_proto protoreflect.FileDescriptor
 
 const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsurge/v1/surge.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\"\xf8\x01\n" +
+	"\x18twinsurge/v1/surge.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1atwinsurge/v1/catalog.proto\"\xa6\x02\n" +
 	"\x05Event\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12&\n" +
@@ -3404,7 +3649,10 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"fare_cents\x18\x05 \x01(\rR\tfareCents\x12\x15\n" +
 	"\x03lat\x18\x06 \x01(\x01H\x01R\x03lat\x88\x01\x01\x12\x15\n" +
 	"\x03lng\x18\a \x01(\x01H\x02R\x03lng\x88\x01\x01\x12\x18\n" +
-	"\aproduct\x18\b \x01(\tR\aproductB\b\n" +
+	"\aproduct\x18\b \x01(\tR\aproduct\x12\x16\n" +
+	"\x06signal\x18\t \x01(\tR\x06signal\x12\x14\n" +
+	"\x05value\x18\n" +
+	" \x01(\x11R\x05valueB\b\n" +
 	"\x06_actorB\x06\n" +
 	"\x04_latB\x06\n" +
 	"\x04_lng\"\xaf\x01\n" +
@@ -3463,12 +3711,33 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\fride_request\x18\x03 \x01(\x04R\vrideRequest\x12%\n" +
 	"\x0etrip_completed\x18\x04 \x01(\x04R\rtripCompleted\x12\x1d\n" +
 	"\n" +
-	"fare_cents\x18\x05 \x01(\x04R\tfareCents\"\x82\x01\n" +
+	"fare_cents\x18\x05 \x01(\x04R\tfareCents\"\x97\x02\n" +
 	"\x06Window\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\rR\aseconds\x12,\n" +
 	"\x06counts\x18\x02 \x01(\v2\x14.twinsurge.v1.CountsR\x06counts\x12\x18\n" +
 	"\adrivers\x18\x03 \x01(\x04R\adrivers\x12\x16\n" +
-	"\x06riders\x18\x04 \x01(\x04R\x06riders\"4\n" +
+	"\x06riders\x18\x04 \x01(\x04R\x06riders\x12;\n" +
+	"\asignals\x18\x05 \x03(\v2!.twinsurge.v1.Window.SignalsEntryR\asignals\x1aV\n" +
+	"\fSignalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.twinsurge.v1.SignalWindowR\x05value:\x028\x01\"\xa2\x01\n" +
+	"\fSignalWindow\x12\x19\n" +
+	"\x05count\x18\x01 \x01(\x04H\x00R\x05count\x88\x01\x01\x12\x15\n" +
+	"\x03sum\x18\x02 \x01(\x12H\x01R\x03sum\x88\x01\x01\x12\x1f\n" +
+	"\bdistinct\x18\x03 \x01(\x04H\x02R\bdistinct\x88\x01\x01\x12\x17\n" +
+	"\x04last\x18\x04 \x01(\x11H\x03R\x04last\x88\x01\x01B\b\n" +
+	"\x06_countB\x06\n" +
+	"\x04_sumB\v\n" +
+	"\t_distinctB\a\n" +
+	"\x05_last\"\x96\x02\n" +
+	"\fSignalTotals\x127\n" +
+	"\x06totals\x18\x01 \x01(\v2\x1f.twinsurge.v1.SignalTotals.PartR\x06totals\x123\n" +
+	"\x04east\x18\x02 \x01(\v2\x1f.twinsurge.v1.SignalTotals.PartR\x04east\x123\n" +
+	"\x04west\x18\x03 \x01(\v2\x1f.twinsurge.v1.SignalTotals.PartR\x04west\x123\n" +
+	"\x04both\x18\x04 \x01(\v2\x1f.twinsurge.v1.SignalTotals.PartR\x04both\x1a.\n" +
+	"\x04Part\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x12R\x03sum\"4\n" +
 	"\n" +
 	"Watermarks\x12\x12\n" +
 	"\x04east\x18\x01 \x01(\x03R\x04east\x12\x12\n" +
@@ -3486,7 +3755,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x06Shards\x12(\n" +
 	"\x04east\x18\x01 \x01(\v2\x14.twinsurge.v1.CountsR\x04east\x12(\n" +
 	"\x04west\x18\x02 \x01(\v2\x14.twinsurge.v1.CountsR\x04west\x12(\n" +
-	"\x04both\x18\x03 \x01(\v2\x14.twinsurge.v1.CountsR\x04both\"\xe6\x03\n" +
+	"\x04both\x18\x03 \x01(\v2\x14.twinsurge.v1.CountsR\x04both\"\x8e\x05\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\"\n" +
 	"\rwindow_end_ms\x18\x02 \x01(\x03R\vwindowEndMs\x12!\n" +
@@ -3502,7 +3771,11 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\aproduct\x18\n" +
 	" \x01(\tR\aproduct\x12)\n" +
 	"\x05lives\x18\v \x01(\v2\x13.twinsurge.v1.LivesR\x05lives\x12%\n" +
-	"\x04gaps\x18\f \x03(\v2\x11.twinsurge.v1.GapR\x04gapsB\x0f\n" +
+	"\x04gaps\x18\f \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12I\n" +
+	"\rsignal_totals\x18\r \x03(\v2$.twinsurge.v1.Cell.SignalTotalsEntryR\fsignalTotals\x1a[\n" +
+	"\x11SignalTotalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.twinsurge.v1.SignalTotalsR\x05value:\x028\x01B\x0f\n" +
 	"\r_free_drivers\"Y\n" +
 	"\x14GetMultiplierRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x13\n" +
@@ -3652,15 +3925,17 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"range_term\x18\x03 \x01(\rR\trangeTerm\x12!\n" +
 	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\x12\x17\n" +
 	"\adate_ms\x18\x05 \x01(\x03R\x06dateMs\x12\x12\n" +
-	"\x04rows\x18\x06 \x01(\fR\x04rows\"\x12\n" +
-	"\x10GetRoutesRequest\"\xcb\x03\n" +
+	"\x04rows\x18\x06 \x01(\fR\x04rows\"(\n" +
+	"\x10GetRoutesRequest\x12\x14\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xfb\x03\n" +
 	"\x06Routes\x125\n" +
 	"\aregions\x18\x01 \x03(\v2\x1b.twinsurge.v1.Routes.RegionR\aregions\x12\x1e\n" +
 	"\n" +
 	"resolution\x18\x02 \x01(\rR\n" +
 	"resolution\x12\x1a\n" +
 	"\bproducts\x18\x03 \x03(\tR\bproducts\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\x1a@\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\x12.\n" +
+	"\asignals\x18\x05 \x03(\v2\x14.twinsurge.v1.SignalR\asignals\x1a@\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
@@ -3712,7 +3987,7 @@ func file_twinsurge_v1_surge_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_v1_surge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(Kind)(0),                          // 0: twinsurge.v1.Kind
 	(*Event)(nil),                      // 1: twinsurge.v1.Event
@@ -3727,118 +4002,133 @@ var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(*ReadCellsResponse)(nil),          // 10: twinsurge.v1.ReadCellsResponse
 	(*Counts)(nil),                     // 11: twinsurge.v1.Counts
 	(*Window)(nil),                     // 12: twinsurge.v1.Window
-	(*Watermarks)(nil),                 // 13: twinsurge.v1.Watermarks
-	(*Lives)(nil),                      // 14: twinsurge.v1.Lives
-	(*Gap)(nil),                        // 15: twinsurge.v1.Gap
-	(*Shards)(nil),                     // 16: twinsurge.v1.Shards
-	(*Cell)(nil),                       // 17: twinsurge.v1.Cell
-	(*GetMultiplierRequest)(nil),       // 18: twinsurge.v1.GetMultiplierRequest
-	(*ListMultipliersRequest)(nil),     // 19: twinsurge.v1.ListMultipliersRequest
-	(*ListMultipliersResponse)(nil),    // 20: twinsurge.v1.ListMultipliersResponse
-	(*ScanHistoryRequest)(nil),         // 21: twinsurge.v1.ScanHistoryRequest
-	(*ScanHistoryResponse)(nil),        // 22: twinsurge.v1.ScanHistoryResponse
-	(*ReadMultipliersRequest)(nil),     // 23: twinsurge.v1.ReadMultipliersRequest
-	(*ReadMultipliersResponse)(nil),    // 24: twinsurge.v1.ReadMultipliersResponse
-	(*ReadAreaRequest)(nil),            // 25: twinsurge.v1.ReadAreaRequest
-	(*ReadAreaResponse)(nil),           // 26: twinsurge.v1.ReadAreaResponse
-	(*Refused)(nil),                    // 27: twinsurge.v1.Refused
-	(*Multiplier)(nil),                 // 28: twinsurge.v1.Multiplier
-	(*SendStreamRequest)(nil),          // 29: twinsurge.v1.SendStreamRequest
-	(*SendStreamResponse)(nil),         // 30: twinsurge.v1.SendStreamResponse
-	(*ReadStreamRequest)(nil),          // 31: twinsurge.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),         // 32: twinsurge.v1.ReadStreamResponse
-	(*Refusal)(nil),                    // 33: twinsurge.v1.Refusal
-	(*WatchMultipliersRequest)(nil),    // 34: twinsurge.v1.WatchMultipliersRequest
-	(*MirrorMultipliersRequest)(nil),   // 35: twinsurge.v1.MirrorMultipliersRequest
-	(*MirrorUpdate)(nil),               // 36: twinsurge.v1.MirrorUpdate
-	(*GetRoutesRequest)(nil),           // 37: twinsurge.v1.GetRoutesRequest
-	(*Routes)(nil),                     // 38: twinsurge.v1.Routes
-	(*ListBatchesResponse_Stored)(nil), // 39: twinsurge.v1.ListBatchesResponse.Stored
-	(*ScanHistoryResponse_Record)(nil), // 40: twinsurge.v1.ScanHistoryResponse.Record
-	nil,                                // 41: twinsurge.v1.Multiplier.InputsEntry
-	(*MirrorUpdate_Step)(nil),          // 42: twinsurge.v1.MirrorUpdate.Step
-	(*Routes_Node)(nil),                // 43: twinsurge.v1.Routes.Node
-	(*Routes_Choice)(nil),              // 44: twinsurge.v1.Routes.Choice
-	(*Routes_Region)(nil),              // 45: twinsurge.v1.Routes.Region
+	(*SignalWindow)(nil),               // 13: twinsurge.v1.SignalWindow
+	(*SignalTotals)(nil),               // 14: twinsurge.v1.SignalTotals
+	(*Watermarks)(nil),                 // 15: twinsurge.v1.Watermarks
+	(*Lives)(nil),                      // 16: twinsurge.v1.Lives
+	(*Gap)(nil),                        // 17: twinsurge.v1.Gap
+	(*Shards)(nil),                     // 18: twinsurge.v1.Shards
+	(*Cell)(nil),                       // 19: twinsurge.v1.Cell
+	(*GetMultiplierRequest)(nil),       // 20: twinsurge.v1.GetMultiplierRequest
+	(*ListMultipliersRequest)(nil),     // 21: twinsurge.v1.ListMultipliersRequest
+	(*ListMultipliersResponse)(nil),    // 22: twinsurge.v1.ListMultipliersResponse
+	(*ScanHistoryRequest)(nil),         // 23: twinsurge.v1.ScanHistoryRequest
+	(*ScanHistoryResponse)(nil),        // 24: twinsurge.v1.ScanHistoryResponse
+	(*ReadMultipliersRequest)(nil),     // 25: twinsurge.v1.ReadMultipliersRequest
+	(*ReadMultipliersResponse)(nil),    // 26: twinsurge.v1.ReadMultipliersResponse
+	(*ReadAreaRequest)(nil),            // 27: twinsurge.v1.ReadAreaRequest
+	(*ReadAreaResponse)(nil),           // 28: twinsurge.v1.ReadAreaResponse
+	(*Refused)(nil),                    // 29: twinsurge.v1.Refused
+	(*Multiplier)(nil),                 // 30: twinsurge.v1.Multiplier
+	(*SendStreamRequest)(nil),          // 31: twinsurge.v1.SendStreamRequest
+	(*SendStreamResponse)(nil),         // 32: twinsurge.v1.SendStreamResponse
+	(*ReadStreamRequest)(nil),          // 33: twinsurge.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),         // 34: twinsurge.v1.ReadStreamResponse
+	(*Refusal)(nil),                    // 35: twinsurge.v1.Refusal
+	(*WatchMultipliersRequest)(nil),    // 36: twinsurge.v1.WatchMultipliersRequest
+	(*MirrorMultipliersRequest)(nil),   // 37: twinsurge.v1.MirrorMultipliersRequest
+	(*MirrorUpdate)(nil),               // 38: twinsurge.v1.MirrorUpdate
+	(*GetRoutesRequest)(nil),           // 39: twinsurge.v1.GetRoutesRequest
+	(*Routes)(nil),                     // 40: twinsurge.v1.Routes
+	(*ListBatchesResponse_Stored)(nil), // 41: twinsurge.v1.ListBatchesResponse.Stored
+	nil,                                // 42: twinsurge.v1.Window.SignalsEntry
+	(*SignalTotals_Part)(nil),          // 43: twinsurge.v1.SignalTotals.Part
+	nil,                                // 44: twinsurge.v1.Cell.SignalTotalsEntry
+	(*ScanHistoryResponse_Record)(nil), // 45: twinsurge.v1.ScanHistoryResponse.Record
+	nil,                                // 46: twinsurge.v1.Multiplier.InputsEntry
+	(*MirrorUpdate_Step)(nil),          // 47: twinsurge.v1.MirrorUpdate.Step
+	(*Routes_Node)(nil),                // 48: twinsurge.v1.Routes.Node
+	(*Routes_Choice)(nil),              // 49: twinsurge.v1.Routes.Choice
+	(*Routes_Region)(nil),              // 50: twinsurge.v1.Routes.Region
+	(*Signal)(nil),                     // 51: twinsurge.v1.Signal
 }
 var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.v1.Event.kind:type_name -> twinsurge.v1.Kind
 	1,  // 1: twinsurge.v1.Batch.events:type_name -> twinsurge.v1.Event
 	2,  // 2: twinsurge.v1.SendRequest.batches:type_name -> twinsurge.v1.Batch
 	5,  // 3: twinsurge.v1.SendResponse.by_batch:type_name -> twinsurge.v1.ByBatch
-	39, // 4: twinsurge.v1.ListBatchesResponse.batches:type_name -> twinsurge.v1.ListBatchesResponse.Stored
-	13, // 5: twinsurge.v1.ListBatchesResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	17, // 6: twinsurge.v1.ReadCellsResponse.cells:type_name -> twinsurge.v1.Cell
+	41, // 4: twinsurge.v1.ListBatchesResponse.batches:type_name -> twinsurge.v1.ListBatchesResponse.Stored
+	15, // 5: twinsurge.v1.ListBatchesResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	19, // 6: twinsurge.v1.ReadCellsResponse.cells:type_name -> twinsurge.v1.Cell
 	11, // 7: twinsurge.v1.Window.counts:type_name -> twinsurge.v1.Counts
-	11, // 8: twinsurge.v1.Shards.east:type_name -> twinsurge.v1.Counts
-	11, // 9: twinsurge.v1.Shards.west:type_name -> twinsurge.v1.Counts
-	11, // 10: twinsurge.v1.Shards.both:type_name -> twinsurge.v1.Counts
-	13, // 11: twinsurge.v1.Cell.watermarks:type_name -> twinsurge.v1.Watermarks
-	12, // 12: twinsurge.v1.Cell.windows:type_name -> twinsurge.v1.Window
-	11, // 13: twinsurge.v1.Cell.totals:type_name -> twinsurge.v1.Counts
-	16, // 14: twinsurge.v1.Cell.shards:type_name -> twinsurge.v1.Shards
-	14, // 15: twinsurge.v1.Cell.lives:type_name -> twinsurge.v1.Lives
-	15, // 16: twinsurge.v1.Cell.gaps:type_name -> twinsurge.v1.Gap
-	28, // 17: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
-	40, // 18: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
-	14, // 19: twinsurge.v1.ScanHistoryResponse.lives:type_name -> twinsurge.v1.Lives
-	15, // 20: twinsurge.v1.ScanHistoryResponse.gaps:type_name -> twinsurge.v1.Gap
-	28, // 21: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
-	27, // 22: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
-	28, // 23: twinsurge.v1.ReadAreaResponse.multipliers:type_name -> twinsurge.v1.Multiplier
-	27, // 24: twinsurge.v1.ReadAreaResponse.refused:type_name -> twinsurge.v1.Refused
-	41, // 25: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
-	3,  // 26: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
-	33, // 27: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	4,  // 28: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
-	8,  // 29: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
-	9,  // 30: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
-	18, // 31: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
-	23, // 32: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
-	33, // 33: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	17, // 34: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
-	10, // 35: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
-	28, // 36: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
-	24, // 37: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
-	42, // 38: twinsurge.v1.MirrorUpdate.steps:type_name -> twinsurge.v1.MirrorUpdate.Step
-	45, // 39: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
-	28, // 40: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
-	43, // 41: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
-	44, // 42: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
-	44, // 43: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
-	3,  // 44: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
-	6,  // 45: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
-	8,  // 46: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
-	9,  // 47: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
-	18, // 48: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
-	23, // 49: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
-	25, // 50: twinsurge.v1.Surge.ReadArea:input_type -> twinsurge.v1.ReadAreaRequest
-	19, // 51: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
-	21, // 52: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
-	29, // 53: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
-	31, // 54: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
-	34, // 55: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
-	35, // 56: twinsurge.v1.Surge.MirrorMultipliers:input_type -> twinsurge.v1.MirrorMultipliersRequest
-	37, // 57: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
-	4,  // 58: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
-	7,  // 59: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
-	17, // 60: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
-	10, // 61: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
-	28, // 62: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
-	24, // 63: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
-	26, // 64: twinsurge.v1.Surge.ReadArea:output_type -> twinsurge.v1.ReadAreaResponse
-	20, // 65: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
-	22, // 66: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
-	30, // 67: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
-	32, // 68: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
-	28, // 69: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
-	36, // 70: twinsurge.v1.Surge.MirrorMultipliers:output_type -> twinsurge.v1.MirrorUpdate
-	38, // 71: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
-	58, // [58:72] is the sub-list for method output_type
-	44, // [44:58] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	42, // 8: twinsurge.v1.Window.signals:type_name -> twinsurge.v1.Window.SignalsEntry
+	43, // 9: twinsurge.v1.SignalTotals.totals:type_name -> twinsurge.v1.SignalTotals.Part
+	43, // 10: twinsurge.v1.SignalTotals.east:type_name -> twinsurge.v1.SignalTotals.Part
+	43, // 11: twinsurge.v1.SignalTotals.west:type_name -> twinsurge.v1.SignalTotals.Part
+	43, // 12: twinsurge.v1.SignalTotals.both:type_name -> twinsurge.v1.SignalTotals.Part
+	11, // 13: twinsurge.v1.Shards.east:type_name -> twinsurge.v1.Counts
+	11, // 14: twinsurge.v1.Shards.west:type_name -> twinsurge.v1.Counts
+	11, // 15: twinsurge.v1.Shards.both:type_name -> twinsurge.v1.Counts
+	15, // 16: twinsurge.v1.Cell.watermarks:type_name -> twinsurge.v1.Watermarks
+	12, // 17: twinsurge.v1.Cell.windows:type_name -> twinsurge.v1.Window
+	11, // 18: twinsurge.v1.Cell.totals:type_name -> twinsurge.v1.Counts
+	18, // 19: twinsurge.v1.Cell.shards:type_name -> twinsurge.v1.Shards
+	16, // 20: twinsurge.v1.Cell.lives:type_name -> twinsurge.v1.Lives
+	17, // 21: twinsurge.v1.Cell.gaps:type_name -> twinsurge.v1.Gap
+	44, // 22: twinsurge.v1.Cell.signal_totals:type_name -> twinsurge.v1.Cell.SignalTotalsEntry
+	30, // 23: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
+	45, // 24: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
+	16, // 25: twinsurge.v1.ScanHistoryResponse.lives:type_name -> twinsurge.v1.Lives
+	17, // 26: twinsurge.v1.ScanHistoryResponse.gaps:type_name -> twinsurge.v1.Gap
+	30, // 27: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
+	29, // 28: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
+	30, // 29: twinsurge.v1.ReadAreaResponse.multipliers:type_name -> twinsurge.v1.Multiplier
+	29, // 30: twinsurge.v1.ReadAreaResponse.refused:type_name -> twinsurge.v1.Refused
+	46, // 31: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
+	3,  // 32: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
+	35, // 33: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	4,  // 34: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
+	8,  // 35: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
+	9,  // 36: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
+	20, // 37: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
+	25, // 38: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
+	35, // 39: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	19, // 40: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
+	10, // 41: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
+	30, // 42: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
+	26, // 43: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
+	47, // 44: twinsurge.v1.MirrorUpdate.steps:type_name -> twinsurge.v1.MirrorUpdate.Step
+	50, // 45: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
+	51, // 46: twinsurge.v1.Routes.signals:type_name -> twinsurge.v1.Signal
+	13, // 47: twinsurge.v1.Window.SignalsEntry.value:type_name -> twinsurge.v1.SignalWindow
+	14, // 48: twinsurge.v1.Cell.SignalTotalsEntry.value:type_name -> twinsurge.v1.SignalTotals
+	30, // 49: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
+	48, // 50: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
+	49, // 51: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
+	49, // 52: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
+	3,  // 53: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
+	6,  // 54: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
+	8,  // 55: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
+	9,  // 56: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
+	20, // 57: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
+	25, // 58: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
+	27, // 59: twinsurge.v1.Surge.ReadArea:input_type -> twinsurge.v1.ReadAreaRequest
+	21, // 60: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
+	23, // 61: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
+	31, // 62: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
+	33, // 63: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
+	36, // 64: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
+	37, // 65: twinsurge.v1.Surge.MirrorMultipliers:input_type -> twinsurge.v1.MirrorMultipliersRequest
+	39, // 66: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
+	4,  // 67: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
+	7,  // 68: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
+	19, // 69: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
+	10, // 70: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
+	30, // 71: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
+	26, // 72: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
+	28, // 73: twinsurge.v1.Surge.ReadArea:output_type -> twinsurge.v1.ReadAreaResponse
+	22, // 74: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
+	24, // 75: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
+	32, // 76: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
+	34, // 77: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
+	30, // 78: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
+	38, // 79: twinsurge.v1.Surge.MirrorMultipliers:output_type -> twinsurge.v1.MirrorUpdate
+	40, // 80: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
+	67, // [67:81] is the sub-list for method output_type
+	53, // [53:67] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_surge_proto_init() }
@@ -3846,23 +4136,25 @@ func file_twinsurge_v1_surge_proto_init() {
 	if File_twinsurge_v1_surge_proto != nil {
 		return
 	}
+	file_twinsurge_v1_catalog_proto_init()
 	file_twinsurge_v1_surge_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[1].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[3].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[16].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[24].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[27].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[29].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[12].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[18].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[26].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[29].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[31].OneofWrappers = []any{
 		(*SendStreamResponse_Refusal)(nil),
 		(*SendStreamResponse_Ack)(nil),
 	}
-	file_twinsurge_v1_surge_proto_msgTypes[30].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[32].OneofWrappers = []any{
 		(*ReadStreamRequest_Cell)(nil),
 		(*ReadStreamRequest_Cells)(nil),
 		(*ReadStreamRequest_Multiplier)(nil),
 		(*ReadStreamRequest_Multipliers)(nil),
 	}
-	file_twinsurge_v1_surge_proto_msgTypes[31].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[33].OneofWrappers = []any{
 		(*ReadStreamResponse_Refusal)(nil),
 		(*ReadStreamResponse_Cell)(nil),
 		(*ReadStreamResponse_Cells)(nil),
@@ -3875,7 +4167,7 @@ func file_twinsurge_v1_surge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_surge_proto_rawDesc), len(file_twinsurge_v1_surge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,13 +20,40 @@ const MaxBlockEvents = 1 << PageBits
 // ErrBadBlock means that bytes are not a block.
 var ErrBadBlock = errors.New("malformed block of packed events")
 
-// The tag column holds the kind, whether there is a fare, and the origin.
+// The tag column holds the kind, whether there is a fare, the origin and the signal. A signal's event has zero for its kind.
 const (
 	tagKind        = 3
 	tagHasFare     = 4
 	tagOriginShift = 3
-	tagLimit       = 32
+	tagOrigin      = 3 << tagOriginShift
+	tagSignalShift = 5
 )
+
+// tagOfKind and kindOfSignal spare the loops a branch.
+var tagOfKind, kindOfSignal = func() (tags [1 << 8]uint16, kinds [1 << 8]Kind) {
+	for k := range tags {
+		tags[k] = uint16(k)
+		if s := Kind(k).Signal(); s != 0 {
+			tags[k] = uint16(s) << tagSignalShift
+			kinds[s] = Kind(k)
+		}
+	}
+	return tags, kinds
+}()
+
+// soundTags reports whether each of n tags is a kind's or a signal's. all is their bitwise or.
+func soundTags(tags *column.Column, n int, all uint64) bool {
+	if all>>tagSignalShift == 0 {
+		return true
+	}
+	var bad uint64
+	for i := range n {
+		tag := tags.At(i)
+		signal := tag >> tagSignalShift
+		bad |= (MaxSignals-signal)>>63 | signal*(tag&tagKind)
+	}
+	return bad == 0
+}
 
 var (
 	columnPool = sync.Pool{New: func() any { return new([]uint64) }}
@@ -49,7 +76,7 @@ func AppendBlock(dst []byte, events []Event) []byte {
 	for i := range events {
 		e := &events[i]
 		times[i], cells[i], actors[i] = uint64(e.Time), uint64(e.Cell), e.Actor
-		tags[i] = uint64(e.Kind&tagKind) | uint64(e.Origin)<<tagOriginShift
+		tags[i] = uint64(tagOfKind[e.Kind]) | uint64(e.Origin)<<tagOriginShift&tagOrigin
 		if e.FareCents != 0 {
 			tags[i] |= tagHasFare
 			fares = append(fares, uint64(e.FareCents))
@@ -116,7 +143,7 @@ func (u *unpacker) get(e *Event, i int, origin Origin) {
 	i &= chunkEvents - 1
 	tag := u.chunk.tags[i]
 	e.Time, e.Cell, e.Actor = Millis(u.chunk.times[i]), Cell(u.chunk.cells[i]), u.chunk.actors[i]
-	e.FareCents, e.Kind, e.Origin = 0, Kind(tag&tagKind), Origin(tag>>tagOriginShift)|origin
+	e.FareCents, e.Kind, e.Origin = 0, Kind(tag&tagKind)|kindOfSignal[uint8(tag>>tagSignalShift)], Origin(tag&tagOrigin>>tagOriginShift)|origin
 }
 
 // setFares gives the first n of fared their fares, if they are in dst. It reports whether the block ends with those, and each has 32 bits.
@@ -155,7 +182,7 @@ func DecodeBlock(dst []Event, block []byte) ([]Event, error) {
 			allTags |= tag
 		}
 	}
-	if allTags >= tagLimit || !u.setFares(out, int(withFare)) {
+	if !soundTags(&u.tags, u.n, allTags) || !u.setFares(out, int(withFare)) {
 		return dst, ErrBadBlock
 	}
 	return dst[:len(dst)+u.n], nil
@@ -246,7 +273,7 @@ func CheckBlock(block []byte) error {
 	for i := 0; i < int(withFare) && !r.Bad; i++ {
 		allFares |= fares.At(i)
 	}
-	if r.Bad || len(r.Rest) > 0 || allTags >= tagLimit || allFares > math.MaxUint32 {
+	if r.Bad || len(r.Rest) > 0 || !soundTags(&tags, n, allTags) || allFares > math.MaxUint32 {
 		return ErrBadBlock
 	}
 	return nil

@@ -19,7 +19,7 @@ func (t Millis) Second() Second { return Second(t / 1000) }
 // Millis returns the instant at which s begins.
 func (s Second) Millis() Millis { return Millis(s * 1000) }
 
-// Kind says what happened.
+// Kind says what happened. One from Kinds up stands for a Signal.
 type Kind uint8
 
 // The kinds, in the order in which counts are kept.
@@ -83,7 +83,7 @@ type Event struct {
 	Time      Millis
 	Cell      Cell
 	Actor     uint64
-	FareCents uint32
+	FareCents uint32 // in a signal's event, see Value
 	Kind      Kind
 	Origin    Origin
 }
@@ -96,13 +96,16 @@ var ErrNoTime = errors.New("time_ms: it is missing: say when the event happened,
 func (e *Event) Check(grid Grid) error {
 	switch {
 	case !grid.Holds(e.Cell):
-		return fmt.Errorf("cell: %x is not an H3 cell index, for a product that is declared", uint64(e.Cell))
+		if e.Cell.For(0).Valid() && e.Cell.Product() <= Product(MaxProducts(grid.Resolution)) {
+			return fmt.Errorf("cell: %x is not an H3 cell index, or is one for a product that %w", uint64(e.Cell), ErrUndeclared)
+		}
+		return fmt.Errorf("cell: %x is not an H3 cell index", uint64(e.Cell))
 	case e.Cell.Resolution() != grid.Resolution:
 		return fmt.Errorf("cell: %w", e.Cell.CheckResolution(grid.Resolution))
 	case e.Time == 0:
 		return ErrNoTime
-	case e.Kind >= Kinds:
-		return fmt.Errorf("kind: there is no kind %d", e.Kind)
+	case int(e.Kind) >= Kinds+len(grid.Signals):
+		return fmt.Errorf("kind: there is no kind %d, and signal %d %w", e.Kind, e.Kind.Signal(), ErrUndeclared)
 	case e.Origin != 0:
 		return errors.New("origin: only the log sets it: leave it zero")
 	}

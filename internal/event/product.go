@@ -30,7 +30,7 @@ func (c Cell) For(p Product) Cell {
 	return (c | unusedDigits(c.Resolution())) ^ Cell(bits.Reverse64(uint64(p))>>(64-c.unusedBits()))
 }
 
-// Products are a cluster's names for its products from 1 up, in alphabetical order.
+// Products are a cluster's names for its products from 1 up: those that it was made with in alphabetical order, and then each as it was added.
 type Products []string
 
 // Find returns the product of that name. No name is the default product.
@@ -40,9 +40,9 @@ func (ps Products) Find(name string) (Product, error) {
 	} else if i := slices.Index(ps, name); i >= 0 {
 		return Product(i + 1), nil
 	} else if len(ps) == 0 {
-		return 0, fmt.Errorf("%.32q is not declared: this cluster was made without --products, so leave it out", name)
+		return 0, fmt.Errorf("%.32q %w: this cluster has no products, so leave it out, or add it with 'twinsurge product add'", name, ErrUndeclared)
 	}
-	return 0, fmt.Errorf("%.32q is not declared: this cluster has %s and %s", name, strings.Join(ps, ", "), DefaultProductName)
+	return 0, fmt.Errorf("%.32q %w: this cluster has %s and %s", name, ErrUndeclared, strings.Join(ps, ", "), DefaultProductName)
 }
 
 // Name is the inverse of Find. A product that isn't declared gets a name that no cluster has.
@@ -55,10 +55,11 @@ func (ps Products) Name(p Product) string {
 	return ps[p-1]
 }
 
-// Grid says which cells a cluster counts.
+// Grid says which cells and signals a cluster counts.
 type Grid struct {
 	Resolution int
 	Products   Products
+	Signals    Signals
 }
 
 // Holds reports whether c is a cell of any resolution, for one of the products.

@@ -69,7 +69,7 @@ func Summarize(firstSeq uint64, events []Event) Summary {
 		s.Earliest, s.Latest = min(s.Earliest, e.Time), max(s.Latest, e.Time)
 		h := mix(uint64(e.Cell) + (firstSeq+uint64(i))*0x9e3779b97f4a7c15)
 		h = mix(h+e.Actor) + uint64(e.Time)
-		sum += mix(h + (uint64(e.FareCents)<<2|uint64(e.Kind))*0xd6e8feb86659fd93)
+		sum += mix(h + (uint64(e.Kind/Kinds)<<34|uint64(e.FareCents)<<2|uint64(e.Kind%Kinds))*0xd6e8feb86659fd93)
 	}
 	s.Digest = uint32(sum >> 32)
 	return s

@@ -46,6 +46,7 @@ type Error struct {
 	Dormant  bool          // with Unavailable: the log's leader says so for the whole region, so no other node need be asked
 	Wait     time.Duration // with Overloaded or Unavailable: how long to stay away, if more than a moment
 	Resource string        // with Overloaded: what ran out, in a word or two that can label a metric
+	Cause    error         // what the refusal was made from, if that matters to a caller. It stays on this node
 }
 
 // New formats a refusal.
@@ -59,6 +60,9 @@ func Exhausted(resource, format string, args ...any) *Error {
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// Unwrap returns the Cause.
+func (e *Error) Unwrap() error { return e.Cause }
 
 // ReasonOf returns the reason behind err: Unavailable if it isn't a refusal,
 // and "" if it is nil.

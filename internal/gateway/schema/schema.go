@@ -20,9 +20,10 @@ import (
 
 // Event returns the event that a message describes.
 func Event(in *apiv1.Event, grid event.Grid) (event.Event, *refusal.Error) {
-	switch kind := in.GetKind(); {
-	case kind < apiv1.Kind_DRIVER_AVAILABLE || kind > apiv1.Kind_TRIP_COMPLETED:
-		return event.Event{}, Invalid("kind", "use DRIVER_AVAILABLE, DRIVER_BUSY, RIDE_REQUEST or TRIP_COMPLETED")
+	e, err := content(in, grid.Signals)
+	switch {
+	case err != nil:
+		return event.Event{}, err
 	case in.TimeMs == 0:
 		return event.Event{}, refusal.New(refusal.Invalid, "%v", event.ErrNoTime)
 	case in.Actor == nil:
@@ -32,8 +33,33 @@ func Event(in *apiv1.Event, grid event.Grid) (event.Event, *refusal.Error) {
 	if err == nil {
 		cell, err = For(cell, "product", in.Product, grid)
 	}
-	return event.Event{Time: event.Millis(in.TimeMs), Cell: cell, Actor: *in.Actor, FareCents: in.FareCents,
-		Kind: event.Kind(in.Kind - apiv1.Kind_DRIVER_AVAILABLE)}, err
+	e.Time = event.Millis(in.TimeMs)
+	e.Cell = cell
+	e.Actor = *in.Actor
+	return e, err
+}
+
+// content reads an event's kind and fare, or its signal and value.
+func content(in *apiv1.Event, signals event.Signals) (e event.Event, _ *refusal.Error) {
+	switch kind, ofSignal := in.GetKind(), in.GetSignal() != ""; {
+	case !ofSignal && (kind < apiv1.Kind_DRIVER_AVAILABLE || kind > apiv1.Kind_TRIP_COMPLETED):
+		return e, Invalid("kind", "use DRIVER_AVAILABLE, DRIVER_BUSY, RIDE_REQUEST or TRIP_COMPLETED, or else name a signal")
+	case !ofSignal && in.Value != 0:
+		return e, Invalid("value", "only a signal's event has one: leave it out, or give a signal in place of the kind")
+	case !ofSignal:
+		return event.Event{Kind: event.Kind(kind - apiv1.Kind_DRIVER_AVAILABLE), FareCents: in.FareCents}, nil
+	case kind != apiv1.Kind_KIND_UNSPECIFIED:
+		return e, Invalid("signal", "give either a kind or a signal, not both")
+	case in.FareCents != 0:
+		return e, Invalid("fare_cents", "a signal's event has none: use value")
+	}
+	signal, err := signals.Find(in.Signal)
+	if err != nil {
+		return e, Because("signal", err)
+	}
+	e.Kind = signal.Kind()
+	e.SetValue(in.Value)
+	return e, nil
 }
 
 func place(in *apiv1.Event, resolution int) (event.Cell, *refusal.Error) {
@@ -78,7 +104,7 @@ func Cell(field, hex string, resolution int) (event.Cell, *refusal.Error) {
 func Product(field, name string, grid event.Grid) (event.Product, *refusal.Error) {
 	product, err := grid.Products.Find(name)
 	if err != nil {
-		return 0, Invalid(field, "%v", err)
+		return 0, Because(field, err)
 	}
 	return product, nil
 }
@@ -158,7 +184,14 @@ func Invalid(field, format string, args ...any) *refusal.Error {
 	return refusal.New(refusal.Invalid, "%s: %s", field, fmt.Sprintf(format, args...))
 }
 
+// Because is Invalid for an error that callers may look for.
+func Because(field string, cause error) *refusal.Error {
+	refused := Invalid(field, "%v", cause)
+	refused.Cause = cause
+	return refused
+}
+
 // Within extends a refused field's name to a path, such as batches[2].events[7].kind.
 func Within(err *refusal.Error, parent string, index int) *refusal.Error {
-	return refusal.New(err.Reason, "%s.%s", fmt.Sprintf(parent, index), err.Message)
+	return &refusal.Error{Reason: err.Reason, Message: fmt.Sprintf(parent, index) + "." + err.Message, Cause: err.Cause}
 }

@@ -26,8 +26,14 @@ type Sum [3]uint64
 // Both is the place in a Sum of what both regions took in.
 const Both = 2
 
-// A cent weighs one. These are arbitrary, and the same on every node.
-var kindWeights = [event.Kinds]uint64{0x9e3779b97f4a7c15, 0xc2b2ae3d27d4eb4f, 0x165667b19e3779f9, 0xd6e8feb86659fd93}
+// A cent weighs one, and so does a unit of a signal's value. These are arbitrary, and the same on every node.
+var kindWeights = func() [1 << 8]uint64 {
+	weights := [1 << 8]uint64{0x9e3779b97f4a7c15, 0xc2b2ae3d27d4eb4f, 0x165667b19e3779f9, 0xd6e8feb86659fd93}
+	for kind := event.Kinds; kind < len(weights); kind++ {
+		weights[kind] = cellWeight(event.Cell(kind))
+	}
+	return weights
+}()
 
 func cellWeight(c event.Cell) uint64 {
 	x := uint64(c) * 0xff51afd7ed558ccd
@@ -41,7 +47,7 @@ func Of(events ...[]event.Event) Sum {
 	for _, run := range events {
 		for i := range run {
 			e := &run[i]
-			byOrigin[e.Origin%4] += cellWeight(e.Cell) * (kindWeights[e.Kind%event.Kinds] + uint64(e.FareCents))
+			byOrigin[e.Origin%4] += cellWeight(e.Cell) * (kindWeights[e.Kind] + e.Amount())
 		}
 	}
 	var s Sum
@@ -69,6 +75,11 @@ func (s *Sum) AddCounts(shard int, cell event.Cell, byKind [event.Kinds]uint64, 
 		cents += n * kindWeights[kind]
 	}
 	s[shard] += cellWeight(cell) * cents
+}
+
+// AddSignal adds so many events of a signal in a cell, and the sum of their values, to one counter shard.
+func (s *Sum) AddSignal(shard int, cell event.Cell, signal event.Signal, count, values uint64) {
+	s[shard] += cellWeight(cell) * (count*kindWeights[signal.Kind()] + values)
 }
 
 // Add adds other to s.

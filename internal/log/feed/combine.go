@@ -52,7 +52,7 @@ type likeness struct {
 }
 
 func likenessOf(e *event.Event) likeness {
-	return likeness{e.Cell, e.Actor, uint64(e.Time.Second())<<4 | uint64(e.Kind)<<2 | uint64(e.Origin)}
+	return likeness{e.Cell, e.Actor, uint64(e.Time.Second())<<8 | uint64(e.Kind)<<2 | uint64(e.Origin)}
 }
 
 // hash is good in its top bits.

@@ -1,6 +1,7 @@
 package quick
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"strconv"
@@ -118,7 +119,7 @@ func appendMultiplierJSON(b []byte, m *apiv1.Multiplier) []byte {
 	b = strconv.AppendUint(append(b, `,"policy_version":"`...), m.PolicyVersion, 10)
 	b = append(append(b, `","cap":"`...), m.Cap...)
 	b = append(append(b, `","product":"`...), m.Product...)
-	b = appendInputsJSON(append(b, `","inputs":`...), m.Inputs)
+	b = appendMapJSON(append(b, `","inputs":`...), m.Inputs, appendFloatJSON)
 	if m.ReaffirmedMs != nil {
 		b = append(strconv.AppendInt(append(b, `,"reaffirmed_ms":"`...), *m.ReaffirmedMs, 10), '"')
 	}
@@ -129,20 +130,22 @@ func appendMultiplierJSON(b []byte, m *apiv1.Multiplier) []byte {
 	return append(b, '}')
 }
 
-// appendInputsJSON takes names that need no escapes, and finite numbers.
-func appendInputsJSON(b []byte, inputs map[string]float64) []byte {
-	if len(inputs) == 0 {
+func appendFloatJSON(b []byte, f float64) []byte { return strconv.AppendFloat(b, f, 'f', -1, 64) }
+
+// appendMapJSON takes names that need no escapes.
+func appendMapJSON[V any](b []byte, values map[string]V, appendValue func([]byte, V) []byte) []byte {
+	if len(values) == 0 {
 		return append(b, "{}"...)
 	}
 	names := make([]string, 0, 16) // on the stack
-	for name := range inputs {
+	for name := range values {
 		names = append(names, name)
 	}
 	slices.Sort(names)
 	before := `{"`
 	for _, name := range names {
 		b = append(append(append(b, before...), name...), `":`...)
-		b, before = strconv.AppendFloat(b, inputs[name], 'f', -1, 64), `,"`
+		b, before = appendValue(b, values[name]), `,"`
 	}
 	return append(b, '}')
 }
@@ -174,9 +177,10 @@ func appendCellJSON(b []byte, c *apiv1.Cell) []byte {
 		b = appendCountsJSON(append(b, `,"counts":`...), w.Counts)
 		b = strconv.AppendUint(append(b, `,"drivers":"`...), w.Drivers, 10)
 		b = strconv.AppendUint(append(b, `","riders":"`...), w.Riders, 10)
-		before = `"},{"seconds":`
+		b = appendMapJSON(append(b, `","signals":`...), w.Signals, appendSignalWindowJSON)
+		before = `},{"seconds":`
 	}
-	b = appendCountsJSON(append(b, `"}],"totals":`...), c.Totals)
+	b = appendCountsJSON(append(b, `}],"totals":`...), c.Totals)
 	b = appendCountsJSON(append(b, `,"shards":{"east":`...), c.Shards.East)
 	b = appendCountsJSON(append(b, `,"west":`...), c.Shards.West)
 	b = appendCountsJSON(append(b, `,"both":`...), c.Shards.Both)
@@ -197,7 +201,36 @@ func appendCellJSON(b []byte, c *apiv1.Cell) []byte {
 		b = strconv.AppendBool(append(b, `","open_ended":`...), gap.OpenEnded)
 		b = append(b, '}')
 	}
-	return append(b, "]}"...)
+	return append(appendMapJSON(append(b, `],"signal_totals":`...), c.SignalTotals, appendSignalTotalsJSON), '}')
+}
+
+func appendSignalWindowJSON(b []byte, w *apiv1.SignalWindow) []byte {
+	b = append(b, '{')
+	if w.Count != nil {
+		b = append(strconv.AppendUint(append(b, `"count":"`...), *w.Count, 10), `",`...)
+	}
+	if w.Sum != nil {
+		b = append(strconv.AppendInt(append(b, `"sum":"`...), *w.Sum, 10), `",`...)
+	}
+	if w.Distinct != nil {
+		b = append(strconv.AppendUint(append(b, `"distinct":"`...), *w.Distinct, 10), `",`...)
+	}
+	if w.Last != nil {
+		b = strconv.AppendInt(append(b, `"last":`...), int64(*w.Last), 10)
+	}
+	return append(bytes.TrimSuffix(b, []byte{','}), '}')
+}
+
+func appendSignalTotalsJSON(b []byte, t *apiv1.SignalTotals) []byte {
+	part := func(before string, p *apiv1.SignalTotals_Part) {
+		b = strconv.AppendUint(append(append(b, before...), `:{"count":"`...), p.Count, 10)
+		b = append(strconv.AppendInt(append(b, `","sum":"`...), p.Sum, 10), `"}`...)
+	}
+	part(`{"totals"`, t.Totals)
+	part(`,"east"`, t.East)
+	part(`,"west"`, t.West)
+	part(`,"both"`, t.Both)
+	return append(b, '}')
 }
 
 func appendCountsJSON(b []byte, c *apiv1.Counts) []byte {

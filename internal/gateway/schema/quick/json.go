@@ -101,7 +101,22 @@ func (s *scanner) text() ([]byte, bool) {
 
 // whole reads digits, in quotes or not. If a fraction follows them, the caller finds no comma.
 func (s *scanner) whole() (n uint64, ok bool) {
+	return s.digits(s.take('"'))
+}
+
+// signed is whole for a number of 32 bits that may be negative.
+func (s *scanner) signed() (int32, bool) {
 	quoted := s.take('"')
+	if s.word("-") {
+		n, ok := s.digits(quoted)
+		return int32(-n), ok && n <= -math.MinInt32
+	}
+	n, ok := s.digits(quoted)
+	return int32(n), ok && n <= math.MaxInt32
+}
+
+// digits also takes the closing quote of a number that is in quotes.
+func (s *scanner) digits(quoted bool) (n uint64, ok bool) {
 	digits := s.data[s.at:]
 	for i, c := range digits {
 		if c -= '0'; c > 9 {
@@ -206,6 +221,11 @@ func (s *scanner) event(p *packer) bool {
 		case productField:
 			name, closed := s.text()
 			ok = closed && d.setProduct(name, p.grid.Products)
+		case signalField:
+			name, closed := s.text()
+			ok = closed && d.setSignal(name, p.grid.Signals)
+		case valueField:
+			d.value, ok = s.signed()
 		}
 		if !ok {
 			return false
@@ -235,6 +255,10 @@ func (s *scanner) eventKey() int {
 		return lngField
 	case s.word(`"product"`):
 		return productField
+	case s.word(`"signal"`):
+		return signalField
+	case s.word(`"value"`):
+		return valueField
 	}
 	return 0
 }

@@ -94,6 +94,12 @@ func (p *packer) protoEvent(data []byte) bool {
 			var name []byte
 			name, size = protowire.ConsumeBytes(rest)
 			ok = d.setProduct(name, p.grid.Products)
+		case signalField<<3 | delimited:
+			var name []byte
+			name, size = protowire.ConsumeBytes(rest)
+			ok = d.setSignal(name, p.grid.Signals)
+		case valueField<<3 | varint:
+			d.value, ok = int32(protowire.DecodeZigZag(value)), value <= math.MaxUint32
 		default:
 			ok = false
 		}

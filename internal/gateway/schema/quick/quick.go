@@ -27,6 +27,8 @@ const (
 	latField
 	lngField
 	productField
+	signalField
+	valueField
 )
 
 // fieldSet notices a field that is missing or given twice.
@@ -43,6 +45,8 @@ type draft struct {
 	event.Event
 	lat, lng float64
 	product  event.Product
+	signal   event.Signal
+	value    int32
 	seen     fieldSet
 }
 
@@ -55,6 +59,16 @@ func (d *draft) setProduct(name []byte, products event.Products) bool {
 	for i := range products {
 		if products[i] == string(name) {
 			d.product = event.Product(i + 1)
+			return true
+		}
+	}
+	return len(name) == 0
+}
+
+func (d *draft) setSignal(name []byte, signals event.Signals) bool {
+	for i := range signals {
+		if signals[i].Name == string(name) {
+			d.signal = event.Signal(i + 1)
 			return true
 		}
 	}
@@ -101,8 +115,16 @@ func newPacker(grid event.Grid, maxEvents int) *packer {
 
 // add leaves the resolution and the age to whoever unpacks the block.
 func (p *packer) add(d *draft) bool {
-	const required, byCell, byPlace = 1<<timeField | 1<<kindField | 1<<actorField, 1 << cellField, 1<<latField | 1<<lngField
-	switch d.seen &^ (1<<fareField | 1<<productField) {
+	const required, byCell, byPlace = 1<<timeField | 1<<actorField, 1 << cellField, 1<<latField | 1<<lngField
+	switch hasKind := d.seen&(1<<kindField) != 0; {
+	case hasKind && d.signal == 0 && d.value == 0:
+	case !hasKind && d.signal != 0 && d.FareCents == 0:
+		d.Kind = d.signal.Kind()
+		d.SetValue(d.value)
+	default:
+		return false
+	}
+	switch d.seen &^ (1<<kindField | 1<<fareField | 1<<productField | 1<<signalField | 1<<valueField) {
 	case required | byCell:
 		if !d.Cell.Valid() {
 			return false

@@ -18,13 +18,14 @@ import (
 )
 
 const (
-	most     = 4
+	most     = 5
 	good     = `{"time_ms":1798761600123,"cell":"892a100d2c3ffff","kind":"RIDE_REQUEST","actor":42}`
 	placed   = `{"lat": -4.5e1, "lng": 0, "fareCents": 7, "actor": "18446744073709551615", "kind": "TRIP_COMPLETED", "timeMs": "5", "product": "xl"}`
-	ordinary = ` { "batches" : [ {"events": [` + placed + `, ` + good + `], "source": "é", "packed": ""}, {"first_seq": 7, "events": []} ] }` + "\n"
+	measured = `{"time_ms":5,"cell":"892a100d2c3ffff","signal":"eta","actor":0,"value":-200}`
+	ordinary = ` { "batches" : [ {"events": [` + placed + `, ` + good + `,` + measured + `], "source": "é", "packed": ""}, {"first_seq": 7, "events": []} ] }` + "\n"
 )
 
-var grid = event.Grid{Resolution: 9, Products: event.Products{"pool", "xl"}}
+var grid = event.Grid{Resolution: 9, Products: event.Products{"pool", "xl"}, Signals: event.Signals{{Name: "opens"}, {Name: "eta"}}}
 
 // agree holds what a short cut took to what the library and the schema make of the same input.
 func agree(t *testing.T, got, want *apiv1.SendRequest, err error) {
@@ -69,7 +70,9 @@ func FuzzJSON(f *testing.F) {
 		`"xl"`:          {`""`, `"XL"`, `"default"`, `"x\u006c"`, `"xl","product":"pool"`},
 		"892a":          {`\u0038`, "\xff\t", "892A", "192a"},
 		"1798761600123": {"0", "9223372036854775808"},
-		`,"actor":42`:   {""},
+		`,"actor":42`:   {"", `,"actor":4,"value":1`, `,"actor":4,"value":0,"signal":""`, `,"actor":4,"signal":"eta"`},
+		"-200":          {`"-200"`, `-0`, `- 2`, `-"2"`, `--2`, `-02`, `2147483647`, `2147483648`, `-2147483648`, `-2147483649`, `2.5`, `2,"fare_cents":1`},
+		`"eta"`:         {`""`, `"ETA"`, `"eta","kind":"KIND_UNSPECIFIED"`},
 	} {
 		for _, odd := range odds {
 			f.Add(strings.Replace(ordinary, old, odd, 1))
@@ -124,7 +127,11 @@ func fill(m protoreflect.Message, n *int) {
 		case field.HasOptionalKeyword() && field.Kind() == protoreflect.MessageKind:
 		case field.IsMap():
 			for _, key := range []string{"b", "a"} {
-				m.Mutable(field).Map().Set(protoreflect.ValueOf(key).MapKey(), protoreflect.ValueOf(float64(*n)/3))
+				if key := protoreflect.ValueOf(key).MapKey(); field.MapValue().Message() != nil {
+					fill(m.Mutable(field).Map().Mutable(key).Message(), n)
+				} else {
+					m.Mutable(field).Map().Set(key, protoreflect.ValueOf(float64(*n)/3))
+				}
 			}
 		case field.IsList():
 			fill(m.Mutable(field).List().AppendMutable().Message(), n)
@@ -133,6 +140,7 @@ func fill(m protoreflect.Message, n *int) {
 			fill(m.Mutable(field).Message(), n)
 		default:
 			m.Set(field, protoreflect.ValueOf(map[protoreflect.Kind]any{protoreflect.BoolKind: *n%2 == 0, protoreflect.StringKind: strings.Repeat("a", *n%20),
+				protoreflect.Sint64Kind: -int64(*n), protoreflect.Sint32Kind: -int32(*n),
 				protoreflect.Int64Kind: int64(*n), protoreflect.Uint64Kind: uint64(*n), protoreflect.Uint32Kind: uint32(*n), protoreflect.DoubleKind: float64(*n) / 10}[field.Kind()]))
 		}
 	}

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// Grid returns the resolution of the cluster's cells, and its products and signals. One that another client has declared shows in a few seconds.
+func (c *Client) Grid() Grid { return *c.grid.Load() }
+
+// FreshGrid is Grid with every product and signal whose declaration has returned. It asks the cluster's log.
+func (c *Client) FreshGrid(ctx context.Context) (Grid, error) {
+	routes, err := ask(ctx, c, anyRoute, 0, func(ctx context.Context, n *node) (*apiv1.Routes, error) {
+		return message(n.api().GetRoutes(ctx, connect.NewRequest(&apiv1.GetRoutesRequest{Fresh: true})))
+	})
+	if err == nil {
+		c.extendGrid(routes)
+	}
+	return c.Grid(), err
+}
+
+// extendGrid passes over the word of a node that is behind, since nothing that has been declared is ever taken back.
+func (c *Client) extendGrid(routes *apiv1.Routes) {
+	next := gridOf(routes)
+	for {
+		known := c.grid.Load()
+		behind := len(next.Products) < len(known.Products) || len(next.Signals) < len(known.Signals)
+		if behind || c.grid.CompareAndSwap(known, next) {
+			return
+		}
+	}
+}
+
+func gridOf(routes *apiv1.Routes) *Grid {
+	grid := &Grid{Resolution: int(routes.Resolution), Products: routes.Products}
+	for _, s := range routes.Signals {
+		keep, _ := event.ParseKeep(s.Keep) // sending doesn't depend on it
+		grid.Signals = append(grid.Signals, event.SignalSpec{Name: s.Name, Keep: keep})
+	}
+	return grid
+}
+
+// Product returns the one of that name, or fails with Invalid if the cluster has none such.
+// For a name that is new to it, the Client asks the cluster, for up to 5 s.
+func (c *Client) Product(name string) (Product, error) {
+	return lookUp(c, "product", func(g Grid) (Product, error) { return g.Products.Find(name) })
+}
+
+// Signal returns the Kind for the events of a signal, as Product does. Give each its value with Event.SetValue.
+func (c *Client) Signal(name string) (Kind, error) {
+	signal, err := lookUp(c, "signal", func(g Grid) (event.Signal, error) { return g.Signals.Find(name) })
+	if err != nil {
+		return noKind, err
+	}
+	return signal.Kind(), nil
+}
+
+// noKind is refused by every cluster, so a caller that passes over an error counts nothing by mistake.
+const noKind = ^Kind(0)
+
+func lookUp[T any](c *Client, field string, find func(Grid) (T, error)) (T, error) {
+	found, err := find(c.Grid())
+	if errors.Is(err, event.ErrUndeclared) {
+		ctx, cancel := context.WithTimeout(c.life, timing.Stuck)
+		defer cancel()
+		grid, failed := c.FreshGrid(ctx)
+		if failed != nil {
+			return found, failed
+		}
+		found, err = find(grid)
+	}
+	if err != nil {
+		return found, &Error{Reason: Invalid, Message: field + ": " + err.Error()}
+	}
+	return found, nil
+}
