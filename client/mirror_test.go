@@ -21,7 +21,8 @@ type mirrorRig struct {
 
 func newMirrorRig(t *testing.T, o MirrorOptions) mirrorRig {
 	c := &Client{seen: newVersions(1 << 10)}
-	c.table.Store(&table{grid: Grid{Resolution: 9}, own: &region{ranges: make([][]*node, 8)}})
+	c.grid.Store(&Grid{Resolution: 9})
+	c.table.Store(&table{own: &region{ranges: make([][]*node, 8)}})
 	m := newMirror(c, o)
 	c.mirrors.add(m)
 	return mirrorRig{m, t}
