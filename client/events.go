@@ -17,6 +17,7 @@ import "github.com/twinsurge/twinsurge/internal/event"
 //	Check(Grid) error // what a cluster with that grid would refuse it for, apart from its age
 //	SetValue(int32)   // of a signal's event. It is kept in FareCents
 //	Value() int32
+//	Amount() uint64   // the fare or the value, in two's complement
 type Event = event.Event
 
 // Cell is a uint64 that holds an H3 cell index, for one Product. Its methods are:
