@@ -757,6 +757,8 @@ paths:
                             $ref: '#/components/schemas/UpdateSettingsRequest'
                 required: true
             responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
                 "200":
                     description: OK
                     content:
@@ -1852,7 +1854,7 @@ components:
                     description: 16 hex digits, drawn at random, make the call safe to repeat. Left out, the node draws them.
                 product:
                     type: string
-                    description: One of the cluster's --products, or "default". Left out, it covers all.
+                    description: One of the cluster's products, or "default". Left out, it covers all.
         Settings:
             type: object
             properties:
@@ -2272,6 +2274,9 @@ components:
                     additionalProperties:
                         type: string
                     description: 'As the flags would give them: {"price-history": "72h", "zone-home": "832a10fffffffff=west"}. Zones that aren''t named keep their homes.'
+                request_id:
+                    type: string
+                    description: A random number keeps a late copy of this call from undoing a later change. Left out, the node draws one.
         Watermarks:
             type: object
             properties:

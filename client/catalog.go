@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -79,4 +81,52 @@ func lookUp[T any](c *Client, field string, find func(Grid) (T, error)) (T, erro
 		return found, &Error{Reason: Invalid, Message: field + ": " + err.Error()}
 	}
 	return found, nil
+}
+
+// DeclareSignal declares a signal that keeps any of "count", "sum", "distinct" and "last". Like AddProduct and UpdateSettings,
+// it needs the admin scope and both regions, and is safe to repeat. It fails with Conflict if the name has another keep.
+func (c *Client) DeclareSignal(ctx context.Context, name string, keep ...string) (*apiv1.Signal, error) {
+	signal, err := askCatalog(ctx, c, apiv1connect.CatalogClient.PutSignal, &apiv1.PutSignalRequest{Name: name, Keep: keep})
+	if err == nil {
+		_, err = c.FreshGrid(ctx)
+	}
+	return signal, err
+}
+
+// Signals lists those that are declared.
+func (c *Client) Signals(ctx context.Context) ([]*apiv1.Signal, error) {
+	list, err := askCatalog(ctx, c, apiv1connect.CatalogClient.ListSignals, &apiv1.ListSignalsRequest{})
+	return list.GetSignals(), err
+}
+
+// AddProduct adds a product to the running cluster.
+func (c *Client) AddProduct(ctx context.Context, name string) (*apiv1.Product, error) {
+	product, err := askCatalog(ctx, c, apiv1connect.CatalogClient.AddProduct, &apiv1.AddProductRequest{Name: name})
+	if err == nil {
+		_, err = c.FreshGrid(ctx)
+	}
+	return product, err
+}
+
+// Products lists all but the default one.
+func (c *Client) Products(ctx context.Context) ([]*apiv1.Product, error) {
+	list, err := askCatalog(ctx, c, apiv1connect.CatalogClient.ListProducts, &apiv1.ListProductsRequest{})
+	return list.GetProducts(), err
+}
+
+// Settings returns those in force, by the names of their flags.
+func (c *Client) Settings(ctx context.Context) (*apiv1.Settings, error) {
+	return askCatalog(ctx, c, apiv1connect.CatalogClient.GetSettings, &apiv1.GetSettingsRequest{})
+}
+
+// UpdateSettings changes any of "history", "price-history" and "zone-home", each written as for its flag.
+func (c *Client) UpdateSettings(ctx context.Context, settings map[string]string) (*apiv1.Settings, error) {
+	return askCatalog(ctx, c, apiv1connect.CatalogClient.UpdateSettings, &apiv1.UpdateSettingsRequest{Settings: settings, RequestId: rand.Uint64() | 1})
+}
+
+func askCatalog[Req, Res any](ctx context.Context, c *Client,
+	method func(apiv1connect.CatalogClient, context.Context, *connect.Request[Req]) (*connect.Response[Res], error), request *Req) (*Res, error) {
+	return ask(ctx, c, anyRoute, 0, func(ctx context.Context, n *node) (*Res, error) {
+		return message(method(apiv1connect.NewCatalogClient(n.calls, n.url, uncompressed), ctx, connect.NewRequest(request)))
+	})
 }

@@ -565,7 +565,9 @@ func (x *Settings) GetSetIn() string {
 type UpdateSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As the flags would give them: {"price-history": "72h", "zone-home": "832a10fffffffff=west"}. Zones that aren't named keep their homes.
-	Settings      map[string]string `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Settings map[string]string `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A random number keeps a late copy of this call from undoing a later change. Left out, the node draws one.
+	RequestId     uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +609,13 @@ func (x *UpdateSettingsRequest) GetSettings() map[string]string {
 	return nil
 }
 
+func (x *UpdateSettingsRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
 var File_twinsurge_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_twinsurge_v1_catalog_proto_rawDesc = "" +
@@ -645,9 +654,11 @@ const file_twinsurge_v1_catalog_proto_rawDesc = "" +
 	"\x06set_in\x18\x05 \x01(\tR\x05setIn\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc2\x01\n" +
 	"\x15UpdateSettingsRequest\x12M\n" +
-	"\bsettings\x18\x01 \x03(\v21.twinsurge.v1.UpdateSettingsRequest.SettingsEntryR\bsettings\x1a;\n" +
+	"\bsettings\x18\x01 \x03(\v21.twinsurge.v1.UpdateSettingsRequest.SettingsEntryR\bsettings\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xe7\x04\n" +

@@ -33,7 +33,7 @@ type SetCapRequest struct {
 	Reason  string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// 16 hex digits, drawn at random, make the call safe to repeat. Left out, the node draws them.
 	Id string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
-	// One of the cluster's --products, or "default". Left out, it covers all.
+	// One of the cluster's products, or "default". Left out, it covers all.
 	Product       string `protobuf:"bytes,6,opt,name=product,proto3" json:"product,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -16,6 +16,7 @@ var (
 	surgeMethods   = apiv1.File_twinsurge_v1_surge_proto.Services().ByName("Surge").Methods()
 	adminMethods   = apiv1.File_twinsurge_v1_admin_proto.Services().ByName("Admin").Methods()
 	pricingMethods = apiv1.File_twinsurge_v1_pricing_proto.Services().ByName("Pricing").Methods()
+	catalogMethods = apiv1.File_twinsurge_v1_catalog_proto.Services().ByName("Catalog").Methods()
 )
 
 // openPort mounts each method of the schema, with the scope that it needs and its priority in an overload.
@@ -43,21 +44,27 @@ func (g *Gateway) openPort() {
 	transport.Serve(p, pricingMethods.ByName("PutPolicy"), security.Admin, admission.Control, plain(g.Pricing.PutPolicy))
 	transport.Serve(p, pricingMethods.ByName("ListPolicies"), security.Read, admission.Control, plain(g.Pricing.ListPolicies))
 
+	transport.Serve(p, catalogMethods.ByName("ListSignals"), security.Read, admission.Control, plain(g.Catalog.ListSignals))
+	transport.Serve(p, catalogMethods.ByName("AddProduct"), security.Admin, admission.Control, plain(g.Catalog.AddProduct))
+	transport.Serve(p, catalogMethods.ByName("ListProducts"), security.Read, admission.Control, plain(g.Catalog.ListProducts))
+	transport.Serve(p, catalogMethods.ByName("UpdateSettings"), security.Admin, admission.Control, plain(g.Catalog.UpdateSettings))
+	transport.Serve(p, catalogMethods.ByName("GetSettings"), security.Read, admission.Control, plain(g.Catalog.GetSettings))
+
 	// The busiest come last, as REST paths are tried from the last to the first.
 	transport.Serve(p, surgeMethods.ByName("ListBatches"), security.Write, admission.Read, g.listBatches)
-	transport.Serve(p, surgeMethods.ByName("ListMultipliers"), security.Read, admission.Read, g.listMultipliers)
+	transport.Serve(p, surgeMethods.ByName("ListMultipliers"), security.Read, admission.Read, declared(g, g.listMultipliers))
 	transport.Serve(p, surgeMethods.ByName("ScanHistory"), security.Read, admission.Read, g.scanHistory)
-	transport.Serve(p, surgeMethods.ByName("ReadArea"), security.Read, admission.Read, g.readArea)
+	transport.Serve(p, surgeMethods.ByName("ReadArea"), security.Read, admission.Read, declared(g, g.readArea))
 	transport.Serve(p, surgeMethods.ByName("GetRoutes"), security.AnyScope, admission.Control, g.getRoutes)
-	transport.Serve(p, surgeMethods.ByName("Send"), security.Write, admission.Write, g.send)
-	transport.Serve(p, surgeMethods.ByName("GetCell"), security.Read, admission.Read, g.getCell)
-	transport.Serve(p, surgeMethods.ByName("ReadCells"), security.Read, admission.Read, g.readCells)
-	transport.Serve(p, surgeMethods.ByName("GetMultiplier"), security.Read, admission.Read, g.getMultiplier)
-	transport.Serve(p, surgeMethods.ByName("ReadMultipliers"), security.Read, admission.Read, g.readMultipliers)
+	transport.Serve(p, surgeMethods.ByName("Send"), security.Write, admission.Write, declared(g, g.send))
+	transport.Serve(p, surgeMethods.ByName("GetCell"), security.Read, admission.Read, declared(g, g.getCell))
+	transport.Serve(p, surgeMethods.ByName("ReadCells"), security.Read, admission.Read, declared(g, g.readCells))
+	transport.Serve(p, surgeMethods.ByName("GetMultiplier"), security.Read, admission.Read, declared(g, g.getMultiplier))
+	transport.Serve(p, surgeMethods.ByName("ReadMultipliers"), security.Read, admission.Read, declared(g, g.readMultipliers))
 	p.ServeStream(surgeMethods.ByName("SendStream"), security.Write)
 	p.ServeStream(surgeMethods.ByName("ReadStream"), security.Read)
-	p.ServeWatch(surgeMethods.ByName("WatchMultipliers"), g.watch, g.watches.Following)
-	p.ServeMirror(surgeMethods.ByName("MirrorMultipliers"), g.mirror)
+	p.ServeWatch(surgeMethods.ByName("WatchMultipliers"), declaredStream(g, g.watch), g.watches.Following)
+	p.ServeMirror(surgeMethods.ByName("MirrorMultipliers"), declaredStream(g, g.mirror))
 
 	g.port = p
 	g.handler = g.byRegion(p.Handler())

@@ -84,11 +84,11 @@ func (g *Gateway) parseAreaQuery(ctx context.Context, req *apiv1.ReadAreaRequest
 		const roundingError = 1e-9
 		q.Above = rule.Tenths(min(*req.Above*10+roundingError, math.MaxUint16))
 	}
-	if q.Product, refused = schema.Product("product", req.Product, g.grid); refused != nil {
+	if q.Product, refused = schema.Product("product", req.Product, g.grid()); refused != nil {
 		return q, refused
 	}
 	if req.After != "" {
-		after, refused := schema.Cell("after", req.After, g.grid.Resolution)
+		after, refused := schema.Cell("after", req.After, g.Cluster.Resolution)
 		if refused != nil {
 			return q, schema.Invalid("after", "%.32q is not the next of an earlier page", req.After)
 		}
@@ -108,7 +108,7 @@ func (g *Gateway) parseArea(ctx context.Context, texts []string) (*event.Area, *
 	if v.TakePermit() {
 		defer v.ReleasePermit()
 	}
-	area, refused := schema.Area("area", texts, g.grid.Resolution)
+	area, refused := schema.Area("area", texts, g.Cluster.Resolution)
 	if refused != nil {
 		return nil, refused
 	}
@@ -229,7 +229,7 @@ func (a *areaRead) refusals() (refusals []*apiv1.Refused) {
 	for _, l := range slices.SortedFunc(maps.Keys(lacks), func(l, m lack) int {
 		return cmp.Or(cmp.Compare(l.cell, m.cell), cmp.Compare(l.owner, m.owner), cmp.Compare(l.reason, m.reason))
 	}) {
-		refusals = append(refusals, &apiv1.Refused{Cell: l.cell.String(), Product: a.grid.Products.Name(a.Product), Reason: string(l.reason), OwnerRegion: l.owner.String()})
+		refusals = append(refusals, &apiv1.Refused{Cell: l.cell.String(), Product: a.grid().Products.Name(a.Product), Reason: string(l.reason), OwnerRegion: l.owner.String()})
 	}
 	return refusals
 }

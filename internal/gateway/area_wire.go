@@ -25,10 +25,10 @@ func (r relay) checkRanges(raw []uint32) []event.Range {
 // checkArea returns nil unless a peer has given the parts of an area.
 func (r relay) checkArea(raw []uint64) *event.Area {
 	parts := convert[event.Cell](raw)
-	if slices.ContainsFunc(parts, func(c event.Cell) bool { return !c.Valid() || c.Resolution() > r.g.grid.Resolution }) {
+	if slices.ContainsFunc(parts, func(c event.Cell) bool { return !c.Valid() || c.Resolution() > r.g.Cluster.Resolution }) {
 		return nil
 	}
-	return event.NewArea(parts, r.g.grid.Resolution)
+	return event.NewArea(parts, r.g.Cluster.Resolution)
 }
 
 // encodeZones and decodeZones allocate nothing for a cluster in which no zone has moved, since every range's answer has a table.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -86,8 +87,9 @@ func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, now event.Mill
 			return nil, err
 		}
 	}
+	grid := g.grid()
 	for i, in := range batch.Events {
-		e, err := schema.Event(in, g.grid)
+		e, err := schema.Event(in, grid)
 		if err != nil {
 			return nil, schema.Within(err, "events[%d]", i)
 		}
@@ -112,9 +114,10 @@ func (g *Gateway) unpack(dst []event.Event, block []byte) ([]event.Event, *refus
 	if err != nil {
 		return nil, schema.Invalid("packed", "%v", err)
 	}
+	grid := g.grid()
 	for i := range dst {
-		if err := dst[i].Check(g.grid); err != nil {
-			return nil, refusal.New(refusal.Invalid, "events[%d].%v", i, err)
+		if err := dst[i].Check(grid); err != nil {
+			return nil, schema.Within(&refusal.Error{Reason: refusal.Invalid, Message: err.Error(), Cause: err}, "events[%d]", i)
 		}
 	}
 	return dst, nil
@@ -177,7 +180,7 @@ type manyCells interface {
 
 func (g *Gateway) parseCells(req manyCells) ([]event.Cell, error) {
 	hexes, products := req.GetCells(), req.GetProducts()
-	product, refused := schema.Product("product", req.GetProduct(), g.grid)
+	product, refused := schema.Product("product", req.GetProduct(), g.grid())
 	if refused != nil {
 		return nil, refused
 	}
@@ -190,12 +193,12 @@ func (g *Gateway) parseCells(req manyCells) ([]event.Cell, error) {
 	cells := make([]event.Cell, len(hexes))
 	for i, hex := range hexes {
 		var err *refusal.Error
-		if cells[i], err = schema.Location("", hex, g.grid.Resolution); err != nil {
+		if cells[i], err = schema.Location("", hex, g.Cluster.Resolution); err != nil {
 			return nil, refusal.New(err.Reason, "cells[%d]%v", i, err)
 		}
 		if len(products) > 0 {
-			if product, err = schema.Product("", products[i], g.grid); err != nil {
-				return nil, refusal.New(err.Reason, "products[%d]%v", i, err)
+			if product, err = schema.Product("", products[i], g.grid()); err != nil {
+				return nil, schema.Because(fmt.Sprintf("products[%d]", i), err.Cause)
 			}
 		}
 		cells[i] = cells[i].For(product)
@@ -203,6 +206,8 @@ func (g *Gateway) parseCells(req manyCells) ([]event.Cell, error) {
 	return cells, nil
 }
 
-func (g *Gateway) productOf(cell event.Cell) string { return g.grid.Products.Name(cell.Product()) }
+func (g *Gateway) productOf(cell event.Cell) string {
+	return g.Cluster.Current().Products.Name(cell.Product())
+}
 
 // invalid refuses a field. Its message starts with the field's name.

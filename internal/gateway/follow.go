@@ -126,7 +126,7 @@ func (g *Gateway) lines(u update) iter.Seq[*apiv1.Multiplier] {
 }
 
 func (g *Gateway) mirror(ctx context.Context, req *apiv1.MirrorMultipliersRequest, send func(iter.Seq[*apiv1.MirrorUpdate]) error) error {
-	product, refused := schema.Product("product", req.Product, g.grid)
+	product, refused := schema.Product("product", req.Product, g.grid())
 	if refused != nil {
 		return refused
 	}

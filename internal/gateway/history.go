@@ -135,16 +135,16 @@ type recollection struct {
 func (g *Gateway) parseRecall(req *relaypb.RecallRequest, mayHaveWaited bool) (q recollection, _ error) {
 	var refused *refusal.Error
 	now := g.Clock.Now()
-	q.start, q.field = now-millis(g.Cluster.PriceHistory), "from_ms"
+	q.start, q.field = now-millis(g.Cluster.Current().PriceHistory), "from_ms"
 	switch question := req.Question.(type) {
 	case *relaypb.RecallRequest_At:
-		q.cell, refused = schema.Subject(question.At, g.grid)
+		q.cell, refused = schema.Subject(question.At, g.grid())
 		q.id, q.From, q.To, q.field = q.cell.Range(g.Cluster.Ranges), event.Millis(question.At.GetAtMs()), event.Millis(question.At.GetAtMs()), "at_ms"
 		if q.From > now+millis(g.Cluster.MaxAhead) {
 			refused = refusal.New(refusal.TooNew, "at_ms: it is %d ms in the future; leave it out for the present multiplier", q.From-now)
 		}
 	case *relaypb.RecallRequest_List:
-		q.cell, refused = schema.Subject(question.List, g.grid)
+		q.cell, refused = schema.Subject(question.List, g.grid())
 		q.id, q.From, q.To = q.cell.Range(g.Cluster.Ranges), event.Millis(question.List.GetFromMs()), event.Millis(question.List.GetToMs())
 	default:
 		refused = g.parseScan(req.GetScan(), &q)
@@ -160,6 +160,8 @@ func (g *Gateway) parseRecall(req *relaypb.RecallRequest, mayHaveWaited bool) (q
 	switch q.To = cmp.Or(q.To, math.MaxInt64); {
 	case refused != nil:
 		return q, refused
+	case !g.Cluster.Heard() && req.GetScan() == nil && q.From < oldest:
+		return q, errUnheard
 	case q.To < q.From:
 		return q, schema.Invalid("to_ms", "it is before from_ms")
 	case q.From != 0 && q.From < oldest && req.GetScan() == nil:
@@ -194,7 +196,7 @@ func (r relay) Recall(ctx context.Context, req *connect.Request[relaypb.RecallRe
 }
 
 func (g *Gateway) recallHere(ctx context.Context, req *relaypb.RecallRequest) *relaypb.RecallResponse {
-	res, err := g.readHistory(ctx, req)
+	res, err := declared(g, g.readHistory)(ctx, req)
 	if err == nil {
 		return res
 	}
@@ -321,6 +323,9 @@ func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Mi
 	res.Gaps = view.Scope.Gaps
 	for i := range page.Records {
 		r := &page.Records[i]
+		if int(r.Cell.Product()) > len(g.grid().Products) {
+			return nil, errUnnamed
+		}
 		res.Records = append(res.Records, &apiv1.ScanHistoryResponse_Record{Multiplier: g.recorded(r), CommitMs: int64(r.Commit), Restated: r.Restated})
 	}
 	return res, err

@@ -33,7 +33,7 @@ const (
 )
 
 func (g *Gateway) getCell(ctx context.Context, req *apiv1.GetCellRequest) (*apiv1.Cell, error) {
-	cell, refused := schema.Subject(req, g.grid)
+	cell, refused := schema.Subject(req, g.grid())
 	if refused != nil {
 		return nil, refused
 	}
@@ -86,11 +86,15 @@ func (g *Gateway) windowEnd(end event.Millis) (event.Second, error) {
 		return now.Second() + 1, nil
 	}
 	// The second in which the limit falls is allowed too, as "15 minutes ago" is seldom whole.
-	earliest := (now - millis(g.Cluster.History+timing.Skew)).Second().Millis()
+	history := g.Cluster.Current().History
+	earliest := (now - millis(history+timing.Skew)).Second().Millis()
 	latest := ((now + millis(timing.Skew)).Second() + 1).Millis()
+	if end < earliest && !g.Cluster.Heard() {
+		return 0, errUnheard
+	}
 	if end%1000 != 0 || end < earliest || end > latest {
 		return 0, schema.Invalid("window_end_ms", "%d must be a whole second from %d to %d (%v ago until the end of the second now open)",
-			end, earliest, latest, g.Cluster.History)
+			end, earliest, latest, history)
 	}
 	return end.Second(), nil
 }

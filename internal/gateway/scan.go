@@ -60,7 +60,7 @@ func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limi
 			base = 10
 		}
 		raw, err := strconv.ParseUint(req.After, base, 64)
-		if after = event.Cell(raw); err != nil || !g.grid.Holds(after) {
+		if after = event.Cell(raw); err != nil || !after.For(0).Valid() {
 			return 0, 0, schema.Invalid("after", "give the cell of the previous page's last row")
 		}
 	}

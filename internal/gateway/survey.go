@@ -185,7 +185,7 @@ func (a *areaRead) surveyIn(ctx context.Context, region event.Region, ranges []*
 	remote, failure := region != a.Region, errNoPublisher
 	if len(ranges) == 0 {
 		return nil
-	} else if remote && a.knownCut(ctx, []event.Cell{a.Area.Parts()[0].Parent(a.grid.Resolution)}) {
+	} else if remote && a.knownCut(ctx, []event.Cell{a.Area.Parts()[0].Parent(a.Cluster.Resolution)}) {
 		failure = errCutOff[region]
 	}
 	ids, heardAt := make([]event.Range, len(ranges)), make([]time.Duration, len(ranges))

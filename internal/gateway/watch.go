@@ -30,7 +30,7 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 	if refused != nil {
 		return refused
 	}
-	product, refused := schema.Product("product", req.Product, g.grid)
+	product, refused := schema.Product("product", req.Product, g.grid())
 	if refused != nil {
 		return refused
 	}
@@ -110,14 +110,14 @@ func (g *Gateway) parseWatched(ctx context.Context, req *apiv1.WatchMultipliersR
 	if err != nil {
 		return nil, transport.RefusalOf(err)
 	}
-	return g.parseArea(ctx, []string{zone.Parent(min(zone.Resolution(), g.grid.Resolution)).String()})
+	return g.parseArea(ctx, []string{zone.Parent(min(zone.Resolution(), g.Cluster.Resolution)).String()})
 }
 
 func (g *Gateway) parseZone(hex string) (event.Cell, error) {
 	if hex == "" {
 		return 0, nil
 	} else if strings.Contains(hex, ",") {
-		cell, refused := schema.Location("zone", hex, g.grid.Resolution)
+		cell, refused := schema.Location("zone", hex, g.Cluster.Resolution)
 		if refused != nil {
 			return 0, refused
 		}

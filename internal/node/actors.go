@@ -59,6 +59,7 @@ type Actors struct {
 	State       *replica.Host
 	Checkpoints *checkpoint.Manager
 	Prices      *publisher.Publisher
+	Rules       *rule.Source
 }
 
 // Addr returns the address of one of the node's actors.
@@ -78,9 +79,10 @@ func (c *Core) freeDisk() (bytes int64, known bool) {
 	return int64(usage.AvailBytes) - c.Log.DiskReserve, err == nil
 }
 
-// Assemble makes a node's actors. spawn must call build before it returns.
+// Assemble makes a node's actors, and gives c the settings that they keep current. spawn must call build before it returns.
 func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.Actor)) *Actors {
-	a := &Actors{Shards: make([]*shard.Shard, c.Cluster.Shards)}
+	c.Cluster = c.Cluster.ForNode()
+	a := &Actors{Shards: make([]*shard.Shard, c.Cluster.Shards), Rules: new(rule.Source)}
 	for s := range event.Shard(c.Cluster.Shards) {
 		spawn(c.Addr(actor.Log, s), func(env actor.Env) actor.Actor {
 			dir := c.FS.PathJoin(c.Dir, logDir, fmt.Sprint(s))
@@ -110,7 +112,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 			DiskReserve: c.Log.DiskReserve, LogBytes: a.logBytes, ThirdCopyLag: c.thirdCopyLag()})
 		return a.Checkpoints
 	})
-	rules, share := new(rule.Source), new(history.Share)
+	rules, share := a.Rules, new(history.Share)
 	if disk, err := c.FS.GetDiskUsage(c.Dir); err == nil {
 		share.Bytes = int64(c.HistoryShare * float64(disk.TotalBytes))
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -158,7 +160,7 @@ func (p *pricing) amend(ctx context.Context, request *registerpb.Request) (*regi
 	if p.node.view.Load() == nil {
 		return nil, gateway.ErrNoPlan
 	}
-	if err := register.Check(request, p.node.Cluster.ForPolicy()); err != nil {
+	if err := p.check(ctx, request); err != nil {
 		return nil, err
 	}
 	reply, err := p.ask(request)
@@ -170,6 +172,22 @@ func (p *pricing) amend(ctx context.Context, request *registerpb.Request) (*regi
 		p.node.logger.Info("put a policy", "version", reply.Policy.GetVersion(), "by", request.By)
 	}
 	return reply, err
+}
+
+// check asks the log before it calls a product or a signal undeclared.
+func (p *pricing) check(ctx context.Context, request *registerpb.Request) error {
+	if err := register.Check(request, p.node.Cluster.Current().ForPolicy()); !errors.Is(err, event.ErrUndeclared) {
+		return err
+	} else if err := p.refresh(ctx); err != nil {
+		return err
+	}
+	return register.Check(request, p.node.Cluster.Current().ForPolicy())
+}
+
+// refresh brings the node's settings up to the log's.
+func (p *pricing) refresh(ctx context.Context) error {
+	_, err := p.read(ctx)
+	return err
 }
 
 // read returns the register with every change that this region had acknowledged when it was called.
@@ -186,13 +204,15 @@ func (p *pricing) read(ctx context.Context) (register.Copy, error) {
 		p.copy.Closed = 0 // the leader's word holds, whatever was heard before
 		if p.failure == nil && !p.copy.Update(reply.Update) {
 			p.copy, p.failure = register.Copy{}, errUnanswered
+		} else if p.failure == nil {
+			p.node.Cluster.Hear(p.copy.Settings(p.node.Cluster))
 		}
 	}
 	return p.copy, p.failure
 }
 
 var errUnanswered = refusal.New(refusal.Unavailable,
-	"log shard %d, which keeps the caps and the policy, did not answer, so a change may or may not be stored: send it again, to the other region if need be", register.Shard)
+	"log shard %d, which keeps the caps, the policy and the declarations, did not answer, so a change may or may not be stored: send it again, to the other region if need be", register.Shard)
 
 func (p *pricing) ask(request *registerpb.Request) (*registerpb.Reply, error) {
 	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_Register{Register: request}}}

@@ -68,13 +68,13 @@ func storedSettings(disk vfs.FS, dir string, flags settings.Values) (*settings.C
 	}
 	found := slices.IndexFunc(candidates, func(v settings.Values) bool { return settingsName(v) == names[i] })
 	if found < 0 {
-		return nil, fmt.Errorf("%s is damaged: start the node once with a flag for each setting that `twinsurge status` shows", path)
+		return nil, fmt.Errorf("%s is damaged: copy it from another node, or start the node once with the flags that the cluster was made with", path)
 	}
 	stored, err := settings.Default().With(candidates[found])
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if conflicts := flags.Conflicts("in this node's flags", stored.Values(), "in the cluster"); conflicts != "" {
+	if conflicts := flags.Binding(stored.Values()).Conflicts("in this node's flags", stored.Values(), "in the cluster"); conflicts != "" {
 		return nil, fmt.Errorf("the cluster has other settings: %s. %s", conflicts, settings.Advice)
 	}
 	return stored, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,6 +17,7 @@ import (
 
 // Cluster is what every node of both regions must agree on. Flags seed it when
 // the cluster is made, and then it is fixed. Nodes compare Fingerprints before they talk.
+// For Products, Signals, History, PriceHistory and ZoneHomes as they are now, see Current.
 type Cluster struct {
 	Shards       int                         // replicated logs in each region
 	Ranges       int                         // parts that the cells are hashed into
@@ -29,10 +31,17 @@ type Cluster struct {
 	Lease        time.Duration               // how long a publisher goes on without a renewal
 	ZoneHomes    map[event.Cell]event.Region // zones not named here are homed by hash
 	Price        rule.Rule                   // where the policy has no other
+
+	Signals   event.Signals // no flag gives any
+	ChangedAt event.Millis  // see Changes
+	heard     *atomic.Pointer[Cluster]
 }
 
+// MaxHistory bounds both histories, and the age of an event.
+const MaxHistory = 7 * 24 * time.Hour
+
 // Advice tells an operator what to do about a flag that contradicts the cluster.
-const Advice = "Settings are fixed when a cluster is made: leave the flag out, and the node follows its cluster"
+const Advice = "Such a setting is fixed when a cluster is made: leave the flag out, and the node follows its cluster"
 
 // Default returns the settings of a cluster of up to about 12 one-core nodes a region; see docs/guides/sizing.md.
 func Default() Cluster {
@@ -50,12 +59,12 @@ func (c *Cluster) Home(zone event.Cell) event.Region {
 
 // Grid returns the cells that the cluster counts.
 func (c *Cluster) Grid() event.Grid {
-	return event.Grid{Resolution: c.Resolution, Products: c.Products}
+	return event.Grid{Resolution: c.Resolution, Products: c.Products, Signals: c.Signals}
 }
 
 // ForPolicy returns the settings that caps and policies depend on.
 func (c *Cluster) ForPolicy() *rule.Cluster {
-	return &rule.Cluster{Ranges: c.Ranges, Resolution: c.Resolution, Products: c.Products, PingLife: c.PingLife, PriceHistory: c.PriceHistory, Price: c.Price}
+	return &rule.Cluster{Ranges: c.Ranges, Resolution: c.Resolution, Products: c.Products, Signals: c.Signals, PingLife: c.PingLife, PriceHistory: c.PriceHistory, Price: c.Price}
 }
 
 // Fingerprint differs whenever the settings do.
@@ -76,7 +85,7 @@ func (c *Cluster) DataFingerprint() uint64 {
 
 // Validate reports the first setting that is out of bounds.
 func (c *Cluster) Validate() error {
-	const maxShards, maxRanges, maxAge, maxPingLife = 64, 4096, 7 * 24 * time.Hour, 15 * time.Minute
+	const maxShards, maxRanges, maxAge, maxPingLife = 64, 4096, MaxHistory, 15 * time.Minute
 	switch {
 	case c.Shards < 1 || c.Shards > maxShards:
 		return fmt.Errorf("shards must be from 1 to %d", maxShards)

@@ -146,14 +146,22 @@ type products event.Products
 
 var productName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,31}$`)
 
+// CheckProductName refuses a name that a product can't have.
+func CheckProductName(name string) error {
+	if !productName.MatchString(name) || name == event.DefaultProductName {
+		return fmt.Errorf("%.64q can't name a product: use up to 32 letters, digits and _.- and leave out %q, which is always there", name, event.DefaultProductName)
+	}
+	return nil
+}
+
 func (p *products) String() string { return strings.Join(*p, ",") }
 
 // Set sorts the names, so that their order in the flag means nothing.
 func (p *products) Set(text string) error {
 	names := strings.FieldsFunc(text, func(r rune) bool { return r == ',' || r == ' ' })
 	for _, name := range names {
-		if !productName.MatchString(name) || name == event.DefaultProductName {
-			return fmt.Errorf("%.64q can't name a product: use up to 32 letters, digits and _.- and leave out %q, which is always there", name, event.DefaultProductName)
+		if err := CheckProductName(name); err != nil {
+			return err
 		}
 	}
 	*p = slices.Compact(slices.Sorted(slices.Values(names)))

@@ -62,7 +62,7 @@ func generateOpenAPI(all *pluginpb.CodeGeneratorRequest) error {
 	refusal := &openapi.ResponseOrReference{Oneof: &openapi.ResponseOrReference_Reference{
 		Reference: &openapi.Reference{XRef: "#/components/responses/Refusal"}}}
 	for _, path := range document.Paths.Path {
-		for _, operation := range []*openapi.Operation{path.Value.Get, path.Value.Post, path.Value.Put, path.Value.Delete} {
+		for _, operation := range []*openapi.Operation{path.Value.Get, path.Value.Post, path.Value.Put, path.Value.Patch, path.Value.Delete} {
 			if operation != nil {
 				operation.Responses.Default = refusal
 			}

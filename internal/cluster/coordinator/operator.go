@@ -40,7 +40,7 @@ func (c *Coordinator) shareStatus(askers []struct{}) ([]*apiv1.Status, error) {
 func (c *Coordinator) assess(ctx context.Context) *apiv1.Status {
 	local := c.local.latest()
 	facts := health.Facts{Region: c.cfg.Region, Node: c.self.Name, URL: c.cfg.Self.URL, Plan: local.plan, Reports: map[string]*pb.Report{}, ReplaceAfter: c.cfg.ReplaceAfter,
-		Settings: c.cfg.Cluster.Values(), Disputes: map[string]string{}}
+		Settings: c.cfg.Cluster.Current().Values(), Disputes: map[string]string{}}
 	for _, reply := range c.inspectRegion(ctx, local) {
 		facts.Strangers = append(facts.Strangers, reply.GetStrangers()...)
 		facts.OtherVersions = append(facts.OtherVersions, reply.GetOtherVersions()...)

@@ -84,6 +84,11 @@ func (c *Coordinator) reconcile(theirs *pb.Declaration) outcome {
 	if theirs.Fixed && !ours.Fixed && c.cfg.Adopted != nil && !c.cfg.Adopted.fixed {
 		ours.Insisted = c.cfg.Insisted // another newcomer's slip is no reason to stop
 	}
+	if theirs.Fixed && !ours.Fixed {
+		ours.Insisted = settings.Values(ours.Insisted).Binding(theirs.Insisted)
+	} else if ours.Fixed && !theirs.Fixed {
+		theirs = &pb.Declaration{Name: theirs.Name, Insisted: settings.Values(theirs.Insisted).Binding(ours.Insisted)}
+	}
 	conflicts := settings.Values(ours.Insisted).Conflicts("on "+ours.Name, theirs.Insisted, "on "+theirs.Name)
 	c.noteDispute(theirs.Name, conflicts)
 	switch {

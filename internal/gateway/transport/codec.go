@@ -33,7 +33,7 @@ import (
 // It counts a SendRequest's events before a library decodes it. An empty event
 // takes two or three bytes on the wire and a hundred in memory, so the limit on
 // bytes alone would let one request claim most of a gigabyte.
-type decoder struct{ grid event.Grid }
+type decoder struct{ grid func() event.Grid }
 
 func (d decoder) codecs() connect.HandlerOption {
 	return connect.WithHandlerOptions(connect.WithCodec(protoCodec{d}), connect.WithCodec(jsonCodec{d, "json"}),
@@ -79,7 +79,7 @@ func (c protoCodec) Unmarshal(data []byte, into any) error {
 
 func (d decoder) proto(data []byte, m proto.Message) error {
 	req, isSend := m.(*apiv1.SendRequest)
-	if isSend && quick.Proto(data, d.grid, schema.MaxEvents, req) {
+	if isSend && quick.Proto(data, d.grid(), schema.MaxEvents, req) {
 		return nil
 	}
 	if isSend && oversizedProto(data) {
@@ -166,7 +166,7 @@ func appendProtoJSON(dst []byte, m proto.Message) ([]byte, error) {
 
 func (d decoder) json(data []byte, m proto.Message) error {
 	data, err := jsonText(data, m)
-	if len(data) == 0 || quick.JSON(data, d.grid, schema.MaxEvents, m) {
+	if len(data) == 0 || quick.JSON(data, d.grid(), schema.MaxEvents, m) {
 		return err
 	}
 	_, isSend := m.(*apiv1.SendRequest)
@@ -189,7 +189,7 @@ func (d decoder) json(data []byte, m proto.Message) error {
 // rest fills a request from its body, query and path. The body is JSON
 // whatever its content type, as curl calls everything a form.
 func (d decoder) rest(r *http.Request, path map[string]string, req proto.Message) error {
-	if r.Method == http.MethodPost || r.Method == http.MethodPut {
+	if takesBody(r) {
 		if err := express.ReadAll(r.Body, func(body []byte) error { return d.json(body, req) }); err != nil {
 			return err
 		}

@@ -132,7 +132,7 @@ func (p *Port) accounted(next http.Handler) http.Handler {
 }
 
 func takesBody(r *http.Request) bool {
-	return r.Method == http.MethodPost || r.Method == http.MethodPut
+	return r.Method == http.MethodPost || r.Method == http.MethodPut || r.Method == http.MethodPatch
 }
 
 // identify returns what a request's token grants. While its stream waits for that to be checked, it is a stranger's.

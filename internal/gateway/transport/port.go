@@ -21,7 +21,7 @@ import (
 type Config struct {
 	Region  event.Region
 	Node    string
-	Grid    event.Grid
+	Grid    func() event.Grid
 	Life    context.Context // its end closes streams and express connections
 	Logger  *slog.Logger
 	Metrics *prometheus.Registry

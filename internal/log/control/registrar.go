@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +18,7 @@ import (
 
 const maxRequestsWaiting = 1024
 
-// Registrar is a leader's part in keeping the caps and the policy, and the earlier ones that prices still name.
+// Registrar is a leader's part in keeping the caps, the policy and the catalog, and the earlier ones that prices still name.
 // It writes an entry's Register and Archive.
 //
 // Invariants:
@@ -47,7 +48,7 @@ type Request struct {
 
 // NewRegistrar returns the Registrar of a new leader.
 func NewRegistrar(view *ledger.View) *Registrar {
-	return &Registrar{View: view, draft: view.Tip.Register(), archivist: register.NewArchivist(view.Applied.Archive(), view.Cluster.ForPolicy())}
+	return &Registrar{View: view, draft: view.Tip.Register(), archivist: register.NewArchivist(view.Applied.Archive(), view.Tip.Register().Settings(view.Cluster).ForPolicy())}
 }
 
 // Digest returns that of the register as the next entry will leave it.
@@ -56,6 +57,9 @@ func (r *Registrar) Digest() uint64 { return r.draft.Digest() }
 // redraft makes next the draft, and archives whatever that drops, or leaves out of some incoming records.
 func (r *Registrar) redraft(next *register.Register, incoming *registerpb.Records) {
 	r.archivist.Keep(r.draft, incoming, next, r.Tip.Closed()+1)
+	if next.Catalog() != r.draft.Catalog() {
+		r.archivist.Follow(next.Settings(r.Cluster).ForPolicy())
+	}
 	r.draft = next
 }
 
@@ -72,7 +76,7 @@ func (r *Registrar) Wants(order *shardpb.Order) bool {
 
 // Submit has an order that the Registrar Wants wait for an entry, or refuses it as invalid. now is the log's time.
 func (r *Registrar) Submit(from actor.Addr, order *shardpb.Order, now event.Millis) []ledger.Message {
-	if err := register.Screen(order.GetRegister(), r.Cluster.ForPolicy()); err != nil {
+	if err := register.Screen(order.GetRegister(), r.draft.Settings(r.Cluster).ForPolicy()); err != nil {
 		reply := &registerpb.Reply{Reason: string(refusal.Invalid), Message: strings.ToValidUTF8(err.Error(), "?")}
 		return []ledger.Message{{To: from, Body: &shardpb.Outcome{Id: order.Id, Done: true, Reply: reply}}}
 	}
@@ -85,11 +89,22 @@ func (r *Registrar) Submit(from actor.Addr, order *shardpb.Order, now event.Mill
 func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) {
 	if s.Dormant {
 		r.requests = nil // each is asked again, and then refused
+	} else if agreed := r.draft.Agree(r.Region); agreed != r.draft {
+		r.redraft(agreed, nil)
 	}
+	var proposals []*registerpb.Request
 	at := register.Stamp{Region: r.Region, Commit: event.Millis(e.Closed), Settled: min(r.Tip.Closed(), r.Tip.TwinClosed()), ArchiveFull: r.archivist.Full()}
 	r.requests = slices.DeleteFunc(r.requests, func(w *Request) bool {
-		if w.reply == nil {
-			request := w.order.GetRegister()
+		request := w.order.GetRegister()
+		if request.GetDeclare() != nil {
+			if w.reply = r.outcome(w, at); w.reply == nil {
+				// A proposal can't be withdrawn, so it is made only once the twin has answered since the request came.
+				if s.Linked && s.Acked >= w.came {
+					proposals = append(proposals, request)
+				}
+				return false
+			}
+		} else if w.reply == nil {
 			// What the twin had acknowledged when the request came is about to arrive, unless the link is cut.
 			if r.draft.Unheard(request) && s.Linked && s.Received < w.came && at.Commit-w.came < timing.Backlog {
 				return false
@@ -106,7 +121,19 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 		answerable = append(answerable, w)
 		return true
 	})
+	if proposed := r.draft.Propose(proposals, r.Cluster, at); proposed != r.draft {
+		r.redraft(proposed, nil)
+	}
 	return answerable
+}
+
+// outcome returns the reply to a declaration, or nil while it waits for the twin.
+func (r *Registrar) outcome(w *Request, at register.Stamp) *registerpb.Reply {
+	if reply := r.draft.Outcome(w.order.GetRegister().GetDeclare(), r.Cluster); reply != nil || at.Commit-w.came < timing.Backlog {
+		return reply
+	}
+	return &registerpb.Reply{Reason: string(refusal.Unavailable), Message: fmt.Sprintf(
+		"this change needs both regions, and %s is cut off or still catching up, so it may or may not be made: send it again once 'twinsurge status' shows no backlog", r.Region.Twin())}
 }
 
 // Seal writes the changes since the last entry into the next, whatever its kind.

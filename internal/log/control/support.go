@@ -67,6 +67,8 @@ func (o *Ownership) DecideSupport(e *shardpb.Entry, s Standing, now time.Duratio
 	} else if o.leases.Borrowed() && !change.Level && o.support.HeldDown(now) && o.level(s) && o.twinCanPrice(s) {
 		o.Logger().Info(HandingBack)
 		change.HandBack = true
+	} else if !o.byOperator && change.Learned == nil && o.level(s) && o.twinCanPrice(s) {
+		o.leases.Rehome(change)
 	}
 	if proto.Size(change) == 0 {
 		o.gathered = nil

@@ -75,7 +75,7 @@ type choice struct {
 
 // NewFollower returns a Follower of no ranges yet. While it has any, it keeps rules at least as far along as they are.
 func NewFollower(env actor.Env, cluster *settings.Cluster, sink Sink, rules *rule.Source) *Follower {
-	f := &Follower{env: env, sink: sink, rules: register.NewReader(cluster.ForPolicy(), rules), shards: make([]source, cluster.Shards)}
+	f := &Follower{env: env, sink: sink, rules: register.NewReader(cluster, rules), shards: make([]source, cluster.Shards)}
 	f.reporter = newReporter(env, cluster)
 	f.pulls = env.Rand().Uint64() >> 1                       // so that an answer to an earlier life matches nothing
 	f.beats = int(xxhash.Sum64String(env.Self().Node) >> 48) // so that nodes started together pull apart

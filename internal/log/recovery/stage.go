@@ -108,7 +108,7 @@ func (l testedLog) NeedsOfTwin(through event.Millis) bool {
 func (s *Stage) Advance(in Inputs, floor uint32) Terms {
 	f := s.facts(in)
 	terms := s.life.Step(f, floor)
-	s.life.Outlive(f, s.Cluster.PriceHistory)
+	s.life.Outlive(f, s.Cluster.Current().PriceHistory)
 	return terms
 }
 

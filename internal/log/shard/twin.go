@@ -9,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/replication"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
 )
 
 // This file carries messages between the stages and the twin's leader.
@@ -109,7 +110,7 @@ func (l *leader) receiveTail(from actor.Addr, tail *shardpb.Shipment) {
 		return
 	}
 	l.merger.EnqueueTail(entries)
-	l.registrar.Merge(tail.Register)
+	l.registrar.Merge(register.Salvaged(tail.Register))
 	if tail.Register != nil { // the twin's present life may lack the policies of the life that sent them
 		l.shipper.ResendRegister()
 	}

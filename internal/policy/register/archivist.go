@@ -177,6 +177,9 @@ func (a *Archivist) noteUnnamed(now, twinSaw event.Millis) {
 	a.unnamedSince = since
 }
 
+// Follow takes the cluster's settings once they may have changed.
+func (a *Archivist) Follow(cluster *rule.Cluster) { a.cluster = cluster }
+
 // grace outlasts any price that is on its way. It should also outlast those in the copies of a range that the census misses, such
 // as the twin's: each copy expires its history on its own, an eighth at a time. That part is given up rather than refuse a policy.
 func (a *Archivist) grace() event.Millis {

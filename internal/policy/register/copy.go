@@ -8,6 +8,7 @@ import (
 	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -64,10 +65,10 @@ func (c *Copy) NoSuchPolicy(version uint64, here event.Region) error {
 	return refusal.New(refusal.Invalid, "version: %s keeps no policy %d; an earlier one is sure to be kept only while a price in the history names it", here, version)
 }
 
-// Reader is a Copy that keeps a rule.Source up to date. A cap runs out by the
+// Reader is a Copy that keeps a rule.Source and a node's settings up to date. A cap runs out by the
 // log's time, so a node's wrong clock can't end it early.
 type Reader struct {
-	cluster *rule.Cluster
+	cluster *settings.Cluster
 	source  *rule.Source
 	copy    Copy
 
@@ -78,7 +79,7 @@ type Reader struct {
 }
 
 // NewReader returns a Reader that has yet to be updated.
-func NewReader(cluster *rule.Cluster, source *rule.Source) *Reader {
+func NewReader(cluster *settings.Cluster, source *rule.Source) *Reader {
 	return &Reader{cluster: cluster, source: source}
 }
 
@@ -107,7 +108,9 @@ func (r *Reader) Update(u *pb.Update) (err error) {
 func (r *Reader) index(at event.Millis) (*rule.Book, error) {
 	known := r.targets
 	r.targets = targets{}
-	return r.copy.bookBy(at, r.cluster, func(text string, freeDrivers bool) (f *rule.Formula, err error) {
+	current := r.copy.Settings(r.cluster)
+	r.cluster.Hear(current)
+	return r.copy.bookBy(at, current.ForPolicy(), func(text string, freeDrivers bool) (f *rule.Formula, err error) {
 		if f = known[text]; f == nil {
 			f, err = formula.CompileStored(text, freeDrivers)
 		}

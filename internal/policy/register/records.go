@@ -18,6 +18,7 @@ func Append(records, later *pb.Records) *pb.Records {
 	records.Caps = append(records.Caps, later.Caps...)
 	records.Policies = append(records.Policies, later.Policies...)
 	records.Horizon = joinHorizons(records.Horizon, later.Horizon)
+	records.Agreement = joinAgreements(records.Agreement, later.Agreement)
 	return records
 }
 
@@ -47,8 +48,8 @@ func distinctBy[T any, K comparable](list []T, key func(T) K) []T {
 // The twin's caps stay, since a merge may have given them aliases.
 func ForTwinOf(region event.Region, changes *pb.Records) *pb.Records {
 	own := slices.DeleteFunc(slices.Clone(changes.GetPolicies()), func(p *apiv1.Policy) bool { return p.SetIn == region.Twin().String() })
-	if len(own)+len(changes.GetCaps()) == 0 && changes.GetHorizon() == nil {
+	if len(own)+len(changes.GetCaps()) == 0 && changes.GetHorizon() == nil && changes.GetAgreement() == nil {
 		return nil
 	}
-	return &pb.Records{Caps: changes.Caps, Policies: own, Horizon: changes.Horizon}
+	return &pb.Records{Caps: changes.Caps, Policies: own, Horizon: changes.Horizon, Agreement: changes.Agreement}
 }

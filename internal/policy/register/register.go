@@ -1,5 +1,5 @@
-// Package register holds the settings that change while a cluster runs: the caps
-// and the price policy, with who changed them and when.
+// Package register holds the settings that change while a cluster runs: the caps,
+// the price policy and the Catalog of signals, products and settings, with who changed them and when.
 //
 // A Register is a state-based CRDT. Either region may amend its own, and they are
 // equal once each has merged the other's. It is part of the state of log shard 0,
@@ -39,11 +39,12 @@ const (
 
 // Register is never changed, nor are the messages in it. The nil Register is empty.
 type Register struct {
-	caps     []*apiv1.Cap    // in order of ID
-	policies []*apiv1.Policy // the one in force first
-	horizon  *pb.Horizon
-	digest   uint64
-	steps    []step // the merges that led here, the oldest first
+	caps      []*apiv1.Cap    // in order of ID
+	policies  []*apiv1.Policy // the one in force first
+	horizon   *pb.Horizon
+	agreement *pb.Agreement
+	digest    uint64
+	steps     []step // the merges that led here, the oldest first
 }
 
 type step struct {
@@ -67,7 +68,7 @@ func (r *Register) Records() *pb.Records {
 	if r == nil {
 		return nil
 	}
-	return &pb.Records{Caps: slices.Clip(r.caps), Policies: slices.Clip(r.policies), Horizon: r.horizon}
+	return &pb.Records{Caps: slices.Clip(r.caps), Policies: slices.Clip(r.policies), Horizon: r.horizon, Agreement: r.agreement}
 }
 
 // Merge takes in the twin's records. It returns r itself if they add nothing.
@@ -85,7 +86,7 @@ func (r *Register) Apply(in *pb.Records) *Register {
 		return r
 	}
 	old := r.orEmpty()
-	next := &Register{horizon: joinHorizons(old.horizon, in.Horizon)}
+	next := &Register{horizon: joinHorizons(old.horizon, in.Horizon), agreement: joinAgreements(old.agreement, in.Agreement)}
 	next.caps = mergeCaps(slices.Concat(old.caps, in.Caps), next.horizon)
 	next.policies = mergePolicies(slices.Concat(old.policies, in.Policies), next.horizon)
 	if next.digest = next.sum(); next.digest == old.digest {
@@ -184,6 +185,13 @@ func (r *Register) sum() (digest uint64) {
 			add(id, commit, -1)
 		}
 	}
+	if c := r.agreement.GetAgreed(); c != nil {
+		add("agreed in "+c.SetIn, int64(c.Version), c.CommitMs)
+		add("settled", int64(r.agreement.Settled), 0)
+	}
+	if c := r.agreement.GetProposed(); c != nil {
+		add("proposed in "+c.SetIn, int64(c.Version), c.CommitMs)
+	}
 	return digest
 }
 
@@ -206,6 +214,9 @@ func (r *Register) Since(old *Register) *pb.Records {
 	}
 	if r.horizon != old.horizon && !proto.Equal(r.horizon, old.horizon) {
 		added.Horizon = r.horizon
+	}
+	if r.agreement != old.agreement && !proto.Equal(r.agreement, old.agreement) {
+		added.Agreement = r.agreement
 	}
 	return added
 }

@@ -73,7 +73,7 @@ func check(request *pb.Request, cluster *rule.Cluster, compile compiler) (err er
 		_, err = proto.Marshal(request)
 	}
 	if err != nil {
-		return refusal.New(refusal.Invalid, "%v", err)
+		return &refusal.Error{Reason: refusal.Invalid, Message: err.Error(), Cause: err}
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ type Cluster struct {
 	Ranges       int
 	Resolution   int
 	Products     event.Products
+	Signals      event.Signals
 	PingLife     time.Duration
 	PriceHistory time.Duration
 	Price        Rule

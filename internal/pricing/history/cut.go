@@ -32,6 +32,9 @@ type Cut struct {
 	Rewrites bool
 }
 
+// KeepFor changes how long publications are kept. No Cut may be open.
+func (h *History) KeepFor(keep event.Millis) { h.keep = keep }
+
 // Cut is quick. The time that it goes by is the older of the range's watermarks, so that one region's wrong clock wipes nothing.
 func (h *History) Cut(watermark event.Millis) *Cut {
 	c := &Cut{View: h.view, of: h, horizon: watermark - h.keep}

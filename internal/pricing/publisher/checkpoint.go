@@ -29,7 +29,7 @@ type snapshot struct {
 // Loader returns what a replica.Host needs to keep a range's prices for a Publisher.
 func Loader(cluster *settings.Cluster, region event.Region, share *history.Share, logger *slog.Logger) replica.LoadPrices {
 	return func(pieces []window.Piece, disk window.Disk) (_ replica.Prices, err error) {
-		r := &priced{Board: board.New(cluster), region: region, ranges: cluster.Ranges, logger: logger}
+		r := &priced{Board: board.New(cluster), cluster: cluster, region: region, ranges: cluster.Ranges, logger: logger}
 		boards := slices.DeleteFunc(slices.Clone(pieces), history.Owns)
 		segments := slices.DeleteFunc(slices.Clone(pieces), func(p window.Piece) bool { return !history.Owns(p) })
 		if r.history, err = history.Load(segments, disk, priceHistory(cluster), share); err == nil {
@@ -74,6 +74,7 @@ func (r *priced) replay(step *leasepb.Step) error {
 
 // Cut implements replica.Prices.
 func (r *priced) Cut(watermark event.Millis) replica.PricesCut {
+	r.history.KeepFor(priceHistory(r.cluster))
 	c := &cut{of: r, history: r.history.Cut(watermark), edition: r.Edition()}
 	if r.stored != nil && r.stored.edition == c.edition && !c.history.Rewrites {
 		c.snapshot, c.board = r.stored, r.Heading()

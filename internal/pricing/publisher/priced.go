@@ -22,6 +22,7 @@ type priced struct {
 	*board.Board
 	history *history.History
 	stored  *snapshot // nil until there is one
+	cluster *settings.Cluster
 	region  event.Region
 	ranges  int // in the region
 	logger  *slog.Logger
@@ -156,5 +157,5 @@ func (r *priced) confirm(step *leasepb.Step) {
 func (r *priced) Foreseen() event.Millis { return r.foreseen }
 
 func priceHistory(cluster *settings.Cluster) event.Millis {
-	return event.Millis(cluster.PriceHistory.Milliseconds())
+	return event.Millis(cluster.Current().PriceHistory.Milliseconds())
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -106,7 +107,8 @@ func (h *Host) firstQueued() (index, priority int) {
 func (h *Host) underWay() int { return h.loading[preferred] + h.loading[standIn] + h.loading[standby] }
 
 func (h *Host) startLoad(m checkpoint.Load, priority int) {
-	spans := window.Spans{History: event.Second(h.cfg.Cluster.History / time.Second), PingLife: event.Second(h.cfg.Cluster.PingLife / time.Second)}
+	// The node may have yet to hear that the history has been lengthened, so the range forgets nothing until it has heard the logs.
+	spans := window.Spans{History: event.Second(settings.MaxHistory / time.Second), PingLife: event.Second(h.cfg.Cluster.PingLife / time.Second)}
 	p, giveWay := parked{Load: m}, h.cfg.Background.While(h.canWait(m.Range))
 	h.loading[priority]++
 	h.env.Go(func() {
@@ -154,7 +156,7 @@ func (h *Host) loaded(p parked) {
 		return
 	}
 	h.drop(h.slots[m.Range].Load())
-	r := &running{id: m.Range, origin: m, windows: p.windows, prices: p.prices, loadedAt: h.env.Uptime(),
+	r := &running{id: m.Range, cluster: h.cfg.Cluster, origin: m, windows: p.windows, prices: p.prices, loadedAt: h.env.Uptime(),
 		at: slices.Clone(m.At), integrity: make([]feed.Integrity, len(m.At)), unheard: slices.Repeat([]bool{true}, len(m.At)),
 		tentative: make([]bool, len(m.At))}
 	r.meter = digest.NewMeter(r.id, h.region, len(r.at), p.windows.Loaded())

@@ -103,7 +103,7 @@ func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
 // gapsMatterFor returns how long after its commit time an event may still be resent, or be in a window that can be read.
 func (h *Host) gapsMatterFor() event.Millis {
 	longest := time.Duration(slices.Max(window.Lengths[:])) * time.Second
-	return event.Millis((max(h.cfg.Cluster.MaxAge, h.cfg.Cluster.History+longest) + h.cfg.Cluster.MaxAhead).Milliseconds())
+	return event.Millis((max(h.cfg.Cluster.MaxAge, h.cfg.Cluster.Current().History+longest) + h.cfg.Cluster.MaxAhead).Milliseconds())
 }
 
 // Scan implements gateway.State.

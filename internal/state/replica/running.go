@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -24,6 +25,7 @@ const sliceEvents = 2048
 // windows, the prices and the positions, so that each is true of the others.
 type running struct {
 	id       event.Range
+	cluster  *settings.Cluster
 	origin   checkpoint.Load
 	loadedAt time.Duration
 
@@ -141,6 +143,9 @@ func (r *running) advance(shard event.Shard, arriving event.Millis) {
 	present := max(r.at[leases].Closed, r.progress.leaseHead, max(closed, r.progress.head)-maxTrail)
 	if shard == leases {
 		present = max(present, arriving)
+	}
+	if r.unheard == nil {
+		r.windows.SetHistory(event.Second(r.cluster.Current().History / time.Second))
 	}
 	r.windows.Advance(present.Second(), closed.Second())
 }

@@ -621,7 +621,9 @@ type Change struct {
 	// Every zone rises to the floor of this log's life, and keeps its owner.
 	Renew bool `protobuf:"varint,23,opt,name=renew,proto3" json:"renew,omitempty"`
 	// Sets that in Counters.
-	MustRenew     bool `protobuf:"varint,24,opt,name=must_renew,json=mustRenew,proto3" json:"must_renew,omitempty"`
+	MustRenew bool `protobuf:"varint,24,opt,name=must_renew,json=mustRenew,proto3" json:"must_renew,omitempty"`
+	// Replaces the table's.
+	Rehomed       *Rehomed `protobuf:"bytes,30,opt,name=rehomed,proto3" json:"rehomed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -824,6 +826,67 @@ func (x *Change) GetMustRenew() bool {
 	return false
 }
 
+func (x *Change) GetRehomed() *Rehomed {
+	if x != nil {
+		return x.Rehomed
+	}
+	return nil
+}
+
+// Rehomed lists, in order, the zones whose home is no longer their founding one.
+type Rehomed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Zones []uint64               `protobuf:"fixed64,1,rep,packed,name=zones,proto3" json:"zones,omitempty"`
+	// Of the settings that say so.
+	ChangedMs     int64 `protobuf:"varint,2,opt,name=changed_ms,json=changedMs,proto3" json:"changed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rehomed) Reset() {
+	*x = Rehomed{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rehomed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rehomed) ProtoMessage() {}
+
+func (x *Rehomed) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rehomed.ProtoReflect.Descriptor instead.
+func (*Rehomed) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Rehomed) GetZones() []uint64 {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *Rehomed) GetChangedMs() int64 {
+	if x != nil {
+		return x.ChangedMs
+	}
+	return 0
+}
+
 // Counters is what a log remembers so that terms can rise by fixed strides: see internal/ownership/lease/terms.go.
 type Counters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -850,7 +913,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +925,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[7]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +938,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Counters) GetProposed() uint32 {
@@ -959,7 +1022,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1034,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[8]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1047,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Terms) GetCeiling() uint32 {
@@ -1041,7 +1104,7 @@ type Stance struct {
 
 func (x *Stance) Reset() {
 	*x = Stance{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1116,7 @@ func (x *Stance) String() string {
 func (*Stance) ProtoMessage() {}
 
 func (x *Stance) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1129,7 @@ func (x *Stance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stance.ProtoReflect.Descriptor instead.
 func (*Stance) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stance) GetMode() Mode {
@@ -1093,7 +1156,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1168,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1181,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Expiry) GetSession() uint64 {
@@ -1150,13 +1213,14 @@ type Table struct {
 	// The log goes back to version 1, which gave prices and stored none.
 	FromVersionOne bool      `protobuf:"varint,12,opt,name=from_version_one,json=fromVersionOne,proto3" json:"from_version_one,omitempty"`
 	Counters       *Counters `protobuf:"bytes,13,opt,name=counters,proto3" json:"counters,omitempty"`
+	Rehomed        *Rehomed  `protobuf:"bytes,30,opt,name=rehomed,proto3" json:"rehomed,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1232,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1245,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Table) GetSessions() []*Renewal {
@@ -1261,6 +1325,13 @@ func (x *Table) GetCounters() *Counters {
 	return nil
 }
 
+func (x *Table) GetRehomed() *Rehomed {
+	if x != nil {
+		return x.Rehomed
+	}
+	return nil
+}
+
 // Step is what a range's holder publishes at one time. The log fences it, and knows nothing of its body.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1288,7 +1359,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1371,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1384,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Step) GetRange() uint32 {
@@ -1402,7 +1473,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1485,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1498,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Recall) GetRange() uint32 {
@@ -1480,7 +1551,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1563,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1576,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Recalled) GetRecall() *Recall {
@@ -1554,7 +1625,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1637,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1650,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Proposal) GetZonesSeen() uint64 {
@@ -1627,7 +1698,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1710,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1723,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Committed) GetSteps() []*Step {
@@ -1676,7 +1747,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1759,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1772,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Kept) GetCommitMs() int64 {
@@ -1740,7 +1811,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1823,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1836,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Question) GetSession() uint64 {
@@ -1819,7 +1890,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1902,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1915,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Confirmation) GetQuestion() *Question {
@@ -1917,7 +1988,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2000,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2013,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadIndex) GetTerm() uint64 {
@@ -1977,7 +2048,7 @@ type Voter struct {
 
 func (x *Voter) Reset() {
 	*x = Voter{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2060,7 @@ func (x *Voter) String() string {
 func (*Voter) ProtoMessage() {}
 
 func (x *Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2073,7 @@ func (x *Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voter.ProtoReflect.Descriptor instead.
 func (*Voter) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Voter) GetNode() string {
@@ -2034,7 +2105,7 @@ type Bound struct {
 
 func (x *Bound) Reset() {
 	*x = Bound{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2117,7 @@ func (x *Bound) String() string {
 func (*Bound) ProtoMessage() {}
 
 func (x *Bound) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2130,7 @@ func (x *Bound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bound.ProtoReflect.Descriptor instead.
 func (*Bound) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Bound) GetEastIncarnation() uint64 {
@@ -2102,7 +2173,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2185,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2198,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Probe) GetSession() uint64 {
@@ -2163,7 +2234,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2246,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2259,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Positions) GetSession() uint64 {
@@ -2227,7 +2298,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2310,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2323,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Position) GetShard() uint32 {
@@ -2345,7 +2416,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05steps\x18\x06 \x01(\x04R\x05stepsJ\x04\b\x05\x10\x06\"3\n" +
 	"\x05Zones\x12\x14\n" +
 	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\rR\x05terms\"\x96\x06\n" +
+	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xca\x06\n" +
 	"\x06Change\x123\n" +
 	"\bexpiries\x18\x01 \x03(\v2\x17.twinsurge.lease.ExpiryR\bexpiries\x124\n" +
 	"\brenewals\x18\x02 \x03(\v2\x18.twinsurge.lease.RenewalR\brenewals\x120\n" +
@@ -2375,7 +2446,12 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05opens\x18\x16 \x01(\bR\x05opens\x12\x14\n" +
 	"\x05renew\x18\x17 \x01(\bR\x05renew\x12\x1d\n" +
 	"\n" +
-	"must_renew\x18\x18 \x01(\bR\tmustRenew\"\xf8\x01\n" +
+	"must_renew\x18\x18 \x01(\bR\tmustRenew\x122\n" +
+	"\arehomed\x18\x1e \x01(\v2\x18.twinsurge.lease.RehomedR\arehomed\">\n" +
+	"\aRehomed\x12\x14\n" +
+	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x1d\n" +
+	"\n" +
+	"changed_ms\x18\x02 \x01(\x03R\tchangedMs\"\xf8\x01\n" +
 	"\bCounters\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\rR\bproposed\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\rR\x05floor\x12\x12\n" +
@@ -2400,7 +2476,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"4\n" +
 	"\x06Expiry\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xf0\x03\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xa4\x04\n" +
 	"\x05Table\x124\n" +
 	"\bsessions\x18\x01 \x03(\v2\x18.twinsurge.lease.RenewalR\bsessions\x124\n" +
 	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12\x1b\n" +
@@ -2413,7 +2489,8 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"twinStance\x12\x1a\n" +
 	"\bborrowed\x18\t \x01(\bR\bborrowed\x12(\n" +
 	"\x10from_version_one\x18\f \x01(\bR\x0efromVersionOne\x125\n" +
-	"\bcounters\x18\r \x01(\v2\x19.twinsurge.lease.CountersR\bcounters\"\x91\x02\n" +
+	"\bcounters\x18\r \x01(\v2\x19.twinsurge.lease.CountersR\bcounters\x122\n" +
+	"\arehomed\x18\x1e \x01(\v2\x18.twinsurge.lease.RehomedR\arehomed\"\x91\x02\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -2512,7 +2589,7 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_lease_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(Mode)(0),            // 0: twinsurge.lease.Mode
 	(*Renewal)(nil),      // 1: twinsurge.lease.Renewal
@@ -2522,25 +2599,26 @@ var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(*Holding)(nil),      // 5: twinsurge.lease.Holding
 	(*Zones)(nil),        // 6: twinsurge.lease.Zones
 	(*Change)(nil),       // 7: twinsurge.lease.Change
-	(*Counters)(nil),     // 8: twinsurge.lease.Counters
-	(*Terms)(nil),        // 9: twinsurge.lease.Terms
-	(*Stance)(nil),       // 10: twinsurge.lease.Stance
-	(*Expiry)(nil),       // 11: twinsurge.lease.Expiry
-	(*Table)(nil),        // 12: twinsurge.lease.Table
-	(*Step)(nil),         // 13: twinsurge.lease.Step
-	(*Recall)(nil),       // 14: twinsurge.lease.Recall
-	(*Recalled)(nil),     // 15: twinsurge.lease.Recalled
-	(*Proposal)(nil),     // 16: twinsurge.lease.Proposal
-	(*Committed)(nil),    // 17: twinsurge.lease.Committed
-	(*Kept)(nil),         // 18: twinsurge.lease.Kept
-	(*Question)(nil),     // 19: twinsurge.lease.Question
-	(*Confirmation)(nil), // 20: twinsurge.lease.Confirmation
-	(*ReadIndex)(nil),    // 21: twinsurge.lease.ReadIndex
-	(*Voter)(nil),        // 22: twinsurge.lease.Voter
-	(*Bound)(nil),        // 23: twinsurge.lease.Bound
-	(*Probe)(nil),        // 24: twinsurge.lease.Probe
-	(*Positions)(nil),    // 25: twinsurge.lease.Positions
-	(*Position)(nil),     // 26: twinsurge.lease.Position
+	(*Rehomed)(nil),      // 8: twinsurge.lease.Rehomed
+	(*Counters)(nil),     // 9: twinsurge.lease.Counters
+	(*Terms)(nil),        // 10: twinsurge.lease.Terms
+	(*Stance)(nil),       // 11: twinsurge.lease.Stance
+	(*Expiry)(nil),       // 12: twinsurge.lease.Expiry
+	(*Table)(nil),        // 13: twinsurge.lease.Table
+	(*Step)(nil),         // 14: twinsurge.lease.Step
+	(*Recall)(nil),       // 15: twinsurge.lease.Recall
+	(*Recalled)(nil),     // 16: twinsurge.lease.Recalled
+	(*Proposal)(nil),     // 17: twinsurge.lease.Proposal
+	(*Committed)(nil),    // 18: twinsurge.lease.Committed
+	(*Kept)(nil),         // 19: twinsurge.lease.Kept
+	(*Question)(nil),     // 20: twinsurge.lease.Question
+	(*Confirmation)(nil), // 21: twinsurge.lease.Confirmation
+	(*ReadIndex)(nil),    // 22: twinsurge.lease.ReadIndex
+	(*Voter)(nil),        // 23: twinsurge.lease.Voter
+	(*Bound)(nil),        // 24: twinsurge.lease.Bound
+	(*Probe)(nil),        // 25: twinsurge.lease.Probe
+	(*Positions)(nil),    // 26: twinsurge.lease.Positions
+	(*Position)(nil),     // 27: twinsurge.lease.Position
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
@@ -2548,37 +2626,39 @@ var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	6,  // 2: twinsurge.lease.Grant.zones:type_name -> twinsurge.lease.Zones
 	6,  // 3: twinsurge.lease.Grant.leaving:type_name -> twinsurge.lease.Zones
 	4,  // 4: twinsurge.lease.Grant.leap:type_name -> twinsurge.lease.Leap
-	11, // 5: twinsurge.lease.Change.expiries:type_name -> twinsurge.lease.Expiry
+	12, // 5: twinsurge.lease.Change.expiries:type_name -> twinsurge.lease.Expiry
 	1,  // 6: twinsurge.lease.Change.renewals:type_name -> twinsurge.lease.Renewal
 	6,  // 7: twinsurge.lease.Change.learned:type_name -> twinsurge.lease.Zones
-	10, // 8: twinsurge.lease.Change.stance:type_name -> twinsurge.lease.Stance
-	10, // 9: twinsurge.lease.Change.twin_stance:type_name -> twinsurge.lease.Stance
-	0,  // 10: twinsurge.lease.Stance.mode:type_name -> twinsurge.lease.Mode
-	1,  // 11: twinsurge.lease.Table.sessions:type_name -> twinsurge.lease.Renewal
-	5,  // 12: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
-	6,  // 13: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
-	6,  // 14: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
-	10, // 15: twinsurge.lease.Table.stance:type_name -> twinsurge.lease.Stance
-	10, // 16: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
-	8,  // 17: twinsurge.lease.Table.counters:type_name -> twinsurge.lease.Counters
-	6,  // 18: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
-	14, // 19: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
-	13, // 20: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
-	6,  // 21: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
-	13, // 22: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
-	19, // 23: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
-	5,  // 24: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
-	6,  // 25: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
-	21, // 26: twinsurge.lease.Confirmation.read_index:type_name -> twinsurge.lease.ReadIndex
-	23, // 27: twinsurge.lease.Confirmation.bound:type_name -> twinsurge.lease.Bound
-	22, // 28: twinsurge.lease.ReadIndex.voters:type_name -> twinsurge.lease.Voter
-	21, // 29: twinsurge.lease.Bound.twin:type_name -> twinsurge.lease.ReadIndex
-	26, // 30: twinsurge.lease.Positions.positions:type_name -> twinsurge.lease.Position
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	11, // 8: twinsurge.lease.Change.stance:type_name -> twinsurge.lease.Stance
+	11, // 9: twinsurge.lease.Change.twin_stance:type_name -> twinsurge.lease.Stance
+	8,  // 10: twinsurge.lease.Change.rehomed:type_name -> twinsurge.lease.Rehomed
+	0,  // 11: twinsurge.lease.Stance.mode:type_name -> twinsurge.lease.Mode
+	1,  // 12: twinsurge.lease.Table.sessions:type_name -> twinsurge.lease.Renewal
+	5,  // 13: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
+	6,  // 14: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
+	6,  // 15: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
+	11, // 16: twinsurge.lease.Table.stance:type_name -> twinsurge.lease.Stance
+	11, // 17: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
+	9,  // 18: twinsurge.lease.Table.counters:type_name -> twinsurge.lease.Counters
+	8,  // 19: twinsurge.lease.Table.rehomed:type_name -> twinsurge.lease.Rehomed
+	6,  // 20: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
+	15, // 21: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
+	14, // 22: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
+	6,  // 23: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
+	14, // 24: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
+	20, // 25: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
+	5,  // 26: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
+	6,  // 27: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
+	22, // 28: twinsurge.lease.Confirmation.read_index:type_name -> twinsurge.lease.ReadIndex
+	24, // 29: twinsurge.lease.Confirmation.bound:type_name -> twinsurge.lease.Bound
+	23, // 30: twinsurge.lease.ReadIndex.voters:type_name -> twinsurge.lease.Voter
+	22, // 31: twinsurge.lease.Bound.twin:type_name -> twinsurge.lease.ReadIndex
+	27, // 32: twinsurge.lease.Positions.positions:type_name -> twinsurge.lease.Position
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_lease_lease_proto_init() }
@@ -2593,7 +2673,7 @@ func file_twinsurge_lease_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,7 @@ type Records struct {
 	Caps          []*v1.Cap              `protobuf:"bytes,1,rep,name=caps,proto3" json:"caps,omitempty"`
 	Policies      []*v1.Policy           `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
 	Horizon       *Horizon               `protobuf:"bytes,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Agreement     *Agreement             `protobuf:"bytes,4,opt,name=agreement,proto3" json:"agreement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +84,287 @@ func (x *Records) GetHorizon() *Horizon {
 	return nil
 }
 
+func (x *Records) GetAgreement() *Agreement {
+	if x != nil {
+		return x.Agreement
+	}
+	return nil
+}
+
+// Agreement is how far the regions have come to agree on the Catalog.
+type Agreement struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Agreed *Catalog               `protobuf:"bytes,1,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	// For the next version.
+	Proposed *Catalog `protobuf:"bytes,2,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	// A version that both regions' logs are known to have as agreed.
+	Settled       uint64 `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Agreement) Reset() {
+	*x = Agreement{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Agreement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Agreement) ProtoMessage() {}
+
+func (x *Agreement) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
+func (*Agreement) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Agreement) GetAgreed() *Catalog {
+	if x != nil {
+		return x.Agreed
+	}
+	return nil
+}
+
+func (x *Agreement) GetProposed() *Catalog {
+	if x != nil {
+		return x.Proposed
+	}
+	return nil
+}
+
+func (x *Agreement) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
+// Catalog is all that has been declared or set since the cluster was founded.
+type Catalog struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// When it was proposed, which rises with the version; for whom; and by which region.
+	CommitMs int64             `protobuf:"varint,2,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	SetBy    string            `protobuf:"bytes,3,opt,name=set_by,json=setBy,proto3" json:"set_by,omitempty"`
+	SetIn    string            `protobuf:"bytes,4,opt,name=set_in,json=setIn,proto3" json:"set_in,omitempty"`
+	Signals  []*v1.Signal      `protobuf:"bytes,5,rep,name=signals,proto3" json:"signals,omitempty"`
+	Products []*v1.Product     `protobuf:"bytes,6,rep,name=products,proto3" json:"products,omitempty"`
+	Settings map[string]string `protobuf:"bytes,7,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The commit_ms of the version that last changed those.
+	SettingsMs int64 `protobuf:"varint,8,opt,name=settings_ms,json=settingsMs,proto3" json:"settings_ms,omitempty"`
+	// The latest requests that changed them, the oldest first.
+	SettingsRequests []uint64 `protobuf:"fixed64,9,rep,packed,name=settings_requests,json=settingsRequests,proto3" json:"settings_requests,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Catalog) Reset() {
+	*x = Catalog{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Catalog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Catalog) ProtoMessage() {}
+
+func (x *Catalog) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
+func (*Catalog) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Catalog) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Catalog) GetCommitMs() int64 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
+}
+
+func (x *Catalog) GetSetBy() string {
+	if x != nil {
+		return x.SetBy
+	}
+	return ""
+}
+
+func (x *Catalog) GetSetIn() string {
+	if x != nil {
+		return x.SetIn
+	}
+	return ""
+}
+
+func (x *Catalog) GetSignals() []*v1.Signal {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
+func (x *Catalog) GetProducts() []*v1.Product {
+	if x != nil {
+		return x.Products
+	}
+	return nil
+}
+
+func (x *Catalog) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Catalog) GetSettingsMs() int64 {
+	if x != nil {
+		return x.SettingsMs
+	}
+	return 0
+}
+
+func (x *Catalog) GetSettingsRequests() []uint64 {
+	if x != nil {
+		return x.SettingsRequests
+	}
+	return nil
+}
+
+// Declaration is a change of the Catalog.
+type Declaration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to What:
+	//
+	//	*Declaration_Signal
+	//	*Declaration_Product
+	//	*Declaration_Settings
+	What          isDeclaration_What `protobuf_oneof:"what"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Declaration) Reset() {
+	*x = Declaration{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Declaration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Declaration) ProtoMessage() {}
+
+func (x *Declaration) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Declaration.ProtoReflect.Descriptor instead.
+func (*Declaration) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Declaration) GetWhat() isDeclaration_What {
+	if x != nil {
+		return x.What
+	}
+	return nil
+}
+
+func (x *Declaration) GetSignal() *v1.PutSignalRequest {
+	if x != nil {
+		if x, ok := x.What.(*Declaration_Signal); ok {
+			return x.Signal
+		}
+	}
+	return nil
+}
+
+func (x *Declaration) GetProduct() *v1.AddProductRequest {
+	if x != nil {
+		if x, ok := x.What.(*Declaration_Product); ok {
+			return x.Product
+		}
+	}
+	return nil
+}
+
+func (x *Declaration) GetSettings() *v1.UpdateSettingsRequest {
+	if x != nil {
+		if x, ok := x.What.(*Declaration_Settings); ok {
+			return x.Settings
+		}
+	}
+	return nil
+}
+
+type isDeclaration_What interface {
+	isDeclaration_What()
+}
+
+type Declaration_Signal struct {
+	Signal *v1.PutSignalRequest `protobuf:"bytes,1,opt,name=signal,proto3,oneof"`
+}
+
+type Declaration_Product struct {
+	Product *v1.AddProductRequest `protobuf:"bytes,2,opt,name=product,proto3,oneof"`
+}
+
+type Declaration_Settings struct {
+	Settings *v1.UpdateSettingsRequest `protobuf:"bytes,3,opt,name=settings,proto3,oneof"`
+}
+
+func (*Declaration_Signal) isDeclaration_What() {}
+
+func (*Declaration_Product) isDeclaration_What() {}
+
+func (*Declaration_Settings) isDeclaration_What() {}
+
 // Horizon forgets the caps that were set before a time, but for those listed.
 type Horizon struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -97,7 +379,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[1]
+	mi := &file_twinsurge_register_register_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -109,7 +391,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[1]
+	mi := &file_twinsurge_register_register_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -122,7 +404,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{1}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Horizon) GetBefore() int64 {
@@ -155,6 +437,7 @@ type Request struct {
 	//	*Request_LiftCap
 	//	*Request_PutPolicy
 	//	*Request_SearchArchive
+	//	*Request_Declare
 	Call          isRequest_Call `protobuf_oneof:"call"`
 	By            string         `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
 	Have          *Have          `protobuf:"bytes,5,opt,name=have,proto3" json:"have,omitempty"`
@@ -164,7 +447,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[2]
+	mi := &file_twinsurge_register_register_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +459,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[2]
+	mi := &file_twinsurge_register_register_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +472,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetCall() isRequest_Call {
@@ -235,6 +518,15 @@ func (x *Request) GetSearchArchive() *ArchiveQuery {
 	return nil
 }
 
+func (x *Request) GetDeclare() *Declaration {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Declare); ok {
+			return x.Declare
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetBy() string {
 	if x != nil {
 		return x.By
@@ -269,6 +561,10 @@ type Request_SearchArchive struct {
 	SearchArchive *ArchiveQuery `protobuf:"bytes,6,opt,name=search_archive,json=searchArchive,proto3,oneof"`
 }
 
+type Request_Declare struct {
+	Declare *Declaration `protobuf:"bytes,7,opt,name=declare,proto3,oneof"`
+}
+
 func (*Request_SetCap) isRequest_Call() {}
 
 func (*Request_LiftCap) isRequest_Call() {}
@@ -276,6 +572,8 @@ func (*Request_LiftCap) isRequest_Call() {}
 func (*Request_PutPolicy) isRequest_Call() {}
 
 func (*Request_SearchArchive) isRequest_Call() {}
+
+func (*Request_Declare) isRequest_Call() {}
 
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -292,7 +590,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[3]
+	mi := &file_twinsurge_register_register_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +602,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[3]
+	mi := &file_twinsurge_register_register_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +615,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetReason() string {
@@ -373,7 +671,7 @@ type Have struct {
 
 func (x *Have) Reset() {
 	*x = Have{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[4]
+	mi := &file_twinsurge_register_register_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +683,7 @@ func (x *Have) String() string {
 func (*Have) ProtoMessage() {}
 
 func (x *Have) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[4]
+	mi := &file_twinsurge_register_register_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +696,7 @@ func (x *Have) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Have.ProtoReflect.Descriptor instead.
 func (*Have) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Have) GetDigest() uint64 {
@@ -430,7 +728,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[5]
+	mi := &file_twinsurge_register_register_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +740,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[5]
+	mi := &file_twinsurge_register_register_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +753,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Update) GetDigest() uint64 {
@@ -515,7 +813,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[6]
+	mi := &file_twinsurge_register_register_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +825,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[6]
+	mi := &file_twinsurge_register_register_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +838,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Archived) GetHead() isArchived_Head {
@@ -616,7 +914,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[7]
+	mi := &file_twinsurge_register_register_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +926,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[7]
+	mi := &file_twinsurge_register_register_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +939,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArchiveChange) GetDropped() *Names {
@@ -669,7 +967,7 @@ type Names struct {
 
 func (x *Names) Reset() {
 	*x = Names{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[8]
+	mi := &file_twinsurge_register_register_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +979,7 @@ func (x *Names) String() string {
 func (*Names) ProtoMessage() {}
 
 func (x *Names) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[8]
+	mi := &file_twinsurge_register_register_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +992,7 @@ func (x *Names) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Names.ProtoReflect.Descriptor instead.
 func (*Names) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Names) GetPolicies() []uint64 {
@@ -723,7 +1021,7 @@ type ArchiveQuery struct {
 
 func (x *ArchiveQuery) Reset() {
 	*x = ArchiveQuery{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[9]
+	mi := &file_twinsurge_register_register_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +1033,7 @@ func (x *ArchiveQuery) String() string {
 func (*ArchiveQuery) ProtoMessage() {}
 
 func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[9]
+	mi := &file_twinsurge_register_register_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +1046,7 @@ func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
 func (*ArchiveQuery) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchiveQuery) GetCaps() bool {
@@ -776,7 +1074,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[10]
+	mi := &file_twinsurge_register_register_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +1086,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[10]
+	mi := &file_twinsurge_register_register_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +1099,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ArchivePage) GetRecords() []*Archived {
@@ -828,7 +1126,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[11]
+	mi := &file_twinsurge_register_register_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +1138,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[11]
+	mi := &file_twinsurge_register_register_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +1151,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Census) GetId() uint64 {
@@ -877,7 +1175,7 @@ type CensusReturn struct {
 
 func (x *CensusReturn) Reset() {
 	*x = CensusReturn{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[12]
+	mi := &file_twinsurge_register_register_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1187,7 @@ func (x *CensusReturn) String() string {
 func (*CensusReturn) ProtoMessage() {}
 
 func (x *CensusReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[12]
+	mi := &file_twinsurge_register_register_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1200,7 @@ func (x *CensusReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusReturn.ProtoReflect.Descriptor instead.
 func (*CensusReturn) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CensusReturn) GetId() uint64 {
@@ -937,11 +1235,35 @@ var File_twinsurge_register_register_proto protoreflect.FileDescriptor
 
 const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\n" +
-	"!twinsurge/register/register.proto\x12\x12twinsurge.register\x1a\x1atwinsurge/v1/pricing.proto\"\x99\x01\n" +
+	"!twinsurge/register/register.proto\x12\x12twinsurge.register\x1a\x1atwinsurge/v1/catalog.proto\x1a\x1atwinsurge/v1/pricing.proto\"\xd6\x01\n" +
 	"\aRecords\x12%\n" +
 	"\x04caps\x18\x01 \x03(\v2\x11.twinsurge.v1.CapR\x04caps\x120\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x14.twinsurge.v1.PolicyR\bpolicies\x125\n" +
-	"\ahorizon\x18\x03 \x01(\v2\x1b.twinsurge.register.HorizonR\ahorizon\"\xb8\x01\n" +
+	"\ahorizon\x18\x03 \x01(\v2\x1b.twinsurge.register.HorizonR\ahorizon\x12;\n" +
+	"\tagreement\x18\x04 \x01(\v2\x1d.twinsurge.register.AgreementR\tagreement\"\x93\x01\n" +
+	"\tAgreement\x123\n" +
+	"\x06agreed\x18\x01 \x01(\v2\x1b.twinsurge.register.CatalogR\x06agreed\x127\n" +
+	"\bproposed\x18\x02 \x01(\v2\x1b.twinsurge.register.CatalogR\bproposed\x12\x18\n" +
+	"\asettled\x18\x03 \x01(\x04R\asettled\"\xa3\x03\n" +
+	"\aCatalog\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tcommit_ms\x18\x02 \x01(\x03R\bcommitMs\x12\x15\n" +
+	"\x06set_by\x18\x03 \x01(\tR\x05setBy\x12\x15\n" +
+	"\x06set_in\x18\x04 \x01(\tR\x05setIn\x12.\n" +
+	"\asignals\x18\x05 \x03(\v2\x14.twinsurge.v1.SignalR\asignals\x121\n" +
+	"\bproducts\x18\x06 \x03(\v2\x15.twinsurge.v1.ProductR\bproducts\x12E\n" +
+	"\bsettings\x18\a \x03(\v2).twinsurge.register.Catalog.SettingsEntryR\bsettings\x12\x1f\n" +
+	"\vsettings_ms\x18\b \x01(\x03R\n" +
+	"settingsMs\x12+\n" +
+	"\x11settings_requests\x18\t \x03(\x06R\x10settingsRequests\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcf\x01\n" +
+	"\vDeclaration\x128\n" +
+	"\x06signal\x18\x01 \x01(\v2\x1e.twinsurge.v1.PutSignalRequestH\x00R\x06signal\x12;\n" +
+	"\aproduct\x18\x02 \x01(\v2\x1f.twinsurge.v1.AddProductRequestH\x00R\aproduct\x12A\n" +
+	"\bsettings\x18\x03 \x01(\v2#.twinsurge.v1.UpdateSettingsRequestH\x00R\bsettingsB\x06\n" +
+	"\x04what\"\xb8\x01\n" +
 	"\aHorizon\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x129\n" +
 	"\x04kept\x18\x02 \x03(\v2%.twinsurge.register.Horizon.KeptEntryR\x04kept\x12!\n" +
@@ -949,13 +1271,14 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	" \x01(\x04R\vfirstPolicy\x1a7\n" +
 	"\tKeptEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xce\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8b\x03\n" +
 	"\aRequest\x126\n" +
 	"\aset_cap\x18\x01 \x01(\v2\x1b.twinsurge.v1.SetCapRequestH\x00R\x06setCap\x129\n" +
 	"\blift_cap\x18\x02 \x01(\v2\x1c.twinsurge.v1.LiftCapRequestH\x00R\aliftCap\x12?\n" +
 	"\n" +
 	"put_policy\x18\x03 \x01(\v2\x1e.twinsurge.v1.PutPolicyRequestH\x00R\tputPolicy\x12I\n" +
-	"\x0esearch_archive\x18\x06 \x01(\v2 .twinsurge.register.ArchiveQueryH\x00R\rsearchArchive\x12\x0e\n" +
+	"\x0esearch_archive\x18\x06 \x01(\v2 .twinsurge.register.ArchiveQueryH\x00R\rsearchArchive\x12;\n" +
+	"\adeclare\x18\a \x01(\v2\x1f.twinsurge.register.DeclarationH\x00R\adeclare\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12,\n" +
 	"\x04have\x18\x05 \x01(\v2\x18.twinsurge.register.HaveR\x04haveB\x06\n" +
 	"\x04call\"\xfd\x01\n" +
@@ -1021,57 +1344,76 @@ func file_twinsurge_register_register_proto_rawDescGZIP() []byte {
 	return file_twinsurge_register_register_proto_rawDescData
 }
 
-var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_twinsurge_register_register_proto_goTypes = []any{
-	(*Records)(nil),             // 0: twinsurge.register.Records
-	(*Horizon)(nil),             // 1: twinsurge.register.Horizon
-	(*Request)(nil),             // 2: twinsurge.register.Request
-	(*Reply)(nil),               // 3: twinsurge.register.Reply
-	(*Have)(nil),                // 4: twinsurge.register.Have
-	(*Update)(nil),              // 5: twinsurge.register.Update
-	(*Archived)(nil),            // 6: twinsurge.register.Archived
-	(*ArchiveChange)(nil),       // 7: twinsurge.register.ArchiveChange
-	(*Names)(nil),               // 8: twinsurge.register.Names
-	(*ArchiveQuery)(nil),        // 9: twinsurge.register.ArchiveQuery
-	(*ArchivePage)(nil),         // 10: twinsurge.register.ArchivePage
-	(*Census)(nil),              // 11: twinsurge.register.Census
-	(*CensusReturn)(nil),        // 12: twinsurge.register.CensusReturn
-	nil,                         // 13: twinsurge.register.Horizon.KeptEntry
-	nil,                         // 14: twinsurge.register.CensusReturn.WatermarksEntry
-	(*v1.Cap)(nil),              // 15: twinsurge.v1.Cap
-	(*v1.Policy)(nil),           // 16: twinsurge.v1.Policy
-	(*v1.SetCapRequest)(nil),    // 17: twinsurge.v1.SetCapRequest
-	(*v1.LiftCapRequest)(nil),   // 18: twinsurge.v1.LiftCapRequest
-	(*v1.PutPolicyRequest)(nil), // 19: twinsurge.v1.PutPolicyRequest
+	(*Records)(nil),                  // 0: twinsurge.register.Records
+	(*Agreement)(nil),                // 1: twinsurge.register.Agreement
+	(*Catalog)(nil),                  // 2: twinsurge.register.Catalog
+	(*Declaration)(nil),              // 3: twinsurge.register.Declaration
+	(*Horizon)(nil),                  // 4: twinsurge.register.Horizon
+	(*Request)(nil),                  // 5: twinsurge.register.Request
+	(*Reply)(nil),                    // 6: twinsurge.register.Reply
+	(*Have)(nil),                     // 7: twinsurge.register.Have
+	(*Update)(nil),                   // 8: twinsurge.register.Update
+	(*Archived)(nil),                 // 9: twinsurge.register.Archived
+	(*ArchiveChange)(nil),            // 10: twinsurge.register.ArchiveChange
+	(*Names)(nil),                    // 11: twinsurge.register.Names
+	(*ArchiveQuery)(nil),             // 12: twinsurge.register.ArchiveQuery
+	(*ArchivePage)(nil),              // 13: twinsurge.register.ArchivePage
+	(*Census)(nil),                   // 14: twinsurge.register.Census
+	(*CensusReturn)(nil),             // 15: twinsurge.register.CensusReturn
+	nil,                              // 16: twinsurge.register.Catalog.SettingsEntry
+	nil,                              // 17: twinsurge.register.Horizon.KeptEntry
+	nil,                              // 18: twinsurge.register.CensusReturn.WatermarksEntry
+	(*v1.Cap)(nil),                   // 19: twinsurge.v1.Cap
+	(*v1.Policy)(nil),                // 20: twinsurge.v1.Policy
+	(*v1.Signal)(nil),                // 21: twinsurge.v1.Signal
+	(*v1.Product)(nil),               // 22: twinsurge.v1.Product
+	(*v1.PutSignalRequest)(nil),      // 23: twinsurge.v1.PutSignalRequest
+	(*v1.AddProductRequest)(nil),     // 24: twinsurge.v1.AddProductRequest
+	(*v1.UpdateSettingsRequest)(nil), // 25: twinsurge.v1.UpdateSettingsRequest
+	(*v1.SetCapRequest)(nil),         // 26: twinsurge.v1.SetCapRequest
+	(*v1.LiftCapRequest)(nil),        // 27: twinsurge.v1.LiftCapRequest
+	(*v1.PutPolicyRequest)(nil),      // 28: twinsurge.v1.PutPolicyRequest
 }
 var file_twinsurge_register_register_proto_depIdxs = []int32{
-	15, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
-	16, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
-	1,  // 2: twinsurge.register.Records.horizon:type_name -> twinsurge.register.Horizon
-	13, // 3: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
-	17, // 4: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
-	18, // 5: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
-	19, // 6: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
-	9,  // 7: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
-	4,  // 8: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
-	15, // 9: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
-	16, // 10: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
-	5,  // 11: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
-	10, // 12: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
-	0,  // 13: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
-	16, // 14: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
-	15, // 15: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
-	8,  // 16: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
-	6,  // 17: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
-	6,  // 18: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
-	14, // 19: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
-	8,  // 20: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
-	8,  // 21: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	19, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
+	20, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
+	4,  // 2: twinsurge.register.Records.horizon:type_name -> twinsurge.register.Horizon
+	1,  // 3: twinsurge.register.Records.agreement:type_name -> twinsurge.register.Agreement
+	2,  // 4: twinsurge.register.Agreement.agreed:type_name -> twinsurge.register.Catalog
+	2,  // 5: twinsurge.register.Agreement.proposed:type_name -> twinsurge.register.Catalog
+	21, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
+	22, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
+	16, // 8: twinsurge.register.Catalog.settings:type_name -> twinsurge.register.Catalog.SettingsEntry
+	23, // 9: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
+	24, // 10: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
+	25, // 11: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
+	17, // 12: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
+	26, // 13: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
+	27, // 14: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
+	28, // 15: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
+	12, // 16: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
+	3,  // 17: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
+	7,  // 18: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
+	19, // 19: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
+	20, // 20: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
+	8,  // 21: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
+	13, // 22: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
+	0,  // 23: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
+	20, // 24: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
+	19, // 25: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
+	11, // 26: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
+	9,  // 27: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
+	9,  // 28: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
+	18, // 29: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
+	11, // 30: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
+	11, // 31: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_register_register_proto_init() }
@@ -1079,13 +1421,19 @@ func file_twinsurge_register_register_proto_init() {
 	if File_twinsurge_register_register_proto != nil {
 		return
 	}
-	file_twinsurge_register_register_proto_msgTypes[2].OneofWrappers = []any{
+	file_twinsurge_register_register_proto_msgTypes[3].OneofWrappers = []any{
+		(*Declaration_Signal)(nil),
+		(*Declaration_Product)(nil),
+		(*Declaration_Settings)(nil),
+	}
+	file_twinsurge_register_register_proto_msgTypes[5].OneofWrappers = []any{
 		(*Request_SetCap)(nil),
 		(*Request_LiftCap)(nil),
 		(*Request_PutPolicy)(nil),
 		(*Request_SearchArchive)(nil),
+		(*Request_Declare)(nil),
 	}
-	file_twinsurge_register_register_proto_msgTypes[6].OneofWrappers = []any{
+	file_twinsurge_register_register_proto_msgTypes[9].OneofWrappers = []any{
 		(*Archived_Policy)(nil),
 		(*Archived_Cap)(nil),
 	}
@@ -1095,7 +1443,7 @@ func file_twinsurge_register_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_register_register_proto_rawDesc), len(file_twinsurge_register_register_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

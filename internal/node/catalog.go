@@ -1,0 +1,119 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/gateway"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// catalog serves the calls about signals, products and settings, which the register keeps too.
+type catalog struct{ *pricing }
+
+func (c catalog) PutSignal(ctx context.Context, r *connect.Request[apiv1.PutSignalRequest]) (*connect.Response[apiv1.Signal], error) {
+	current, err := c.declare(ctx, &registerpb.Declaration{What: &registerpb.Declaration_Signal{Signal: r.Msg}})
+	return respondWithNamed(current.Catalog().GetSignals(), r.Msg.Name, err)
+}
+
+func (c catalog) ListSignals(ctx context.Context, _ *connect.Request[apiv1.ListSignalsRequest]) (*connect.Response[apiv1.ListSignalsResponse], error) {
+	current, err := c.read(ctx)
+	return respond(&apiv1.ListSignalsResponse{Signals: current.Catalog().GetSignals()}, err)
+}
+
+func (c catalog) AddProduct(ctx context.Context, r *connect.Request[apiv1.AddProductRequest]) (*connect.Response[apiv1.Product], error) {
+	current, err := c.declare(ctx, &registerpb.Declaration{What: &registerpb.Declaration_Product{Product: r.Msg}})
+	return respondWithNamed(c.products(current), r.Msg.Name, err)
+}
+
+func (c catalog) ListProducts(ctx context.Context, _ *connect.Request[apiv1.ListProductsRequest]) (*connect.Response[apiv1.ListProductsResponse], error) {
+	current, err := c.read(ctx)
+	return respond(&apiv1.ListProductsResponse{Products: c.products(current)}, err)
+}
+
+func (c catalog) UpdateSettings(ctx context.Context, r *connect.Request[apiv1.UpdateSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
+	r.Msg.RequestId = cmp.Or(r.Msg.RequestId, rand.Uint64()|1)
+	current, err := c.declare(ctx, &registerpb.Declaration{What: &registerpb.Declaration_Settings{Settings: r.Msg}})
+	return respond(c.settings(current), err)
+}
+
+func (c catalog) GetSettings(ctx context.Context, _ *connect.Request[apiv1.GetSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
+	current, err := c.read(ctx)
+	return respond(c.settings(current), err)
+}
+
+func respondWithNamed[T any, P interface {
+	*T
+	GetName() string
+}](list []P, name string, err error) (*connect.Response[T], error) {
+	i := slices.IndexFunc(list, func(item P) bool { return item.GetName() == name })
+	if err != nil {
+		return nil, err
+	} else if i < 0 { // the log has just lost entries
+		return nil, errUnanswered
+	}
+	return connect.NewResponse((*T)(list[i])), nil
+}
+
+func (c catalog) products(current register.Copy) (all []*apiv1.Product) {
+	for i, name := range c.node.Cluster.Products {
+		all = append(all, &apiv1.Product{Name: name, Number: uint32(i + 1)})
+	}
+	return append(all, current.Catalog().GetProducts()...)
+}
+
+func (c catalog) settings(current register.Copy) *apiv1.Settings {
+	last := current.Catalog()
+	return &apiv1.Settings{Version: last.GetVersion(), Settings: current.Settings(c.node.Cluster).Values(),
+		CommitMs: last.GetCommitMs(), SetBy: last.GetSetBy(), SetIn: last.GetSetIn()}
+}
+
+// declare returns the register once both regions have a change.
+func (c catalog) declare(ctx context.Context, d *registerpb.Declaration) (register.Copy, error) {
+	if c.node.view.Load() == nil {
+		return register.Copy{}, gateway.ErrNoPlan
+	}
+	request := &registerpb.Request{Call: &registerpb.Request_Declare{Declare: d}, By: string(gateway.Caller(ctx))}
+	if _, err := c.ask(request); err != nil {
+		return register.Copy{}, err
+	}
+	c.node.logger.Info("declared", "what", d.String(), "by", request.By)
+	// A node asks the log about a name that it doesn't know. Of all else it hears by its next pull.
+	time.Sleep(timing.Heartbeat)
+	return c.read(ctx)
+}
+
+// follow keeps the settings current while no feed does, as on a node with no ranges, and warns of flags that they have outdated.
+func (c catalog) follow(ctx context.Context) {
+	n := c.node
+	var checked *settings.Cluster
+	var warned string
+	for {
+		heard := n.actors.Rules.Heard()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(timing.Report):
+		}
+		if n.view.Load() != nil && n.actors.Rules.Heard() == heard {
+			_ = c.refresh(ctx) // there is a next time
+		}
+		if !n.Cluster.Heard() || n.Cluster.Current() == checked {
+			continue
+		}
+		checked = n.Cluster.Current()
+		if outdated := checked.Outdated(n.Insisted); outdated != "" && outdated != warned {
+			warned = outdated
+			n.logger.Warn("this node follows its cluster's settings, and not its flags: " + outdated + ". Leave such a flag out, and see 'twinsurge settings'")
+		}
+	}
+}

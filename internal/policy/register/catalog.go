@@ -1,0 +1,148 @@
+package register
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings"
+)
+
+// Settings returns a cluster's founding settings as the agreed Catalog has changed them.
+func (r *Register) Settings(founding *settings.Cluster) *settings.Cluster {
+	catalog := r.Catalog()
+	if catalog == nil {
+		return founding
+	}
+	changes := settings.Changes{At: event.Millis(catalog.CommitMs), Values: catalog.Settings}
+	for _, p := range catalog.Products {
+		changes.Products = append(changes.Products, p.Name)
+	}
+	for _, s := range catalog.Signals {
+		keep, _ := event.ParseKeep(s.Keep)
+		changes.Signals = append(changes.Signals, event.SignalSpec{Name: s.Name, Keep: keep})
+	}
+	amended, err := founding.Amended(changes)
+	if err != nil {
+		panic("register: the agreed catalog is not valid: " + err.Error())
+	}
+	return amended
+}
+
+// Outcome returns the reply to a declaration, or nil if the regions have yet to settle on a Catalog that decides it.
+func (r *Register) Outcome(d *pb.Declaration, founding *settings.Cluster) *pb.Reply {
+	trial := r.nextCatalog(Stamp{})
+	madeAt, refused := declare(trial, d, founding)
+	switch {
+	case refused != nil:
+		return &pb.Reply{Reason: string(refused.Reason), Message: refusal.Printable(refused.Message)}
+	case madeAt < r.Catalog().GetCommitMs() || madeAt < trial.CommitMs && r.settled():
+		return new(pb.Reply)
+	}
+	return nil
+}
+
+// Propose puts some requests' declarations to the twin, all in one Catalog, unless an earlier one is under way.
+func (r *Register) Propose(requests []*pb.Request, founding *settings.Cluster, at Stamp) *Register {
+	if len(requests) == 0 || r.orEmpty().agreement.GetProposed() != nil || !r.settled() {
+		return r
+	}
+	next := r.nextCatalog(at)
+	changed := false
+	for _, request := range requests {
+		before := next.SetBy
+		next.SetBy = request.By
+		// One that is refused for the sake of another here learns of that from Outcome, once the other is agreed.
+		if madeAt, _ := declare(next, request.GetDeclare(), founding); madeAt == next.CommitMs {
+			changed = true
+		} else {
+			next.SetBy = before
+		}
+	}
+	if !changed {
+		return r
+	}
+	return r.Apply(&pb.Records{Agreement: &pb.Agreement{Proposed: next}})
+}
+
+// nextCatalog returns a copy of the agreed Catalog to change, under the next version and a later time.
+func (r *Register) nextCatalog(at Stamp) *pb.Catalog {
+	next := new(pb.Catalog)
+	proto.Merge(next, r.Catalog())
+	next.Version++
+	next.CommitMs = max(int64(at.Commit), next.CommitMs+1)
+	next.SetIn = at.Region.String()
+	return next
+}
+
+// declare makes a change to a Catalog from nextCatalog, unless that has it already.
+// It returns the time of the Catalog that made the change, or zero if the cluster was founded so.
+func declare(c *pb.Catalog, d *pb.Declaration, founding *settings.Cluster) (madeAt int64, _ *refusal.Error) {
+	switch what := d.What.(type) {
+	case *pb.Declaration_Signal:
+		return declareSignal(c, what.Signal)
+	case *pb.Declaration_Product:
+		return declareProduct(c, what.Product.GetName(), founding)
+	}
+	return declareSettings(c, d.GetSettings())
+}
+
+const rememberedRequests = 64
+
+func declareSettings(c *pb.Catalog, in *apiv1.UpdateSettingsRequest) (madeAt int64, _ *refusal.Error) {
+	changed := in.GetSettings()
+	values, err := settings.Values(c.Settings).Overlaid(changed)
+	switch {
+	case err != nil:
+		return 0, refusal.New(refusal.Invalid, "settings: %v", err)
+	case len(changed) == 0:
+		return 0, refusal.New(refusal.Invalid, `settings: there are none: give some, as in {"settings": {"price-history": "72h"}}`)
+	case !maps.Equal(values, c.Settings) && !slices.Contains(c.SettingsRequests, in.RequestId):
+		c.SettingsRequests = append(c.SettingsRequests[max(len(c.SettingsRequests)-rememberedRequests, 0):], in.RequestId)
+		c.Settings = values
+		c.SettingsMs = c.CommitMs
+	}
+	return c.SettingsMs, nil
+}
+
+func declareSignal(c *pb.Catalog, in *apiv1.PutSignalRequest) (madeAt int64, _ *refusal.Error) {
+	if err := settings.CheckSignalName(in.GetName()); err != nil {
+		return 0, refusal.New(refusal.Invalid, "name: %v", err)
+	}
+	keep, err := event.ParseKeep(in.Keep)
+	i := slices.IndexFunc(c.Signals, func(s *apiv1.Signal) bool { return s.Name == in.Name })
+	switch {
+	case err != nil:
+		return 0, refusal.New(refusal.Invalid, "keep: %v", err)
+	case i >= 0 && !slices.Equal(c.Signals[i].Keep, keep.Names()):
+		return 0, refusal.New(refusal.Conflict, "keep: %s was declared to keep %v, which can't be changed: declare a signal under another name", in.Name, c.Signals[i].Keep)
+	case i >= 0:
+		return c.Signals[i].CommitMs, nil
+	case len(c.Signals) == event.MaxSignals:
+		return 0, refusal.New(refusal.Invalid, "name: the cluster has %d signals, which is the most that it may", event.MaxSignals)
+	}
+	c.Signals = append(c.Signals, &apiv1.Signal{Name: in.Name, Keep: keep.Names(), Number: uint32(len(c.Signals) + 1), CommitMs: c.CommitMs, SetBy: c.SetBy, SetIn: c.SetIn})
+	return c.CommitMs, nil
+}
+
+func declareProduct(c *pb.Catalog, name string, founding *settings.Cluster) (madeAt int64, _ *refusal.Error) {
+	i := slices.IndexFunc(c.Products, func(p *apiv1.Product) bool { return p.Name == name })
+	count := len(founding.Products) + len(c.Products)
+	switch err := settings.CheckProductName(name); {
+	case err != nil:
+		return 0, refusal.New(refusal.Invalid, "name: %v", err)
+	case slices.Contains(founding.Products, name):
+		return 0, nil
+	case i >= 0:
+		return c.Products[i].CommitMs, nil
+	case count >= event.MaxProducts(founding.Resolution):
+		return 0, refusal.New(refusal.Invalid, "name: the cluster has %d products, and cells of resolution %d have room for no more", count, founding.Resolution)
+	}
+	c.Products = append(c.Products, &apiv1.Product{Name: name, Number: uint32(count + 1), CommitMs: c.CommitMs, SetBy: c.SetBy, SetIn: c.SetIn})
+	return c.CommitMs, nil
+}

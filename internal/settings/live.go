@@ -1,0 +1,146 @@
+package settings
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// A cluster's founding settings never change: nodes store and compare those alone. What has been
+// changed since is in the log (see package register), and a node's Current settings are the two together.
+
+// Changeable names the settings that may be set on a running cluster. Products and signals may be added too.
+var Changeable = []string{"history", "price-history", "zone-home"}
+
+// Changes is all that has been changed since a cluster was founded.
+type Changes struct {
+	At       event.Millis // of the latest change; each has a later one than the one before
+	Products event.Products
+	Signals  event.Signals
+	Values   Values // of the Changeable settings. Zones that are not named keep their founding homes.
+}
+
+// Amended returns the founding settings c with changes made.
+func (c *Cluster) Amended(changes Changes) (*Cluster, error) {
+	for _, name := range slices.Sorted(maps.Keys(changes.Values)) {
+		if !slices.Contains(Changeable, name) {
+			return nil, fmt.Errorf("%.64q can't be set on a running cluster, as only %s can; add a product with 'twinsurge product add'", name, strings.Join(Changeable, ", "))
+		}
+	}
+	added := *c
+	added.Products = slices.Concat(c.Products, changes.Products)
+	added.Signals = slices.Concat(c.Signals, changes.Signals)
+	added.ChangedAt = changes.At
+	added.heard = nil
+	amended, err := added.With(changes.Values)
+	if err != nil {
+		return nil, err
+	}
+	if _, rehomed := changes.Values["zone-home"]; rehomed {
+		for zone, home := range c.ZoneHomes {
+			if _, named := amended.ZoneHomes[zone]; !named {
+				amended.ZoneHomes[zone] = home
+			}
+		}
+	}
+	return amended, nil
+}
+
+// Overlaid returns the Changeable values v once later ones have been set too, in their usual text.
+func (v Values) Overlaid(later Values) (Values, error) {
+	both := Values{}
+	maps.Copy(both, v)
+	maps.Copy(both, later)
+	if homes, rehomed := later["zone-home"]; rehomed {
+		both["zone-home"] = v["zone-home"] + "," + homes
+	}
+	parsed, err := new(Default()).Amended(Changes{Values: both})
+	if err != nil {
+		return nil, err
+	} else if len(parsed.ZoneHomes) > maxRehomed {
+		return nil, fmt.Errorf("--zone-home: at most %d zones can be given a home on a running cluster", maxRehomed)
+	}
+	usual := parsed.Values()
+	for name := range both {
+		both[name] = usual[name]
+	}
+	return both, nil
+}
+
+// maxRehomed bounds the zones that a log's leader looks at for each entry.
+const maxRehomed = 1000
+
+// ForNode returns a copy of the founding settings that can Hear of changes.
+func (c Cluster) ForNode() *Cluster {
+	c.heard = new(atomic.Pointer[Cluster])
+	return &c
+}
+
+// Hear has Current return some Amended settings, unless it has later ones. Any goroutine may call it.
+func (c *Cluster) Hear(amended *Cluster) {
+	for c.heard != nil {
+		known := c.heard.Load()
+		if known != nil && known.ChangedAt >= amended.ChangedAt || c.heard.CompareAndSwap(known, amended) {
+			return
+		}
+	}
+}
+
+// Current returns the latest settings that the node has heard of. Any goroutine may call it.
+func (c *Cluster) Current() *Cluster {
+	if c.heard != nil {
+		if known := c.heard.Load(); known != nil {
+			return known
+		}
+	}
+	return c
+}
+
+// Heard reports whether Current rests on any word from the log since the node started.
+func (c *Cluster) Heard() bool { return c.heard == nil || c.heard.Load() != nil }
+
+// Rehomed returns, in order, the zones whose Current home is not their founding one, and when the settings last changed.
+func (c *Cluster) Rehomed() (zones []event.Cell, changedAt event.Millis) {
+	current := c.Current()
+	for zone, home := range current.ZoneHomes {
+		if home != c.Home(zone) {
+			zones = append(zones, zone)
+		}
+	}
+	slices.Sort(zones)
+	return zones, current.ChangedAt
+}
+
+// Binding returns the flags that a cluster with those founding settings holds a node to. Any other may have been right
+// at some time: a Changeable one, or products that include the founding ones.
+func (v Values) Binding(founding Values) Values {
+	binding := maps.Clone(v)
+	maps.DeleteFunc(binding, func(name, text string) bool {
+		lacks := func(product string) bool { return product != "" && !slices.Contains(strings.Split(text, ","), product) }
+		return slices.Contains(Changeable, name) || name == "products" && !slices.ContainsFunc(strings.Split(founding[name], ","), lacks)
+	})
+	return binding
+}
+
+// Outdated names both values of each flag that c no longer agrees with, or returns "".
+func (c *Cluster) Outdated(flags Values) string {
+	sorted := *c
+	sorted.Products = slices.Sorted(slices.Values(c.Products)) // as a flag's are
+	return flags.Conflicts("in this node's flags", sorted.Values(), "in the cluster")
+}
+
+// A signal's name begins those of variables in CEL.
+var signalName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_]{0,31}$`)
+
+// CheckSignalName refuses a name that a signal can't have.
+func CheckSignalName(name string) error {
+	if !signalName.MatchString(name) {
+		return fmt.Errorf("%.64q can't name a signal: use a letter, and then up to 31 letters, digits and underscores", name)
+	}
+	return nil
+}
