@@ -1,0 +1,88 @@
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// warns waits for a running node's log to have those words.
+func (c *cluster) warns(name, words string) {
+	c.t.Helper()
+	eventually(c.t, name+" warns", func() error {
+		log, _ := os.ReadFile(c.Node(name).Log)
+		return unless(c.Node(name).Running && strings.Contains(string(log), words), "its log ends: %s", log[max(len(log)-500, 0):])
+	})
+}
+
+func TestProductsAndSettingsChangeWithNoRestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--products", "xl", "--history", "5s", "--price-history", "5s", "--ranges", "8")
+	began := time.Now().Unix() * 1000
+	ride := func(url, product string) error {
+		return post(url+"/v1/events", fmt.Sprintf(`{"batches": [{"source": %q, "events": [{"time_ms": %d, "cell": %q, "kind": "RIDE_REQUEST", "actor": 1, "product": %q}]}]}`,
+			url+product, began, cells[0], product), new(ack))
+	}
+	contains(t, fmt.Sprint(ride(c.any(east), "moto")), "400 invalid", `events[0].product: "moto" is not declared`)
+	fails(t, "price history must be", "settings", "set", "--price-history", "9999h", "--dir", c.dir)
+	contains(t, c.run("settings", "set", "--history", "1h", "--price-history", "72h", "--zone-home", zone+"=west"), "--price-history 72h")
+
+	var both sync.WaitGroup
+	for region, product := range map[string]string{east: "moto", west: "bike"} {
+		both.Go(func() {
+			err := c.steer(region, http.MethodPost, "/v1/products", fmt.Sprintf(`{"name": %q}`, product), new(struct{}))
+			for _, node := range c.Nodes() {
+				if err == nil {
+					err = ride(node.URL, product)
+				}
+			}
+			if err != nil {
+				t.Errorf("%s: %v", product, err)
+			}
+		})
+	}
+	both.Wait()
+	if east, west := c.run("product", "list", "--region", east), c.run("product", "list", "--region", west); east != west {
+		t.Fatalf("the regions list\n%s\n%s", east, west)
+	}
+	c.run("cap", "set", "1.5", "--product", "moto")
+	eventually(t, "the zone is at its new home", func() error {
+		var m struct {
+			Owner string `json:"owner_region"`
+		}
+		err := get(c.any(east)+"/v1/cells/"+cells[0]+"/multiplier?product=bike", &m)
+		return unless(m.Owner == west, "its owner is %q: %v", m.Owner, err)
+	})
+
+	c.kill("east-2", "west-2")
+	c.wipe("west-2")
+	c.start("east-2")
+	must(t, c.StartWith("west-2", "--products", "moto,xl", "--history", "1h"))
+	c.warns("east-2", "--products is xl in this node's flags but bike,moto,xl in the cluster")
+	c.warns("west-2", "--products is moto,xl in this node's flags but bike,moto,xl in the cluster")
+	c.waitUntilHealthy()
+	for _, node := range c.Nodes() {
+		var got struct {
+			Totals struct {
+				Requests int `json:"ride_request,string"`
+			}
+		}
+		must(t, get(fmt.Sprint(node.URL, "/v1/cells/", cells[0], "?product=moto&window_end_ms=", began-10_000), &got))
+		must(t, unless(got.Totals.Requests == len(c.Nodes()), "%s has %+v", node.Name, got))
+		must(t, get(fmt.Sprint(node.URL, "/v1/cells/", cells[0], "/multiplier?product=moto&at_ms=", began-10_000), new(multiplier)))
+	}
+
+	c.run("cluster", "cut")
+	contains(t, fmt.Sprint(c.steer(east, http.MethodPost, "/v1/products", `{"name": "boat"}`, new(struct{}))), "503 unavailable", "needs both regions")
+	contains(t, c.run("product", "add", "moto", "--region", west), "moto")
+	c.run("cluster", "heal")
+	c.run("product", "add", "van")
+	if listed := c.run("product", "list"); strings.Contains(listed, "boat") {
+		t.Errorf("a product that was refused in a cut has been added:\n%s", listed)
+	}
+	contains(t, c.run("compare"), "The regions agree")
+}
