@@ -77,7 +77,7 @@ func TestProductsAndSettingsChangeWithNoRestart(t *testing.T) {
 	}
 
 	c.run("cluster", "cut")
-	contains(t, fmt.Sprint(c.steer(east, http.MethodPost, "/v1/products", `{"name": "boat"}`, new(struct{}))), "503 unavailable", "needs both regions")
+	contains(t, fmt.Sprint(post(c.any(east)+"/v1/products", `{"name": "boat"}`, new(struct{}))), "503 unavailable", "needs both regions")
 	contains(t, c.run("product", "add", "moto", "--region", west), "moto")
 	c.run("cluster", "heal")
 	c.run("product", "add", "van")

@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -83,7 +84,9 @@ func (c catalog) declare(ctx context.Context, d *registerpb.Declaration) (regist
 		return register.Copy{}, gateway.ErrNoPlan
 	}
 	request := &registerpb.Request{Call: &registerpb.Request_Declare{Declare: d}, By: string(gateway.Caller(ctx))}
-	if _, err := c.ask(request); err != nil {
+	if _, err := c.ask(request); err == errUnanswered {
+		return register.Copy{}, refusal.New(refusal.Unavailable, "this change needs both regions, and %v", err)
+	} else if err != nil {
 		return register.Copy{}, err
 	}
 	c.node.logger.Info("declared", "what", d.String(), "by", request.By)

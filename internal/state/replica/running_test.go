@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -28,7 +29,7 @@ func TestACutHoldsWholeFrames(t *testing.T) {
 	const frames, each = 10, 50 * sliceEvents
 	frame := [][]event.Event{slices.Repeat([]event.Event{{Time: actortest.Epoch, Cell: stadium, Kind: event.DriverBusy}}, each)}
 	windows, _ := window.Load(nil, new(shelf), window.Spans{History: 60}, func() {})
-	r := &running{windows: windows, prices: noPrices{}, at: make([]feed.Position, 1), integrity: make([]feed.Integrity, 1), tentative: make([]bool, 1)}
+	r := &running{cluster: new(settings.Default()), windows: windows, prices: noPrices{}, at: make([]feed.Position, 1), integrity: make([]feed.Integrity, 1), tentative: make([]bool, 1)}
 	defer r.stop()
 	var feeder sync.WaitGroup
 	defer feeder.Wait()
