@@ -36,6 +36,7 @@ type Board struct {
 	last    [2]last         // by region
 	vouched [2]event.Millis // see Step.Vouch; it is not saved
 	floor   uint64          // above the version of every quote that was forgotten
+	calmAt  event.Millis    // the latest date of a fall to par, which Surging shows before that date
 
 	overruled map[event.Cell]numbers // see Contradicted
 
@@ -157,6 +158,9 @@ func (b *Board) put(q *Dated) {
 	e := b.claim(q.Cell)
 	*e = entry{q.numbers, uint32(basis), b.receipts.replace(e.receipt, q.Receipt)}
 	b.noteChange(&q.Quote)
+	if q.Value == rule.Par {
+		b.calmAt = max(b.calmAt, q.Published)
+	}
 }
 
 // Forget drops the quotes that have rested at par since before that time, and raises the version

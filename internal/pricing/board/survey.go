@@ -64,13 +64,13 @@ type Excerpt struct {
 	// Steps restates each region's, with the commit time, term and node of that region's last step.
 	Steps [2]Step
 	Zones zone.Table // the terms that had been claimed
-	// Lead is how long after that place in the log the last of them comes into force.
+	// Lead is how long after that place in the log the last of them comes into force, and so does the end of any surge that is left out.
 	Lead event.Millis
 }
 
 // Excerpt copies an area's surges. read is how far the Board has been given the log.
 func (b *Board) Excerpt(area *event.Area, product event.Product, read event.Millis) *Excerpt {
-	x := &Excerpt{Zones: b.zones}
+	x := &Excerpt{Zones: b.zones, Lead: min(max(b.calmAt-read, 0), LongestLead)}
 	for r, l := range b.last {
 		x.Steps[r] = Step{Region: event.Region(r), Node: l.node, Term: l.term, Commit: l.commit, Watermark: b.vouched[r], Whole: true}
 	}

@@ -111,9 +111,9 @@ func (p *Publisher) rank(r *priced, q *board.Query, s *board.Survey) []board.Pri
 		break // the date is the same for all
 	}
 
-	// The Board is ahead of the prices in force by the upcoming steps.
+	// The Board is ahead of the prices in force by the upcoming steps, and by those of a predecessor or a claim.
 	first := ranking{Query: q}
-	var replaced []event.Cell
+	replaced := slices.DeleteFunc(slices.Clone(r.inheritedAhead()), func(cell event.Cell) bool { return !q.Area.Contains(cell) })
 	for _, step := range r.schedule.upcoming {
 		for i := range step.within(q.Area) {
 			replaced = append(replaced, step.outgoing[i].Cell)

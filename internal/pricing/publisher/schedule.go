@@ -25,6 +25,11 @@ type schedule struct {
 	movingFrom event.Millis
 
 	upcoming []upcoming // the oldest first
+
+	// inherited has the cells whose publication, from a predecessor or a claim, may be dated after the present.
+	// The list is made on demand, and inheritedAt is then one more than Board.Claims.
+	inherited   []event.Cell
+	inheritedAt int
 }
 
 // upcoming is what a committed step replaces once its date has come.
@@ -113,6 +118,23 @@ func (r *priced) keepOutgoing(s *board.Step) {
 		}
 	}
 	r.schedule.upcoming = append(r.schedule.upcoming, step)
+}
+
+// inheritedAhead returns the cells for which the Board may be ahead of the prices in force, though no upcoming step has them.
+// The holder must have read every step of its predecessors.
+func (r *priced) inheritedAhead() []event.Cell {
+	s := &r.schedule
+	if s.inheritedAt != r.Claims()+1 {
+		s.inheritedAt = r.Claims() + 1
+		s.inherited = nil
+		for q := range r.All {
+			if q.Published > s.present {
+				s.inherited = append(s.inherited, q.Cell)
+			}
+		}
+	}
+	s.inherited = slices.DeleteFunc(s.inherited, func(cell event.Cell) bool { return r.Quote(cell).Published <= s.present })
+	return s.inherited
 }
 
 // inForce returns a cell's publication at the present, and the committed step that will replace it, if any.
