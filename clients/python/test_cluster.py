@@ -407,6 +407,69 @@ class ClusterTest(unittest.TestCase):
             self.assertGreaterEqual(stamp(answer.result()), stamp(taken))
 
 
+class AreaTest(unittest.TestCase):
+    """Stands in for the nodes and the clock. The area's zone moves just after each page is made."""
+
+    CELLS = [f"89{n:09x}ffff" for n in range(12_000)]
+
+    def setUp(self):
+        self.now, self.calls, self.outages, self.new_owners, self.refusal = 1000.0, 0, {}, ("east", "west"), None
+        clock = mock.Mock(monotonic=lambda: self.now, time=lambda: self.now, sleep=self.sleep)
+        for patch in mock.patch("twinsurge._client.time", clock), mock.patch("twinsurge._nodes.Node.call", lambda node, call, _: self.answer(node.url[7:], call)):
+            patch.start()
+            self.addCleanup(patch.stop)
+        self.client = Client("http://east", timeout=20)
+        for m in self.prices(self.CELLS, epoch=2):  # as a mirror would
+            self.client._admit(m)
+
+    def sleep(self, seconds):
+        self.now += seconds
+
+    def prices(self, cells, epoch):
+        return [{"cell": cell, "product": "", "multiplier": 1.5, "epoch": epoch, "version": 1, "partial": False, "watermark_ms": self.now * 1000} for cell in cells]
+
+    def answer(self, region, call):
+        if call.path == "/v1/routes":
+            return {"resolution": 9, "regions": [{"name": name, "nodes": [{"url": f"http://{name}"}]} for name in ("east", "west")]}
+        self.calls += 1
+        self.sleep(0.005)
+        epoch = 1 + (region in self.new_owners)
+        if call.path.startswith("/v1/cells/"):
+            return self.prices([call.path.split("/")[3]], epoch)[0]
+        if call.path == "/v1/multipliers:read":
+            cells = json.loads(call.body())["cells"]
+            if self.refusal and region not in self.new_owners:
+                self.sleep(3 * (self.refusal == "unavailable"))
+                return {"multipliers": [], "refused": [{"cell": cell, "reason": self.refusal} for cell in cells]}
+            return {"multipliers": self.prices(cells, epoch), "refused": []}
+        page = int("after=" in call.path)
+        if self.now < self.outages.get(page, 0):
+            raise Error("unavailable", "no holder")
+        cells, after = (self.CELLS[10_000:], "") if page else (self.CELLS[:10_000], self.CELLS[9999])
+        return {"multipliers": self.prices(cells, epoch=1), "refused": [], "next": after, "partial": False, "watermark_ms": self.now * 1000}
+
+    def test_the_cells_of_a_moved_zone_are_read_again_together(self):
+        for self.new_owners, self.refusal in (("east", "west"), None), (("west",), None), (("west",), "not_owner"):
+            with self.subTest(new_owners=self.new_owners, refusal=self.refusal):
+                self.calls = 0
+                self.assertEqual([m["epoch"] for m in self.client.read_area()["multipliers"]], [2] * len(self.CELLS))
+                self.assertLessEqual(self.calls, 2 + 12 + 12)
+
+    def assert_times_out(self, overrun):
+        began = self.now
+        with self.assertRaisesRegex(Error, "unavailable"):
+            self.client.read_area()
+        self.assertTrue(19 < self.now - began < 20 + overrun, self.now - began)
+
+    def test_the_pages_share_one_timeout(self):
+        self.outages = {0: self.now + 15, 1: self.now + 30}
+        self.assert_times_out(overrun=1)
+
+    def test_reading_again_shares_the_timeout(self):
+        self.outages, self.new_owners, self.refusal = {0: self.now + 15}, (), "unavailable"
+        self.assert_times_out(overrun=6.1)  # a round that has begun asks each region
+
+
 def attempt(call, expected=None, passing=("unavailable",)):
     """Returns the call's result, None if it failed for a passing reason, or the expected reason."""
     try:

@@ -121,7 +121,7 @@ class Client:
         readings, wait = [], _RECOUNT_WAIT if options.get("window_end_ms") else 0
         for i in range(0, len(cells), _MAX_CELLS):
             request = {"cells": list(map(_hex, cells[i : i + _MAX_CELLS])), **options}
-            readings += self._ask("/v1/cells:read", request, wait, streamed=("ReadStream", "cells", request))["cells"]
+            readings += self._ask("/v1/cells:read", request, wait, streamed=("ReadStream", "cells", request), began=began)["cells"]
             options["window_end_ms"] = readings[0]["window_end_ms"]
         _mark_aged(readings, began)
         return readings
@@ -133,22 +133,13 @@ class Client:
         """
         call = Call(_path(cell, "multiplier", product=product), streamed=("ReadStream", "multiplier", {"cell": _hex(cell), "product": product}))
 
-        def from_either_region(failing):
-            failures = []
-            for region in self._regions(failing):
-                try:
-                    answer = self._first_answer(self._nodes[region], call)
-                    if self._admit(answer):
-                        return answer
-                    # After a forced takeover the old owner may still answer.
-                    failures.append(Error("unavailable", "the multiplier is older than one already seen"))
-                except Error as error:
-                    if error.reason not in ("not_owner", "unavailable"):
-                        raise
-                    failures.append(error)
-            raise failures[0]
+        def from_region(region: str) -> dict:
+            answer = self._first_answer(self._nodes[region], call)
+            if not self._admit(answer):  # after a forced takeover the old owner may still answer
+                raise Error("unavailable", "the multiplier is older than one already seen")
+            return answer
 
-        return self._retry(from_either_region)
+        return self._from_either_region(from_region)
 
     def read_area(self, area: Any = None, *, above: float = 1.0, top: int = 0, product: str = "") -> dict:
         """Reads an area's "multipliers" that are above some value, or only the top highest of them, the highest first.
@@ -157,7 +148,7 @@ class Client:
         """
         began = time.monotonic()
         query = {"area": _areas(area), "above": str(above), "top": top, "product": product}
-        answer = _all_pages(query, lambda path: self._ask(path, wait=_AREA_WAIT))
+        answer = _all_pages(query, lambda path: self._ask(path, wait=_AREA_WAIT, began=began))
         owners = {r["owner_region"] for r in answer["refused"] if r["reason"] == "not_owner"}
         for owner in () if self._pinned else owners:
             try:
@@ -168,10 +159,48 @@ class Client:
             if all(r["owner_region"] != owner for r in theirs["refused"]):
                 answer["refused"] = [r for r in answer["refused"] if r["owner_region"] != owner]
         latest = {m["cell"]: m for m in sorted(answer["multipliers"], key=lambda m: (m["epoch"], m["version"]))}
-        admitted = [m if self._admit(m) else self.multiplier(cell, product=product) for cell, m in latest.items()]
-        answer["multipliers"] = sorted((m for m in admitted if m["multiplier"] > above), key=lambda m: (-m["multiplier"], m["cell"]))[: top or None]
+        if outdated := [cell for cell, m in latest.items() if not self._admit(m)]:
+            latest.update(self._read_again(outdated, product, began))
+        answer["multipliers"] = sorted((m for m in latest.values() if m["multiplier"] > above), key=lambda m: (-m["multiplier"], m["cell"]))[: top or None]
         _mark_aged([answer, *answer["multipliers"]], began)
         return answer
+
+    def _read_again(self, cells: list[str], product: str, began: float) -> dict[str, dict]:
+        """Does what multiplier does for many cells, in few requests. A zone that moves outdates all of its cells at once."""
+        admitted: dict[str, dict] = {}
+
+        def from_region(region: str) -> None:
+            unread = [cell for cell in cells if cell not in admitted]
+            reasons = []
+            for i in range(0, len(unread), _MAX_CELLS):
+                call = Call("/v1/multipliers:read", {"cells": unread[i : i + _MAX_CELLS], "product": product})
+                answer = self._first_answer(self._nodes[region], call, _AREA_WAIT)
+                admitted.update((m["cell"], m) for m in answer["multipliers"] if self._admit(m))
+                reasons += [r["reason"] for r in answer["refused"]]
+                if reason := next((reason for reason in reasons if reason != "not_owner"), None):  # each further request would wait as long
+                    raise Error(reason, "some of the area's cells can't be read now")
+            if missing := len(cells) - len(admitted):
+                reason = "not_owner" if missing == len(reasons) else "unavailable"
+                raise Error(reason, f"{missing} of the area's multipliers are older than ones already seen, and {region} has no later ones")
+
+        self._from_either_region(from_region, began)
+        return admitted
+
+    def _from_either_region(self, read: Callable[[str], Any], began: Optional[float] = None) -> Any:
+        """Retries a read of multipliers, and in each round turns to the second region for what the first can't give."""
+
+        def attempt(failing: float) -> Any:
+            failures = []
+            for region in self._regions(failing):
+                try:
+                    return read(region)
+                except Error as error:
+                    if error.reason not in ("not_owner", "unavailable"):
+                        raise
+                    failures.append(error)
+            raise failures[0]
+
+        return self._retry(attempt, began)
 
     def mirror(self, area: Any = None, *, product: str = "", allow_partial: bool = False) -> Mirror:
         """Returns a Mirror of an area, once it has the prices. With allow_partial it gives them however old they are, which may be above a cap."""
@@ -293,7 +322,7 @@ class Client:
             self._seen[key] = stamp
             return True
 
-    def _ask(self, path, request=None, wait=0, method=None, streamed=None):
+    def _ask(self, path, request=None, wait=0, method=None, streamed=None, began=None):
         call = Call(path, request, method, streamed)
 
         def from_a_region(failing):
@@ -308,15 +337,19 @@ class Client:
             return self._first_answer(self._nodes[last], call, wait)
 
         try:
-            return self._retry(from_a_region)
+            return self._retry(from_a_region, began)
         except Error as error:
             error.maybe_stored = call.attempts > 1  # only an unclear answer leads to another
             raise
 
-    def _retry(self, attempt):
-        """Calls attempt with the seconds for which it has been unavailable, until waiting is of no use."""
+    def _retry(self, attempt, began=None):
+        """Calls attempt with the seconds for which it has been unavailable, until waiting is of no use.
+
+        The requests of one read share a timeout, by giving the time at which the read began.
+        """
         since = time.monotonic()
-        deadline, pause = since + self._timeout, 0.02
+        deadline = (since if began is None else began) + self._timeout
+        pause = 0.02
         while True:
             self._refresh_routes()
             try:
