@@ -4,6 +4,7 @@ import bisect
 import collections
 import contextlib
 import http.client
+import itertools
 import json
 import math
 import os
@@ -45,7 +46,9 @@ class Areas:
         listed, refused = [m["cell"] for m in body["multipliers"]], {r.get("cell") or r.get("zone") for r in body["refused"]}
         values, watermark = [round(m["multiplier"] * 10) for m in body["multipliers"]], int(body["watermark_ms"])
         run.expect(len(set(listed)) == len(listed) and values == sorted(values, reverse=True) and all(v > above for v in values), "P70", "area_form", str(body)[:600])
-        run.expect(body["partial"] or not refused and t0 - watermark < 2250, "P70", "area_partial", f"{name}, at {t0:.0f}: {dict(body, multipliers=[])}")
+        text = f"{name}, at {t0:.0f}: {dict(body, multipliers=[])}"
+        run.expect(body["partial"] or not refused, "P70", "area_partial", text)
+        run.expect(body["partial"] or t0 + min(self.errors(side(name), t0, t1)) - watermark < 2250, "P70", "area_partial", text)
         for m in body["multipliers"]:
             if m["cell"] in HOME:
                 run.saw(m, name, t0, t1, "read")
@@ -98,6 +101,41 @@ class Areas:
                             self.views.append(("mirror", region, now(), m["watermark_ms"], {cell: round(m["multiplier"] * 10)}))
                             run.good["mirror " + region].append(now())
 
+    def errors(self, region, t0, t1):
+        """Zero, and each offset that the scenario had given a clock of the region during a read, or within that offset of it."""
+        found = [0]
+        for name, changes in list(self.run.offsets.items()):
+            for (since, ms), (until, _) in zip(changes, changes[1:] + [(math.inf, 0)]):
+                if side(name) == region and since <= t1 and t0 <= until + abs(ms):
+                    found.append(ms)
+        return found
+
+    def judge_omissions(self, cell, history):
+        """A cell that is left out was at or below the limit during the read: by the dates, less their clocks' errors, and by the order of reads."""
+        run = self.run
+        dates, values = [p.published for p in history], [10] + [p.value for p in history]  # values[n] is in force after n publications
+        reads = [p for p in run.prices[cell] if p.via == "read"]
+        by_end, by_start = sorted(reads, key=lambda p: p.t1), sorted(reads, key=lambda p: p.t0)
+        latest = [0, *itertools.accumulate((p.published for p in by_end), max)]
+        earliest = [math.inf, *itertools.accumulate((p.published for p in reversed(by_start)), min)][::-1]
+        places = {region: [0] + [n for n, p in enumerate(history, 1) if p.owner == region] for region in REGIONS}
+
+        def dated_by(region, time):
+            """The place in values of the region's last publication that is dated by a time."""
+            return places[region][bisect.bisect_right(places[region], bisect.bisect_right(dates, time)) - 1]
+
+        for name, _, t0, t1, above in (o for o in self.omissions if o[1] == cell and o[3] < run.stopped):
+            surely = max(dated_by(region, t0 - 5 + min(self.errors(region, t0, t1))) for region in REGIONS)
+            perhaps = max(dated_by(region, t1 + 5 + max(self.errors(region, t0, t1))) for region in REGIONS)
+            before = latest[bisect.bisect_left(by_end, t0, key=lambda p: p.t1)]
+            after = earliest[bisect.bisect_right(by_start, t1, key=lambda p: p.t0)]
+            spans = {"area_lacks": values[surely:perhaps + 1]}
+            if before <= after <= run.stopped:  # else went_back has the blame, or the history ends too soon
+                spans["area_order"] = values[bisect.bisect_right(dates, before):bisect.bisect_right(dates, after) + 1]
+            for rule, in_force in spans.items():
+                if min(in_force) > above:
+                    run.broken.append((t1, "P70", rule, f"{name} left out {cell}, above {above}, in {t1 - t0:.0f} ms; in force: {in_force}", side(name)))
+
     def judge(self):
         run = self.run
         if not hasattr(run, "histories"):
@@ -109,9 +147,8 @@ class Areas:
             first, last = bisect.bisect_left(dates[cell], start), bisect.bisect_right(dates[cell], stop)
             return [history[cell][first - 1].value if first else 10] + [p.value for p in history[cell][first:last]]
 
-        for name, cell, t0, t1, above in self.omissions:
-            if t1 < run.stopped and min(in_force(cell, t0 - 5, t1 + 5)) > above:
-                run.broken.append((t1, "P70", "area_lacks", f"{name} left out {cell}, above {above}, in {t1 - t0:.0f} ms; in force: {in_force(cell, t0, t1)}", side(name)))
+        for cell in HOT:
+            self.judge_omissions(cell, history[cell])
         caps = [(note, commit) for note in run.caps.values() for _, commit, _, _ in filter(run.kept, note["acks"])]
         for way, where, when, watermark, values in self.views:
             self.counts[way + " prices"] += len(values)
