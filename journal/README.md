@@ -29,6 +29,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [quorum-reads](quorum-reads.md) | How all of a node's price reads share one round, and what each part gained |
 | [dates-after-commits](dates-after-commits.md) | Why a price is dated after its commit, and what `as_of_ms` is |
 | [areas](areas.md) | How a read vouches for the cells that it leaves out, and where a mirror's watermark comes from |
+| [area-omissions](area-omissions.md) | Why areas seemed to lack cells under slow clocks, and how they did lack them at a handover |
 | [terms](terms.md) | Why epochs rise by counters, and what no rule can put in order |
 | [witness](witness.md) | How a region takes over with no operator, by leave of a process with no disk |
 | **The cluster** | |

@@ -9,7 +9,7 @@ No run lost an acknowledged event, counted one twice, gave a wrong window, or to
 ## What broke
 
 **An area's read, by dates, under wrong clocks** (P70). `moves_past_faults+areas+plain_windows` at D had 112 cases of `area_lacks`, all while west's clocks were 1.5 s slow. That rule goes by the history's dates, which such clocks shift.
-A second run of those faults judged 2,248 omissions by the order of reads, with no dates: none was wrong, though 13 were by dates. Those 13 were all of west's cells. **At least one of the 112 was of an east cell, and is unexplained.** The record was not kept.
+A second run of those faults judged 2,248 omissions by the order of reads, with no dates: none was wrong, though 13 were by dates. Those 13 were all of west's cells. **At least one of the 112 was of an east cell, and is unexplained.** The record was not kept. [It was followed up](../area-omissions.md), as was the next.
 
 **The Python client's `read_area` took over 50 s** (P61), with a timeout of 20 s, in `many_surges` at D: 12,000 cells, just after their zones had moved. It ended after the scenario had set a cap of 1.0, and lacked 237 cells, which that cap can explain.
 The likely cause is that it reads again, one at a time, each cell of which the client's mirror has seen a later epoch. That was not proved, and is not mended. The scenario now names such a read.
