@@ -1663,6 +1663,10 @@ components:
                     items:
                         $ref: '#/components/schemas/Signal'
                     description: Its signals, with only their names, numbers and what they keep.
+                range_resolution:
+                    type: integer
+                    description: Cells with the same parent of this resolution are in one range. It is 0 if each cell is hashed by itself.
+                    format: uint32
             description: 'Routes are hints: a request sent to the wrong node is forwarded.'
         Routes_Choice:
             type: object

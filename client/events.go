@@ -34,7 +34,7 @@ type Event = event.Event
 //	InPentagon() bool          // whether that cell is a pentagon
 //	Digit(int) int             // which child its ancestor of that resolution is
 //	WithDigit(int, int) Cell   // takes a resolution and a digit
-//	Range(int) Range           // a uint32: which of so many ranges holds it
+//	Bucket(int) int           // its hash, below that number; for its range, see [Client.RangeOf]
 type Cell = event.Cell
 
 // Product is a uint64 that numbers a kind of ride; zero is the default. Get one from

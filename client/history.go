@@ -33,6 +33,9 @@ func (c *Client) MultiplierAt(ctx context.Context, cell Cell, at Millis) (*apiv1
 // Ranges returns how many ranges the cluster's cells are hashed into.
 func (c *Client) Ranges() int { return len(c.table.Load().own.ranges) }
 
+// RangeOf returns the range that holds a cell.
+func (c *Client) RangeOf(cell Cell) int { return int(c.partitioner().Range(cell)) }
+
 // ScanHistory returns a page of the publications of every cell and product of a range. To read
 // them all, or to follow them and miss none, page through each of the Ranges.
 func (c *Client) ScanHistory(ctx context.Context, req *apiv1.ScanHistoryRequest) (*apiv1.ScanHistoryResponse, error) {

@@ -158,7 +158,7 @@ func (m *Mirror) present(cell Cell, now Millis) (*apiv1.Multiplier, error) {
 		return nil, &Error{Reason: Unavailable, Message: "the mirror has only an older multiplier than this client has seen, and can't read the cell now"}
 	}
 	if known { // so that no watch of the same Client goes back from it
-		m.client.seen.admit(cell, m.client.Ranges(), p.stamp, fromRead)
+		m.client.seen.admit(cell, m.client.partitioner(), p.stamp, fromRead)
 	}
 	price := &apiv1.Multiplier{Cell: cell.String(), Product: m.client.productOf(cell), Multiplier: float64(p.tenths) / 10, Previous: float64(p.previous) / 10,
 		Demand: p.demand, Supply: p.supply, Epoch: p.epoch, Version: p.version, OwnerRegion: m.owners[p.owner].region, OwnerNode: m.owners[p.owner].node,

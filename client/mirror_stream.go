@@ -183,7 +183,7 @@ func (ms *mirrors) remove(m *Mirror) {
 
 // record notes a multiplier that the Client is about to return, unless it is out of order.
 func (c *Client) record(cell Cell, m *apiv1.Multiplier, via channel) verdict {
-	v := c.seen.admit(cell, c.Ranges(), stamp{m.Epoch, m.Version}, via)
+	v := c.seen.admit(cell, c.partitioner(), stamp{m.Epoch, m.Version}, via)
 	if v == admitted {
 		for _, mirror := range c.mirrors.all() {
 			mirror.hear(cell, m)

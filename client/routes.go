@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 const (
@@ -40,6 +41,7 @@ type region struct {
 	nodes          []*node
 	shards, ranges [][]*node // best first
 	spares         []*node   // any node forwards
+	partitioner    event.Partitioner
 
 	entrance      *node // see entrance.go; it may be nil
 	entranceFirst bool
@@ -78,7 +80,7 @@ func shardRoute(shard int) choice {
 }
 
 func cellRoute(cell Cell) choice {
-	return func(r *region) []*node { return r.ranges[cell.Range(len(r.ranges))] }
+	return func(r *region) []*node { return r.ranges[r.partitioner.Range(cell)] }
 }
 
 func anyRoute(*region) []*node { return nil }
@@ -180,10 +182,10 @@ func (c *Client) adopt(routes *apiv1.Routes, informant *node) bool {
 		switch {
 		case len(described.Nodes) == 0 || len(described.Shards) == 0 || len(described.Ranges) == 0:
 		case described.Name == preferred:
-			next.own = c.newRegion(described)
+			next.own = c.newRegion(described, routes.RangeResolution)
 			c.openEntrance(next.own, routes, next.seed, fromSeed)
 		case !c.cfg.Pinned:
-			next.twin = c.newRegion(described)
+			next.twin = c.newRegion(described, routes.RangeResolution)
 			c.openEntrance(next.twin, routes, next.seed, fromSeed)
 		}
 	}
@@ -204,8 +206,8 @@ func (c *Client) isSeed(url string) bool {
 	return slices.ContainsFunc(c.cfg.URLs, func(seed string) bool { return strings.TrimSuffix(seed, "/") == url })
 }
 
-func (c *Client) newRegion(described *apiv1.Routes_Region) *region {
-	r := &region{name: described.Name}
+func (c *Client) newRegion(described *apiv1.Routes_Region, rangeResolution uint32) *region {
+	r := &region{name: described.Name, partitioner: event.Partitioner{Ranges: len(described.Ranges), Resolution: int(rangeResolution)}}
 	for _, n := range described.Nodes {
 		r.nodes = append(r.nodes, c.nodeAt(n.Url))
 	}
@@ -247,3 +249,5 @@ func (c *Client) forgetNodesOutside(regions ...*region) {
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.nodes, func(_ string, n *node) bool { return !current[n] && !c.isSeed(n.url) })
 }
+
+func (c *Client) partitioner() event.Partitioner { return c.table.Load().own.partitioner }

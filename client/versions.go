@@ -57,8 +57,8 @@ func newVersions(cells int) *versions {
 	return v
 }
 
-func (v *versions) admit(cell Cell, ranges int, next stamp, via channel) verdict {
-	s := &v.stripes[cell.Range(len(v.stripes))]
+func (v *versions) admit(cell Cell, p event.Partitioner, next stamp, via channel) verdict {
+	s := &v.stripes[cell.Bucket(len(v.stripes))]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last, known := s.recent[cell]
@@ -66,7 +66,7 @@ func (v *versions) admit(cell Cell, ranges int, next stamp, via channel) verdict
 		last, known = s.older[cell]
 	}
 	if !known {
-		epoch, forgot := s.forgotten[ownership{cell.Zone(), cell.Range(ranges)}]
+		epoch, forgot := s.forgotten[ownership{cell.Zone(), p.Range(cell)}]
 		if forgot && via == fromStream && next.epoch <= epoch {
 			return unsure
 		}
@@ -76,7 +76,7 @@ func (v *versions) admit(cell Cell, ranges int, next stamp, via channel) verdict
 		return outdated
 	}
 	if s.recent[cell] = next; len(s.recent) >= v.perGeneration {
-		s.forgetOlder(ranges)
+		s.forgetOlder(p)
 	}
 	return admitted
 }
@@ -103,10 +103,10 @@ func (s *stripe) all(yield func(Cell, stamp) bool) bool {
 	return true
 }
 
-func (s *stripe) forgetOlder(ranges int) {
+func (s *stripe) forgetOlder(p event.Partitioner) {
 	for cell, last := range s.older {
 		if _, kept := s.recent[cell]; !kept {
-			key := ownership{cell.Zone(), cell.Range(ranges)}
+			key := ownership{cell.Zone(), p.Range(cell)}
 			s.forgotten[key] = max(s.forgotten[key], last.epoch)
 		}
 	}

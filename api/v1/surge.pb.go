@@ -3120,9 +3120,11 @@ type Routes struct {
 	// The cluster's name, as status gives it.
 	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Its signals, with only their names, numbers and what they keep.
-	Signals       []*Signal `protobuf:"bytes,5,rep,name=signals,proto3" json:"signals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signals []*Signal `protobuf:"bytes,5,rep,name=signals,proto3" json:"signals,omitempty"`
+	// Cells with the same parent of this resolution are in one range. It is 0 if each cell is hashed by itself.
+	RangeResolution uint32 `protobuf:"varint,6,opt,name=range_resolution,json=rangeResolution,proto3" json:"range_resolution,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
@@ -3188,6 +3190,13 @@ func (x *Routes) GetSignals() []*Signal {
 		return x.Signals
 	}
 	return nil
+}
+
+func (x *Routes) GetRangeResolution() uint32 {
+	if x != nil {
+		return x.RangeResolution
+	}
+	return 0
 }
 
 // Events that were stored together: a batch, or the part of one that was new.
@@ -3927,7 +3936,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\adate_ms\x18\x05 \x01(\x03R\x06dateMs\x12\x12\n" +
 	"\x04rows\x18\x06 \x01(\fR\x04rows\"(\n" +
 	"\x10GetRoutesRequest\x12\x14\n" +
-	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xfb\x03\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xa6\x04\n" +
 	"\x06Routes\x125\n" +
 	"\aregions\x18\x01 \x03(\v2\x1b.twinsurge.v1.Routes.RegionR\aregions\x12\x1e\n" +
 	"\n" +
@@ -3935,7 +3944,8 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"resolution\x12\x1a\n" +
 	"\bproducts\x18\x03 \x03(\tR\bproducts\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12.\n" +
-	"\asignals\x18\x05 \x03(\v2\x14.twinsurge.v1.SignalR\asignals\x1a@\n" +
+	"\asignals\x18\x05 \x03(\v2\x14.twinsurge.v1.SignalR\asignals\x12)\n" +
+	"\x10range_resolution\x18\x06 \x01(\rR\x0frangeResolution\x1a@\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +

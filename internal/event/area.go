@@ -123,17 +123,23 @@ func descend(c Cell, resolution int, yield func(Cell) bool) bool {
 }
 
 // Ranges returns, in order, the ranges that may hold the area's cells for a product. Nothing else about areas depends on how cells are hashed.
-func (a *Area) Ranges(product Product, ranges int) (touched []Range) {
-	holds, looked := make([]bool, ranges), 0
-	few := true // with more cells than ranges, most ranges have one
+func (a *Area) Ranges(product Product, p Partitioner) (touched []Range) {
+	holds, looked := make([]bool, p.Ranges), 0
+	hashedAt := cmp.Or(p.Resolution, a.resolution)
+	few := true // with more hashed cells than ranges, most ranges have one
 	for i := 0; few && i < len(a.parts); i++ {
-		few = descend(a.parts[i], a.resolution, func(c Cell) bool {
-			holds[c.For(product).Range(ranges)] = true
+		part := a.parts[i]
+		if part.Resolution() >= hashedAt {
+			holds[p.Range(part.Parent(a.resolution).For(product))] = true
+			continue
+		}
+		few = descend(part, hashedAt, func(c Cell) bool {
+			holds[p.Range(c.Parent(a.resolution).For(product))] = true
 			looked++
-			return looked <= ranges
+			return looked <= p.Ranges
 		})
 	}
-	for r := range Range(ranges) {
+	for r := range Range(p.Ranges) {
 		if holds[r] || !few {
 			touched = append(touched, r)
 		}

@@ -28,7 +28,7 @@ func TestAnAreaIsTheDescendantsOfItsParts(t *testing.T) {
 			} else if within {
 				want = append(want, cell)
 				zones[cell.Zone()] = true
-				ranges[cell.Range(64)] = true
+				ranges[Partitioner{Ranges: 64}.Range(cell)] = true
 			}
 		}
 		var got []Cell
@@ -43,7 +43,7 @@ func TestAnAreaIsTheDescendantsOfItsParts(t *testing.T) {
 				t.Fatalf("%v at resolution %d touching %v is not %v", parts, resolution, zone, zones[Cell(zone)])
 			}
 		}
-		touched := area.Ranges(product, 64)
+		touched := area.Ranges(product, Partitioner{Ranges: 64})
 		if exact := slices.Sorted(maps.Keys(ranges)); !slices.Equal(touched, exact) && (len(want) <= 64 || len(touched) != 64) {
 			t.Fatalf("%v touches the ranges %v, want %v", parts, touched, exact)
 		}

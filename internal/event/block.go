@@ -188,8 +188,8 @@ func DecodeBlock(dst []Event, block []byte) ([]Event, error) {
 	return dst[:len(dst)+u.n], nil
 }
 
-// AppendRanges appends the range, out of so many, of each of a block's events. The block must have been checked.
-func AppendRanges(dst []Range, block []byte, ranges int) ([]Range, error) {
+// AppendRanges appends the range of each of a block's events. The block must have been checked.
+func AppendRanges(dst []Range, block []byte, p Partitioner) ([]Range, error) {
 	u := unpackers.Get().(*unpacker)
 	defer u.release()
 	if !u.open(block) {
@@ -199,7 +199,7 @@ func AppendRanges(dst []Range, block []byte, ranges int) ([]Range, error) {
 	for from := 0; from < u.n; from += chunkEvents {
 		cells := u.chunk.cells[:min(u.n-from, chunkEvents)]
 		u.cells.Unpack(cells, from)
-		hashCells(dst[len(dst)+from:len(dst)+from+len(cells)], cells, ranges)
+		p.rangesOf(dst[len(dst)+from:len(dst)+from+len(cells)], cells)
 	}
 	return dst[:len(dst)+u.n], nil
 }
@@ -277,11 +277,4 @@ func CheckBlock(block []byte) error {
 		return ErrBadBlock
 	}
 	return nil
-}
-
-// hashCells gives each cell's range, out of so many. It leaves what it can to the processor's vector unit.
-func hashCells(dst []Range, cells []uint64, ranges int) {
-	for i := hashVectors(dst, cells, ranges); i < len(dst); i++ {
-		dst[i] = Cell(cells[i]).Range(ranges)
-	}
 }

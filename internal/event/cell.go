@@ -90,20 +90,3 @@ func (c Cell) Parent(resolution int) Cell {
 
 // Zone returns c's Parent of resolution 3.
 func (c Cell) Zone() Cell { return c.Parent(zoneResolution) }
-
-// Range numbers one of the equal parts into which cells are hashed.
-type Range uint32
-
-// Range returns the range that holds c in a cluster with that many ranges.
-// Stored data depends on this function: it may never change.
-func (c Cell) Range(ranges int) Range { return Range(mix(uint64(c)) >> 32 * uint64(ranges) >> 32) }
-
-// LeaseShard returns the log shard that records who may price r's cells.
-func (r Range) LeaseShard(shards int) Shard { return Shard(int(r) % shards) }
-
-// mix is the SplitMix64 finalizer.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
-}

@@ -45,7 +45,7 @@ func TestCellsAgreeWithTheH3Library(t *testing.T) {
 
 // Stored data depends on these.
 func TestRoutingNeverChanges(t *testing.T) {
-	got := []uint32{uint32(Cell(0x892a100d2c3ffff).Range(128)), uint32(ShardOf("api-17", 1200, 64)), uint32(ShardOf("api-17", 1<<16, 64)),
+	got := []uint32{uint32(Partitioner{Ranges: 128}.Range(0x892a100d2c3ffff)), uint32(ShardOf("api-17", 1200, 64)), uint32(ShardOf("api-17", 1<<16, 64)),
 		Summarize(7, []Event{{Time: 1, Cell: 2, Actor: 3, FareCents: 4, Kind: TripCompleted}}).Digest}
 	if want := []uint32{0x32, 0x0, 0x3f, 0x97c3237e}; !slices.Equal(got, want) {
 		t.Fatalf("got %#v, want %#v", got, want)
@@ -73,7 +73,7 @@ func TestBlocksRoundTripAtEveryWidth(t *testing.T) {
 
 func checkScatter(t *testing.T, block []byte, all []Event) {
 	t.Helper()
-	ranges, err := AppendRanges([]Range{7}, block, 5)
+	ranges, err := AppendRanges([]Range{7}, block, Partitioner{Ranges: 5})
 	if err != nil || len(ranges) != 1+len(all) {
 		t.Fatalf("%d events gave %d ranges: error %v", len(all), len(ranges)-1, err)
 	}
@@ -82,13 +82,13 @@ func checkScatter(t *testing.T, block []byte, all []Event) {
 	for r := Range(4); r > 0; r-- { // backwards, and without range 0
 		next[r] = uint32(len(want))
 		for _, e := range all {
-			if e.Origin |= 1; e.Cell.Range(5) == r {
+			if e.Origin |= 1; (Partitioner{Ranges: 5}).Range(e.Cell) == r {
 				want = append(want, e)
 			}
 		}
 	}
 	for i, e := range all {
-		if ranges[1+i] != e.Cell.Range(5) {
+		if ranges[1+i] != (Partitioner{Ranges: 5}).Range(e.Cell) {
 			t.Fatalf("%v is not in range %d", e.Cell, ranges[1+i])
 		}
 	}
@@ -116,7 +116,7 @@ func FuzzDecodeBlock(f *testing.F) {
 			t.Fatalf("CheckBlock says %v, and DecodeBlock %v", checked, err)
 		}
 		if err != nil {
-			_, _ = AppendRanges(nil, block, 1)
+			_, _ = AppendRanges(nil, block, Partitioner{Ranges: 1})
 			_, _ = ScatterBlock(nil, []uint32{Unwanted}, make([]Range, MaxBlockEvents), block, 0)
 			return
 		}

@@ -2,7 +2,7 @@
 
 package event
 
-// hashGroups is Cell.Range for groups of eight cells.
+// hashGroups is Partitioner.Range for groups of eight cells.
 //
 //go:noescape
-func hashGroups(dst *uint32, cells *uint64, groups int, ranges uint64)
+func hashGroups(dst *uint32, cells *uint64, groups int, ranges uint64, keep uint64, set uint64)

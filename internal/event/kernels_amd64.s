@@ -2,33 +2,39 @@
 
 #include "textflag.h"
 
-// func hashGroups(dst *uint32, cells *uint64, groups int, ranges uint64)
+// func hashGroups(dst *uint32, cells *uint64, groups int, ranges uint64, keep uint64, set uint64)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·hashGroups(SB), NOSPLIT, $0-32
+TEXT ·hashGroups(SB), NOSPLIT, $0-48
 	MOVQ         dst+0(FP), AX
 	MOVQ         cells+8(FP), CX
 	MOVQ         ranges+24(FP), DX
 	VPBROADCASTQ DX, Z0
-	MOVQ         $0xbf58476d1ce4e5b9, DX
+	MOVQ         keep+32(FP), DX
 	VPBROADCASTQ DX, Z1
-	MOVQ         $0x94d049bb133111eb, DX
+	MOVQ         set+40(FP), DX
 	VPBROADCASTQ DX, Z2
+	MOVQ         $0xbf58476d1ce4e5b9, DX
+	VPBROADCASTQ DX, Z3
+	MOVQ         $0x94d049bb133111eb, DX
+	VPBROADCASTQ DX, Z4
 	MOVQ         groups+16(FP), DX
 
 group:
-	VMOVDQU64 (CX), Z3
-	VPSRLQ    $0x1e, Z3, Z4
-	VPXORQ    Z4, Z3, Z3
-	VPMULLQ   Z1, Z3, Z3
-	VPSRLQ    $0x1b, Z3, Z4
-	VPXORQ    Z4, Z3, Z3
-	VPMULLQ   Z2, Z3, Z3
-	VPSRLQ    $0x1f, Z3, Z4
-	VPXORQ    Z4, Z3, Z3
-	VPSRLQ    $0x20, Z3, Z3
-	VPMULUDQ  Z0, Z3, Z3
-	VPSRLQ    $0x20, Z3, Z3
-	VPMOVQD   Z3, (AX)
+	VMOVDQU64 (CX), Z5
+	VPANDQ    Z1, Z5, Z5
+	VPORQ     Z2, Z5, Z5
+	VPSRLQ    $0x1e, Z5, Z6
+	VPXORQ    Z6, Z5, Z5
+	VPMULLQ   Z3, Z5, Z5
+	VPSRLQ    $0x1b, Z5, Z6
+	VPXORQ    Z6, Z5, Z5
+	VPMULLQ   Z4, Z5, Z5
+	VPSRLQ    $0x1f, Z5, Z6
+	VPXORQ    Z6, Z5, Z5
+	VPSRLQ    $0x20, Z5, Z5
+	VPMULUDQ  Z0, Z5, Z5
+	VPSRLQ    $0x20, Z5, Z5
+	VPMOVQD   Z5, (AX)
 	ADDQ      $0x40, CX
 	ADDQ      $0x20, AX
 	DECQ      DX

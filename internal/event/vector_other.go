@@ -2,4 +2,4 @@
 
 package event
 
-func hashVectors([]Range, []uint64, int) int { return 0 }
+func hashVectors([]Range, []uint64, Partitioner) int { return 0 }

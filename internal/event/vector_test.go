@@ -12,9 +12,10 @@ func TestCellsHashAlikeInBulkAndAlone(t *testing.T) {
 		for i := range cells {
 			cells[i] = random.Uint64()
 		}
-		hashCells(got, cells, ranges)
+		p := Partitioner{Ranges: ranges, Resolution: n % 16}
+		p.rangesOf(got, cells)
 		for i, cell := range cells {
-			if want := Cell(cell).Range(ranges); got[i] != want {
+			if want := p.Range(Cell(cell)); got[i] != want {
 				t.Fatalf("%x is put in range %d of %d, not %d", cell, got[i], ranges, want)
 			}
 		}

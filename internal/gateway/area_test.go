@@ -53,7 +53,7 @@ func (a fakeAreas) Survey(id event.Range, q *board.Query) (s board.Survey, err e
 	price := func(p *board.Publication) board.Price { return board.Price{Cell: p.Cell, Value: p.Value} }
 	for cell, p := range w.quotes {
 		owner := a.zones.Term(cell.Zone(), w.cluster.Home(cell.Zone())).Owner()
-		if q.Limit > 0 && cell.Range(w.cluster.Ranges) == id && q.Area.Contains(cell) && cell > q.After && p.Value > q.Above && owner == a.Region {
+		if q.Limit > 0 && w.cluster.RangeOf(cell) == id && q.Area.Contains(cell) && cell > q.After && p.Value > q.Above && owner == a.Region {
 			s.Publications = append(s.Publications, p)
 		}
 	}
@@ -111,7 +111,7 @@ func TestAnAreaIsWholeHoweverItsCellsAreSpread(t *testing.T) {
 		w, _ := newAreaWorld(t)
 		want := map[string]float64{}
 		for i, cell := range cellsAround(70_000) {
-			if crowded := cell.Range(w.cluster.Ranges) == 3; crowded || i < 5000 {
+			if crowded := w.cluster.RangeOf(cell) == 3; crowded || i < 5000 {
 				value := rule.Tenths(11 + i%20)
 				if crowded {
 					value += 20
@@ -160,7 +160,7 @@ func TestAnAreaSaysWhatItLacks(t *testing.T) {
 		"nothing": {func(*world, *areaWorld) {}, both, 2, ""},
 		"a cut":   {func(w *world, _ *areaWorld) { w.cut.Store(true) }, both, 1, "832830fffffffff not_owner west"},
 		"a range without a holder, though it has no surge": {func(w *world, a *areaWorld) {
-			a.stuck[(testCell.Range(w.cluster.Ranges)+1)%event.Range(w.cluster.Ranges)] = true
+			a.stuck[(w.cluster.RangeOf(testCell)+1)%event.Range(w.cluster.Ranges)] = true
 		}, both[:1], 1, "832a10fffffffff unavailable east"},
 		"a holder that the log doesn't confirm": {func(w *world, _ *areaWorld) {
 			w.nodes[0][1].Confirm = eachLog(func(c *logQuestion) { c.Done(nil) })
@@ -306,7 +306,7 @@ func TestAStreamWithASnapshotEndsWhereItWouldHaveAGap(t *testing.T) {
 		step := board.Step{Node: "west-1", Claim: zone.Table{testCell.Zone(): term}, Restated: restated}
 		w.set(func() {
 			w.closed++
-			w.steps = append(w.steps, &leasepb.Step{Range: uint32(testCell.Range(w.cluster.Ranges)), Term: 1, Region: uint32(event.West), CommitMs: int64(w.closed), Body: step.Body()})
+			w.steps = append(w.steps, &leasepb.Step{Range: uint32(w.cluster.RangeOf(testCell)), Term: 1, Region: uint32(event.West), CommitMs: int64(w.closed), Body: step.Body()})
 		})
 	}
 	for name, test := range map[string]struct {
@@ -354,7 +354,7 @@ func TestOnlyAWholeStepRaisesAStreamsWatermark(t *testing.T) {
 		w, a := newAreaWorld(t)
 		ctx, hangUp := context.WithCancel(t.Context())
 		defer hangUp()
-		id := testCell.Range(w.cluster.Ranges)
+		id := w.cluster.RangeOf(testCell)
 		w.eastsPublication(testCell, 1, 20)
 		a.stuck[id] = true
 		commit := func(step board.Step) {

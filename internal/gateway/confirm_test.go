@@ -206,7 +206,7 @@ func pricedByThree(t *testing.T, confirmTime time.Duration, age event.Millis) (*
 		})(c)
 	})
 	for _, cell := range cellsAround(100) {
-		if len(cells) < 3 && !slices.ContainsFunc(cells, func(c event.Cell) bool { return c.Range(w.cluster.Ranges) == cell.Range(w.cluster.Ranges) }) {
+		if len(cells) < 3 && !slices.ContainsFunc(cells, func(c event.Cell) bool { return w.cluster.RangeOf(c) == w.cluster.RangeOf(cell) }) {
 			cells = append(cells, cell)
 		}
 	}

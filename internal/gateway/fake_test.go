@@ -316,7 +316,7 @@ func (n *node) publish(published ...board.Publication) {
 	for _, p := range published {
 		w.quotes[p.Cell], w.closed = p, w.closed+1
 		step := board.Step{Node: n.Node, Watermark: p.Watermark, Published: []board.Dated{{Quote: p.Quote, ZoneTerm: zone.Term(p.Epoch >> 32)}}}
-		w.steps = append(w.steps, &leasepb.Step{Range: uint32(p.Cell.Range(w.cluster.Ranges)), Term: uint64(uint32(p.Epoch)),
+		w.steps = append(w.steps, &leasepb.Step{Range: uint32(w.cluster.RangeOf(p.Cell)), Term: uint64(uint32(p.Epoch)),
 			Region: uint32(n.Region), CommitMs: int64(w.closed), Body: step.Body()})
 	}
 }

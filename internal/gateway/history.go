@@ -139,13 +139,13 @@ func (g *Gateway) parseRecall(req *relaypb.RecallRequest, mayHaveWaited bool) (q
 	switch question := req.Question.(type) {
 	case *relaypb.RecallRequest_At:
 		q.cell, refused = schema.Subject(question.At, g.grid)
-		q.id, q.From, q.To, q.field = q.cell.Range(g.Cluster.Ranges), event.Millis(question.At.GetAtMs()), event.Millis(question.At.GetAtMs()), "at_ms"
+		q.id, q.From, q.To, q.field = g.Cluster.RangeOf(q.cell), event.Millis(question.At.GetAtMs()), event.Millis(question.At.GetAtMs()), "at_ms"
 		if q.From > now+millis(g.Cluster.MaxAhead) {
 			refused = refusal.New(refusal.TooNew, "at_ms: it is %d ms in the future; leave it out for the present multiplier", q.From-now)
 		}
 	case *relaypb.RecallRequest_List:
 		q.cell, refused = schema.Subject(question.List, g.grid)
-		q.id, q.From, q.To = q.cell.Range(g.Cluster.Ranges), event.Millis(question.List.GetFromMs()), event.Millis(question.List.GetToMs())
+		q.id, q.From, q.To = g.Cluster.RangeOf(q.cell), event.Millis(question.List.GetFromMs()), event.Millis(question.List.GetToMs())
 	default:
 		refused = g.parseScan(req.GetScan(), &q)
 	}

@@ -101,7 +101,7 @@ var errNoReplica = refusal.New(refusal.Unavailable, "no replica of the cell's ra
 func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second, minWatermark event.Millis) ([]*replica.Reading, error) {
 	ours, err := g.readIn(ctx, g.Region, cells, end, minWatermark)
 	lacking := func(r *replica.Reading) bool { return r.Lacking }
-	if refusal.ReasonOf(err) != refusal.Unsound && !slices.ContainsFunc(ours, lacking) || !g.reachesTwin(cells[0].Range(g.Cluster.Ranges)) {
+	if refusal.ReasonOf(err) != refusal.Unsound && !slices.ContainsFunc(ours, lacking) || !g.reachesTwin(g.Cluster.RangeOf(cells[0])) {
 		return ours, err
 	}
 	if !g.isPast(end) {
@@ -181,7 +181,7 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		case best[i] == nil:
 			unsound := refused != nil && refused.Reason == refusal.Unsound
 			return overloaded || unsound || time.Since(start) >= timing.Stuck || g.peers.Placement(region).RangeOf(cells[i]).Cold
-		case best[i].Lacking && region == g.Region && g.reachesTwin(cells[0].Range(g.Cluster.Ranges)):
+		case best[i].Lacking && region == g.Region && g.reachesTwin(g.Cluster.RangeOf(cells[0])):
 			return true // its watermark won't move
 		}
 		// A replica that is merely slow is worth more than a hedge if ours is far behind.
@@ -248,7 +248,7 @@ func (g *Gateway) readHere(ctx context.Context, client admission.Client, priorit
 	if minWatermark > 0 {
 		waiting, cancel := context.WithTimeout(ctx, watermarkSlice)
 		for i := 0; i < len(queries) && waiting.Err() == nil; i++ {
-			g.State.Await(waiting, queries[i].Cell.Range(g.Cluster.Ranges), minWatermark)
+			g.State.Await(waiting, g.Cluster.RangeOf(queries[i].Cell), minWatermark)
 		}
 		cancel()
 	}

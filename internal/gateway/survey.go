@@ -108,7 +108,7 @@ type areaRead struct {
 
 func (g *Gateway) newAreaRead(q board.Query, client admission.Client) *areaRead {
 	a := &areaRead{Gateway: g, Query: q, client: client}
-	for _, id := range q.Area.Ranges(q.Product, g.Cluster.Ranges) {
+	for _, id := range q.Area.Ranges(q.Product, g.Cluster.Partitioner()) {
 		a.ranges = append(a.ranges, &surveyedRange{id: id})
 	}
 	return a

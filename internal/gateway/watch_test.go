@@ -257,9 +257,9 @@ func TestAStreamEndsASurgeThatATakeoverEnded(t *testing.T) {
 		w := newWorld(t)
 		ctx, hangUp := context.WithTimeout(t.Context(), 30*time.Second)
 		defer hangUp()
-		next, id, nearby := watchers["REST"](ctx, t, w.nodes[0][0]), testCell.Range(w.cluster.Ranges), cellsAround(100)
+		next, id, nearby := watchers["REST"](ctx, t, w.nodes[0][0]), w.cluster.RangeOf(testCell), cellsAround(100)
 		known := nearby[slices.IndexFunc(nearby, func(c event.Cell) bool {
-			return c != testCell && c.Zone() == testCell.Zone() && c.Range(w.cluster.Ranges) == id
+			return c != testCell && c.Zone() == testCell.Zone() && w.cluster.RangeOf(c) == id
 		})]
 		time.Sleep(time.Second)
 		w.nodes[0][1].publish(publication(testCell, 1, 8, 23), publication(known, 1, 3, 15))
@@ -305,7 +305,7 @@ func TestAStreamGivesNoEpochThatReadsHaveLeftBehind(t *testing.T) {
 		next, holder := watchers["REST"](ctx, t, w.nodes[0][0]), w.nodes[0][1]
 		nearby := cellsAround(100)
 		other := nearby[slices.IndexFunc(nearby, func(c event.Cell) bool {
-			return c != testCell && c.Range(w.cluster.Ranges) == testCell.Range(w.cluster.Ranges)
+			return c != testCell && w.cluster.RangeOf(c) == w.cluster.RangeOf(testCell)
 		})]
 		holder.publish(publication(testCell, 1<<32|1, 7, 34), publication(other, 1<<32|2, 1, 12))
 		w.set(func() { w.quotes[testCell] = publication(testCell, 1<<32|2, 7, 34) })

@@ -17,18 +17,19 @@ import (
 // Cluster is what every node of both regions must agree on. Flags seed it when
 // the cluster is made, and then it is fixed. Nodes compare Fingerprints before they talk.
 type Cluster struct {
-	Shards       int                         // replicated logs in each region
-	Ranges       int                         // parts that the cells are hashed into
-	Resolution   int                         // of the cells
-	Products     event.Products              // besides the default one
-	MaxAge       time.Duration               // older events are refused
-	MaxAhead     time.Duration               // and so are events further in the future
-	History      time.Duration               // how far back a window may end
-	PingLife     time.Duration               // how long a ping shows a driver as free; zero if free drivers aren't counted
-	PriceHistory time.Duration               // how long publications are kept
-	Lease        time.Duration               // how long a publisher goes on without a renewal
-	ZoneHomes    map[event.Cell]event.Region // zones not named here are homed by hash
-	Price        rule.Rule                   // where the policy has no other
+	Shards          int                         // replicated logs in each region
+	Ranges          int                         // parts that the cells are hashed into
+	RangeResolution int                         // of the parents by which cells are hashed; see event.Partitioner
+	Resolution      int                         // of the cells
+	Products        event.Products              // besides the default one
+	MaxAge          time.Duration               // older events are refused
+	MaxAhead        time.Duration               // and so are events further in the future
+	History         time.Duration               // how far back a window may end
+	PingLife        time.Duration               // how long a ping shows a driver as free; zero if free drivers aren't counted
+	PriceHistory    time.Duration               // how long publications are kept
+	Lease           time.Duration               // how long a publisher goes on without a renewal
+	ZoneHomes       map[event.Cell]event.Region // zones not named here are homed by hash
+	Price           rule.Rule                   // where the policy has no other
 }
 
 // Advice tells an operator what to do about a flag that contradicts the cluster.
@@ -45,13 +46,21 @@ func (c *Cluster) Home(zone event.Cell) event.Region {
 	if r, ok := c.ZoneHomes[zone]; ok {
 		return r
 	}
-	return event.Region(zone.Range(2))
+	return event.Region(zone.Bucket(2))
 }
 
 // Grid returns the cells that the cluster counts.
 func (c *Cluster) Grid() event.Grid {
 	return event.Grid{Resolution: c.Resolution, Products: c.Products}
 }
+
+// Partitioner returns how the cluster assigns cells to ranges.
+func (c *Cluster) Partitioner() event.Partitioner {
+	return event.Partitioner{Ranges: c.Ranges, Resolution: min(c.RangeResolution, c.Resolution)}
+}
+
+// RangeOf returns the range that holds a cell.
+func (c *Cluster) RangeOf(cell event.Cell) event.Range { return c.Partitioner().Range(cell) }
 
 // ForPolicy returns the settings that caps and policies depend on.
 func (c *Cluster) ForPolicy() *rule.Cluster {

@@ -75,10 +75,11 @@ func unpack() {
 }
 
 func hash() {
-	build.TEXT("hashGroups", build.NOSPLIT, "func(dst *uint32, cells *uint64, groups int, ranges uint64)")
+	build.TEXT("hashGroups", build.NOSPLIT, "func(dst *uint32, cells *uint64, groups int, ranges, keep, set uint64)")
 	build.Pragma("noescape")
-	build.Doc("hashGroups is Cell.Range for groups of eight cells.")
+	build.Doc("hashGroups is Partitioner.Range for groups of eight cells.")
 	dst, cells, ranges := argument("dst"), argument("cells"), broadcast(argument("ranges"))
+	keep, set := broadcast(argument("keep")), broadcast(argument("set"))
 	first, second := constant(0xbf58476d1ce4e5b9), constant(0x94d049bb133111eb)
 
 	loop(func() {
@@ -89,6 +90,8 @@ func hash() {
 			build.VPXORQ(high, x, x)
 		}
 		build.VMOVDQU64(operand.Mem{Base: cells}, x)
+		build.VPANDQ(keep, x, x)
+		build.VPORQ(set, x, x)
 		fold(30)
 		build.VPMULLQ(first, x, x)
 		fold(27)

@@ -115,7 +115,7 @@ func (s *Sink) recall(record *kgo.Record) {
 // advance notes a publication, and returns its range's position if it is news.
 func (s *Sink) advance(m *apiv1.Multiplier) *position {
 	cell, err := s.Cluster.CellOf(m)
-	p := &s.ranges[cell.Range(len(s.ranges))]
+	p := &s.ranges[s.Cluster.RangeOf(cell)]
 	last, known := p.written[cell]
 	if err != nil || s.Zone != 0 && cell.Zone() != s.Zone || m.Epoch < last.epoch || m.Epoch == last.epoch && m.Version <= last.version {
 		return nil

@@ -20,6 +20,8 @@ type Placement struct {
 	Members map[string]*Peer
 	Shards  []Choice
 	Ranges  []Choice
+
+	partitioner event.Partitioner
 }
 
 // Choice is the nodes that may answer for one shard or range.
@@ -61,7 +63,7 @@ func (ps *Peers) place(region event.Region, p *plan.Plan, old Placement) Placeme
 	if p == old.Plan {
 		return old
 	}
-	next := Placement{p, map[string]*Peer{}, make([]Choice, len(p.Shards)), make([]Choice, len(p.Ranges))}
+	next := Placement{p, map[string]*Peer{}, make([]Choice, len(p.Shards)), make([]Choice, len(p.Ranges)), ps.Cluster.Partitioner()}
 	for _, m := range p.Members {
 		addr := m.PeerAddr
 		if region != ps.Region {
@@ -116,7 +118,7 @@ func (ps *Peers) Placement(region event.Region) *Placement { return &ps.routing.
 func (ps *Peers) HasView() bool { return ps.routing.Load() != nil }
 
 // RangeOf returns the choice of nodes for a cell.
-func (p *Placement) RangeOf(cell event.Cell) *Choice { return &p.Ranges[cell.Range(len(p.Ranges))] }
+func (p *Placement) RangeOf(cell event.Cell) *Choice { return &p.Ranges[p.partitioner.Range(cell)] }
 
 // Learn updates a choice's leader from what a node answered.
 func (p *Placement) Learn(c *Choice, from *Peer, refused *refusal.Error) {

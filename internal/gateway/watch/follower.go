@@ -45,7 +45,7 @@ type position struct {
 }
 
 func newFollower(h *Hub, area *event.Area, product event.Product) *Follower {
-	f := &Follower{hub: h, area: area, product: product, zones: zonesOf(area), ranges: area.Ranges(product, h.cluster.Ranges), wake: make(chan struct{}, 1),
+	f := &Follower{hub: h, area: area, product: product, zones: zonesOf(area), ranges: area.Ranges(product, h.cluster.Partitioner()), wake: make(chan struct{}, 1),
 		touches: make([]bool, h.cluster.Ranges), from: make([]event.Millis, h.cluster.Shards), positions: make([]position, h.cluster.Ranges)}
 	for _, r := range f.ranges {
 		f.touches[r] = true

@@ -299,7 +299,7 @@ func (h *Hub) inOrder(zone event.Cell, r event.Range, epoch lease.Epoch) bool {
 // inherit gives a cell's newest publication the epoch of a later holder that has gone on from it, as a read does.
 // To skip it would leave the stream with an older price for good.
 func (h *Hub) inherit(q *Publication) {
-	now := h.reigns[q.Region][q.Cell.Range(h.cluster.Ranges)]
+	now := h.reigns[q.Region][h.cluster.RangeOf(q.Cell)]
 	if epoch := lease.EpochOf(q.Epoch.ZoneTerm(), now.term); epoch.Succeeds(q.Epoch) {
 		q.Epoch, q.Node = epoch, now.node
 	}

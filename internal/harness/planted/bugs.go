@@ -46,7 +46,7 @@ var Bugs = []Bug{
 	{"a digest takes in events from past its mark", "log/feed/marks.go",
 		"if entry.firstTwin < mark {", "if false {", "false alarm:"},
 	{"events of different seconds are combined", "log/feed/combine.go",
-		"uint64(e.Time.Second())<<4 | ", "", "(lost|invented):"},
+		"uint64(e.Time.Second())<<8 | ", "", "(lost|invented):"},
 	{"the repeats of an echo count in the windows", "state/window/repeats.go",
 		"} else {", "}\n{", "invented:"},
 	{"a checkpoint leaves out repeats", "state/window/unsaved.go",

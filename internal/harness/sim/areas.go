@@ -15,7 +15,7 @@ import (
 func (r *run) checkSurvey(n *server, got *board.Publication) error {
 	cluster, cell := &r.shape.cluster, got.Cell
 	area := event.NewArea([]event.Cell{cell.Zone()}, cluster.Resolution)
-	s, err := n.Prices.Survey(cell.Range(cluster.Ranges), &board.Query{Area: area, Product: cell.Product(), Above: rule.Par, Limit: len(r.clients.cells) * 7})
+	s, err := n.Prices.Survey(cluster.RangeOf(cell), &board.Query{Area: area, Product: cell.Product(), Above: rule.Par, Limit: len(r.clients.cells) * 7})
 	if err != nil {
 		return nil
 	}

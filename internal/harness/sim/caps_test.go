@@ -64,7 +64,7 @@ func (g *region) priceNow(cell event.Cell) (board.Publication, bool) {
 	return board.Publication{}, false
 }
 
-func (g *region) rangeOf(cell event.Cell) event.Range { return cell.Range(g.run.shape.cluster.Ranges) }
+func (g *region) rangeOf(cell event.Cell) event.Range { return g.run.shape.cluster.RangeOf(cell) }
 
 func (g *region) holderOf(cell event.Cell) *server { return g.find(g.holders(g.rangeOf(cell))[0]) }
 

@@ -162,7 +162,7 @@ func TestARegionThatRanAheadRefusesAndIsCuredByARebuild(t *testing.T) {
 		g.restartWithClocksMoved(-8 * time.Hour)
 		r.watchSurge(8 * time.Second)
 		g.expectNoReads()
-		sound := g.twin().find(g.twin().plan.Ranges[crowded.Range(r.shape.cluster.Ranges)].Replicas[0])
+		sound := g.twin().find(g.twin().plan.Ranges[r.shape.cluster.RangeOf(crowded)].Replicas[0])
 		if read, _ := r.readCell(sound, crowded, r.Now().Second()+1); read.Windows[0].Riders < 100 || read.Watermarks[g.id] > r.Now() {
 			r.fail(fmt.Errorf("the twin reads %+v", read))
 		}
@@ -180,7 +180,7 @@ func TestARegionThatRanAheadRefusesAndIsCuredByARebuild(t *testing.T) {
 func (g *region) ownWatermark() (mark event.Millis) {
 	r := g.run
 	r.await(func() error {
-		n := g.find(g.plan.Ranges[crowded.Range(r.shape.cluster.Ranges)].Replicas[0])
+		n := g.find(g.plan.Ranges[r.shape.cluster.RangeOf(crowded)].Replicas[0])
 		read, ok := r.readCell(n, crowded, g.closed().Second())
 		if mark = read.Watermarks[g.id]; !ok {
 			return fmt.Errorf("%s doesn't serve", n.Name)

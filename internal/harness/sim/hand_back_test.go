@@ -19,7 +19,7 @@ func TestZonesGoHomeOnlyWhenEveryLogHasCaughtUp(t *testing.T) {
 	scenario(t, 3, func(s *shape) { calmRegions(6, 2)(s); withWitness(s); s.cluster.Shards = 2 }, func(r *run, east, west *region) {
 		cells, release := east.holdStill()
 		defer release()
-		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return c.Range(2).LeaseShard(2) == 0 })]
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return r.shape.cluster.RangeOf(c).LeaseShard(2) == 0 })]
 		r.awaitWitness()
 		heal := isolate(east, 0)
 		west.expectTakeover()

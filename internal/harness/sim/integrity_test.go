@@ -230,7 +230,7 @@ func TestHistoriesAgreeAfterAnOverrideOrStatusSaysSo(t *testing.T) {
 		west, logNodes := east.twin(), east.plan.LogNodes(0)
 		inLog := func(name string) bool { return slices.Contains(logNodes, name) }
 		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool {
-			return !slices.ContainsFunc(east.plan.Ranges[c.Range(r.shape.cluster.Ranges)].Replicas, inLog)
+			return !slices.ContainsFunc(east.plan.Ranges[r.shape.cluster.RangeOf(c)].Replicas, inLog)
 		})]
 		r.clients.closing = true
 		r.crowd(east, cell, event.RideRequest)
@@ -252,7 +252,7 @@ func TestHistoriesAgreeAfterAnOverrideOrStatusSaysSo(t *testing.T) {
 		r.await(r.unhealthy)
 		listed := func(g *region) (values []rule.Tenths) {
 			for _, n := range g.present() {
-				if v, _, err := n.Prices.PriceHistory(cell.Range(r.shape.cluster.Ranges)); err == nil {
+				if v, _, err := n.Prices.PriceHistory(r.shape.cluster.RangeOf(cell)); err == nil {
 					records, _ := v.Between(cell, 1, r.Now()-20_000, 1000)
 					for _, p := range records {
 						values = append(values, p.Value)
@@ -309,7 +309,7 @@ func (g *region) apartFromTheLog(cells []event.Cell) (cell event.Cell, holders, 
 	}
 	for _, cell = range cells {
 		holders = nil
-		for _, name := range g.plan.Holders(cell.Range(g.run.shape.cluster.Ranges)) {
+		for _, name := range g.plan.Holders(g.run.shape.cluster.RangeOf(cell)) {
 			holders = append(holders, g.find(name))
 		}
 		if !slices.ContainsFunc(holders, func(n *server) bool { return slices.Contains(log, n) }) {

@@ -226,7 +226,7 @@ func (r *run) noteTakeover(from actor.Addr, line slog.Record) {
 	}
 	c := &r.shape.cluster
 	for term := range line.Attrs {
-		r.prices.Takeover(term.Value.Uint64(), func(cell event.Cell) bool { return cell.Range(c.Ranges).LeaseShard(c.Shards) == from.Shard })
+		r.prices.Takeover(term.Value.Uint64(), func(cell event.Cell) bool { return c.RangeOf(cell).LeaseShard(c.Shards) == from.Shard })
 	}
 }
 

@@ -107,7 +107,7 @@ func oneCell(t *testing.T, script func(r *run, g *region, cell event.Cell, id ev
 		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
 		g := r.regions[r.shape.cluster.Home(cell.Zone())]
 		defer stopCoordinator(g, 0)()
-		script(r, g, cell, cell.Range(r.shape.cluster.Ranges))
+		script(r, g, cell, r.shape.cluster.RangeOf(cell))
 	})
 }
 

@@ -143,7 +143,7 @@ const historyEvery = 11
 
 // readHistory wants, up to its watermark, every publication of a node's region that the twin holds.
 func (r *run) readHistory(n *server, cell event.Cell) {
-	view, marks, err := n.Prices.PriceHistory(cell.Range(r.shape.cluster.Ranges))
+	view, marks, err := n.Prices.PriceHistory(r.shape.cluster.RangeOf(cell))
 	if err != nil {
 		return
 	}

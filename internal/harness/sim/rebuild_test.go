@@ -187,7 +187,7 @@ func TestPricesThatTheTwinHoldsComeBackAfterAnOverride(t *testing.T) {
 				if !n.Running() {
 					continue
 				}
-				if v, _, err := n.Prices.PriceHistory(cell.Range(r.shape.cluster.Ranges)); err == nil {
+				if v, _, err := n.Prices.PriceHistory(r.shape.cluster.RangeOf(cell)); err == nil {
 					held[n.Region], _ = v.Between(cell, 0, r.Now(), 1000)
 				}
 			}

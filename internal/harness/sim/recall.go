@@ -170,7 +170,7 @@ func sameQuote(a, b *board.Quote) bool {
 func (r *run) recall(cell event.Cell) (all []recollection, final event.Millis, err error) {
 	var start event.Millis
 	final = math.MaxInt64
-	id := cell.Range(r.shape.cluster.Ranges)
+	id := r.shape.cluster.RangeOf(cell)
 	for _, n := range r.nodes() {
 		if view, marks, err := n.Prices.PriceHistory(id); err == nil && slices.Contains(n.region.plan.Ranges[id].Replicas, n.Name) {
 			all = append(all, recollection{View: view, node: n.Name})

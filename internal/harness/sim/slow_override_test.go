@@ -197,7 +197,7 @@ type historyWatch struct {
 func (r *run) watchTwinsHistory() *historyWatch {
 	const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
 	w := &historyWatch{run: r, home: r.regions[r.shape.cluster.Home(quiet.Zone())], cell: quiet}
-	w.survivor = w.home.find(w.home.plan.Ranges[quiet.Range(r.shape.cluster.Ranges)].Replicas[1])
+	w.survivor = w.home.find(w.home.plan.Ranges[r.shape.cluster.RangeOf(quiet)].Replicas[1])
 	r.every(50*ms, w.scan)
 	return w
 }
@@ -207,7 +207,7 @@ func (w *historyWatch) read() (view history.View, marks [2]event.Millis) {
 		if !n.Running() {
 			continue
 		}
-		if view, marks, err := n.Prices.PriceHistory(w.cell.Range(w.shape.cluster.Ranges)); err == nil {
+		if view, marks, err := n.Prices.PriceHistory(w.shape.cluster.RangeOf(w.cell)); err == nil {
 			return view, marks
 		}
 	}

@@ -199,7 +199,7 @@ func TestTurningSmoothingOnMovesNoPriceWhileItsNeighboursAreLate(t *testing.T) {
 				}
 				r.pass(15 * time.Second)
 				before := east.awaitPrice(centre)
-				trouble(r, east, west, east.holders(centre.Range(r.shape.cluster.Ranges))[0])
+				trouble(r, east, west, east.holders(r.shape.cluster.RangeOf(centre))[0])
 				r.await(r.unhealthy)
 				r.pass(2 * time.Second)
 				if oldest := east.oldestPrice(centre, 8*time.Second); oldest >= 2000 {
@@ -264,7 +264,7 @@ func TestAPriceStaysFreshIfSmoothingBeginsAsItsLeaseChangesHands(t *testing.T) {
 			s.cluster.Lease, s.cluster.MaxAge = 2*time.Second, time.Hour
 		}, func(r *run, east, _ *region) {
 			cell, _ := r.border()
-			id := cell.Range(r.shape.cluster.Ranges)
+			id := r.shape.cluster.RangeOf(cell)
 			defer stopCoordinator(east, 0)()
 			r.crowd(east, cell, event.RideRequest)
 			r.pass(25 * time.Second)

@@ -79,7 +79,7 @@ func (n *narrator) obey(t *testing.T, d *datadriven.TestData) string {
 	case "freeze":
 		n.owner.Freeze(duration)
 	case "swap":
-		n.owner.region.swapReplicas(n.cell.Range(n.shape.cluster.Ranges))
+		n.owner.region.swapReplicas(n.shape.cluster.RangeOf(n.cell))
 	case "cut":
 		n.heal = cutRegions(region, 0)
 	case "heal":

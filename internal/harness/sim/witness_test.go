@@ -170,7 +170,7 @@ func TestLosingTheWitnessAgesNoPrice(t *testing.T) {
 	scenario(t, 1, withWitness, func(r *run, east, _ *region) {
 		r.awaitWitness()
 		cell, _ := r.border()
-		holder := east.find(east.plan.Ranges[cell.Range(r.shape.cluster.Ranges)].Replicas[0])
+		holder := east.find(east.plan.Ranges[r.shape.cluster.RangeOf(cell)].Replicas[0])
 		holder.restore(diskCopy{})
 		holder.start()
 		r.pass(r.Between(8*time.Second, 10*time.Second))

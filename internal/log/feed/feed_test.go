@@ -133,7 +133,7 @@ func TestEachRangeGetsEachOfItsEventsOnceAndInOrder(t *testing.T) {
 		for r := range event.Range(ranges) {
 			var want []event.Event
 			for closed := actortest.Epoch; closed <= s.at[r].Closed; closed += entryEvery {
-				want = append(want, slices.DeleteFunc(eventsAt(closed), func(e event.Event) bool { return e.Cell.Range(ranges) != r })...)
+				want = append(want, slices.DeleteFunc(eventsAt(closed), func(e event.Event) bool { return event.Range(e.Cell.Bucket(ranges)) != r })...)
 			}
 			if lag := s.Now() - s.at[r].Closed; !slices.Equal(s.got[r], want) || lag > timing.Lagging {
 				t.Fatalf("seed %d: range %d got %d events, not %d, and lags by %d ms", seed, r, len(s.got[r]), len(want), lag)

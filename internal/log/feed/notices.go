@@ -125,7 +125,7 @@ func (s *Server) address(entry *split, only []bool) {
 				continue
 			}
 			for neighbour, side := range grid.Neighbours(n.Cell) {
-				give(neighbour.Range(s.cluster.Ranges), Notice{neighbour, side | origin, n.Word})
+				give(s.cluster.RangeOf(neighbour), Notice{neighbour, side | origin, n.Word})
 			}
 		}
 	}

@@ -341,7 +341,7 @@ func (s *Server) split(entry *split, batches []Batch, only []bool) *split {
 	var err error
 	ranges, starts := loan.ranges[:0], entry.starts
 	for _, b := range batches {
-		ranges, err = event.AppendRanges(ranges, b.Block, s.cluster.Ranges)
+		ranges, err = event.AppendRanges(ranges, b.Block, s.cluster.Partitioner())
 		mustBeSound(err)
 		entry.firstTwin, entry.lastTwin = cmp.Or(entry.firstTwin, b.TwinClosed), max(entry.lastTwin, b.TwinClosed)
 	}

@@ -35,7 +35,7 @@ func (l *mixedLog) after(at Position, r event.Range, of int) (events []event.Eve
 		for _, b := range batches {
 			all, _ := event.DecodeBlock(nil, b.Block)
 			for _, e := range all {
-				if e.Origin = b.Origin; e.Cell.Range(of) == r && (b.TwinClosed == 0 || b.TwinClosed > at.TwinClosed) {
+				if e.Origin = b.Origin; event.Range(e.Cell.Bucket(of)) == r && (b.TwinClosed == 0 || b.TwinClosed > at.TwinClosed) {
 					events = append(events, e)
 				}
 			}

@@ -24,9 +24,10 @@ const (
 // cells they have, and looking each event's up costs a cache miss. So it is empty
 // while there is ample room for cells, and otherwise has a set from each range.
 type knownCells struct {
-	ranges   []rangeCells
-	next     int // the range to look at first, so that all get their turn
-	neededAt time.Duration
+	partitioner event.Partitioner
+	ranges      []rangeCells
+	next        int // the range to look at first, so that all get their turn
+	neededAt    time.Duration
 	// These are scratch.
 	events   []event.Event
 	glimpses []uint32
@@ -48,6 +49,7 @@ func (a *accountant) watchCells(events int64) bool {
 	if a.cells.Used >= a.cells.Free || unreported >= budget.Cells.Allowance(a.cells, 0)/2 {
 		k.neededAt = a.Uptime()
 		if k.ranges == nil {
+			k.partitioner = a.Cluster.Partitioner()
 			k.ranges = make([]rangeCells, a.Cluster.Ranges)
 			a.tendCells()
 		}
@@ -90,7 +92,7 @@ func (k *knownCells) take(answer *feedpb.KnownCells, now time.Duration) {
 // admit reports whether an event for a cell may be stored, and puts a new cell on the q. While the
 // range's set is missing or full, each event that it doesn't know is taken for a new cell.
 func (k *knownCells) admit(t *quota, cell event.Cell) bool {
-	r := &k.ranges[cell.Range(len(k.ranges))]
+	r := &k.ranges[k.partitioner.Range(cell)]
 	if r.Has(cell) {
 		return true
 	}
@@ -117,7 +119,7 @@ func (k *knownCells) sift(t *quota, s *event.Span, store func(*event.Span)) {
 	k.glimpses = k.glimpses[:0]
 	for i := range k.events {
 		cell := k.events[i].Cell
-		k.glimpses = append(k.glimpses, k.ranges[cell.Range(len(k.ranges))].Glimpse(cell))
+		k.glimpses = append(k.glimpses, k.ranges[k.partitioner.Range(cell)].Glimpse(cell))
 	}
 	from := 0
 	storeUpTo := func(to int) {

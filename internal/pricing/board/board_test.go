@@ -28,15 +28,16 @@ func termsOf(step, ceiling rule.Tenths) rule.Terms {
 
 func TestBorrowedTargetsStandOnlyUntilTheRangeHasAnnouncedItsOwn(t *testing.T) {
 	b := New(cluster)
-	mean := func() rule.Mean { return b.Rings.Around(stadium, b.Rings.Of(stadium)) }
+	oneRange := event.Partitioner{Ranges: 1}
+	mean := func() rule.Mean { return b.Rings.Around(stadium, b.Rings.Of(stadium), oneRange) }
 	b.Rings.Set(stadium, 1, 20)
 	b.Rings.Complete(0, 1, 5)
 	own := mean()
-	if b.Rings.Borrow(0, 1, 5) != nil {
+	if b.Rings.Borrow(0, oneRange, 5) != nil {
 		t.Fatal("it borrows what it has")
 	}
-	b.Rings.Borrow(0, 1, 7).Set(stadium, 2, 50)
-	b.Rings.Borrow(0, 1, 7).Set(stadium, 3, 40) // replaces the last summary
+	b.Rings.Borrow(0, oneRange, 7).Set(stadium, 2, 50)
+	b.Rings.Borrow(0, oneRange, 7).Set(stadium, 3, 40) // replaces the last summary
 	saved := b.Snapshot()()
 	b = New(cluster)
 	if err := b.Restore(saved); err != nil {
@@ -91,11 +92,11 @@ func TestTheOtherRegionsRingsAreKeptUntilTheseAreComplete(t *testing.T) {
 		if b = New(cluster); b.Restore(saved) != nil {
 			t.Fatal("it can't be restored")
 		}
-		if b.Rings.KeepFor(region); b.Rings.Len() != 0 || b.Rings.Inherited(stadium, 7) != ring.Neighbours(stadium) || b.Rings.Inherited(stadium, 8) != rule.Unheard {
+		if b.Rings.KeepFor(region); b.Rings.Len() != 0 || b.Rings.Inherited(stadium, 7, event.Partitioner{Ranges: 1}) != ring.Neighbours(stadium) || b.Rings.Inherited(stadium, 8, event.Partitioner{Ranges: 1}) != rule.Unheard {
 			t.Fatalf("the %v has %+v", region, b.Rings)
 		}
 	}
-	if b.Rings.Complete(0, 1, 7); b.Rings.Inherited(stadium, 7) != rule.Unheard {
+	if b.Rings.Complete(0, 1, 7); b.Rings.Inherited(stadium, 7, event.Partitioner{Ranges: 1}) != rule.Unheard {
 		t.Error("they were kept on")
 	}
 }

@@ -11,11 +11,11 @@ import (
 // A range that has no holder can't announce its targets under a new policy. The same range in the other region counts the same
 // events, so its targets are borrowed meanwhile. They are kept apart from the region's own, which they never change.
 
-// Borrow begins the other region's summary of one of so many ranges, and returns the Rings in which to Set its targets.
+// Borrow begins the other region's summary of a range, and returns the Rings in which to Set its targets.
 // The result is nil if the summary is of no use, as when the range has announced under that policy here.
 // After a rebuild the summaries in the replayed log are older than the inherited targets, so only a new policy's is taken.
-func (t *Rings) Borrow(r event.Range, ranges int, policy uint64) *Rings {
-	if t.extend(ranges); int(r) >= ranges {
+func (t *Rings) Borrow(r event.Range, p event.Partitioner, policy uint64) *Rings {
+	if t.extend(p.Ranges); int(r) >= p.Ranges {
 		return nil
 	}
 	switch {
@@ -26,9 +26,9 @@ func (t *Rings) Borrow(r event.Range, ranges int, policy uint64) *Rings {
 	case policy <= max(t.policies[r], t.inherited) || t.borrowed != nil && policy < t.borrowed.policies[r]:
 		return nil
 	case t.borrowed == nil:
-		t.borrowed = &Rings{policies: make([]uint64, ranges)}
+		t.borrowed = &Rings{policies: make([]uint64, p.Ranges)}
 	case t.borrowed.Len() > 0:
-		t.borrowed.Retract(func(neighbour event.Cell) bool { return neighbour.Range(ranges) == r })
+		t.borrowed.Retract(func(neighbour event.Cell) bool { return p.Range(neighbour) == r })
 		t.borrowed.drop(func(e *ringEntry) bool { return e.Ring == Ring{} })
 	}
 	t.borrowed.policies[r] = policy
@@ -53,11 +53,11 @@ func (t *Rings) repay(r event.Range, policy uint64) {
 func (t *Rings) Sources() int { return t.sources }
 
 // Around returns the mean of a cell's neighbours' targets: those in its Ring, or else the borrowed ones.
-func (t *Rings) Around(cell event.Cell, ring Ring) rule.Mean {
+func (t *Rings) Around(cell event.Cell, ring Ring, p event.Partitioner) rule.Mean {
 	if t.borrowed != nil {
 		theirs, around := t.borrowed.Of(cell), grid.Around(cell)
 		for side := 1; side < len(ring); side++ {
-			if ring[side] != theirs[side] && t.borrowed.policies[around[side].Range(len(t.policies))] != 0 {
+			if ring[side] != theirs[side] && t.borrowed.policies[p.Range(around[side])] != 0 {
 				ring[side] = theirs[side]
 			}
 		}

@@ -78,11 +78,11 @@ func (t *Rings) KeepFor(region event.Region) {
 }
 
 // Inherited returns the mean around a cell as the other region last heard it, or rule.Unheard unless that was under a policy from this one on.
-func (t *Rings) Inherited(cell event.Cell, policy uint64) rule.Mean {
+func (t *Rings) Inherited(cell event.Cell, policy uint64, p event.Partitioner) rule.Mean {
 	if t.former == nil || t.former.least < policy {
 		return rule.Unheard
 	}
-	return t.former.Around(cell, t.former.Of(cell))
+	return t.former.Around(cell, t.former.Of(cell), p)
 }
 
 // Disinherit frees what Inherited goes by.

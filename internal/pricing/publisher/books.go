@@ -23,7 +23,8 @@ type books struct {
 	// has just started. Unless that can be recalled, a smoothed cell may have no rule to fall back on, and is not priced.
 	unready bool
 	// complete has, by range, the policy that one range's rings are complete for. It is nil if no cell can be waiting.
-	complete []uint64
+	complete    []uint64
+	partitioner event.Partitioner // set with complete
 }
 
 type edition struct {
@@ -51,6 +52,7 @@ func (b books) neededBy(r *priced) books {
 	oldest := b.oldest()
 	if b.unready = b.Book != nil && oldest.Smooths && oldest.Version > complete; b.mayWait() {
 		b.complete = r.Rings.CompleteByRange()
+		b.partitioner = r.partitioner
 	}
 	return b
 }
@@ -119,7 +121,7 @@ func (b *books) completeAround(cell event.Cell) uint64 {
 	}
 	least := uint64(math.MaxUint64)
 	for neighbour := range grid.Neighbours(cell) {
-		least = min(least, b.complete[neighbour.Range(len(b.complete))])
+		least = min(least, b.complete[b.partitioner.Range(neighbour)])
 	}
 	return least
 }

@@ -29,7 +29,7 @@ type snapshot struct {
 // Loader returns what a replica.Host needs to keep a range's prices for a Publisher.
 func Loader(cluster *settings.Cluster, region event.Region, share *history.Share, logger *slog.Logger) replica.LoadPrices {
 	return func(pieces []window.Piece, disk window.Disk) (_ replica.Prices, err error) {
-		r := &priced{Board: board.New(cluster), region: region, ranges: cluster.Ranges, logger: logger}
+		r := &priced{Board: board.New(cluster), region: region, partitioner: cluster.Partitioner(), logger: logger}
 		boards := slices.DeleteFunc(slices.Clone(pieces), history.Owns)
 		segments := slices.DeleteFunc(slices.Clone(pieces), func(p window.Piece) bool { return !history.Owns(p) })
 		if r.history, err = history.Load(segments, disk, priceHistory(cluster), share); err == nil {

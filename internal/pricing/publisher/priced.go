@@ -20,11 +20,11 @@ import (
 // priced is one load of a range's prices. It implements replica.Prices, and is guarded by the range's lock.
 type priced struct {
 	*board.Board
-	history *history.History
-	stored  *snapshot // nil until there is one
-	region  event.Region
-	ranges  int // in the region
-	logger  *slog.Logger
+	history     *history.History
+	stored      *snapshot // nil until there is one
+	region      event.Region
+	partitioner event.Partitioner
+	logger      *slog.Logger
 
 	load   uint64 // its name in bids; zero until the first tick
 	lateAt time.Duration

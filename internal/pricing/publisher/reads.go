@@ -30,7 +30,7 @@ var (
 // Multiplier implements gateway.Prices. The lease is checked under the range's lock, so there was a
 // moment during the call at which this node owned the cell and the answer was in force.
 func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
-	id := cell.Range(p.Cluster.Ranges)
+	id := p.Cluster.RangeOf(cell)
 	locked, served := p.State.Lock(id)
 	if !served {
 		return board.Publication{}, errNoLease
@@ -78,7 +78,7 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 	c := &window.Change{Cell: cell}
 	c.Distinct, c.Slot = locked.Windows().Distinct(cell)
 	in := inputs(terms.Rule, locked.Windows(), c)
-	own, neighbours := terms.Own(&in), r.Rings.Around(cell, r.Rings.Of(cell))
+	own, neighbours := terms.Own(&in), r.Rings.Around(cell, r.Rings.Of(cell), r.partitioner)
 	target, heldBy := terms.Target(own, neighbours)
 	if out.Published == 0 {
 		out.Demand, out.Supply, out.Policy = terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers), edition.Version

@@ -22,7 +22,7 @@ func (r *priced) Hear(notices feed.Notices) {
 	for i := range notices.Len() {
 		n := notices.At(i)
 		if from, policy, ok := n.Summarizes(); ok {
-			borrowed = r.Rings.Borrow(from, r.ranges, policy)
+			borrowed = r.Rings.Borrow(from, r.partitioner, policy)
 			continue
 		} else if side, ok := n.Borrowed(); ok {
 			if borrowed != nil {
@@ -30,9 +30,9 @@ func (r *priced) Hear(notices feed.Notices) {
 			}
 			continue
 		} else if from, policy, ok := n.Completes(); ok {
-			r.Rings.Complete(from, r.ranges, policy)
+			r.Rings.Complete(from, r.partitioner.Ranges, policy)
 			continue
-		} else if n.Side > grid.Sides || len(retractedAt) > 0 && i < retractedAt[grid.Around(n.Cell)[n.Side].Range(r.ranges)] {
+		} else if n.Side > grid.Sides || len(retractedAt) > 0 && i < retractedAt[r.partitioner.Range(grid.Around(n.Cell)[n.Side])] {
 			continue
 		}
 		was, is := r.Rings.Set(n.Cell, n.Side, rule.Tenths(n.Word))
@@ -42,8 +42,8 @@ func (r *priced) Hear(notices feed.Notices) {
 		// If the cell's own target is not the one announced, it is unsettled already.
 		terms := r.premises.book.For(n.Cell)
 		own, _ := is.Own()
-		before, _ := terms.Target(own, r.Rings.Around(n.Cell, was))
-		if after, _ := terms.Target(own, r.Rings.Around(n.Cell, is)); after != before && r.claimed(n.Cell) {
+		before, _ := terms.Target(own, r.Rings.Around(n.Cell, was, r.partitioner))
+		if after, _ := terms.Target(own, r.Rings.Around(n.Cell, is, r.partitioner)); after != before && r.claimed(n.Cell) {
 			r.stirred = append(r.stirred, n.Cell)
 		}
 	}
@@ -61,7 +61,7 @@ func (r *priced) retract(notices feed.Notices) (at map[event.Range]int) {
 		}
 	}
 	if at != nil {
-		r.stir(r.Rings.Retract(func(neighbour event.Cell) bool { _, ok := at[neighbour.Range(r.ranges)]; return ok }))
+		r.stir(r.Rings.Retract(func(neighbour event.Cell) bool { _, ok := at[r.partitioner.Range(neighbour)]; return ok }))
 	}
 	return at
 }

@@ -190,7 +190,7 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 				off = true
 				approachUnsmoothed(s, r, windows, a, books, now)
 			} else if a.owned {
-				off = approach(s, r, windows, a, r.Rings.Around(a.Cell, ring), a.terms.Ceiling, now) || off
+				off = approach(s, r, windows, a, r.Rings.Around(a.Cell, ring, r.partitioner), a.terms.Ceiling, now) || off
 			}
 			if off || r.settled[a.Slot] == unsettled && r.inFlight() { // the step in flight may yet move it
 				r.repeat(windows, a.Change)
@@ -230,7 +230,7 @@ func approachUnsmoothed(s *board.Step, r *priced, windows *window.Range, a *aim,
 	if q := r.Quote(a.Cell); q.Value > a.terms.Ceiling && (a.terms.Cap == 0 || earlier.Book == nil) {
 		next, _ := q.Toward(a.terms.Ceiling, a.terms, now)
 		next.Cap = a.terms.Cap
-		s.Published = append(s.Published, a.explain(next, windows, r.Rings.Inherited(a.Cell, books.oldest().Version)))
+		s.Published = append(s.Published, a.explain(next, windows, r.Rings.Inherited(a.Cell, books.oldest().Version, r.partitioner)))
 	} else if earlier.Book != nil {
 		in := inputs(terms.Rule, windows, a.Change)
 		approach(s, r, windows, &aim{a.Change, terms, earlier.Version, terms.Own(&in), a.zoneTerm, true}, rule.Unheard, a.terms.Ceiling, now)

@@ -55,7 +55,7 @@ func NewRead(cluster *settings.Cluster) *Read { return &Read{cluster: cluster} }
 
 // Add asks for all that Answers.Allow needs for a publication.
 func (r *Read) Add(p *board.Publication) {
-	r.AddLease(p.Cell.Range(r.cluster.Ranges), p.UnlessStep != 0, p.Surges())
+	r.AddLease(r.cluster.RangeOf(p.Cell), p.UnlessStep != 0, p.Surges())
 }
 
 // AddLease asks about a range's lease and the zones, and perhaps about its steps in flight and the caps.
@@ -135,7 +135,7 @@ func (a Answers) Caps() *lease.Confirmed {
 
 // Allow reports whether this node may give out a publication that it took from its own prices after the read began.
 func (a Answers) Allow(p *board.Publication) bool {
-	return p.ConfirmedBy(a.Lease(p.Cell.Range(a.cluster.Ranges))) && p.Obeys(a.Caps())
+	return p.ConfirmedBy(a.Lease(a.cluster.RangeOf(p.Cell))) && p.Obeys(a.Caps())
 }
 
 // Hold is the message by which another actor asks about the caps. It is sent back if the log answers.

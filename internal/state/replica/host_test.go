@@ -108,7 +108,7 @@ func TestAClockThatWasAheadLeavesThePresentWhereTheLogHasIt(t *testing.T) {
 		g.Skew = 0
 		g.Run(200 * time.Millisecond)
 		want, _ := g.read()
-		r := g.host.lockServing(stadium.Range(cluster.Ranges))
+		r := g.host.lockServing(cluster.RangeOf(stadium))
 		if priced, _ := r.windows.Distinct(stadium); uint64(priced.Riders[0]) != want.Windows[0].Riders {
 			t.Errorf("after %v, a price would be made of %d riders, and the last minute has %d", ahead, priced.Riders[0], want.Windows[0].Riders)
 		}
@@ -119,7 +119,7 @@ func TestAClockThatWasAheadLeavesThePresentWhereTheLogHasIt(t *testing.T) {
 func TestAStrandedRangeStopsAnswering(t *testing.T) {
 	g := newRig(t).start().ready(2 * time.Second)
 	g.Run(interval)
-	(*sink)(g.host).Stranded(stadium.Range(cluster.Ranges), 0, 0)
+	(*sink)(g.host).Stranded(cluster.RangeOf(stadium), 0, 0)
 	if _, err := g.read(); refusal.ReasonOf(err) != refusal.Elsewhere {
 		t.Fatal(err)
 	}
@@ -128,7 +128,7 @@ func TestAStrandedRangeStopsAnswering(t *testing.T) {
 
 // A disk from after a backup gives the range an entry, which the restored log then goes on without.
 func TestWhatALogWithoutALeaderGaveIsServedAndCanBeTakenBack(t *testing.T) {
-	id := stadium.Range(cluster.Ranges)
+	id := cluster.RangeOf(stadium)
 	for name, refuse := range map[string]func(*sink, feed.Position){
 		"whole": func(s *sink, _ feed.Position) { s.Stranded(id, 0, 0) },
 		"overridden": func(s *sink, at feed.Position) {
@@ -188,7 +188,7 @@ func TestUnsavedEventsAreBounded(t *testing.T) {
 	g.maxUnsaved, g.perEntry = 1<<20, 200
 	g.start().ready(2 * time.Second)
 	over := func() bool {
-		r := g.host.slots[stadium.Range(cluster.Ranges)].Load()
+		r := g.host.slots[cluster.RangeOf(stadium)].Load()
 		return r != nil && r.unsavedBytes() > 2*g.maxUnsaved
 	}
 	g.full.On()
@@ -205,7 +205,7 @@ func TestUnsavedEventsAreBounded(t *testing.T) {
 
 // One log waits for a node, so the range can't be saved, and the other goes on giving it events.
 func TestARangeThatALogKeepsFromBeingSavedIsStillServedAtTheLimit(t *testing.T) {
-	g, id := newRig(t), stadium.Range(cluster.Ranges)
+	g, id := newRig(t), cluster.RangeOf(stadium)
 	g.maxUnsaved, g.perEntry = 1<<20, 200
 	g.start().ready(2 * time.Second)
 	g.stalled[0] = true
@@ -241,7 +241,7 @@ func TestTheLogsAreWarnedBeforeRangesStopForTheirCheckpoints(t *testing.T) {
 
 func TestReadersRunBesideTheActor(t *testing.T) {
 	g := newRig(t).start().ready(2 * time.Second)
-	host, start, id := g.host, g.TrueTime(), stadium.Range(cluster.Ranges)
+	host, start, id := g.host, g.TrueTime(), cluster.RangeOf(stadium)
 	var readers sync.WaitGroup
 	for i := range event.Millis(4) {
 		readers.Go(func() {

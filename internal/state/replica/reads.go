@@ -81,7 +81,7 @@ func diskRefusal(id event.Range, err error) error {
 
 // Read implements gateway.State.
 func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
-	r := h.lockServing(cell.Range(len(h.slots)))
+	r := h.lockServing(h.cfg.Cluster.RangeOf(cell))
 	if r == nil {
 		return errNotServing
 	}

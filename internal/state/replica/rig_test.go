@@ -136,7 +136,7 @@ func (g *rig) feed(s event.Shard, r event.Range) {
 			break
 		}
 		*at = feed.Position{Incarnation: 1, Closed: e.closed, TwinClosed: cmp.Or(g.twinAt, e.closed-twinLag)}
-		if r == stadium.Range(cluster.Ranges) {
+		if r == cluster.RangeOf(stadium) {
 			part.Events, g.replayed = append(part.Events, e.events), g.replayed+len(e.events)
 		}
 	}

@@ -124,7 +124,7 @@ func (c *stateCopy) deliver(n int, sent event.Millis) {
 	c.timed("generate", func() {
 		for i := range n {
 			e := c.next(sent)
-			inbox := &c.inbox[i%benchShards][e.Cell.Range(*benchRanges)]
+			inbox := &c.inbox[i%benchShards][e.Cell.Bucket(*benchRanges)]
 			*inbox = append(*inbox, e)
 		}
 	})
@@ -226,7 +226,7 @@ func (c *stateCopy) measure(step func()) {
 }
 
 func (c *stateCopy) read(cell event.Cell, end event.Second) {
-	if finish := c.ranges[cell.Range(*benchRanges)].Read(cell, end, &c.reading); finish != nil {
+	if finish := c.ranges[cell.Bucket(*benchRanges)].Read(cell, end, &c.reading); finish != nil {
 		c.must(finish())
 	}
 }
