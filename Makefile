@@ -56,7 +56,7 @@ proto:
 
 # The vector loops.
 kernels:
-	cd tools && for package in event event/column; do \
+	cd tools && for package in event event/column state/window/roster; do \
 		go run ./kernels -pkg $${package##*/} -out ../internal/$$package/kernels_amd64.s -stubs ../internal/$$package/kernels_amd64.go || exit; done
 
 # The pages of commands and metrics, from the code.

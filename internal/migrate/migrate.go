@@ -1,8 +1,8 @@
 // Package migrate brings the data directory of an earlier release to today's version, when a node starts on it.
 //
-// Logs and checkpoints have only gained fields, so none is rewritten. A conversion is safe against a crash
-// because each step is atomic and can be repeated, and the earlier release can read the directory until
-// the last step, which raises its version.
+// Logs have only gained fields, so none is rewritten; the windows' checkpoints are. A conversion is safe against
+// a crash because each step is atomic and can be repeated. The earlier release can read the directory until the last
+// two steps, which commit the new checkpoints and raise its version.
 package migrate
 
 import (
@@ -38,6 +38,9 @@ func Convert(disk vfs.FS, dir string) error {
 		if err := dropGatherers(disk, dir); err != nil {
 			return fmt.Errorf("upgrading the cached plans in %s: %w", dir, err)
 		}
+	}
+	if err := convertCheckpoints(disk, disk.PathJoin(dir, "checkpoints")); err != nil {
+		return fmt.Errorf("upgrading the checkpoints in %s, which takes room for a second copy of them; they are as they were: %w", dir, err)
 	}
 	return Raise(disk, dir, format.Base)
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -64,6 +65,13 @@ func TestAConversionEndsTheSameAfterACrashAtAnyWrite(t *testing.T) {
 			converted := maps.Clone(old)
 			delete(converted, eastDir+"/owner.version-"+name[:1])
 			converted[eastDir+"/owner.version-4"] = xxhash.Sum64(nil) // which every earlier release refuses
+			inCheckpoints := func(path string, _ uint64) bool { return strings.Contains(path, "/checkpoints/") }
+			others := func(disk vfs.FS) map[string]uint64 { // a crash may use up a checkpoint's file number
+				files := hashes(t, disk, eastDir)
+				maps.DeleteFunc(files, inCheckpoints)
+				return files
+			}
+			maps.DeleteFunc(converted, inCheckpoints)
 
 			var crashes []vfs.FS
 			random := rand.New(rand.NewPCG(1, 1))
@@ -80,12 +88,16 @@ func TestAConversionEndsTheSameAfterACrashAtAnyWrite(t *testing.T) {
 			if converted[view] = hashes(t, disk, eastDir)[view]; (converted[view] != old[view]) != (name == "1-cut") {
 				t.Error("the cached plans of version 1, and only those, should be rewritten")
 			}
-			if len(crashes) == 0 || !maps.Equal(hashes(t, disk.CrashClone(vfs.CrashCloneCfg{}), eastDir), converted) {
+			durably, pieces := disk.CrashClone(vfs.CrashCloneCfg{}), windowPieces(t, disk, 2)
+			if len(crashes) == 0 || !maps.Equal(others(durably), converted) || len(pieces) == 0 || !slices.Equal(windowPieces(t, durably, 2), pieces) {
 				t.Fatal("the conversion is not durable")
 			}
 			for i, after := range crashes {
 				must(t, Convert(after, eastDir))
-				got := hashes(t, after, eastDir)
+				if !slices.Equal(windowPieces(t, after, 2), pieces) {
+					t.Errorf("after crash %d and another start, the checkpoints differ", i)
+				}
+				got := others(after)
 				delete(got, eastDir+"/owner.version-"+name[:1]) // half a rename may leave it, and the highest version counts
 				if !maps.Equal(got, converted) {
 					t.Errorf("after crash %d and another start, the files are\n%v, and not\n%v", i, got, converted)

@@ -16,6 +16,9 @@ func main() {
 		hash()
 	case "column":
 		unpack()
+	case "roster":
+		claim("claimNarrow", false)
+		claim("claimWide", true)
 	}
 	build.Generate()
 }

@@ -14,13 +14,12 @@ func Append(dst []byte, values []uint64) []byte {
 	if len(values) == 0 {
 		return dst
 	}
-	base := slices.Min(values)
-	var used uint64
+	base, greatest, differ := values[0], values[0], uint64(0)
 	for _, v := range values {
-		used |= v - base
+		base, greatest, differ = min(base, v), max(greatest, v), differ|(v^values[0])
 	}
-	shift := uint(bits.TrailingZeros64(used)) % 64
-	width := uint(bits.Len64(used >> shift))
+	shift := uint(bits.TrailingZeros64(differ)) % 64
+	width := uint(bits.Len64((greatest - base) >> shift))
 	dst = slices.Grow(dst, binary.MaxVarintLen64+2+len(values)*int(width)/8+8)
 	dst = append(binary.AppendUvarint(dst, base), byte(shift), byte(width))
 	if width == 0 {

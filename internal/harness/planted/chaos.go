@@ -109,7 +109,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"of two pings at one time, available wins", "state/window/free.go",
 		"d.add(f.mark(p.Moment))", "if m := f.mark(p.Moment); m^1 == d.upTo[0] { d.upTo[0] &^= 1 } else { d.add(m) }", "invented"}, "kill"},
 	{Bug{"a restart forgets the pings", "state/window/load.go",
-		"i < len(record.Pings) &&", "i < 0 &&", "lost"}, "kill"},
+		"l.ping(reader.Items(piece.Pings))", "", "lost"}, "kill"},
 	{Bug{"a price misses a change of free drivers", "state/window/range.go",
 		"f != nil && f.watched {", "f != nil && f.watched && false {", "price_stale"}, ""},
 

@@ -30,7 +30,7 @@ var (
 	Segment    = Format{"log segment", 1, 2}
 	Snapshot   = Format{"log snapshot", 1, 1}
 	Checkpoint = Format{"checkpoint", 1, 1}
-	Piece      = Format{"checkpoint piece", 1, 1}
+	Piece      = Format{"checkpoint piece", 1, 2}
 	Prices     = Format{"checkpointed prices", 1, 1}
 	View       = Format{"cached view", 1, 1}
 )

@@ -93,9 +93,9 @@ func (m *Manifest) proto() *pb.Manifest {
 	return out
 }
 
-// parseManifest checks a manifest that came from a disk or a peer.
+// parseManifest checks a manifest that came from a disk or a peer. Without a cluster, it may be of any.
 func parseManifest(in *pb.Manifest, cluster *settings.Cluster) (*Manifest, error) {
-	if int64(in.GetRange()) >= int64(cluster.Ranges) || len(in.GetPositions()) != cluster.Shards {
+	if cluster != nil && (int64(in.GetRange()) >= int64(cluster.Ranges) || len(in.GetPositions()) != cluster.Shards) {
 		return nil, fmt.Errorf("a checkpoint of range %d over %d shards doesn't fit a cluster of %d ranges and %d shards",
 			in.GetRange(), len(in.GetPositions()), cluster.Ranges, cluster.Shards)
 	}

@@ -3,37 +3,50 @@ package window
 import (
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
+	"github.com/twinsurge/twinsurge/internal/state/window/roster"
 )
 
-// batchEvents is how many events go through each stage of Apply together, so
-// that their cache misses overlap.
-const batchEvents = 128
+const (
+	// roundEvents is how many events go through each stage of Apply together, so that their cache misses overlap.
+	roundEvents = 1024
+	// batchEvents is the same for the rarer work, which touches more lines for each item.
+	batchEvents = 128
+)
 
-// batch is the scratch space of the stages.
-type batch struct {
-	places  [batchEvents]unsafe.Pointer // in the index
-	indexed int                         // the index's rebuilds when they were worked out
-	slots   [batchEvents]Slot
-	lines   [2 * batchEvents]unsafe.Pointer // of each slot's state
-	fares   int                             // events that have one
+// round is the scratch space of the stages.
+type round struct {
+	lines     [roundEvents]unsafe.Pointer // what the next stage reads
+	nextLines [roundEvents]unsafe.Pointer
+	away      [roundEvents]uint16 // see findEntries
+	slots     [roundEvents]Slot   // by event
+
 	// sightings is by kind. All kinds are collected, which saves a branch.
-	sightings [event.Kinds]sightBatches
+	sightings [event.Kinds][roundEvents]sighting
+	sighted   [event.Kinds]int
+
+	others, fared [roundEvents]uint16 // the events that countUsual left, and those of the rest that have a fare
+	untimely      bool                // some event's second is not in the shortest window
+
+	singles, fares []logEntry // see countApart
+	claims         roster.Claims
+	again          []sighting // of drivers who may become regulars
 }
 
-var batches = sync.Pool{New: func() any { return new(batch) }}
+var rounds = sync.Pool{New: func() any { return new(round) }}
 
 const (
 	// maxPending bounds the events that wait to be counted, and so how long a read
 	// may spend on them. A read of many cells pays that for every range.
 	maxPending = 256
 	// A range that nobody has read for unreadAfter counts in larger rounds, which cost less.
-	maxPendingUnread = 4096
+	maxPendingUnread = 1024
 	unreadAfter      = 10
 )
 
@@ -78,161 +91,221 @@ func (r *Range) serve() {
 	r.catchUp()
 }
 
-// count takes events through the stages a batch at a time. Each stage starts
-// loading what the next will need, and three batches are under way at once, so
-// that there is other work to do while the memory answers.
-func (r *Range) count(events []event.Event) {
-	b, l := batches.Get().(*batch), r.live
-	defer batches.Put(b)
-	part := func(i int) []event.Event {
-		return events[max(0, min(i*batchEvents, len(events))):min((i+1)*batchEvents, len(events))]
-	}
-	pings, requests := &b.sightings[event.DriverAvailable], &b.sightings[event.RideRequest]
+func (r *Range) count(all []event.Event) {
+	b, l := rounds.Get().(*round), r.live
+	defer rounds.Put(b)
 	l.cells.index.Grow(1)
-	arena.PrefetchAll(events[:min(2*batchEvents, len(events))])
-	if len(events) > maxPending {
+	l.makeWheel()
+	if len(all) > maxPending {
 		l.cells.warm()
-		l.actors.warm(len(events))
+		l.regulars.table.Warm()
 	}
-	r.aimAtIndex(b, part(0))
-	for i := -1; i*batchEvents < len(events); i++ {
-		r.countEvents(b, part(i))
+	for events := range slices.Chunk(all, roundEvents) {
+		b.sighted, b.untimely = [event.Kinds]int{}, false
+		if l.untimely {
+			l.fetchLists(b, events)
+		}
+		away := l.cells.findEntries(b, events)
+		others, fared := l.countUsual(b, events)
+		for _, i := range b.away[:away] {
+			l.cells.favour(events[i].Cell)
+		}
+		for _, i := range b.fared[:fared] {
+			b.addFare(b.slots[i], &events[i])
+		}
+		r.countOthers(b, events, others)
+		if l.untimely = b.untimely; l.untimely {
+			l.exclude(b)
+		}
+		b.singles = l.countApart(piece.Singles, b.singles)
+		b.fares = l.countApart(piece.Fares, b.fares)
 		if l.ridesWatched {
-			l.noteRideEvents(b, part(i))
+			l.noteRideEvents(b.slots[:], events)
 		}
 		if l.fleet != nil {
-			l.fleet.queueEvents(b.slots[:], part(i))
-		}
-		l.aim(drivers, pings)
-		l.aim(riders, requests)
-		r.findSlots(b, part(i+1))
-		l.sightRegulars(drivers, pings)
-		l.sightRegulars(riders, requests)
-		r.aimAtIndex(b, part(i+2))
-		arena.PrefetchAll(part(i + 3))
-		l.sightOthers(drivers, pings)
-		l.sightOthers(riders, requests)
-		if l.fleet != nil {
+			l.logPings(b.slots[:], events)
+			l.fleet.queueEvents(b.slots[:], events)
 			l.fleet.flush()
 		}
-		if len(l.late) >= batchEvents || len(l.loose) > 0 {
-			l.tidy()
+		for role, kind := range sightedKinds {
+			l.sightAll(b, role, b.sightings[kind][:b.sighted[kind]], true)
 		}
+		l.tidy()
 	}
-	l.tidy()
 }
 
-func (r *Range) aimAtIndex(b *batch, events []event.Event) {
-	cells := &r.live.cells
-	for i := range events {
-		b.places[i] = unsafe.Pointer(cells.index.At(cells.home(events[i].Cell)))
+// sightedKinds holds the kind of event that shows an actor in each role.
+var sightedKinds = [piece.Roles]event.Kind{drivers: event.DriverAvailable, riders: event.RideRequest}
+
+// findEntries fills the round's lines with each event's indexEntry, or an empty one if its cell has none. It touches one
+// cold line for most events. It returns how many events it has put in away, as their entries were not in their home lines.
+func (t *cellTable) findEntries(b *round, events []event.Event) (away int) {
+	lines, index, size := b.lines[:len(events)], t.index.View(), t.index.Len()
+	for i := range lines {
+		lines[i] = unsafe.Pointer(index.At(homeIn(events[i].Cell, size)))
 	}
-	arena.Prefetch(b.places[:len(events)])
-	b.indexed = cells.rebuilds
+	for i, line := range lines {
+		arena.Ahead(lines, i)
+		cell, pair := events[i].Cell, (*[2]indexEntry)(line)
+		second := oneIf[int](pair[1].cell == cell)
+		lines[i] = unsafe.Add(line, second*int(unsafe.Sizeof(pair[0])))
+		b.away[away%roundEvents] = uint16(i)
+		away += oneIf[int](pair[0].cell != cell) &^ second
+	}
+	nextLines := b.nextLines[:away]
+	for j, i := range b.away[:away] {
+		nextLines[j] = unsafe.Add(lines[i], 64)
+	}
+	for j, i := range b.away[:away] {
+		arena.Ahead(nextLines, j)
+		lines[i] = unsafe.Pointer(t.probe(events[i].Cell))
+	}
+	return away
 }
 
-// findSlots fills in the batch's slots, and starts loading their cells.
-func (r *Range) findSlots(b *batch, events []event.Event) {
-	cells := &r.live.cells
-	b.fares = 0
-	for i := range events {
+// fetchLists starts loading the ends of the events' lists. That pays only when they are of many seconds.
+func (l *live) fetchLists(b *round, events []event.Event) {
+	lines := b.lines[:len(events)]
+	for i := range lines {
+		lines[i] = l.events(events[i].Time.Second()).Next()
+	}
+	arena.Prefetch(lines)
+}
+
+// countUsual counts the events whose cell is in memory, and whose second is on the wheel. It takes them in their
+// order, wherever their entries lie, so that the same calls give the same checkpoints. It returns how many it has put in others, and in fared.
+func (l *live) countUsual(b *round, events []event.Event) (others, fared int) {
+	var untimely uint64
+	for i, line := range b.lines[:len(events)] {
+		e, entry := &events[i], (*indexEntry)(line)
+		kind, at := e.Kind%event.Kinds, e.Time.Second()
+		taken, list := &entry.taken[e.Origin.Region()][kind], l.events(at)
+		if entry.slot == 0 || !l.onWheel(at) || uint64(at) > math.MaxUint32 || *taken == math.MaxUint16 || e.Origin.Echo() {
+			b.others[others%roundEvents] = uint16(i)
+			others++
+			continue
+		}
+		if list.Full() {
+			l.extendEvents(at)
+		}
+		*taken++
+		entry.latest = max(entry.latest, uint32(at))
+		list.Put(eventWord(entry.slot, kind, e.Origin.Region()))
+		untimely |= oneIf[uint64](uint64(l.present-at) >= shortest)
+		b.slots[i%roundEvents], b.fared[fared%roundEvents] = entry.slot, uint16(i)
+		fared += oneIf[int](e.FareCents != 0)
+		b.sightings[kind][b.sighted[kind]%roundEvents] = sighting{Actor: e.Actor, Slot: entry.slot, At: uint32(at)}
+		b.sighted[kind]++
+	}
+	b.untimely = untimely != 0
+	return others, fared
+}
+
+func (b *round) addFare(slot Slot, e *event.Event) {
+	b.fares = append(b.fares, logEntry{value: uint64(e.FareCents), at: storedSecond(e.Time.Second()), tag: amountTag(slot, e.Origin, fareField)})
+}
+
+// countOthers counts any event.
+func (r *Range) countOthers(b *round, events []event.Event, n int) {
+	l := r.live
+	for _, i := range b.others[:n] {
 		e := &events[i]
-		var slot Slot
-		if first := (*indexEntry)(b.places[i]); b.indexed == cells.rebuilds && first.cell == e.Cell {
-			slot = first.slot
+		entry := r.entryFor(e.Cell)
+		slot, kind, at := entry.slot, e.Kind%event.Kinds, event.Second(storedSecond(e.Time.Second()))
+		if b.slots[i] = slot; e.FareCents != 0 {
+			b.addFare(slot, e)
 		}
-		if slot == 0 {
-			slot = r.slotFor(e.Cell)
+		if e.Origin.Echo() || !l.onWheel(at) {
+			b.singles = append(b.singles, logEntry{value: 1, at: uint32(at), tag: amountTag(slot, e.Origin, field(kind))})
+		} else {
+			l.take(entry, e.Origin.Region(), kind, at)
+			b.untimely = b.untimely || uint64(l.present-at) >= shortest
 		}
-		state := cells.state(slot)
-		b.slots[i] = slot
-		b.lines[2*i], b.lines[2*i+1] = unsafe.Pointer(state), unsafe.Pointer(&state.windows[1])
-		if e.FareCents != 0 || e.Origin.Echo() {
-			arena.PrefetchLines(unsafe.Pointer(cells.wide.At(uint32(slot))), 2)
-			b.fares += oneIf[int](e.FareCents != 0)
+		if !e.Origin.Echo() {
+			entry.latest = max(entry.latest, uint32(at))
+			b.sightings[kind][b.sighted[kind]] = sighting{Actor: e.Actor, Slot: slot, At: uint32(at)}
+			b.sighted[kind]++
 		}
 	}
-	arena.Prefetch(b.lines[:2*len(events)])
 }
 
-// slotFor brings a cell into memory if need be. Its earlier totals, if it may
-// have any, stay on disk until the next Cut fetches them.
-func (r *Range) slotFor(cell event.Cell) Slot {
-	slot := r.live.cells.probe(cell).slot
-	if slot != 0 {
-		return slot
+// take counts an event whose second is on the wheel, in its cell's totals and so in every window.
+func (l *live) take(entry *indexEntry, region event.Region, kind event.Kind, at event.Second) {
+	taken, list := &entry.taken[region][kind], l.events(at)
+	if *taken++; *taken == 0 {
+		l.carryTaken(entry.slot, region, kind)
 	}
-	slot = r.live.admit(cell)
+	if list.Full() {
+		l.extendEvents(at)
+	}
+	list.Put(eventWord(entry.slot, kind, region))
+}
+
+// exclude takes a round's events off the windows that don't hold their seconds.
+func (l *live) exclude(b *round) {
+	for w, length := range Lengths {
+		offsets, n := l.cells.offsets[w].View(), 0
+		var places [roundEvents]uint32
+		for kind := range b.sightings {
+			for _, s := range b.sightings[kind][:b.sighted[kind]] {
+				at := event.Second(s.At)
+				places[n%roundEvents] = uint32(s.Slot)*event.Kinds + uint32(kind)
+				n += oneIf[int](uint64(l.present-at) >= uint64(length)) & oneIf[int](l.onWheel(at))
+			}
+		}
+		if n == 0 { // nor will a longer window lack any
+			return
+		}
+		lines := b.lines[:n]
+		for i := range lines {
+			lines[i] = unsafe.Pointer(offsets.At(places[i]))
+		}
+		for i, low := range lines {
+			arena.Ahead(lines, i)
+			l.offset((*int32)(low), w, places[i], -1)
+		}
+	}
+}
+
+// entryFor brings a cell into memory if need be. Its earlier totals, if it may
+// have any, stay on disk until the next Cut fetches them. Entries may then move.
+func (r *Range) entryFor(cell event.Cell) *indexEntry {
+	cells := &r.live.cells
+	if entry := cells.probe(cell); entry.slot != 0 {
+		return entry
+	}
+	slot := r.live.admit(cell)
 	if r.base.cells.mayHold(cell) {
-		r.live.cells.state(slot).partial = true
+		cells.aside(slot).partial = true
 		r.partial = append(r.partial, slot)
 	}
-	return slot
+	return cells.probe(cell)
 }
 
-// countEvents does all but the distinct counts, for which it collects the sightings.
-func (r *Range) countEvents(b *batch, events []event.Event) {
-	if len(events) == 0 {
-		return
-	}
-	l, withMoments := r.live, r.live.fleet != nil
-	log := r.unsaved.reserve(len(events)<<oneIf[int](withMoments) + b.fares)
-	for i := range events {
-		e := &events[i]
-		slot, kind, at := b.slots[i], e.Kind%event.Kinds, storedSecond(e.Time.Second())
-		state := (*cellState)(b.lines[2*i])
-		state.cut = r.cuts
-		log = append(log, logEntry{value: e.Actor, at: at, tag: makeTag(slot, e.Origin, int(kind))})
-		if withMoments && isPing(e) {
-			log = append(log, logEntry{value: uint64(momentOf(e)), at: at, tag: makeTag(slot, e.Origin, momentField)})
+// countApart counts what an indexEntry and the wheel's lists can't: fares, echoes, repeats, and events from beyond the wheel. It returns the list, emptied.
+func (l *live) countApart(set int, all []logEntry) []logEntry {
+	var lines [2 * runRows]unsafe.Pointer
+	for entries := range slices.Chunk(all, runRows) {
+		for i := range entries {
+			e := &entries[i]
+			lines[2*i] = unsafe.Pointer(&l.cells.wide.At(uint32(e.slot())).Totals[e.origin().Region()][e.field()])
+			lines[2*i+1] = unsafe.Pointer(l.cells.aside(e.slot()))
 		}
-		if e.FareCents != 0 {
-			log = append(log, logEntry{value: uint64(e.FareCents), at: at, tag: makeTag(slot, e.Origin, piece.Fare)})
-		}
-		taken := &state.taken[e.Origin.Region()][kind]
-		if *taken++; *taken == 0 || e.FareCents != 0 || e.Origin.Echo() {
-			l.countRare(slot, e, *taken == 0)
-			if e.Origin.Echo() {
-				continue
+		arena.Prefetch(lines[:2*len(entries)])
+		l.unsaved.add(set, entries)
+		for i := range entries {
+			e := &entries[i]
+			totals := &l.cells.wide.At(uint32(e.slot())).Totals
+			l.cells.touched.add(e.slot())
+			totals[e.origin().Region()][e.field()] += e.value
+			if e.origin().Echo() {
+				totals[piece.Both][e.field()] += e.value
+			} else {
+				l.count(event.Second(e.at), makeTally(e.slot(), e.field(), int64(e.value)))
 			}
 		}
-		state.latest = max(state.latest, at)
-		b.sightings[kind].add(sighting{actor: e.Actor, slot: slot, at: at})
-		t := eventTally(slot, kind)
-		if uint64(l.present-event.Second(at)) >= shortest {
-			l.count(event.Second(at), t)
-			continue
-		}
-		l.record(event.Second(at), t)
-		short, middle, long := &state.windows[0].counts[kind], &state.windows[1].counts[kind], &state.windows[2].counts[kind]
-		if *short == math.MaxUint32 || *middle == math.MaxUint32 || *long == math.MaxUint32 {
-			for w := range Lengths {
-				l.add(slot, w, field(kind), 1)
-			}
-			continue
-		}
-		*short, *middle, *long = *short+1, *middle+1, *long+1
 	}
-	r.unsaved.commit(log)
-	b.sightings[event.DriverBusy].empty()
-	b.sightings[event.TripCompleted].empty()
-}
-
-// countRare does what few events need: a carry out of the low part of the
-// totals, a fare, or an echo.
-func (l *live) countRare(slot Slot, e *event.Event, carry bool) {
-	totals := &l.cells.wide.At(uint32(slot)).Totals
-	kind, cents := e.Kind%event.Kinds, uint64(e.FareCents)
-	if carry {
-		totals[e.Origin.Region()][kind] += math.MaxUint16 + 1
-	}
-	totals[e.Origin.Region()][piece.Fare] += cents
-	if e.Origin.Echo() {
-		totals[piece.Both][kind]++
-		totals[piece.Both][piece.Fare] += cents
-	} else if cents != 0 {
-		l.count(event.Second(storedSecond(e.Time.Second())), makeTally(slot, fareField, int64(cents)))
-	}
+	return all[:0]
 }
 
 // storedSecond keeps a time within the years 1970 to 2106.

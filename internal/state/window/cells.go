@@ -3,16 +3,18 @@ package window
 import (
 	"math/bits"
 	"math/rand/v2"
+	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
+	"github.com/twinsurge/twinsurge/internal/state/window/roster"
 )
 
 // Slot numbers a cell that is in memory. Slots are small and dense, so that
 // everything else about a cell can be kept in arrays. None is zero. A slot is
 // used again once its cell has been idle for longer than any window.
-type Slot uint32
+type Slot = roster.Slot
 
 const slotBits = 26
 
@@ -22,22 +24,17 @@ const (
 	riders
 )
 
-// lowSums is one window of one cell, less what is in live.carries. Distinct actors
-// need no more than 32 bits, as each has a place in memory.
-type lowSums struct {
-	counts   [event.Kinds]uint32
-	distinct [piece.Roles]uint32
-	fare     uint64
+// cellState is what a price depends on. Distinct actors need no more than 32 bits, as each has a place in memory.
+type cellState struct {
+	distinct [piece.Roles][len(Lengths)]uint32 // in the windows that end with the present second
+	cell     event.Cell
 }
 
-// cellState is all that a usual event touches: two cache lines.
-type cellState struct {
-	taken   [2][event.Kinds]uint16 // the low part of each region's totals
-	latest  uint32                 // no tally or sighting of this cell is later
-	cut     uint32                 // the number of the cut that covers its last event
-	partial bool                   // its totals lack those in the base piece
-	_       [7]byte
-	windows [len(Lengths)]lowSums // ending with the present second
+// aside is what few of a cell's events touch.
+type aside struct {
+	fares   [len(Lengths)]uint64 // in the windows that end with the present second
+	cut     uint32               // the number of a cut that covers its events, unless it is in cellTable.touched
+	partial bool                 // its totals lack those in the base piece
 }
 
 // wideTotals is the rest of a cell's totals.
@@ -46,23 +43,27 @@ type wideTotals struct {
 	_ [8]byte
 }
 
+// indexEntry is all of a cell that a usual event touches. A cache line holds two.
 type indexEntry struct {
-	cell event.Cell
-	slot Slot
-	_    [4]byte
+	cell   event.Cell
+	slot   Slot
+	latest uint32                 // no tally or sighting of this cell is later
+	taken  [2][event.Kinds]uint16 // the low part of each region's totals
 }
 
 // cellTable holds the cells that are in memory.
 type cellTable struct {
-	index    arena.Array[indexEntry] // open addressing, at most half full
-	rebuilds int                     // of the index
-	states   arena.Array[cellState]
-	wide     arena.Array[wideTotals]
+	index   arena.Array[indexEntry] // open addressing, at most half full
+	states  arena.Array[cellState]
+	offsets [len(Lengths)]arena.Array[int32] // by place: see sums.go
+	asides  arena.Array[aside]
+	wide    arena.Array[wideTotals]
 	// ids is on the heap because a Cut reads it without the lock. That is safe,
 	// as a slot is not freed while an unsaved event names it.
 	ids     []event.Cell
 	free    []Slot
 	used    slotSet
+	touched slotSet // with events since a Cut last made a base
 	changed slotSet // whose distinct counts moved since Changed last ran
 }
 
@@ -83,16 +84,34 @@ func place(hash uint64, n uint32) uint32 {
 
 func (t *cellTable) state(s Slot) *cellState { return t.states.At(uint32(s)) }
 
+func (t *cellTable) aside(s Slot) *aside { return t.asides.At(uint32(s)) }
+
+// fetch starts loading all of a cell.
+func (t *cellTable) fetch(s Slot) {
+	wide, place := unsafe.Pointer(t.wide.At(uint32(s))), uint32(s)*event.Kinds
+	lines := [...]unsafe.Pointer{wide, unsafe.Add(wide, 64), unsafe.Pointer(t.state(s)), unsafe.Pointer(t.aside(s)),
+		unsafe.Pointer(t.offsets[0].At(place)), unsafe.Pointer(t.offsets[1].At(place)), unsafe.Pointer(t.offsets[2].At(place))}
+	arena.Prefetch(lines[:])
+}
+
+// reserve makes the index large enough for so many cells.
+func (t *cellTable) reserve(cells int) { t.reindex(uint32(cells)) }
+
 // warm starts loading the way to every cell.
 func (t *cellTable) warm() {
 	t.index.Warm()
 	t.states.Warm()
-	t.wide.Warm()
 	arena.PrefetchAll(t.changed)
 }
 
 // home returns where in the index the search for a cell starts.
-func (t *cellTable) home(cell event.Cell) uint32 { return place(spread(uint64(cell)), t.index.Len()) }
+func (t *cellTable) home(cell event.Cell) uint32 { return homeIn(cell, t.index.Len()) }
+
+// homeIn returns the first entry of a cache line.
+func homeIn(cell event.Cell, entries uint32) uint32 {
+	x := uint64(cell) * scatter
+	return uint32((x^x>>32)*0x9e3779b97f4a7c15>>32*uint64(entries)>>32) &^ 1
+}
 
 // probe returns the cell's entry, or the empty one where it belongs.
 func (t *cellTable) probe(cell event.Cell) *indexEntry {
@@ -105,6 +124,17 @@ func (t *cellTable) probe(cell event.Cell) *indexEntry {
 		}
 	}
 }
+
+// favour moves an entry into its home line if one there has been idle for longer, so that busy cells are there, whichever came first.
+func (t *cellTable) favour(cell event.Cell) {
+	pair := (*[2]indexEntry)(unsafe.Pointer(t.index.At(t.home(cell))))
+	e, idler := t.probe(cell), &pair[oneIf[int](pair[1].latest < pair[0].latest)]
+	if e.latest > idler.latest && e != &pair[0] && e != &pair[1] {
+		*e, *idler = *idler, *e // both are still within their searches, as no entry between them is empty
+	}
+}
+
+func (t *cellTable) entry(s Slot) *indexEntry { return t.probe(t.state(s).cell) }
 
 // find returns a cell's slot, or zero.
 func (t *cellTable) find(cell event.Cell) Slot {
@@ -122,11 +152,11 @@ func (t *cellTable) add(cell event.Cell) Slot {
 	s := t.free[len(t.free)-1]
 	t.free, t.ids[s] = t.free[:len(t.free)-1], cell
 	t.used.add(s)
+	t.state(s).cell = cell
 	if 2*t.count() > t.index.Len() {
-		t.reindex()
-	} else {
-		*t.probe(cell) = indexEntry{cell: cell, slot: s}
+		t.reindex(t.count())
 	}
+	*t.probe(cell) = indexEntry{cell: cell, slot: s}
 	return s
 }
 
@@ -142,15 +172,28 @@ func (t *cellTable) extend() {
 	t.free, t.ids = append(t.free, Slot(len(t.ids))), append(t.ids, 0)
 	t.states.Grow(uint32(len(t.ids)))
 	t.wide.Grow(uint32(len(t.ids)))
+	t.asides.Grow(uint32(len(t.ids)))
+	for w := range t.offsets {
+		t.offsets[w].Grow(uint32(len(t.ids)) * event.Kinds)
+	}
 	t.used.grow(len(t.ids))
 	t.changed.grow(len(t.ids))
+	t.touched.grow(len(t.ids))
 }
 
-func (t *cellTable) reindex() {
-	t.rebuilds++
-	t.index.Free()
-	t.index.Grow(4*t.count() + 1)
-	t.used.each(func(s Slot) { *t.probe(t.ids[s]) = indexEntry{cell: t.ids[s], slot: s} })
+// reindex makes the index anew for so many cells, with the entries whose slots are in use.
+func (t *cellTable) reindex(cells uint32) {
+	old := t.index
+	defer old.Free()
+	t.index = arena.Array[indexEntry]{}
+	t.index.Grow(3*cells + 1)
+	for page := range old.Pages() {
+		for _, e := range page {
+			if t.used.has(e.slot) {
+				*t.probe(e.cell) = e
+			}
+		}
+	}
 }
 
 // evict forgets the cells that pass the test.
@@ -158,21 +201,24 @@ func (t *cellTable) evict(test func(Slot) bool) {
 	before := len(t.free)
 	t.used.each(func(s Slot) {
 		if test(s) {
-			*t.state(s), *t.wide.At(uint32(s)) = cellState{}, wideTotals{}
+			*t.state(s), *t.aside(s), *t.wide.At(uint32(s)) = cellState{}, aside{}, wideTotals{}
+			for w := range t.offsets {
+				clear(t.offsets[w].Run(uint32(s) * event.Kinds)[:event.Kinds])
+			}
 			t.used.remove(s)
 			t.changed.remove(s)
 			t.free = append(t.free, s)
 		}
 	})
 	if len(t.free) > before {
-		t.reindex()
+		t.reindex(t.count())
 	}
 }
 
 // totals returns the part of a cell's totals that is in memory.
 func (t *cellTable) totals(s Slot) piece.Totals {
 	totals := t.wide.At(uint32(s)).Totals
-	for region, counts := range t.state(s).taken {
+	for region, counts := range t.entry(s).taken {
 		for kind, n := range counts {
 			totals[region][kind] += uint64(n)
 		}
@@ -181,13 +227,17 @@ func (t *cellTable) totals(s Slot) piece.Totals {
 }
 
 func (t *cellTable) bytes() int64 {
-	return t.index.Bytes() + t.states.Bytes() + t.wide.Bytes() + int64(8*cap(t.ids)+4*cap(t.free))
+	return t.index.Bytes() + t.asides.Bytes() + int64(len(t.offsets))*t.offsets[0].Bytes() + t.states.Bytes() + t.wide.Bytes() + int64(8*cap(t.ids)+4*cap(t.free))
 }
 
 func (t *cellTable) close() {
 	t.index.Free()
 	t.states.Free()
 	t.wide.Free()
+	t.asides.Free()
+	for w := range t.offsets {
+		t.offsets[w].Free()
+	}
 }
 
 // slotSet is a bitmap of slots.

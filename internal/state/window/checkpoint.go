@@ -34,7 +34,18 @@ type stored struct {
 	meta piece.Meta
 }
 
-func (s *stored) open(disk Disk) *piece.Reader { return piece.Open(disk.Piece(s.ID), s.Size, s.meta) }
+func (s *stored) open(r *piece.Reader, disk Disk) *piece.Reader {
+	return r.Open(disk.Piece(s.ID), s.Size, s.meta)
+}
+
+// cursor opens a base, which may be nil.
+func (s *stored) cursor(disk Disk) *piece.Cursor {
+	c := new(piece.Cursor)
+	if s != nil {
+		s.open(&c.Reader, disk)
+	}
+	return c
+}
 
 // basePeriod is how often, in seconds of closed time, the totals are written
 // anew, and idle cells then leave memory.
@@ -49,6 +60,7 @@ type Cut struct {
 	ids           []event.Cell
 	log           excerpt
 	pings         bool // the log has their Moments
+	actors        [piece.Roles][2]uint64
 	partial       []Slot
 	held          []heldTotals // all of memory's totals, if a new base is due
 	before        []stored
@@ -66,12 +78,19 @@ type Cut struct {
 func (r *Range) Cut() *Cut {
 	defer runtime.KeepAlive(r)
 	r.catchUp()
-	r.unsaved.seal()
+	r.live.logAll()
+	r.live.sweepRegulars(r.live.present-regularGap, r.live.present)
+	r.live.unsaved.seal()
 	cells := &r.live.cells
 	c := &Cut{number: r.cuts, closed: r.closed, floor: r.floor, disk: r.disk, ids: cells.ids,
-		log: r.unsaved.excerpt(), pings: r.live.fleet != nil, partial: slices.Clone(r.partial), before: r.pieces, oldBase: r.base.stored}
+		log: r.live.unsaved.excerpt(), pings: r.live.fleet != nil, partial: slices.Clone(r.partial), before: r.pieces, oldBase: r.base.stored}
+	for role := range c.actors {
+		c.actors[role] = r.live.actors[role].Held()
+	}
 	r.cuts++
 	if r.baseIsDue() {
+		cells.touched.each(func(s Slot) { cells.aside(s).cut = c.number })
+		clear(cells.touched)
 		c.held = make([]heldTotals, 0, cells.count())
 		cells.used.each(func(s Slot) { c.held = append(c.held, cells.held(s)) })
 	}
@@ -117,7 +136,7 @@ func (c *Cut) Encode(put func([]byte) (PieceID, error)) ([]Piece, error) {
 type putFunc = func([]byte) (PieceID, error)
 
 func (c *Cut) nextMeta() piece.Meta {
-	meta := piece.Meta{Closed: c.closed, Floor: c.floor}
+	meta := piece.Meta{Closed: c.closed, Floor: c.floor, Actors: c.actors}
 	if len(c.pieces) > 0 {
 		meta.Sequence = c.pieces[len(c.pieces)-1].meta.Sequence + 1
 	}
@@ -144,7 +163,7 @@ func (c *Cut) fetchPartial(putFunc) error {
 	}
 	sortCells(order)
 	c.fetched = make([]piece.Totals, len(order))
-	base := c.oldBase.open(c.disk)
+	base := c.oldBase.cursor(c.disk)
 	for _, key := range order {
 		if base.Find(key.cell) {
 			c.fetched[key.index] = base.Totals()
@@ -153,20 +172,26 @@ func (c *Cut) fetchPartial(putFunc) error {
 	return base.Err()
 }
 
-// writeLog writes the unsaved events: one piece, unless there are very many.
+// maxPieceEntries bounds the entries of one piece, and so the memory in which they are sorted.
+const maxPieceEntries = 1 << 21
+
+// writeLog writes the unsaved log: one piece, unless it is very long.
 func (c *Cut) writeLog(put putFunc) error {
 	defer runtime.KeepAlive(c)
-	for log := c.log.chunks; len(log) > 0; {
-		chunks := 0
-		for entries := 0; chunks < len(log) && entries+len(log[chunks]) <= piece.MaxEntries; chunks++ {
-			entries += len(log[chunks])
+	for rest := c.log.chunks; slices.ContainsFunc(rest[:], func(chunks [][]logEntry) bool { return len(chunks) > 0 }); {
+		part, room := rest, maxPieceEntries
+		for list, chunks := range part {
+			n := 0
+			for ; n < len(chunks) && room > 0; n++ {
+				room -= len(chunks[n])
+			}
+			part[list], rest[list] = chunks[:n], chunks[n:]
 		}
 		meta := c.nextMeta()
 		meta.Pings = c.pings
-		if err := c.store(encodeLog(log[:chunks], c.ids, meta), put); err != nil {
+		if err := c.store(encodeLog(part, c.ids, meta), put); err != nil {
 			return err
 		}
-		log = log[chunks:]
 	}
 	return nil
 }
@@ -177,15 +202,24 @@ func (c *Cut) writeBase(put putFunc) error {
 	}
 	meta := c.nextMeta()
 	meta.Base = true
-	w := piece.NewWriter(meta, piece.Packing{}, 24*len(c.held))
+	w := piece.NewWriter(meta, 24*len(c.held))
 	var cells []event.Cell
+	var group piece.Group
 	err := mergeTotals(c.held, c.oldBase, c.disk, 0, func(cell event.Cell, totals *piece.Totals) bool {
-		w.Add(&piece.Record{Cell: cell, Totals: *totals})
+		if len(group.Cells) == piece.GroupCells {
+			w.Add(&group)
+			group.Reset()
+		}
+		group.Totals = totals.AppendTo(group.Totals, len(group.Cells))
+		group.Cells = append(group.Cells, cell)
 		cells = append(cells, cell)
 		return true
 	})
 	if err != nil {
 		return err
+	}
+	if len(group.Cells) > 0 {
+		w.Add(&group)
 	}
 	c.cells = newCellFilter(cells)
 	if err := c.store(w, put); err != nil {
@@ -211,7 +245,7 @@ func (c *Cut) dropExpired(put putFunc) error {
 		return nil
 	}
 	if last.Floor < c.floor {
-		if err := c.store(piece.NewWriter(c.nextMeta(), piece.Packing{}, 0), put); err != nil {
+		if err := c.store(piece.NewWriter(c.nextMeta(), 0), put); err != nil {
 			return err
 		}
 		last = c.pieces[len(c.pieces)-1].meta
@@ -231,10 +265,10 @@ func (r *Range) Saved(c *Cut) {
 		panic("saved a Cut that is not the open, encoded one")
 	}
 	c.encoded, r.pieces = false, c.pieces
-	r.unsaved.drop(len(c.log.volumes))
+	r.live.unsaved.drop(len(c.log.volumes))
 	for i, slot := range c.partial {
 		r.live.cells.wide.At(uint32(slot)).Add(&c.fetched[i])
-		r.live.cells.state(slot).partial = false
+		r.live.cells.aside(slot).partial = false
 	}
 	r.partial = slices.Clone(r.partial[len(c.partial):])
 	if c.held != nil {
@@ -250,8 +284,11 @@ func (r *Range) evictIdle() {
 	r.catchUp()
 	r.swept = r.closed
 	r.live.cells.evict(func(slot Slot) bool {
-		state := r.live.cells.state(slot)
-		idle := state.cut <= r.base.cut && r.live.present-event.Second(state.latest) >= kept
+		cells := &r.live.cells
+		if cells.touched.has(slot) || cells.aside(slot).cut > r.base.cut {
+			return false
+		}
+		idle := r.live.present-event.Second(cells.entry(slot).latest) >= kept
 		return idle && (r.mayEvict == nil || r.mayEvict(slot))
 	})
 }

@@ -1,10 +1,13 @@
 package window
 
 import (
+	"maps"
+	"slices"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/roster"
 )
 
 // A sighting in second s puts an actor in a window of length L while the
@@ -19,11 +22,7 @@ import (
 // not needed, and nor are any sightings but those around the latest.
 
 // sighting says that an actor was in a cell.
-type sighting struct {
-	actor uint64
-	slot  Slot
-	at    uint32
-}
+type sighting = roster.Key
 
 // edge changes a cell's distinct counts as the present reaches some second.
 type edge struct {
@@ -35,21 +34,42 @@ type edge struct {
 // stamp holds the low bits of the second of an actor's latest sighting, and one more than
 // the distance back from there to the start of its run: sightings with no gap longer than
 // the shortest window. That stops at maxRun, where the start can't be near any more.
-type stamp uint16
+type stamp = roster.Stamp
 
-const (
-	runBits = 3
-	maxRun  = 1<<runBits - 2
-	// stampSeconds is more than an entry can stay in a table: kept + near + sweepEvery + 1<<maxPartDepth.
-	stampSeconds = 1 << (16 - runBits)
-)
+const maxRun = 1<<roster.CallerBits - 2
 
-func makeStamp(last, run event.Second) stamp { return stamp(last<<runBits | (min(run, maxRun) + 1)) }
+func makeStamp(last, run event.Second) stamp {
+	return stamp(last<<roster.CallerBits | (min(run, maxRun) + 1))
+}
 
-func (s stamp) run() event.Second { return event.Second(s%(1<<runBits)) - 1 }
+func runOf(s stamp) event.Second { return event.Second(s%(1<<roster.CallerBits)) - 1 }
 
-func (s stamp) last(present event.Second) event.Second {
-	return present + near - (present+near-event.Second(s>>runBits))&(stampSeconds-1)
+func lastOf(s stamp, present event.Second) event.Second { return s.Second(present + near) }
+
+// span is the seconds whose sightings have stamps.
+func (l *live) span() roster.Span { return roster.Span{Newest: l.present + near, Life: kept + near} }
+
+func (l *live) tickActors() {
+	for role := range l.actors {
+		l.actors[role].Tick(l.span())
+	}
+	maps.DeleteFunc(l.earlier, func(_ visitor, e earlierSighting) bool { return e.runStart <= l.present-near })
+	if l.returns = slices.DeleteFunc(l.returns, func(n earlierNote) bool { return n.runStart <= l.present-near }); cap(l.returns) > 4*len(l.returns)+256 {
+		l.returns = slices.Clone(l.returns)
+	}
+	if len(l.earlier) == 0 {
+		l.earlier = nil // a map never shrinks
+	}
+}
+
+func (l *live) actorBytes() int64 {
+	return l.actors[drivers].Bytes() + l.actors[riders].Bytes() + int64(len(l.earlier)+cap(l.returns))*int64(unsafe.Sizeof(earlierNote{}))
+}
+
+func (l *live) forgetActors() {
+	l.actors[drivers].Free()
+	l.actors[riders].Free()
+	l.earlier, l.returns = nil, nil
 }
 
 // visitor is an actor in a cell.
@@ -66,10 +86,27 @@ func (l *live) noteEarlier(role int, s *sighting, e earlierSighting) {
 	if e.runStart <= l.present-near || e.at <= l.present-kept {
 		return
 	}
-	if l.actors.earlier == nil {
-		l.actors.earlier = map[visitor]earlierSighting{}
+	l.returns = append(l.returns, earlierNote{visitor{s.Actor, s.Slot, uint32(role)}, e})
+}
+
+type earlierNote struct {
+	visitor
+	earlierSighting
+}
+
+// earlierOf returns the second of a visitor's earlierSighting, or never.
+func (l *live) earlierOf(v visitor) event.Second {
+	if l.earlier == nil {
+		l.earlier = map[visitor]earlierSighting{}
 	}
-	l.actors.earlier[visitor{s.actor, s.slot, uint32(role)}] = e
+	for _, note := range l.returns {
+		l.earlier[note.visitor] = note.earlierSighting
+	}
+	l.returns = l.returns[:0]
+	if e, ok := l.earlier[v]; ok {
+		return e.at
+	}
+	return never
 }
 
 // never stands for a sighting too long ago to matter.
@@ -79,9 +116,9 @@ func (l *live) edgesAt(at event.Second) *[]edge { return &l.edges[uint64(at)%edg
 
 // cross applies an edge to the running sums.
 func (l *live) cross(e edge) {
-	windows := &l.cells.state(e.slot).windows
+	distinct := &l.cells.state(e.slot).distinct[e.role&1]
 	for w, n := range e.change {
-		windows[w].distinct[e.role&1] += uint32(n)
+		distinct[w] += uint32(n)
 	}
 	l.cells.changed.add(e.slot)
 }
@@ -93,106 +130,57 @@ func (l *live) note(at event.Second, e edge) {
 	}
 }
 
-// sightBatch is sightings on their way through aim, sightRegulars and
-// sightOthers. Each has been tallied as its actor's latest, and a tally is taken
-// back where that isn't so. Nothing else may use the role's table meanwhile.
-type sightBatch struct {
-	n         int
-	sightings [batchEvents]sighting
-	homes     [batchEvents]unsafe.Pointer
-}
-
-func (b *sightBatch) add(s sighting) {
-	b.sightings[uint(b.n)%batchEvents] = s
-	b.n++
-}
-
-// sightBatches is a sightBatch for each width of id.
-type sightBatches [2]sightBatch
-
-func (b *sightBatches) add(s sighting) { b[widthOf(s.actor)].add(s) }
-func (b *sightBatches) empty()         { b[0].n, b[1].n = 0, 0 }
-
-// sight takes in a batch of sightings, of any age, and empties it.
-func (l *live) sight(role int, b *sightBatches) {
-	l.aim(role, b)
-	l.sightRegulars(role, b)
-	l.sightOthers(role, b)
-}
-
-func (l *live) aim(role int, b *sightBatches) {
-	l.actors.narrow[role].aim(l, &b[0])
-	l.actors.wide[role].aim(l, &b[1])
-}
-
-func (l *live) sightRegulars(role int, b *sightBatches) {
-	sightRegulars[narrow](l, role, &b[0])
-	sightRegulars[wide](l, role, &b[1])
-}
-
-func (l *live) sightOthers(role int, b *sightBatches) {
-	l.actors.narrow[role].sightOthers(l, role, &b[0])
-	l.actors.wide[role].sightOthers(l, role, &b[1])
-}
-
-// aim starts loading the place where the search for each actor begins.
-func (ts *actorTables[ID]) aim(l *live, b *sightBatch) {
-	if b.n == 0 {
-		return
-	}
-	ts.prepare(len(l.cells.ids), l.present)
-	for i, s := range b.sightings[:b.n] {
-		hash := actorHash(uint16(s.slot), s.actor)
-		entries := &(*ts)[s.slot/tableSlots].part(hash).entries
-		b.homes[i] = unsafe.Pointer(entries.At(place(hash, entries.Len())))
-	}
-	arena.Prefetch(b.homes[:b.n])
-}
-
-// sightRegulars takes in the actors who are found right there, as drivers who
-// keep pinging are. For the others it starts loading the rest of the search.
-func sightRegulars[ID actorID](l *live, role int, b *sightBatch) {
-	all := b.sightings[:b.n]
-	b.n = 0
-	for i := range all {
-		s, p := &all[i], (*presence[ID])(b.homes[i])
-		switch at := event.Second(s.at); {
-		case !l.onWheel(at):
-			if at > l.present {
-				w := l.waitingFor(at)
-				w.sightings[role] = append(w.sightings[role], *s)
-			}
-		case p.is(s.slot, s.actor):
-			l.sightAgain(role, s, &p.seen)
-		default:
-			arena.PrefetchLines(b.homes[i], searchLines)
-			b.add(*s)
+// sight takes in up to a roster.Batch of sightings, of any age, none of which is of a regular. It uses the slice as scratch space.
+func (l *live) sight(b *round, role int, all []sighting) {
+	n, states, newest := 0, l.cells.states.View(), l.present+near
+	for _, s := range all {
+		if at := event.Second(s.At); at > newest {
+			w := l.waitingFor(at)
+			w.sightings[role] = append(w.sightings[role], s)
+		} else if at > l.present-kept {
+			all[n], b.lines[n] = s, unsafe.Pointer(states.At(uint32(s.Slot)))
+			n++
 		}
 	}
-}
-
-func (ts actorTables[ID]) sightOthers(l *live, role int, b *sightBatch) {
-	for i := range b.sightings[:b.n] {
-		s := &b.sightings[i]
-		if p := ts[s.slot/tableSlots].claim(s.slot, s.actor, l.present); p.seen != 0 {
-			l.sightAgain(role, s, &p.seen)
-		} else {
-			l.sightAfter(role, s, &p.seen, never)
+	l.actors[role].Claim(all[:n], l.span(), &b.claims)
+	arrival := edge{role: uint8(role), change: [len(Lengths)]int8{1, 1, 1}}
+	for i := range all[:n] {
+		arena.Ahead(b.lines[:n], i)
+		s, seen := &all[i], b.claims.Stamps[i]
+		at := event.Second(s.At)
+		if !seen.New() {
+			l.sightAgain(b, role, s, seen)
+			continue
 		}
+		l.record(at, actorTally(s.Slot, role, 1))
+		if uint64(l.present-at) >= shortest {
+			l.sightAfter(role, s, seen, never)
+			continue
+		}
+		// This is sightAfter for the usual newcomer, who enters every window.
+		*seen = makeStamp(at, 0)
+		distinct := &(*cellState)(b.lines[i]).distinct[role&1]
+		distinct[0], distinct[1], distinct[2] = distinct[0]+1, distinct[1]+1, distinct[2]+1
+		l.cells.changed.add(s.Slot)
+		arrival.slot = s.Slot
+		l.note(at, arrival)
 	}
-	b.n = 0
 }
 
-func (l *live) sightAgain(role int, s *sighting, seen *stamp) {
-	at, last := event.Second(s.at), seen.last(l.present)
-	if last > l.present-kept {
-		l.record(min(at, last), actorTally(s.slot, role, -1))
+func (l *live) sightAgain(b *round, role int, s *sighting, seen *stamp) {
+	at, last := event.Second(s.At), lastOf(*seen, l.present)
+	if at > last {
+		l.record(at, actorTally(s.Slot, role, 1))
+		l.record(last, actorTally(s.Slot, role, -1))
 	}
 	switch {
 	case at < last:
 		l.sightBefore(role, s, seen, last)
-	case last+shortest > max(at, l.present): // the usual ping: the actor is in every window, and stays there
-		*seen = makeStamp(at, seen.run()+at-last)
+	case last+shortest > max(at, l.present): // the actor is in every window, and stays there
+		*seen = makeStamp(at, runOf(*seen)+at-last)
+		if role == drivers && at-last <= regularGap && at >= l.regulars.floor && at-runOf(*seen) <= l.present-near {
+			b.again = append(b.again, *s)
+		}
 	default:
 		l.sightAfter(role, s, seen, last)
 	}
@@ -200,15 +188,15 @@ func (l *live) sightAgain(role int, s *sighting, seen *stamp) {
 
 // sightAfter takes in a sighting that no other of that actor follows.
 func (l *live) sightAfter(role int, s *sighting, seen *stamp, last event.Second) {
-	at := event.Second(s.at)
+	at := event.Second(s.At)
 	gap := at - last
 	if gap > shortest {
 		*seen = makeStamp(at, 0)
 		l.noteEarlier(role, s, earlierSighting{last, at})
 	} else {
-		*seen = makeStamp(at, seen.run()+gap)
+		*seen = makeStamp(at, runOf(*seen)+gap)
 	}
-	now := edge{slot: s.slot, role: uint8(role)}
+	now := edge{slot: s.Slot, role: uint8(role)}
 	arrival := now
 	for w, length := range Lengths {
 		if max(at, last+length) <= l.present && l.present < at+length {
@@ -217,7 +205,7 @@ func (l *live) sightAfter(role int, s *sighting, seen *stamp, last event.Second)
 		if gap > length { // the actor did leave this window: make up for the tally taken back
 			arrival.change[w] = 1
 			if last+length > l.present-near {
-				l.note(last+length, oneEdge(s.slot, role, w, -1))
+				l.note(last+length, oneEdge(s.Slot, role, w, -1))
 			}
 		}
 	}
@@ -227,13 +215,11 @@ func (l *live) sightAfter(role int, s *sighting, seen *stamp, last event.Second)
 
 // sightBefore takes in a sighting that was overtaken by a later one.
 func (l *live) sightBefore(role int, s *sighting, seen *stamp, last event.Second) {
-	at, next, previous := event.Second(s.at), last-seen.run(), never
+	at, next := event.Second(s.At), last-runOf(*seen)
 	if next <= l.present-near || at >= next {
 		return
 	}
-	if e, ok := l.actors.earlier[visitor{s.actor, s.slot, uint32(role)}]; ok {
-		previous = e.at
-	}
+	previous := l.earlierOf(visitor{s.Actor, s.Slot, uint32(role)})
 	if at <= previous {
 		return
 	}
@@ -242,10 +228,10 @@ func (l *live) sightBefore(role int, s *sighting, seen *stamp, last event.Second
 		if from >= to {
 			continue
 		}
-		l.note(from, oneEdge(s.slot, role, w, 1))
-		l.note(to, oneEdge(s.slot, role, w, -1))
+		l.note(from, oneEdge(s.Slot, role, w, 1))
+		l.note(to, oneEdge(s.Slot, role, w, -1))
 		if from <= l.present && l.present < to {
-			l.cross(oneEdge(s.slot, role, w, 1))
+			l.cross(oneEdge(s.Slot, role, w, 1))
 		}
 	}
 	if next-at <= shortest {

@@ -1,210 +1,207 @@
 package window
 
 import (
-	"cmp"
-	"math"
 	"math/bits"
 	"slices"
 	"sync"
-	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
 )
 
-// encoder turns logged events into a piece. Its fields are scratch space.
+// encoder turns some of the unsaved log into a piece. Memory goes by slot, and a piece by cell, so that any node can use it.
+// A cell's rank is its place among the piece's. The fields are scratch space.
 type encoder struct {
-	ends    []uint32   // by slot: where the cell's entries end in grouped
-	grouped []logEntry // by cell, in the order of cells
-	cells   []cellKey
-	record  piece.Record
-	seconds [4096]uint32 // by the low bits of a second: perhaps its place in the record
-	runs    []uint32     // by an actor's hash: one more than the place of its run
+	floor  uint32
+	cells  []cellKey // by rank
+	ranks  []uint32  // by slot
+	starts []uint32  // the first rank of each group, and then the end
+
+	// next is by set and slot: at first how many entries the cell has, and later where its next goes in sorted.
+	next   [piece.Sets][]uint32
+	sorted [piece.Sets][]logEntry
+
+	group  piece.Group
+	joined []uint32 // by hash: one more than the place of an entry that a later one may join
 }
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
-// encodeLog combines at most piece.MaxEntries entries by cell.
-func encodeLog(log [][]logEntry, ids []event.Cell, meta piece.Meta) *piece.Writer {
+func encodeLog(log contents, ids []event.Cell, meta piece.Meta) *piece.Writer {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	packing := e.survey(log, ids)
-	e.group(log)
-	w := piece.NewWriter(meta, packing, 2*len(e.grouped))
-	start := uint32(0)
-	for _, key := range e.cells {
-		e.record.Reset(key.cell)
-		entries := e.grouped[start:e.ends[key.index]]
-		if meta.Pings {
-			entries = e.takePings(entries, meta.Floor)
+	e.floor = uint32(meta.Floor)
+	e.survey(log, ids)
+	entries := e.sort(log)
+	w := piece.NewWriter(meta, 4*entries)
+	var done [piece.Sets]uint32
+	for i, from := range e.starts[:len(e.starts)-1] {
+		cells := e.cells[from:e.starts[i+1]]
+		e.group.Cells = e.group.Cells[:0]
+		for _, key := range cells {
+			e.group.Cells = append(e.group.Cells, key.cell)
 		}
-		e.combine(entries, meta.Floor)
-		w.Add(&e.record)
-		start = e.ends[key.index]
+		for set := range piece.Sets {
+			end := e.next[set][cells[len(cells)-1].index]
+			e.fillItems(set, e.sorted[set][done[set]:end], from)
+			done[set] = end
+		}
+		w.Add(&e.group)
 	}
 	return w
 }
 
 func resized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
-// survey counts each cell's entries, and finds how narrowly they can be packed.
-func (e *encoder) survey(log [][]logEntry, ids []event.Cell) (packing piece.Packing) {
-	e.ends = resized(e.ends, len(ids))
-	clear(e.ends)
-	var leastInverted, greatest [8]uint64 // by field
-	for _, chunk := range log {
-		arena.PrefetchAll(chunk)
-		for i := range chunk {
-			entry := &chunk[i]
-			e.ends[entry.slot()]++
-			if field := entry.field(); ^entry.value > leastInverted[field] || entry.value > greatest[field] {
-				leastInverted[field], greatest[field] = max(leastInverted[field], ^entry.value), max(greatest[field], entry.value)
+// survey ranks the cells, and divides them into groups.
+func (e *encoder) survey(log contents, ids []event.Cell) {
+	e.ranks = resized(e.ranks, len(ids))
+	totals := e.ranks // until the ranks are known
+	clear(totals)
+	for set, chunks := range log {
+		counts := resized(e.next[set], len(ids))
+		clear(counts)
+		for _, chunk := range chunks {
+			for i := range chunk {
+				counts[chunk[i].slot()]++
 			}
 		}
-	}
-	e.cells = e.cells[:0]
-	for slot, n := range e.ends {
-		if n > 0 {
-			e.cells = append(e.cells, cellKey{ids[slot], uint32(slot)})
+		for slot, n := range counts {
+			totals[slot] += n
 		}
+		e.next[set] = counts
+	}
+	e.cells = resized(e.cells, len(ids)+1)
+	n := 0
+	for slot, total := range totals {
+		e.cells[n].index = uint32(slot)
+		n += oneIf[int](total != 0)
+	}
+	e.cells = e.cells[:n]
+	for i := range e.cells {
+		e.cells[i].cell = ids[e.cells[i].index]
 	}
 	sortCells(e.cells)
-	packing.CellShift = uint(bits.TrailingZeros64(differingBits(e.cells))) % 64
-	for role, kind := range sightedKinds {
-		least := min(^leastInverted[kind], greatest[kind])
-		packing.LeastActor[role], packing.ActorBits[role] = least, uint(bits.Len64(greatest[kind]-least))
+
+	e.starts = e.starts[:0]
+	cells, items := 0, 0
+	for rank, key := range e.cells {
+		more := int(totals[key.index])
+		if rank == 0 || !piece.Fits(cells, items, more) {
+			e.starts, cells, items = append(e.starts, uint32(rank)), 0, 0
+		}
+		cells++
+		items += more
+		e.ranks[key.index] = uint32(rank)
 	}
-	least, most := ^max(leastInverted[event.DriverAvailable], leastInverted[event.DriverBusy]), max(greatest[event.DriverAvailable], greatest[event.DriverBusy])
-	packing.LeastPinger, packing.PingerBits = min(least, most), uint(bits.Len64(most-min(least, most)))
-	return packing
+	e.starts = append(e.starts, uint32(n))
 }
 
-// sightedKinds holds the kind of event that shows an actor in each role.
-var sightedKinds = [piece.Roles]event.Kind{drivers: event.DriverAvailable, riders: event.RideRequest}
-
-// group is the rest of a counting sort.
-func (e *encoder) group(log [][]logEntry) {
-	total := uint32(0)
-	for _, key := range e.cells {
-		e.ends[key.index], total = total, total+e.ends[key.index]
-	}
-	e.grouped = resized(e.grouped, int(total))
-	var places [runRows]unsafe.Pointer
-	for _, chunk := range log {
-		arena.PrefetchAll(chunk)
-		for run := range slices.Chunk(chunk, runRows) {
-			for i := range run {
-				next := &e.ends[run[i].slot()]
-				places[i], *next = unsafe.Pointer(&e.grouped[*next]), *next+1
-			}
-			arena.Prefetch(places[:len(run)])
-			for i := range run {
-				*(*logEntry)(places[i]) = run[i]
+// sort is the rest of a counting sort. It returns the number of entries.
+func (e *encoder) sort(log contents) (entries int) {
+	for set, next := range e.next {
+		total := uint32(0)
+		for _, key := range e.cells {
+			next[key.index], total = total, total+next[key.index]
+		}
+		sorted := resized(e.sorted[set], int(total))
+		clear(sorted) // brings it into the cache in order, for less than the scattered writes would
+		for _, chunk := range log[set] {
+			for i := range chunk {
+				place := &next[chunk[i].slot()]
+				sorted[*place] = chunk[i]
+				*place++
 			}
 		}
+		e.sorted[set] = sorted
+		entries += len(sorted)
 	}
+	return entries
 }
 
-// takePings fills in the record's pings, and returns one cell's entries without their Moments.
-func (e *encoder) takePings(entries []logEntry, floor event.Second) []logEntry {
-	rest := entries[:0]
-	for _, entry := range entries {
-		if entry.field() != momentField {
-			rest = append(rest, entry)
-		} else if event.Second(entry.at) >= floor {
-			e.record.Pings = append(e.record.Pings, piece.Ping{Actor: rest[len(rest)-1].value, Moment: piece.Moment(entry.value)})
+// fillItems gives the group, whose first cell has that rank, one of its sets. What is before the floor counts only in the totals.
+func (e *encoder) fillItems(set int, entries []logEntry, first uint32) {
+	items := &e.group.Items[set]
+	switch set {
+	case piece.Pings:
+		items.Reset()
+		for i := 0; i < len(entries); i += 2 {
+			if entries[i].at >= e.floor {
+				items.Add(int(e.ranks[entries[i].slot()]-first), entries[i].value, entries[i+1].value, 0)
+			}
 		}
-	}
-	return rest
-}
-
-// combine fills the record from one cell's entries. Those before the floor
-// count only in the totals.
-func (e *encoder) combine(entries []logEntry, floor event.Second) {
-	record := &e.record
-	sighted := 0
-	for _, entry := range entries {
-		field, amount := entry.adds()
-		record.Totals[entry.origin().Region()][field] += amount
-		if entry.origin().Echo() {
-			record.Totals[piece.Both][field] += amount
-		} else if at := event.Second(entry.at); at >= floor {
-			e.second(at).Counts[field] += amount
-			_, ok := entry.role()
-			entries[sighted] = entry
-			sighted += oneIf[int](ok)
-		}
-	}
-	e.sortSeconds()
-	e.joinRuns(entries[:sighted])
-}
-
-// second returns the record's entry for a second. If seconds collide in the
-// table it makes a second entry, which sortSeconds merges.
-func (e *encoder) second(at event.Second) *piece.Second {
-	place, seconds := &e.seconds[uint64(at)%uint64(len(e.seconds))], e.record.Seconds
-	if int(*place) >= len(seconds) || seconds[*place].At != at {
-		*place = uint32(len(seconds))
-		seconds = append(seconds, piece.Second{At: at})
-		e.record.Seconds = seconds
-	}
-	return &seconds[*place]
-}
-
-func (e *encoder) sortSeconds() {
-	seconds, ordered := e.record.Seconds, true
-	for i := 1; i < len(seconds); i++ {
-		ordered = ordered && seconds[i-1].At < seconds[i].At
-	}
-	if ordered {
 		return
+	case piece.Sums:
+	case piece.Singles, piece.Fares:
+		entries = e.joinAmounts(entries)
+	default:
+		entries = e.joinRuns(entries)
 	}
-	slices.SortFunc(seconds, func(a, b piece.Second) int { return cmp.Compare(a.At, b.At) })
-	merged := seconds[:1]
-	for _, s := range seconds[1:] {
-		if last := &merged[len(merged)-1]; last.At == s.At {
-			last.Counts.Add(&s.Counts)
-		} else {
-			merged = append(merged, s)
-		}
+	items.Resize(len(entries))
+	cells, values, times, tags := items.Cells[:len(entries)], items.Values[:len(entries)], items.Times[:len(entries)], items.Tags[:len(entries)]
+	for i := range entries {
+		entry := &entries[i]
+		cells[i], values[i], times[i], tags[i] = uint64(e.ranks[entry.slot()]-first), entry.value, uint64(entry.at), uint64(entry.length())
 	}
-	e.record.Seconds = merged
 }
 
-// maxRunProbes bounds the search for an actor's run. Giving up only leaves the
-// actor with two runs where one would do.
-const maxRunProbes = 8
+// joinProbes bounds the search for an entry to join. Giving up only leaves two entries where one would do.
+const joinProbes = 6
 
-// joinRuns turns sightings into runs, in the order in which they start.
-func (e *encoder) joinRuns(sightings []logEntry) {
-	width := uint(bits.Len(uint(len(sightings))))
-	e.runs = resized(e.runs, 1<<width+maxRunProbes)
-	clear(e.runs)
-	for i := range sightings {
-		s := &sightings[i]
-		role, _ := s.role()
-		runs, at := e.record.Runs[role&1], event.Second(s.at)
-		places := e.runs[spread(s.value+uint64(role)*math.MaxUint32)>>(64-width):][:maxRunProbes]
-		place, run := findRun(places, runs, s.value)
-		if run != nil && max(run.Last, at)-min(run.First, at) <= piece.MaxRun {
-			run.First, run.Last = min(run.First, at), max(run.Last, at)
+// beginJoin empties the table for so many entries, and returns the shift that makes a hash a place in it.
+func (e *encoder) beginJoin(entries int) (shift uint) {
+	width := uint(bits.Len(uint(entries))) + 2
+	e.joined = resized(e.joined, 1<<width+joinProbes)
+	clear(e.joined)
+	return 64 - width
+}
+
+// joinAmounts adds up those of one cell, second and label.
+func (e *encoder) joinAmounts(amounts []logEntry) []logEntry {
+	shift, n := e.beginJoin(len(amounts)), uint32(0)
+next:
+	for _, amount := range amounts {
+		if amount.at < e.floor {
+			amount.at = e.floor - 1
+		}
+		at := spread(uint64(amount.tag)<<32|uint64(amount.at)) >> (shift % 64)
+		for end := at + joinProbes; at < end && e.joined[at] != 0; at++ {
+			if other := &amounts[e.joined[at]-1]; other.tag == amount.tag && other.at == amount.at {
+				other.value += amount.value
+				continue next
+			}
+		}
+		amounts[n] = amount
+		n++
+		e.joined[at] = n
+	}
+	return amounts[:n]
+}
+
+// joinRuns makes one run of an actor's that lie close together, and drops those that end before the floor.
+func (e *encoder) joinRuns(runs []logEntry) []logEntry {
+	shift, n := e.beginJoin(len(runs)), uint32(0)
+next:
+	for _, run := range runs {
+		if run.at < e.floor {
 			continue
 		}
-		e.record.Runs[role&1] = append(runs, piece.Run{Actor: s.value, First: at, Last: at})
-		*place = uint32(len(runs) + 1)
-	}
-}
-
-// findRun returns the actor's latest run if it can, and where to note a new one.
-func findRun(places []uint32, runs []piece.Run, actor uint64) (*uint32, *piece.Run) {
-	for i, place := range places {
-		if place == 0 {
-			return &places[i], nil
+		at := spread(run.value^uint64(run.slot())<<38) >> (shift % 64)
+		for end := at + joinProbes; at < end && e.joined[at] != 0; at++ {
+			other := &runs[e.joined[at]-1]
+			if other.value != run.value || other.slot() != run.slot() {
+				continue
+			}
+			first, last := min(run.at-run.length(), other.at-other.length()), max(run.at, other.at)
+			if last-first > piece.MaxRun {
+				break
+			}
+			other.at, other.tag = last, other.tag-other.length()+last-first
+			continue next
 		}
-		if int(place) <= len(runs) && runs[place-1].Actor == actor {
-			return &places[i], &runs[place-1]
-		}
+		runs[n] = run
+		n++
+		e.joined[at] = n
 	}
-	return &places[0], nil
+	return runs[:n]
 }

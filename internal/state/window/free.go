@@ -49,8 +49,14 @@ const (
 	maxCensuses                           = 2*near + 1
 )
 
+// ping is a driver's word on whether it is free.
+type ping struct {
+	Actor uint64
+	piece.Moment
+}
+
 type cellPing struct {
-	piece.Ping
+	ping
 	slot Slot
 	home uint32 // in the queue: where the search for its driver starts
 }
@@ -158,19 +164,19 @@ func momentOf(e *event.Event) piece.Moment {
 func (f *fleet) queueEvents(slots []Slot, events []event.Event) {
 	for i := range events {
 		if e := &events[i]; isPing(e) {
-			f.enqueue(slots[i], piece.Ping{Actor: e.Actor, Moment: momentOf(e)})
+			f.enqueue(slots[i], ping{Actor: e.Actor, Moment: momentOf(e)})
 		}
 	}
 }
 
 // enqueue takes a ping of any age. It counts once flush has been called.
-func (f *fleet) enqueue(slot Slot, p piece.Ping) {
+func (f *fleet) enqueue(slot Slot, p ping) {
 	switch at := p.Second(); {
 	case at > f.present+near:
 		if f.ahead == nil {
 			f.ahead = map[event.Second][]cellPing{}
 		}
-		f.ahead[at] = append(f.ahead[at], cellPing{Ping: p, slot: slot})
+		f.ahead[at] = append(f.ahead[at], cellPing{ping: p, slot: slot})
 	case at > f.expired():
 		if len(f.queue) == min(batchEvents, f.room) {
 			f.makeRoom()
@@ -256,7 +262,7 @@ func (f *fleet) advance(present event.Second) {
 		if at <= present+near {
 			delete(f.ahead, at)
 			for _, p := range pings {
-				f.enqueue(p.slot, p.Ping)
+				f.enqueue(p.slot, p.ping)
 			}
 		}
 	}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/layer"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
+	"github.com/twinsurge/twinsurge/internal/state/window/roster"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 	// kept is the age at which a second is in none of those windows.
 	kept = longest + near
 
-	wheelSeconds = 1024 // more than kept + near
+	wheelSeconds = 1024 // more than kept + maxAhead
 	edgeSeconds  = 8    // more than 2 * near
 )
 
@@ -32,18 +34,30 @@ const (
 // wheel with a sheet for each second, shared by the whole range, and each step
 // of the present takes three sheets off. So a cell has no history of its own to
 // allocate, grow or scan, and a hot cell is stored just as a cold one is.
+//
+// A usual event touches its cell's indexEntry, and adds four bytes to its second's list. A usual ping
+// also moves the end of its driver's interval among the regulars. All else is done a second at a time.
 type live struct {
 	present event.Second
 	cells   cellTable
-	actors  actors
+	actors  [piece.Roles]roster.Roster
 	fleet   *fleet
-	carries map[counter]uint64 // the multiple of 2^32 in each window count that has one
+	carries map[counter]int64 // the multiple of 2^32 in each window count that has one
+	// earlier has, while an actor's latest run began near the present, its sighting before that
+	// run. Few actors have one, and few sightings come out of order to ask for it.
+	earlier map[visitor]earlierSighting
+	returns []earlierNote // on their way there, if it is ever asked
+
+	regulars regulars
+	unsaved  eventLog
 
 	ridesWatched bool
+	untimely     bool // as in the last round of events
 
-	wheel      *[wheelSeconds]sheet // seconds in (present-kept, present+near]; nil until the first cell
+	wheel      *wheel // nil until the first cell
+	eventBytes int64
 	sheetBytes int64
-	settled    event.Second   // sheets up to this one have had their first combining
+	settled    event.Second   // sheets up to this one have had their first packing
 	loose      []event.Second // sheets that are due another
 	stirred    []stirring     // old sheets that will be, oldest first; each at most once
 	late       []lateTally
@@ -53,33 +67,36 @@ type live struct {
 	spare *waiting                  // emptied, for the next second that needs one
 }
 
-// waiting is what is known of a second that is not yet near.
+// waiting is what can't yet be counted of a second that is not yet near.
 type waiting struct {
-	tallies   []tally
+	layers    [families][]layer.Tally // if it is beyond the wheel
 	sightings [piece.Roles][]sighting
 }
 
 // admit gives a slot to a cell that has none.
 func (l *live) admit(cell event.Cell) Slot {
-	if l.wheel == nil {
-		l.wheel = new([wheelSeconds]sheet)
-	}
+	l.makeWheel()
 	return l.cells.add(cell)
 }
 
-// count adds a tally of any age. Each actor that it counts must be passed to sight.
+func (l *live) makeWheel() {
+	if l.wheel == nil {
+		l.wheel = new(wheel)
+	}
+}
+
+// count adds a tally of events, of any age.
 func (l *live) count(at event.Second, t tally) {
-	age := l.present - at
 	switch {
-	case age < -near:
-		w := l.waitingFor(at)
-		w.tallies = append(w.tallies, t)
-	case age < kept:
+	case l.onWheel(at):
 		l.record(at, t)
-		for w, length := range Lengths {
-			if 0 <= age && age < length && t.field() < actorsField {
-				l.add(t.slot(), w, t.field(), t.amount())
-			}
+	case at > l.present:
+		tallies := &l.waitingFor(at).layers[t.field().family()]
+		*tallies = append(*tallies, layer.Tally{Place: t.field().place(t.slot()), Amount: t.amount()})
+	}
+	for w, length := range Lengths {
+		if uint64(l.present-at) < uint64(length) {
+			l.add(t.slot(), w, t.field(), t.amount())
 		}
 	}
 }
@@ -97,12 +114,15 @@ func (l *live) waitingFor(at event.Second) *waiting {
 
 // advance moves the present forward.
 func (l *live) advance(to event.Second) {
-	for end := min(to, l.present+kept+near); l.wheel != nil && l.present < end; {
+	if to-l.regulars.floor >= maxFloorAge {
+		l.sweepRegulars(to-regularGap, to)
+	}
+	for end := min(to, l.present+kept+maxAhead); l.wheel != nil && l.present < end; {
 		l.step()
 	}
 	if l.present < to { // everything has expired, so the remaining steps would find nothing
 		l.present = to
-		l.actors.close()
+		l.forgetActors()
 	}
 	if l.fleet != nil {
 		l.fleet.advance(to)
@@ -125,41 +145,52 @@ func (l *live) advance(to event.Second) {
 func (l *live) release(at event.Second) {
 	w := l.early[at]
 	delete(l.early, at)
-	for _, t := range w.tallies {
-		l.count(at, t)
+	for f := range family(families) {
+		if len(w.layers[f]) > 0 && l.onWheel(at) {
+			l.releaseLayer(at, f, w.layers[f])
+		}
+		w.layers[f] = w.layers[f][:0]
 	}
-	if l.ridesWatched {
-		l.noteRideTallies(w.tallies)
-	}
-	var batch sightBatches
+	b := rounds.Get().(*round)
+	defer rounds.Put(b)
 	for role, sightings := range w.sightings {
-		for part := range slices.Chunk(sightings, batchEvents) {
-			for _, s := range part {
-				batch.add(s)
-			}
-			l.sight(role, &batch)
+		for part := range slices.Chunk(sightings, roundEvents) {
+			l.sightAll(b, role, part, false)
 		}
 		w.sightings[role] = sightings[:0]
 	}
-	w.tallies, l.spare = w.tallies[:0], w
+	l.spare = w
+}
+
+func (l *live) releaseLayer(at event.Second, f family, tallies []layer.Tally) {
+	c := scratches.Get().(*scratch)
+	defer scratches.Put(c)
+	tallies = c.amounts.Sum(tallies, f.places(len(l.cells.ids)))
+	l.write(at, f, tallies)
+	for w, length := range Lengths {
+		if uint64(l.present-at) < uint64(length) {
+			l.addLayer(f, w, tallies, 1)
+		}
+	}
 }
 
 // step moves the present by a second. shift does the same to a copy of one cell.
 func (l *live) step() {
 	l.present++
-	l.enter(l.sheet(l.present))
+	for _, age := range [...]event.Second{0, sealAge, settle + 1, Lengths[0], Lengths[1], Lengths[2], kept} {
+		arena.PrefetchLines(unsafe.Pointer(l.sheet(l.present-age)), 3)
+	}
+	l.enter(l.present)
+	l.seal(l.present - sealAge)
 	for _, e := range *l.edgesAt(l.present) {
 		l.cross(e)
 	}
 	for w, length := range Lengths {
-		l.expire(w, l.sheet(l.present-length))
-	}
-	if l.ridesWatched {
-		l.noteRideSheets()
+		l.expire(w, l.present-length)
 	}
 	l.discard(l.present - kept)
 	*l.edgesAt(l.present + near) = emptied(*l.edgesAt(l.present + near))
-	l.actors.tick(l.present)
+	l.tickActors()
 }
 
 // emptied keeps a slice's memory for use again, unless a rush has left it far too large.
@@ -170,98 +201,43 @@ func emptied[T any](s []T) []T {
 	return s[:0]
 }
 
-// enter adds the events on a sheet to every window. Its actors enter by their edges.
-func (l *live) enter(s *sheet) {
-	for tallies := range s.loose.All {
-		for _, t := range tallies {
-			arena.PrefetchLines(unsafe.Pointer(l.cells.state(t.slot())), 2)
-		}
-		for _, t := range tallies {
-			for w := 0; w < len(Lengths) && t.field() < actorsField; w++ {
-				l.add(t.slot(), w, t.field(), t.amount())
-			}
-		}
-	}
-	l.eachRun(s, 0, func(r *rows, from, to int) {
-		for w := range Lengths {
-			l.addRows(r, from, to, w, actorsField, 1)
+// enter adds a second's events to every window. Its actors enter by their edges.
+func (l *live) enter(at event.Second) {
+	l.seal(at)
+	l.pack(at, false)
+	l.sheet(at).eachChunk(func(f family, tallies []layer.Tally) {
+		for w := 0; w < len(Lengths) && f != endsFamily; w++ {
+			l.addLayer(f, w, tallies, 1)
 		}
 	})
 }
 
-// expire takes a sheet off one window.
-func (l *live) expire(w int, s *sheet) {
-	for tallies := range s.loose.All {
-		for _, t := range tallies {
-			arena.PrefetchLines(unsafe.Pointer(&l.cells.state(t.slot()).windows[w]), 1)
+// expire takes a second off one window.
+func (l *live) expire(w int, at event.Second) {
+	if n := l.unsealed(at); n >= lateEvents || l.ridesWatched {
+		l.seal(at)
+	} else if n > 0 {
+		for some := range l.events(at).All {
+			for _, word := range some {
+				l.offset(l.cells.offsets[w].At(word>>1), w, word>>1, -1)
+			}
 		}
+	}
+	s := l.sheet(at)
+	if int(s.used) > (len(l.cells.ids)+arena.PageBytes/8)/8 { // reading all in order costs less than missing on so many
+		l.cells.offsets[w].Fetch()
+	}
+	for tallies := range s.loose.All {
 		for _, t := range tallies {
 			l.add(t.slot(), w, t.field(), -t.amount())
-			if t&sighted != 0 {
-				l.add(t.slot(), w, actorsField+t.field()/2, ^uint64(0))
-			}
-			l.cells.changed.addIf(t.slot(), t&sighted != 0 || t.field() >= actorsField)
+			l.cells.changed.addIf(t.slot(), l.ridesWatched && isRide(t.field()))
 		}
 	}
-	l.eachRun(s, w, func(r *rows, from, to int) {
-		if len(l.carries) > 0 {
-			l.addRows(r, from, to, w, fields, -1)
-		} else { // there is nothing to borrow
-			for i := from; i < to; i++ {
-				(*lowSums)(r.targets[i]).takeOff(r.sums[i])
-			}
-		}
-		for i := from; i < to; i++ {
-			l.cells.changed.addIf(r.slots[i], r.sums[i][actorsField+drivers]|r.sums[i][actorsField+riders] != 0)
-		}
-	})
+	s.eachChunk(func(f family, tallies []layer.Tally) { l.addLayer(f, w, tallies, -1) })
 }
 
-func (s *lowSums) takeOff(row *sums) {
-	s.counts[0] -= uint32(row[0])
-	s.counts[1] -= uint32(row[1])
-	s.counts[2] -= uint32(row[2])
-	s.counts[3] -= uint32(row[3])
-	s.distinct[drivers] -= uint32(row[actorsField+drivers])
-	s.distinct[riders] -= uint32(row[actorsField+riders])
-	s.fare -= row[fareField]
-}
-
-// addRows adds the first n fields of some rows, times sign, to one window.
-func (l *live) addRows(r *rows, from, to, w int, n field, sign int64) {
-	for i := from; i < to; i++ {
-		for f := range n {
-			l.add(r.slots[i], w, f, uint64(sign)*r.sums[i][f])
-		}
-	}
-}
-
-// runRows is how many rows' cells are asked for at once. A processor drops prefetches when too many are under way.
+// runRows is how many cells are asked for at once. A processor drops prefetches when too many are under way.
 const runRows = 32
-
-// eachRun passes fn a sheet's rows, a few at a time and aimed at one window. Meanwhile the cells of the next few are loading.
-func (l *live) eachRun(s *sheet, w int, fn func(r *rows, from, to int)) {
-	if s.packed.Len() == 0 {
-		return
-	}
-	c := scratches.Get().(*scratch)
-	defer scratches.Put(c)
-	aimed, from, to := &c.rows[0], 0, 0
-	for i := range s.packed.Len() {
-		next := &c.rows[i%2]
-		next.unpack(s.packed.Read(i))
-		for start := 0; start < next.n; start += runRows {
-			end := min(start+runRows, next.n)
-			for j := start; j < end; j++ {
-				next.targets[j] = unsafe.Pointer(&l.cells.state(next.slots[j]).windows[w])
-			}
-			arena.Prefetch(next.targets[start:end])
-			fn(aimed, from, to)
-			aimed, from, to = next, start, end
-		}
-	}
-	fn(aimed, from, to)
-}
 
 // oneIf stands in for a branch that the processor couldn't predict.
 func oneIf[N ~int | ~uint32 | ~uint64](condition bool) N {
@@ -276,11 +252,14 @@ func (l *live) reaches(slot Slot, last event.Second) bool {
 	if last <= l.present+near {
 		return last >= l.present-near
 	}
-	return slot == 0 || last <= l.present+maxAhead && event.Second(l.cells.state(slot).latest) <= l.present+near
+	return slot == 0 || last <= l.present+maxAhead && event.Second(l.cells.entry(slot).latest) <= l.present+near
 }
 
 // windows returns a cell's windows with a last second that memory reaches.
 func (l *live) windows(slot Slot, last event.Second) [len(Lengths)]sums {
+	if last-shortest >= l.regulars.floor && l.regulars.used > 0 { // some may leave a window by then, so they need their tallies
+		l.sweepRegulars(l.present+near+1, l.present)
+	}
 	windows := l.wholeSums(slot)
 	for at := l.present + 1; at <= last; at++ {
 		l.shift(slot, &windows, at, 1)
@@ -317,26 +296,30 @@ func (l *live) bytes() int64 {
 	if l.wheel == nil {
 		return 0
 	}
-	total := l.cells.bytes() + l.actors.bytes() + l.fleet.bytes() + int64(unsafe.Sizeof(*l.wheel))
-	total += l.sheetBytes
+	total := l.cells.bytes() + l.actorBytes() + l.fleet.bytes() + int64(unsafe.Sizeof(*l.wheel))
+	total += l.sheetBytes + l.regulars.table.Bytes()
 	for _, edges := range l.edges {
 		total += int64(cap(edges)) * int64(unsafe.Sizeof(edge{}))
 	}
 	for _, w := range l.early {
 		sightings := cap(w.sightings[drivers]) + cap(w.sightings[riders])
-		total += int64(8*cap(w.tallies) + sightings*int(unsafe.Sizeof(sighting{})))
+		tallies := cap(w.layers[countsFamily]) + cap(w.layers[faresFamily])
+		total += int64(tallies*int(unsafe.Sizeof(layer.Tally{})) + sightings*int(unsafe.Sizeof(sighting{})))
 	}
 	return total
 }
 
 func (l *live) close() {
 	if l.wheel != nil {
-		for i := range l.wheel {
-			l.wheel[i].free()
+		for i := range wheelSeconds {
+			l.wheel.events[i].Free()
+			l.wheel.sheets[i].free()
 		}
 	}
+	l.unsaved.drop(len(l.unsaved.volumes))
+	l.regulars.table.Free()
 	l.cells.close()
-	l.actors.close()
+	l.forgetActors()
 	if l.fleet != nil {
 		l.fleet.table.Free()
 	}

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/state/window/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/layer"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
+	"github.com/twinsurge/twinsurge/internal/state/window/roster"
 )
 
 // Load restores the range that a checkpoint describes; no pieces make an empty
@@ -40,22 +43,42 @@ func (r *Range) restore(checkpoint []Piece, giveWay func()) (err error) {
 	r.Advance(last.Closed, last.Closed)
 	r.catchUp()
 
-	// Newest first: an actor's older sightings then change nothing.
+	l := loaders.Get().(*loader)
+	defer l.release()
+	l.live, l.disk, l.giveWay = r.live, r.disk, giveWay
 	uncovered := afterBase(r.pieces)
-	l := loader{live: r.live, giveWay: giveWay, sum: &r.loaded}
-	for i := range slices.Backward(r.pieces) {
+	var needed []int
+	var bytes uint64
+	for i := range slices.Backward(r.pieces) { // newest first: an actor's older sightings then change nothing
 		if p := &r.pieces[i]; i >= uncovered || p.meta.Overlaps(r.live.present-kept+1, math.MaxInt64) {
-			if err := l.load(p.open(r.disk), i >= uncovered); err != nil {
+			if err := l.survey(p); err != nil {
 				return err
 			}
+			needed, bytes = append(needed, i), bytes+uint64(p.Size)
 		}
 	}
-	r.live.tidyInSteps(giveWay) // only now, so that each sheet is combined once
-	if uncovered == 0 {
-		return nil
+	actors := last.Actors
+	for role, ids := range actors { // so that a few bytes can't claim much memory
+		actors[role] = [2]uint64{min(ids[0], bytes), min(ids[1], bytes)}
 	}
-	r.base.stored = &r.pieces[uncovered-1]
-	r.base.cells, err = l.loadBase(r.base.stored.open(r.disk))
+	if len(l.cells) > 0 {
+		l.admit(actors)
+	}
+	for _, i := range needed {
+		if err := l.load(&r.pieces[i], i >= uncovered); err != nil {
+			return err
+		}
+	}
+	l.widen()
+	r.live.tidy()
+	l.sightRecent()
+	if uncovered > 0 {
+		r.base.stored = &r.pieces[uncovered-1]
+		r.base.cells, err = l.loadBase(r.base.stored.cursor(r.disk), &r.loaded)
+	}
+	for i, cell := range l.cells {
+		addToDigest(&r.loaded, cell, &r.live.cells.wide.At(uint32(i+1)).Totals)
+	}
 	return err
 }
 
@@ -75,124 +98,338 @@ func parseCheckpoint(checkpoint []Piece) ([]stored, error) {
 	return pieces, nil
 }
 
-// loadRecords is how many records are put back together, so that their cache
-// misses overlap.
-const loadRecords = 32
+// A loader gathers a list for each family, and one for the counts of piece.Singles. Each is then in order, and so needs no sorting.
+const singlesList, lists = families, families + 1
 
-// loader puts pieces back into memory.
+// loader puts pieces back into memory. The cells get their slots first, in the pieces' order, so a piece's
+// layers are in order of slot as they stand.
 type loader struct {
-	live      *live
-	giveWay   func()
-	sum       *digest.Sum
-	records   [loadRecords]piece.Record
-	slots     [loadRecords]Slot
-	sightings [piece.Roles]sightBatches
+	live    *live
+	disk    Disk
+	giveWay func()
+	reader  piece.Reader
+
+	cells  []event.Cell // in order; the slots count from one
+	latest []uint32     // by slot
+	slots  [piece.GroupCells + 1]Slot
+
+	// gathered has each second's tallies of the piece that is being read, in the order of seconds. It keeps its memory for the next.
+	gathered [][lists][]layer.Tally
+	seconds  []event.Second
+	listed   [wheelSeconds]uint16 // one more than a second's place among those
+	sums     layer.Adder
+
+	keys   []sighting
+	claims roster.Claims
+	recent [piece.Roles][]sighting // those that may have edges, and so take the usual way
 }
 
-// load counts a piece in the windows, and if the base lacks it, in the totals.
-func (l *loader) load(reader *piece.Reader, withTotals bool) error {
-	for n := loadRecords; n == loadRecords; {
-		for n = 0; n < loadRecords && reader.Next() && reader.Decode(&l.records[n]); {
-			n++
-		}
-		for i, slot := range l.findSlots(l.records[:n], withTotals) {
-			l.put(slot, &l.records[i], withTotals)
-		}
-		l.giveWay()
+var loaders = sync.Pool{New: func() any { return new(loader) }}
+
+func (l *loader) release() {
+	l.latest = l.latest[:0]
+	l.live, l.disk, l.giveWay, l.reader = nil, nil, nil, piece.Reader{}
+	l.cells, l.seconds, l.listed, l.recent = l.cells[:0], l.seconds[:0], [wheelSeconds]uint16{}, [piece.Roles][]sighting{}
+	loaders.Put(l)
+}
+
+// locate finds the slots of a group's cells, which are no earlier than cells[from]. It returns where the next
+// search may begin, and how many it found. It has no branch, which the processor would guess wrong half of the time.
+func (l *loader) locate(cells []event.Cell, from int) (next, found int) {
+	all, i := l.cells, 0
+	for from < len(all) && i < len(cells) {
+		mine, theirs := all[from], cells[i]
+		l.slots[i] = Slot(from+1) * Slot(oneIf[uint32](mine == theirs))
+		found += oneIf[int](mine == theirs)
+		i += oneIf[int](mine >= theirs)
+		from += oneIf[int](mine <= theirs)
 	}
-	l.flush(drivers)
-	l.flush(riders)
-	if l.live.fleet != nil {
-		l.live.fleet.flush()
+	clear(l.slots[i:len(cells)])
+	return max(from-1, 0), found
+}
+
+// survey adds a piece's cells to those that are to be in memory.
+func (l *loader) survey(p *stored) error {
+	reader, from := p.open(&l.reader, l.disk), 0
+	var fresh []event.Cell
+	for group := range reader.Groups() {
+		cells := reader.Cells(group)
+		var found int
+		if from, found = l.locate(cells, from); found < len(cells) {
+			for i, cell := range cells {
+				if l.slots[i] == 0 && (len(fresh) == 0 || fresh[len(fresh)-1] != cell) {
+					fresh = append(fresh, cell)
+				}
+			}
+		}
 	}
+	old := len(l.cells)
+	l.cells = append(l.cells, fresh...)
+	for i, j := old-1, len(fresh)-1; j >= 0; {
+		if i >= 0 && l.cells[i] > fresh[j] {
+			l.cells[i+j+1] = l.cells[i]
+			i--
+		} else {
+			l.cells[i+j+1] = fresh[j]
+			j--
+		}
+	}
+	l.giveWay()
 	return reader.Err()
 }
 
-func (l *loader) findSlots(records []piece.Record, withTotals bool) []Slot {
-	cells, slots := &l.live.cells, l.slots[:len(records)]
-	cells.index.Grow(1)
-	for i := range records {
-		arena.PrefetchLines(unsafe.Pointer(cells.index.At(cells.home(records[i].Cell))), 1)
-	}
-	for i := range records {
-		if slots[i] = cells.find(records[i].Cell); slots[i] == 0 {
-			slots[i] = l.live.admit(records[i].Cell)
+// admit gives the cells their slots, and makes room for about so many actors.
+func (l *loader) admit(actors [piece.Roles][2]uint64) {
+	l.live.cells.reserve(len(l.cells))
+	for i, cell := range l.cells {
+		if l.live.admit(cell) != Slot(i+1) {
+			panic("window: a load has found slots in use")
 		}
-		arena.PrefetchLines(unsafe.Pointer(cells.state(slots[i])), 2)
+		if i%roundEvents == 0 {
+			l.giveWay()
+		}
+	}
+	l.latest = resized(l.latest, len(l.cells)+1)
+	clear(l.latest)
+	for role, ids := range actors {
+		l.live.actors[role].Reserve(ids, len(l.cells)+1, l.live.span())
+		l.giveWay()
+	}
+}
+
+// load counts a piece in the windows, and if the base lacks it, in the totals.
+func (l *loader) load(p *stored, withTotals bool) error {
+	reader, from := p.open(&l.reader, l.disk), 0
+	latest := storedSecond(min(p.meta.Latest, l.live.present+near))
+	for group := range reader.Groups() {
+		cells := reader.Cells(group)
+		var found int
+		if from, found = l.locate(cells, from); !reader.Read(group) {
+			break
+		} else if found < len(cells) {
+			return fmt.Errorf("piece %d has changed while it was read: %w", p.meta.Sequence, piece.ErrMalformed)
+		}
+		for _, slot := range l.slots[:len(cells)] {
+			l.latest[slot] = max(l.latest[slot], latest)
+		}
 		if withTotals {
-			arena.PrefetchLines(unsafe.Pointer(cells.wide.At(uint32(slots[i]))), 2)
+			for _, slot := range l.slots[:len(cells)] {
+				arena.PrefetchLines(unsafe.Pointer(l.live.cells.wide.At(uint32(slot))), 2)
+			}
+			l.addTotals(reader.Totals())
 		}
-	}
-	return slots
-}
-
-func (l *loader) put(slot Slot, record *piece.Record, withTotals bool) {
-	if withTotals {
-		l.live.cells.wide.At(uint32(slot)).Add(&record.Totals)
-		l.live.cells.state(slot).cut = 1
-		l.digest(record.Cell, &record.Totals)
-	}
-	for i := range record.Seconds {
-		l.count(slot, &record.Seconds[i])
-	}
-	for role, runs := range record.Runs {
-		l.sight(slot, role, runs)
-	}
-	for i := 0; i < len(record.Pings) && l.live.fleet != nil; i++ {
-		l.live.fleet.enqueue(slot, record.Pings[i])
-	}
-}
-
-func (l *loader) digest(cell event.Cell, totals *piece.Totals) {
-	for shard, counts := range totals {
-		l.sum.AddCounts(shard, cell, [event.Kinds]uint64(counts[:]), counts[piece.Fare])
-	}
-}
-
-func (l *loader) count(slot Slot, second *piece.Second) {
-	state := l.live.cells.state(slot)
-	state.latest = max(state.latest, uint32(second.At))
-	for f, rest := range second.Counts {
-		for ; rest > 0; rest -= min(rest, maxAmount) {
-			l.live.count(second.At, makeTally(slot, field(f), int64(min(rest, maxAmount))))
+		for set := piece.Sums; set < piece.Sets; set++ {
+			amounts := reader.Items(set)
+			if l.gather(amounts, set); withTotals {
+				l.addAmounts(amounts)
+			}
 		}
+		for role := range piece.Roles {
+			l.sight(role, reader.Items(role))
+		}
+		if l.live.fleet != nil {
+			l.ping(reader.Items(piece.Pings))
+		}
+		l.giveWay()
+	}
+	l.seal()
+	return reader.Err()
+}
+
+func (l *loader) addTotals(tallies []layer.Tally) {
+	cells := &l.live.cells
+	for _, t := range tallies {
+		slot := l.slots[piece.CellOf(t.Place)]
+		*cells.wide.At(uint32(slot)).At(t.Place) += uint64(t.Amount)
+		cells.touched.add(slot)
 	}
 }
 
-func (l *loader) sight(slot Slot, role int, runs []piece.Run) {
-	batch := &l.sightings[role]
-	for _, run := range runs {
-		batch.add(sighting{run.Actor, slot, uint32(run.Last)})
-		if run.Last > l.live.present-near {
-			batch.add(sighting{run.Actor, slot, uint32(run.First)})
-		}
-		if batch[0].n+batch[1].n >= batchEvents-1 {
-			l.flush(role)
+func (l *loader) addAmounts(amounts *piece.Items) {
+	cells := &l.live.cells
+	for i, cell := range amounts.Cells {
+		slot, label := l.slots[cell], piece.Label(amounts.Tags[i])
+		if cells.touched.add(slot); label&piece.Untotalled == 0 {
+			totals := &cells.wide.At(uint32(slot)).Totals
+			if totals[label.Origin().Region()][label.Field()] += amounts.Values[i]; label.Origin().Echo() {
+				totals[piece.Both][label.Field()] += amounts.Values[i]
+			}
 		}
 	}
 }
 
-func (l *loader) flush(role int) {
-	batch := &l.sightings[role]
-	for width := range batch {
-		for _, s := range batch[width].sightings[:batch[width].n] {
-			l.live.count(event.Second(s.at), actorTally(s.slot, role, 1))
+// gather sorts a group's amounts by second.
+func (l *loader) gather(amounts *piece.Items, set int) {
+	counts, present := family(singlesList*oneIf[int](set == piece.Singles)), l.live.present
+	values, times, tags := amounts.Values[:len(amounts.Cells)], amounts.Times[:len(amounts.Cells)], amounts.Tags[:len(amounts.Cells)]
+	for i, cell := range amounts.Cells {
+		slot, at, label := l.slots[cell], event.Second(times[i]), piece.Label(tags[i])
+		if at <= present-kept || label.Origin().Echo() {
+			continue
 		}
+		f, place := counts, uint32(slot)*event.Kinds+uint32(label.Field())
+		if label.Field() == piece.Fare {
+			f, place = faresFamily, uint32(slot)
+		}
+		var list *[]layer.Tally
+		if at > present+near {
+			l.latest[slot] = max(l.latest[slot], uint32(at))
+		}
+		if at > present+maxAhead {
+			list = &l.live.waitingFor(at).layers[f%families]
+		} else {
+			list = l.listFor(at, f)
+		}
+		*list = append(*list, layer.Tally{Place: place, Amount: int64(values[i])})
 	}
-	l.live.sight(role, batch)
-	l.giveWay()
 }
 
-// loadBase adds the base's totals to the cells that are in memory.
-func (l *loader) loadBase(reader *piece.Reader) (cellFilter, error) {
+func (l *loader) listFor(at event.Second, f family) *[]layer.Tally {
+	listed := &l.listed[uint64(at)%wheelSeconds]
+	if *listed == 0 {
+		l.list(at)
+	}
+	return &l.gathered[*listed-1][f]
+}
+
+func (l *loader) list(at event.Second) {
+	if len(l.gathered) == len(l.seconds) {
+		l.gathered = append(l.gathered, [lists][]layer.Tally{})
+	}
+	for f, tallies := range l.gathered[len(l.seconds)] { // a load that failed may have left some
+		l.gathered[len(l.seconds)][f] = tallies[:0]
+	}
+	l.seconds = append(l.seconds, at)
+	l.listed[uint64(at)%wheelSeconds] = uint16(len(l.seconds))
+}
+
+// seal puts what has been gathered on the sheets. It adds each second only to the shortest window that holds it: see widen.
+func (l *loader) seal() {
+	for i, at := range l.seconds {
+		w := slices.IndexFunc(Lengths[:], func(length event.Second) bool { return uint64(l.live.present-at) < uint64(length) })
+		for list, tallies := range l.gathered[i] {
+			f := family(list % families)
+			if len(tallies) > 0 && (f == endsFamily || !rising(tallies)) {
+				tallies = l.sums.Sum(tallies, f.places(len(l.latest)))
+			}
+			if l.live.write(at, f, tallies); w >= 0 {
+				l.live.addLayer(f, w, tallies, 1)
+			}
+		}
+		l.listed[uint64(at)%wheelSeconds] = 0
+		l.giveWay()
+	}
+	l.seconds = l.seconds[:0]
+}
+
+// rising reports whether tallies are in order of place, as most are.
+func rising(tallies []layer.Tally) bool {
+	var last, fell int64
+	for _, t := range tallies {
+		fell |= int64(t.Place) - last
+		last = int64(t.Place)
+	}
+	return fell >= 0
+}
+
+// sight takes in a group's runs. All but the most recent need only a stamp and a tally.
+func (l *loader) sight(role int, runs *piece.Items) {
+	present, keys := l.live.present, resized(l.keys, len(runs.Cells)+1)
+	n := 0
+	for i, cell := range runs.Cells {
+		s, last := sighting{Actor: runs.Values[i], Slot: l.slots[cell], At: uint32(runs.Times[i])}, event.Second(runs.Times[i])
+		if keys[n] = s; last <= present-near {
+			n += oneIf[int](last > present-kept)
+			continue
+		}
+		l.latest[s.Slot] = max(l.latest[s.Slot], s.At)
+		l.recent[role] = append(l.recent[role], s)
+		if s.At -= uint32(runs.Tags[i]); runs.Tags[i] > 0 {
+			l.recent[role] = append(l.recent[role], s)
+		}
+	}
+	l.keys = keys
+	for keys := range slices.Chunk(keys[:n], roster.Batch) {
+		l.live.actors[role].Claim(keys, l.live.span(), &l.claims)
+		for i, s := range keys {
+			seen, at := l.claims.Stamps[i], event.Second(s.At)
+			place := (actorsField + field(role)).place(s.Slot)
+			if !seen.New() {
+				last := lastOf(*seen, present)
+				if at <= last {
+					continue
+				}
+				list := l.listFor(last, endsFamily)
+				*list = append(*list, layer.Tally{Place: place, Amount: -1})
+			}
+			*seen = makeStamp(at, 0)
+			list := l.listFor(at, endsFamily)
+			*list = append(*list, layer.Tally{Place: place, Amount: 1})
+		}
+	}
+}
+
+func (l *loader) ping(pings *piece.Items) {
+	for i, cell := range pings.Cells {
+		l.live.fleet.enqueue(l.slots[cell], ping{Actor: pings.Values[i], Moment: piece.Moment(pings.Times[i])})
+	}
+	l.live.fleet.flush()
+}
+
+// widen adds each window to the next longer one.
+func (l *loader) widen() {
+	live := l.live
+	for slot := Slot(1); int(slot) < len(l.latest); slot++ {
+		state, aside := live.cells.state(slot), live.cells.aside(slot)
+		for w := 1; w < len(Lengths); w++ {
+			for f := range field(event.Kinds) {
+				live.add(slot, w, f, live.offsetOf(w-1, f.place(slot)))
+			}
+			aside.fares[w] += aside.fares[w-1]
+			state.distinct[drivers][w] += state.distinct[drivers][w-1]
+			state.distinct[riders][w] += state.distinct[riders][w-1]
+		}
+		if live.cells.entry(slot).latest = l.latest[slot]; slot%roundEvents == 0 {
+			l.giveWay()
+		}
+	}
+}
+
+// sightRecent comes last, when the windows are whole.
+func (l *loader) sightRecent() {
+	b := rounds.Get().(*round)
+	defer rounds.Put(b)
+	for role, all := range l.recent {
+		for sightings := range slices.Chunk(all, roundEvents) {
+			l.live.sightAll(b, role, sightings, false)
+			l.live.tidy()
+			l.giveWay()
+		}
+	}
+}
+
+// loadBase adds the base's totals to the cells that are in memory, and those of the others to a digest.
+func (l *loader) loadBase(base *piece.Cursor, sum *digest.Sum) (cellFilter, error) {
 	var all []event.Cell
-	for reader.Next() {
-		all = append(all, reader.Cell())
-		totals := reader.Totals()
-		l.digest(reader.Cell(), &totals)
-		if slot := l.live.cells.find(reader.Cell()); slot != 0 {
-			l.live.cells.wide.At(uint32(slot)).Add(&totals)
+	for next := 0; base.Next(); {
+		cell, totals := base.Cell(), base.Totals()
+		for next < len(l.cells) && l.cells[next] < cell {
+			next++
+		}
+		if next < len(l.cells) && l.cells[next] == cell {
+			l.live.cells.wide.At(uint32(next + 1)).Add(&totals)
+		} else {
+			addToDigest(sum, cell, &totals)
+		}
+		if all = append(all, cell); len(all)%roundEvents == 0 {
+			l.giveWay()
 		}
 	}
-	return newCellFilter(all), reader.Err()
+	return newCellFilter(all), base.Err()
+}
+
+func addToDigest(sum *digest.Sum, cell event.Cell, totals *piece.Totals) {
+	for shard := range totals {
+		sum.AddCounts(shard, cell, [event.Kinds]uint64(totals[shard][:]), totals[shard][piece.Fare])
+	}
 }

@@ -249,6 +249,10 @@ func (m *model) read() {
 	if m.random.IntN(8) == 0 {
 		end = m.present + event.Second(m.random.IntN(2*maxAhead))
 	}
+	m.readAt(cell, end)
+}
+
+func (m *model) readAt(cell event.Cell, end event.Second) {
 	got, want := new(Reading), m.expected(m.events, cell, end)
 	finish, tooOld := m.r.Read(cell, end, got), end < m.closed-testHistory-grace
 	check := func() {
@@ -423,9 +427,9 @@ func runModel(t *testing.T, seed uint64, reached map[string]int, extra ...func(*
 		actions[m.random.IntN(len(actions))]()
 	}
 	m.finishReads()
-	counted := m.r.live.sheetBytes
+	counted := m.r.live.sheetBytes + m.r.live.eventBytes
 	for i := 0; m.r.live.wheel != nil && i < wheelSeconds; i++ {
-		counted -= m.r.live.wheel[i].bytes()
+		counted -= m.r.live.wheel.sheets[i].bytes() + m.r.live.wheel.events[i].Bytes()
 	}
 	if counted != 0 {
 		t.Errorf("the count of the sheets' memory is off by %d", counted)
@@ -478,5 +482,39 @@ func TestRepeatsCountAsTheirEventsWould(t *testing.T) {
 func TestAdmittingCellsChangesNoAnswer(t *testing.T) {
 	for seed := range uint64(*modelSeeds) {
 		runModel(t, seed, map[string]int{}, slices.Repeat([]func(*model){(*model).admit}, 10)...)
+	}
+}
+
+// pingSteadily passes some seconds in which a few drivers keep pinging, with all else going on between.
+func (m *model) pingSteadily() {
+	cell, fleet, every := m.cell(), 1+m.random.IntN(m.pick(3, 40)), m.pick(1, 2, regularGap, regularGap+2)
+	for range m.random.IntN(m.pick(10, 70)) {
+		var batch []event.Event
+		for actor := range fleet {
+			if m.random.IntN(every) == 0 {
+				age := event.Second(m.pick(0, 0, 0, 0, 1, -1, -near, -near-1, m.random.IntN(2*maxFloorAge)))
+				batch = append(batch, event.Event{Time: (m.present - age).Millis(), Cell: cell, Actor: uint64(actor) << (actor % 2 * 40)})
+			}
+		}
+		m.r.Apply(batch)
+		m.events = append(m.events, batch...)
+		m.reached["regular"] += m.r.live.regulars.used
+		m.readAt(cell, m.present+1+event.Second(m.pick(0, 0, 0, -2, -1, 1, 2, -3, -m.random.IntN(90), m.random.IntN(maxAhead))))
+		if m.random.IntN(8) == 0 {
+			m.checkpointStep()
+		}
+		m.present += event.Second(m.pick(1, 1, 1, 1, 1, 1, 1, 2, 9))
+		m.closed = max(m.closed, m.present-1)
+		m.r.Advance(m.present, m.closed)
+	}
+}
+
+func TestDriversWhoKeepPingingCountAsAnyOthers(t *testing.T) {
+	reached := map[string]int{}
+	for seed := range uint64(*modelSeeds / 4) {
+		runModel(t, seed, reached, (*model).pingSteadily, (*model).pingSteadily)
+	}
+	if reached["regular"] == 0 {
+		t.Error("no driver became a regular")
 	}
 }

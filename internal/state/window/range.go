@@ -38,7 +38,6 @@ type Range struct {
 	disk    Disk
 	pieces  []stored // replaced, never changed, so that reads can keep it
 	base    base
-	unsaved eventLog
 	cuts    uint32 // the number of the next Cut
 	partial []Slot // cells whose totals lack those in the base
 
@@ -124,24 +123,19 @@ func (r *Range) Changed(fn func([]Change)) {
 var changeSpaces = sync.Pool{New: func() any { return new([batchEvents]Change) }}
 
 func (t *cellTable) describe(changes []Change) []Change {
-	var lines [2 * batchEvents]unsafe.Pointer
+	var lines [batchEvents]unsafe.Pointer
 	for i := range changes {
-		state := t.state(changes[i].Slot)
-		lines[2*i], lines[2*i+1] = unsafe.Pointer(state), unsafe.Pointer(&state.windows[1])
+		lines[i] = unsafe.Pointer(t.state(changes[i].Slot))
 	}
-	arena.Prefetch(lines[:2*len(changes)])
+	arena.Prefetch(lines[:len(changes)])
 	for i := range changes {
-		changes[i].Cell, changes[i].Distinct = t.ids[changes[i].Slot], (*cellState)(lines[2*i]).distinct()
+		c, state := &changes[i], (*cellState)(lines[i])
+		c.Cell, c.Drivers, c.Riders = state.cell, state.distinct[drivers], state.distinct[riders]
 	}
 	return changes
 }
 
-func (s *cellState) distinct() (d Distinct) {
-	for w := range s.windows {
-		d.Drivers[w], d.Riders[w] = s.windows[w].distinct[drivers], s.windows[w].distinct[riders]
-	}
-	return d
-}
+func (s *cellState) present() Distinct { return Distinct{s.distinct[drivers], s.distinct[riders]} }
 
 // Distinct returns a cell's counts in the windows that end with the present
 // second, and its slot, which is zero if it is not in memory.
@@ -152,7 +146,7 @@ func (r *Range) Distinct(cell event.Cell) (Distinct, Slot) {
 	if slot == 0 {
 		return Distinct{}, 0
 	}
-	return r.live.cells.state(slot).distinct(), slot
+	return r.live.cells.state(slot).present(), slot
 }
 
 // Repeat has the next call to Changed report a cell, changed or not.
@@ -184,8 +178,8 @@ func (r *Range) Admit(cell event.Cell) Slot {
 	slot := r.live.cells.find(cell)
 	if slot == 0 {
 		r.live.cells.index.Grow(1)
-		slot = r.slotFor(cell)
-		r.live.cells.state(slot).cut = r.cuts // as an event does, or it could be evicted while partial
+		slot = r.entryFor(cell).slot
+		r.live.cells.touched.add(slot) // as an event does, or it could be evicted while partial
 	}
 	return slot
 }
@@ -212,13 +206,12 @@ func (r *Range) MemoryBytes() int64 {
 }
 
 // UnsavedBytes returns the part of MemoryBytes that only a saved Cut frees.
-func (r *Range) UnsavedBytes() int64 { return r.unsaved.bytes() }
+func (r *Range) UnsavedBytes() int64 { return r.live.unsaved.bytes() + r.live.eventBytes }
 
 // Close frees the range's memory. Functions that it has returned, and an open
 // Cut's Encode, may still run; Saved and Abandon then only end the Cut.
 func (r *Range) Close() {
 	r.cleanup.Stop()
 	r.live.close()
-	r.unsaved.drop(len(r.unsaved.volumes))
 	*r = Range{live: r.live}
 }

@@ -14,13 +14,17 @@ import (
 )
 
 func TestLayouts(t *testing.T) {
-	got := []uintptr{unsafe.Sizeof(cellState{}), unsafe.Offsetof(cellState{}.windows), unsafe.Sizeof(wideTotals{}),
-		unsafe.Sizeof(indexEntry{}), unsafe.Sizeof(presence[narrow]{}), unsafe.Sizeof(presence[wide]{}), unsafe.Sizeof(logEntry{})}
-	if want := []uintptr{128, 32, 128, 16, 8, 12, 16}; !reflect.DeepEqual(got, want) {
+	got := []uintptr{unsafe.Sizeof(cellState{}), unsafe.Sizeof(wideTotals{}), unsafe.Sizeof(indexEntry{}), unsafe.Sizeof(regularLine{}), unsafe.Sizeof(logEntry{})}
+	if want := []uintptr{32, 128, 32, 64, 16}; !reflect.DeepEqual(got, want) {
 		t.Errorf("sizes are %v, want %v", got, want)
 	}
-	if kept+near+sweepEvery+1<<maxPartDepth >= stampSeconds || maxRun < 2*near {
-		t.Error("a stamp is too short")
+	if maxRun < 2*near || kept+maxAhead > wheelSeconds || maxFloorAge+near > piece.MaxRun || piece.MaxRun >= 1<<tagBits {
+		t.Error("a stamp, the wheel or a run is too short")
+	}
+	for f := range fields {
+		if place := f.place(5); f.family().field(place) != f || place>>f.family().shift() != 5 {
+			t.Errorf("field %d is lost in its layer", f)
+		}
 	}
 	if Lengths[0] != shortest || Lengths[len(Lengths)-1] != longest || piece.MaxRun > shortest {
 		t.Error("the constants disagree with Lengths")
@@ -71,7 +75,7 @@ func TestCrowd(t *testing.T) {
 		mustSave(t, r, disk)
 		checkCells(t, r, events, 2, now+1)
 	}
-	if r.live.actors.wide[drivers][0].depth == 0 || r.live.cells.wide.At(uint32(r.Slot(testCell(0)))).Totals[0][0] == 0 {
+	if r.live.actors[drivers].Held()[1] < 25_000 || r.live.cells.wide.At(uint32(r.Slot(testCell(0)))).Totals[0][0] == 0 {
 		t.Error("the crowd was too small to split a table and carry a total")
 	}
 	checkCells(t, r, events, 2, now, now+2, now-600)
@@ -82,6 +86,7 @@ func TestCrowd(t *testing.T) {
 func TestActorsAreToldApartByAllOfSlotAndID(t *testing.T) {
 	r := mustLoad(t, nil, newMemoryDisk())
 	r.Advance(testStart, testStart)
+	const tableSlots = 1 << 16 // of a roster
 	var events []event.Event
 	for n := range tableSlots + 3 {
 		for _, actor := range []uint64{0, 1 << 32, 2 << 32, 0} {
@@ -105,15 +110,15 @@ func TestLongLogIsSplitIntoPieces(t *testing.T) {
 	r.Advance(testStart, testStart)
 	batch := make([]event.Event, 1<<16)
 	for i := range batch {
-		batch[i] = event.Event{Time: testStart.Millis(), Cell: testCell(1), Kind: event.TripCompleted, FareCents: 1<<32 - 1}
+		batch[i] = event.Event{Time: testStart.Millis(), Cell: testCell(1), Kind: event.RideRequest, Actor: uint64(i), FareCents: 1<<32 - 1}
 	}
-	const n = piece.MaxEntries/2 + 1<<16
+	const n = maxPieceEntries/2 + 1<<16
 	for range n / len(batch) {
 		r.Apply(batch)
 	}
 	checkpoint := mustSave(t, r, disk)
 	got := mustRead(t, mustLoad(t, checkpoint, disk), testCell(1), testStart+1).Windows[0]
-	if len(checkpoint) != 2 || got.ByKind[event.TripCompleted] != n || got.FareCents != n*(1<<32-1) {
+	if len(checkpoint) != 2 || got.ByKind[event.RideRequest] != n || got.Riders != uint64(len(batch)) || got.FareCents != n*(1<<32-1) {
 		t.Errorf("%d pieces hold %+v", len(checkpoint), got)
 	}
 }
@@ -219,6 +224,25 @@ func TestSameCallsGiveSameBytes(t *testing.T) {
 	scatter = rand.Uint64() | 1
 	if second := runModel(t, 7, map[string]int{}); len(first) == 0 || !reflect.DeepEqual(first, second) {
 		t.Errorf("two runs gave\n%v\n%v", first, second)
+	}
+}
+
+// So many cells collide in the index, and where they do differs from run to run.
+func TestSameCallsOnManyCellsGiveSameBytes(t *testing.T) {
+	defer func(old uint64) { scatter = old }(scatter)
+	var checkpoints [2][]Piece
+	for i := range checkpoints {
+		scatter = rand.Uint64() | 1
+		random, disk := rand.New(rand.NewPCG(1, 2)), newMemoryDisk()
+		r := mustLoad(t, nil, disk)
+		for now := testStart; now < testStart+10; now++ {
+			r.Advance(now, now)
+			r.Apply(crowdAt(random, now, 5000, 1000, 50))
+		}
+		checkpoints[i] = mustSave(t, r, disk)
+	}
+	if !reflect.DeepEqual(checkpoints[0], checkpoints[1]) {
+		t.Errorf("two runs gave\n%v\n%v", checkpoints[0], checkpoints[1])
 	}
 }
 

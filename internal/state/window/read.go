@@ -28,6 +28,7 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 	}
 	var totals piece.Totals
 	if slot != 0 {
+		r.live.cells.fetch(slot)
 		totals = r.live.cells.totals(slot)
 		into.Shards = shardsOf(&totals)
 	}
@@ -38,7 +39,7 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 		}
 		into.FreeDrivers = uint64(r.live.fleet.free(slot, end-1))
 	}
-	needsBase := slot == 0 || r.live.cells.state(slot).partial
+	needsBase := slot == 0 || r.live.cells.aside(slot).partial
 	if inMemory && !needsBase {
 		return nil
 	}
@@ -47,7 +48,11 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 		rest.base = r.base.stored
 	}
 	if !inMemory {
-		rest.past, rest.pieces, rest.unsaved = true, r.pieces, r.unsaved.excerpt()
+		r.live.logAll()
+		if slot != 0 && end > r.live.regulars.floor {
+			r.live.logRegularsOf(slot)
+		}
+		rest.past, rest.pieces, rest.unsaved = true, r.pieces, r.live.unsaved.excerpt()
 		rest.space = r.recounts
 		if r.live.fleet != nil {
 			rest.pingLife = r.live.fleet.life
@@ -93,8 +98,8 @@ type diskRead struct {
 func (d *diskRead) finish() error {
 	defer d.unsaved.release()
 	if d.base != nil {
-		base := d.base.open(d.disk)
-		if base.Pick(d.cell) {
+		base := d.base.cursor(d.disk)
+		if base.Find(d.cell) {
 			older := base.Totals()
 			older.Add(&d.totals)
 			d.into.Shards = shardsOf(&older)

@@ -1,6 +1,8 @@
 package window
 
 import (
+	"slices"
+
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
 )
@@ -18,7 +20,7 @@ type recount struct {
 
 	counts [len(Lengths)]piece.Counts // of this reading of the record, each under the shortest window that it is in
 	actors ranking
-	record piece.Record
+	reader piece.Reader
 }
 
 // run fills in a Reading's windows and free drivers. read must add the whole record each time.
@@ -76,26 +78,45 @@ func (c *recount) see(role int, actor uint64, w int) {
 	c.actors.raise(role, actor, uint32(len(Lengths)-1-w))
 }
 
-func (c *recount) ping(p piece.Ping) {
+func (c *recount) ping(p ping) {
 	if at := p.Second(); c.end-c.pingLife <= at && at < c.end {
 		c.actors.raise(pingers, p.Actor, uint32(p.Moment-piece.Start(c.end-c.pingLife)))
 	}
 }
 
-func (c *recount) addLog(chunks [][]logEntry, slot Slot) {
-	for _, chunk := range chunks {
-		for i := range chunk {
-			e := &chunk[i]
-			if e.slot() != slot || e.origin().Echo() {
-				continue
-			}
-			if e.field() == momentField {
-				c.ping(piece.Ping{Actor: chunk[i-1].value, Moment: piece.Moment(e.value)})
-			} else if w, ok := c.window(event.Second(e.at)); ok {
-				field, amount := e.adds()
-				c.counts[w][field] += amount
-				if role, ok := e.role(); ok {
-					c.see(role, e.value, w)
+// seeRun takes the latest of a run's two sightings that is before the end.
+func (c *recount) seeRun(role int, actor uint64, last, length event.Second) {
+	if last >= c.end {
+		last -= length
+	}
+	if w, ok := c.window(last); ok {
+		c.see(role, actor, w)
+	}
+}
+
+// add takes an item of a piece, or an entry of the log.
+func (c *recount) add(set int, value, time, tag uint64) {
+	switch {
+	case set < piece.Roles:
+		c.seeRun(set, value, event.Second(time), event.Second(tag))
+	case set == piece.Pings:
+		c.ping(ping{Actor: value, Moment: piece.Moment(time)})
+	default:
+		if w, ok := c.window(event.Second(time)); ok && !piece.Label(tag).Origin().Echo() {
+			c.counts[w][piece.Label(tag).Field()] += value
+		}
+	}
+}
+
+func (c *recount) addLog(log contents, slot Slot) {
+	for set, chunks := range log {
+		for _, chunk := range chunks {
+			for i := 0; i < len(chunk); i++ {
+				if e := &chunk[i]; e.slot() == slot && set == piece.Pings {
+					i++
+					c.add(set, e.value, chunk[i].value, 0)
+				} else if e.slot() == slot {
+					c.add(set, e.value, uint64(e.at), uint64(e.length()))
 				}
 			}
 		}
@@ -103,42 +124,30 @@ func (c *recount) addLog(chunks [][]logEntry, slot Slot) {
 }
 
 func (c *recount) addPieces(disk Disk, pieces []stored, cell event.Cell) error {
-	for i := 0; i < len(pieces) && !c.actors.overflowed; i++ {
+	for i := range pieces {
 		if !pieces[i].meta.Overlaps(c.end-longest, c.end) {
 			continue
 		}
-		reader := pieces[i].open(disk)
-		if reader.Pick(cell) && reader.DecodeInParts(&c.record, c.addSightings) {
-			c.addSeconds(c.record.Seconds)
+		reader := pieces[i].open(&c.reader, disk)
+		for group, to := reader.GroupsOf(cell); group < to && !c.actors.overflowed; group++ {
+			if place, found := slices.BinarySearch(reader.Cells(group), cell); found && reader.Read(group) {
+				c.addGroup(reader, place)
+			}
 		}
-		if reader.Err() != nil {
+		if reader.Err() != nil || c.actors.overflowed {
 			return reader.Err()
 		}
 	}
 	return nil
 }
 
-func (c *recount) addSeconds(seconds []piece.Second) {
-	for i := range seconds {
-		if w, ok := c.window(seconds[i].At); ok {
-			c.counts[w].Add(&seconds[i].Counts)
-		}
-	}
-}
-
-func (c *recount) addSightings(record *piece.Record) {
-	for _, p := range record.Pings {
-		c.ping(p)
-	}
-	for role, runs := range record.Runs {
-		for _, run := range runs {
-			at := run.Last
-			if at >= c.end {
-				at = run.First
-			}
-			if w, ok := c.window(at); ok {
-				c.see(role, run.Actor, w)
-			}
+// addGroup adds what the reader's group has of the cell in that place.
+func (c *recount) addGroup(reader *piece.Reader, place int) {
+	for set := range piece.Sets {
+		items := reader.Items(set)
+		from, _ := slices.BinarySearch(items.Cells, uint64(place))
+		for i := from; i < len(items.Cells) && items.Cells[i] == uint64(place); i++ {
+			c.add(set, items.Values[i], items.Times[i], items.Tags[i])
 		}
 	}
 }

@@ -14,19 +14,16 @@ func (r *Range) ApplyRepeats(repeats []event.Repeat) {
 		return
 	}
 	r.catchUp()
-	l := r.live
+	b := rounds.Get().(*round)
+	defer rounds.Put(b)
 	for i := range repeats {
-		e, times := &repeats[i].Of, uint64(repeats[i].Times)
-		slot, kind, at := r.Admit(e.Cell), e.Kind%event.Kinds, storedSecond(e.Time.Second())
-		l.cells.state(slot).cut = r.cuts
-		l.cells.changed.add(slot)
-		r.unsaved.commit(append(r.unsaved.reserve(1), repeatEntry(slot, e.Origin, kind, at, times)))
-		totals := &l.cells.wide.At(uint32(slot)).Totals
-		if totals[e.Origin.Region()][kind] += times; e.Origin.Echo() {
-			totals[piece.Both][kind] += times
-		} else {
-			l.count(event.Second(at), makeTally(slot, field(kind), int64(times)))
+		e := &repeats[i].Of
+		slot := r.Admit(e.Cell)
+		r.live.cells.changed.add(slot)
+		b.singles = append(b.singles, logEntry{value: uint64(repeats[i].Times), at: storedSecond(e.Time.Second()), tag: amountTag(slot, e.Origin, field(e.Kind%event.Kinds))})
+		if len(b.singles) == batchEvents || i == len(repeats)-1 {
+			b.singles = r.live.countApart(piece.Singles, b.singles)
 		}
 	}
-	l.tidy()
+	r.live.tidy()
 }

@@ -4,6 +4,7 @@ import (
 	"runtime"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window/layer"
 )
 
 // WatchRides says whether Changed also reports the cells whose Rides may differ, until Unwatch.
@@ -24,29 +25,14 @@ func (r *Range) Rides(slot Slot) (requests, trips [len(Lengths)]uint64) {
 
 func isRide(f field) bool { return f == field(event.RideRequest) || f == field(event.TripCompleted) }
 
-func (l *live) noteRideEvents(b *batch, events []event.Event) {
+func (l *live) noteRideEvents(slots []Slot, events []event.Event) {
 	for i := range events {
-		l.cells.changed.addIf(b.slots[i], isRide(field(events[i].Kind%event.Kinds)))
+		l.cells.changed.addIf(slots[i], isRide(field(events[i].Kind%event.Kinds)))
 	}
 }
 
-func (l *live) noteRideTallies(tallies []tally) {
-	for _, t := range tallies {
-		l.cells.changed.addIf(t.slot(), isRide(t.field()))
-	}
-}
-
-// noteRideSheets takes the sheets that the step to the present has added to a window, or taken off one.
-func (l *live) noteRideSheets() {
-	for _, age := range [...]event.Second{0, Lengths[0], Lengths[1], Lengths[2]} {
-		s := l.sheet(l.present - age)
-		for tallies := range s.loose.All {
-			l.noteRideTallies(tallies)
-		}
-		l.eachRun(s, 0, func(r *rows, from, to int) {
-			for i := from; i < to; i++ {
-				l.cells.changed.addIf(r.slots[i], r.sums[i][event.RideRequest]|r.sums[i][event.TripCompleted] != 0)
-			}
-		})
+func (l *live) noteRideLayer(counts []layer.Tally) {
+	for _, t := range counts {
+		l.cells.changed.addIf(Slot(t.Place/event.Kinds), isRide(field(t.Place%event.Kinds)))
 	}
 }

@@ -1,247 +1,152 @@
 package window
 
 import (
-	"encoding/binary"
-	"math/bits"
-	"sort"
 	"sync"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/state/window/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/layer"
 )
 
-// sheet holds one second, for all of a range's cells. Tallies are appended, one or
-// two for each event. Later they are combined into a row for each cell, and packed.
-// After that a sheet is mostly read just three times, in order.
+// sheet holds one second, for all of a range's cells. What is appended to it is soon sealed into a layer,
+// of about a byte for each cell and kind. After that a sheet is mostly read just three times, in order.
 type sheet struct {
-	loose    arena.List[tally]
-	packed   arena.Shelf
-	searched int  // loose tallies gone through one by one since it was last combined
-	stirred  bool // it is in live.stirred
+	loose  arena.List[tally]
+	blocks arena.Shelf // the layers' bytes
+	chunks []chunk     // their skip table
+	used   uint32      // bytes of the blocks
+
+	merged   uint32 // used, when the layers were last made one
+	searched int    // tallies and bytes gone through since then, to find one cell's
+	stirred  bool   // it is in live.stirred
 }
 
-func (s *sheet) bytes() int64 { return s.loose.Bytes() + s.packed.Bytes() }
+// chunk is a stretch of a layer that lies in one block.
+type chunk struct {
+	first, last uint32 // places
+	start       uint32 // among the sheet's bytes
+	size        uint16
+	family      family
+}
+
+func (s *sheet) bytes() int64 {
+	return s.loose.Bytes() + s.blocks.Bytes() + int64(cap(s.chunks))*int64(unsafe.Sizeof(chunk{}))
+}
 
 func (s *sheet) free() {
 	s.loose.Free()
-	s.packed.Free()
+	s.blocks.Free()
+	*s = sheet{}
 }
 
-// A packed block starts with its first row's slot, in four bytes. Rows follow in order
-// of slot, each with its gap from the one before. Most cells have little in any one
-// second, so a row has two forms:
-//
-//	short: 0 gap (7 bits)       a byte with the fields in shortBits
-//	long:  1 a bit for each field that is not 0      varints: the gap, and those fields
-//
-// A long row with no fields ends the block.
-const (
-	blockHead = 4
-	longRow   = 0x80
-	maxRow    = 1 + (1+int(fields))*binary.MaxVarintLen64
-	blockRows = (arena.BlockBytes - blockHead) / 2
-)
-
-// shortBits is the width of each field in a short row. A trip has a fare, and so a long row.
-var shortBits = [fields]int{3, 2, 1, 0, 0, 1, 1}
-
-// shortRows holds what each second byte of a short row stands for.
-var shortRows = func() (all [256]sums) {
-	for code := range all {
-		rest := uint64(code)
-		for f, width := range shortBits {
-			all[code][f], rest = rest&(1<<width-1), rest>>width
+// write adds a layer. Its tallies are in order of place.
+func (s *sheet) write(f family, tallies []layer.Tally) {
+	for len(tallies) > 0 {
+		end := uint32(s.blocks.Bytes())
+		if end-s.used < layer.MinRoom {
+			s.blocks.Add()
+			s.used = end
 		}
-	}
-	return all
-}()
-
-// shorten is the inverse of shortRows.
-func shorten(s *sums) (code byte, ok bool) {
-	return byte(s[0] | s[1]<<3 | s[2]<<5 | s[5]<<6 | s[6]<<7), s[0]>>3|s[1]>>2|(s[2]|s[5]|s[6])>>1|s[3]|s[4] == 0
-}
-
-// rows is one block, unpacked.
-type rows struct {
-	n       int
-	slots   [blockRows]Slot
-	sums    [blockRows]*sums // into shortRows or long
-	long    [blockRows]sums
-	targets [blockRows]unsafe.Pointer // for the reader's use
-}
-
-func firstSlot(block *arena.Block) Slot { return Slot(binary.LittleEndian.Uint32(block[:])) }
-
-func (r *rows) unpack(block *arena.Block) {
-	slot, n, long := firstSlot(block), 0, 0
-	for at := blockHead; block[at] != longRow; n++ {
-		head := block[at]
-		if head < longRow {
-			slot, at = slot+Slot(head), at+2
-			r.slots[n], r.sums[n] = slot, &shortRows[block[at-1]]
-			continue
+		room := s.blocks.At(s.blocks.Len() - 1)[s.used%arena.BlockBytes:]
+		bytes, n := layer.AppendStretch(room[:0], tallies, tallies[0].Place, len(room))
+		if len(s.chunks) == cap(s.chunks) { // by less than append would, as it is seldom outgrown again
+			s.chunks = append(make([]chunk, 0, len(s.chunks)*9/8+len(tallies)/160+3), s.chunks...)
 		}
-		gap, next := varintAt(block, at+1)
-		slot, r.long[long] = slot+Slot(gap), sums{}
-		for set := head &^ longRow; set != 0; set &= set - 1 {
-			r.long[long][bits.TrailingZeros8(set)%8], next = varintAt(block, next)
-		}
-		r.slots[n], r.sums[n], at, long = slot, &r.long[long], next, long+1
-	}
-	r.n = n
-}
-
-func varintAt(block *arena.Block, at int) (v uint64, next int) {
-	for shift := 0; ; shift, at = shift+7, at+1 {
-		if v |= uint64(block[at]&0x7f) << (shift & 63); block[at] < 0x80 {
-			return v, at + 1
-		}
+		s.chunks = append(s.chunks, chunk{tallies[0].Place, tallies[n-1].Place, s.used, uint16(len(bytes)), f})
+		s.used += uint32(len(bytes))
+		tallies = tallies[n:]
 	}
 }
 
-// packer writes rows, in order of slot, to a shelf.
-type packer struct {
-	block []byte // in buffer
-	slot  Slot   // of its last row
-
-	buffer [arena.BlockBytes + maxRow]byte
+func (s *sheet) bytesOf(c *chunk) []byte {
+	return s.blocks.At(int(c.start / arena.BlockBytes))[c.start%arena.BlockBytes:][:c.size]
 }
 
-func (p *packer) add(to *arena.Shelf, slot Slot, s *sums) {
-	if len(p.block) == 0 {
-		p.block, p.slot = binary.LittleEndian.AppendUint32(p.buffer[:0], uint32(slot)), slot
+// decode appends a chunk's tallies.
+func (s *sheet) decode(dst []layer.Tally, c *chunk) []layer.Tally {
+	dst, sound := layer.Decode(dst, s.bytesOf(c), c.first)
+	if !sound || dst[len(dst)-1].Place != c.last {
+		panic("window: a layer in memory has been overwritten")
 	}
-	block := p.block
-	if code, ok := shorten(s); ok && slot-p.slot < longRow {
-		block = append(block, byte(slot-p.slot), code)
-	} else if block = appendLongRow(block, slot-p.slot, s); block[len(p.block)] == longRow {
-		return // its tallies have cancelled out
-	}
-	if len(block) >= arena.BlockBytes {
-		p.flush(to)
-		p.add(to, slot, s)
-		return
-	}
-	p.block, p.slot = block, slot
+	return dst
 }
 
-func appendLongRow(block []byte, gap Slot, s *sums) []byte {
-	var set byte
-	for f, n := range s[:fields] {
-		set |= byte(oneIf[int](n != 0) << f)
-	}
-	block = binary.AppendUvarint(append(block, longRow|set), uint64(gap))
-	for ; set != 0; set &= set - 1 {
-		block = binary.AppendUvarint(block, s[bits.TrailingZeros8(set)%8])
-	}
-	return block
-}
-
-func (p *packer) flush(to *arena.Shelf) {
-	if len(p.block) > blockHead {
-		copy(to.Add()[:], append(p.block, longRow))
-	}
-	p.block = p.block[:0]
-}
-
-// scratch is the space in which sheets are combined and read.
-type scratch struct {
-	touched slotSet  // empty between uses
-	before  []uint32 // for each word of touched, the members in earlier words
-	sums    []sums   // of the members of touched, in order
-	rows    [2]rows
-	packer  packer
-}
-
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
-
-// combine adds the loose tallies to the rows. No slot is as great as slots.
-func (s *sheet) combine(slots int) {
-	if s.loose.Len() == 0 {
+// eachChunk passes fn the layers, a chunk at a time.
+func (s *sheet) eachChunk(fn func(family, []layer.Tally)) {
+	if len(s.chunks) == 0 {
 		return
 	}
 	c := scratches.Get().(*scratch)
 	defer scratches.Put(c)
-	touched := c.addUp(&s.loose, slots)
-	s.loose.Free()
-	old, next := s.packed, 0
-	s.packed, s.searched = arena.Shelf{}, 0
-	rows, blocks, sums := &c.rows[0], 0, c.sums
-	rows.n = 0
-	// carryOver packs the old rows before a slot again, and adds that slot's own to sums[0].
-	carryOver := func(slot Slot) {
-		for ; next < rows.n || blocks < old.Len(); next++ {
-			if next == rows.n {
-				rows.unpack(old.Read(blocks))
-				next, blocks = 0, blocks+1
-			}
-			switch {
-			case rows.slots[next] > slot:
-				return
-			case rows.slots[next] == slot:
-				sums[0].addAll(rows.sums[next], fields, 1)
-			default:
-				c.packer.add(&s.packed, rows.slots[next], rows.sums[next])
-			}
+	arena.PrefetchAll(s.chunks[:min(len(s.chunks), 64)])
+	block := -1
+	for i := range s.chunks {
+		if next := int(s.chunks[i].start / arena.BlockBytes); next != block {
+			block = next
+			s.blocks.Read(block)
 		}
+		c.tallies[0] = s.decode(c.tallies[0][:0], &s.chunks[i])
+		fn(s.chunks[i].family, c.tallies[0])
 	}
-	touched.each(func(slot Slot) {
-		if old.Len() > 0 {
-			carryOver(slot)
-		}
-		c.packer.add(&s.packed, slot, &sums[0])
-		sums = sums[1:]
-	})
-	carryOver(1 << slotBits)
-	c.packer.flush(&s.packed)
-	old.Free()
-	clear(touched)
 }
 
-// addUp fills in c.sums, and returns whose they are. They lie close together,
-// and so in the cache, however many cells the range has.
-func (c *scratch) addUp(loose *arena.List[tally], slots int) slotSet {
-	c.touched.grow(slots)
-	touched := c.touched[:(slots+63)/64]
-	for tallies := range loose.All {
-		for _, t := range tallies {
-			touched.add(t.slot())
-		}
-	}
-	c.before = resized(c.before, len(touched))
-	before, n := c.before, 0
-	for i, word := range touched {
-		before[i], n = uint32(n), n+bits.OnesCount64(word)
-	}
-	c.sums = resized(c.sums, n)
-	clear(c.sums) // only now, so that they are in the cache
-	sums := c.sums
-	for tallies := range loose.All {
-		for _, t := range tallies {
-			word, bit := t.slot()/64, t.slot()%64
-			sums[int(before[word])+bits.OnesCount64(touched[word]&(1<<bit-1))].add(t)
-		}
-	}
-	return touched
+// scratch is the space in which layers are made and read. It is shared by the ranges, and so stays in the cache.
+type scratch struct {
+	tallies [families][]layer.Tally
+	events  layer.Histogram
+	amounts layer.Adder
 }
 
-// find returns what a cell had in the second.
-func (s *sheet) find(slot Slot) (found sums) {
-	if i := sort.Search(s.packed.Len(), func(i int) bool { return firstSlot(s.packed.At(i)) > slot }); i > 0 {
-		c := scratches.Get().(*scratch)
-		rows := &c.rows[0]
-		rows.unpack(s.packed.At(i - 1))
-		for i, has := range rows.slots[:rows.n] {
-			if has == slot {
-				found = *rows.sums[i]
-			}
-		}
-		scratches.Put(c)
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// pack seals the loose tallies, and with merge makes one layer of all. No slot is as great as slots.
+func (s *sheet) pack(slots int, merge bool) {
+	c := scratches.Get().(*scratch)
+	defer scratches.Put(c)
+	for f := range c.tallies {
+		c.tallies[f] = c.tallies[f][:0]
 	}
 	for tallies := range s.loose.All {
 		for _, t := range tallies {
+			f := t.field().family()
+			c.tallies[f] = append(c.tallies[f], layer.Tally{Place: t.field().place(t.slot()), Amount: t.amount()})
+		}
+	}
+	s.loose.Free()
+	if merge {
+		for i := range s.chunks {
+			f := s.chunks[i].family
+			c.tallies[f] = s.decode(c.tallies[f], &s.chunks[i])
+		}
+		s.blocks.Free()
+		s.chunks, s.used = nil, 0
+	}
+	for f := range family(families) {
+		s.write(f, c.amounts.Sum(c.tallies[f], f.places(slots)))
+	}
+	if merge {
+		s.merged, s.searched = s.used, 0
+	}
+}
+
+// find returns what a cell has in the layers and the loose tallies, and notes how much more work that was than a merged sheet would need.
+func (s *sheet) find(slot Slot) (found sums) {
+	var seen [families]bool
+	for i := range s.chunks {
+		c := &s.chunks[i]
+		shift := c.family.shift()
+		if Slot(c.first>>shift) > slot || Slot(c.last>>shift) < slot {
+			continue
+		}
+		s.searched += int(c.size) * oneIf[int](seen[c.family])
+		seen[c.family] = true
+		layer.Find(found[c.family.field(0):][:1<<shift], uint32(slot)<<shift, s.bytesOf(c), c.first)
+	}
+	s.searched += s.loose.Len()
+	for tallies := range s.loose.All {
+		for _, t := range tallies {
 			if t.slot() == slot {
-				found.add(t)
+				found[t.field()] += uint64(t.amount())
 			}
 		}
 	}

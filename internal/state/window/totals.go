@@ -58,7 +58,7 @@ type heldTotals struct {
 }
 
 func (t *cellTable) held(s Slot) heldTotals {
-	return heldTotals{cell: t.ids[s], partial: t.state(s).partial, totals: t.totals(s)}
+	return heldTotals{cell: t.ids[s], partial: t.aside(s).partial, totals: t.totals(s)}
 }
 
 // mergeTotals passes yield the whole totals of the cells from first on, in
@@ -69,10 +69,7 @@ func mergeTotals(held []heldTotals, base *stored, disk Disk, first event.Cell, y
 		order[i] = cellKey{held[i].cell, uint32(i)}
 	}
 	sortCells(order)
-	older := new(piece.Reader)
-	if base != nil {
-		older = base.open(disk)
-	}
+	older := base.cursor(disk)
 	var totals piece.Totals
 	for more := older.Seek(first); more || len(order) > 0; {
 		var cell event.Cell

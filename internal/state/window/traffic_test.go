@@ -48,8 +48,10 @@ type traffic struct {
 	strangers     uint64
 }
 
-func newTraffic(s shape, scale float64) *traffic {
-	t := &traffic{shape: s, random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+func newTraffic(s shape, scale float64) *traffic { return newSeededTraffic(s, scale, rand.Uint64()) }
+
+func newSeededTraffic(s shape, scale float64, seed uint64) *traffic {
+	t := &traffic{shape: s, random: rand.New(rand.NewPCG(seed, 0)),
 		rate: int(2e6 * scale), cells: int(3e6 * scale), riders: int(40e6 * scale)}
 	t.drivers = make([]driver, t.cells)
 	for i := range t.drivers {

@@ -7,71 +7,104 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/layer"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
 )
 
-// logEntry is an event, its fare or its Moment, that is not yet in a saved piece.
+// logEntry is something that is not yet in a saved piece. The log has a list for each of a piece's sets of items, and an entry is as such an
+// item: value is the actor or the amount, at the second, and the tag ends with the length or the piece.Label. But a ping takes two entries, in one
+// chunk: the actor, and then its piece.Moment.
 type logEntry struct {
-	value uint64 // the actor, the cents, or the piece.Moment
+	value uint64
 	at    uint32
-	tag   uint32 // the slot, the origin, and the place in piece.Counts
+	tag   uint32 // the slot, and tagBits more
 }
 
-// momentField marks the entry that follows a ping's own, in the same chunk, if pings have a life.
-const momentField = piece.Fare + 1
+const tagBits = 32 - slotBits
 
-func makeTag(slot Slot, origin event.Origin, field int) uint32 {
-	return uint32(slot)<<5 | uint32(origin&3)<<3 | uint32(field)
+func amountTag(slot Slot, origin event.Origin, f field) uint32 {
+	return uint32(slot)<<tagBits | uint32(piece.LabelOf(origin, int(f)))
 }
 
-func (e *logEntry) slot() Slot           { return Slot(e.tag >> 5) }
-func (e *logEntry) origin() event.Origin { return event.Origin(e.tag >> 3 & 3) }
-func (e *logEntry) field() int           { return int(e.tag & 7) }
+func (e *logEntry) slot() Slot           { return Slot(e.tag >> tagBits) }
+func (e *logEntry) length() uint32       { return e.tag % (1 << tagBits) }
+func (e *logEntry) origin() event.Origin { return piece.Label(e.length()).Origin() }
+func (e *logEntry) field() field         { return field(piece.Label(e.length()).Field()) }
 
-// repeatField marks the entry of an event.Repeat, whose value is the times and the kind.
-const repeatField = 7
-
-func repeatEntry(slot Slot, origin event.Origin, kind event.Kind, at uint32, times uint64) logEntry {
-	return logEntry{value: times*event.Kinds + uint64(kind), at: at, tag: makeTag(slot, origin, repeatField)}
-}
-
-// adds says what the entry adds to which of the piece.Counts.
-func (e *logEntry) adds() (field int, amount uint64) {
-	switch e.field() {
-	case piece.Fare:
-		return piece.Fare, e.value
-	case repeatField:
-		return int(e.value % event.Kinds), e.value / event.Kinds
+// logCounts logs the sums of a second's eventWords.
+func (l *live) logCounts(at event.Second, tallies []layer.Tally) {
+	for part := range slices.Chunk(tallies, batchEvents) {
+		log := l.unsaved.reserve(piece.Sums, len(part))
+		added := log[len(log):][:len(part)]
+		for i, t := range part {
+			e := &added[i]
+			e.value, e.at, e.tag = uint64(t.Amount), uint32(at), wordTag(t.Place)
+			l.cells.touched.add(e.slot())
+		}
+		l.unsaved.commit(piece.Sums, log[:len(log)+len(part)])
 	}
-	return e.field(), 1
 }
 
-// role says whose sighting the entry is, if it is one.
-func (e *logEntry) role() (role int, ok bool) { return e.field() / 2, e.field()&^2 == 0 }
+// logEvents logs a second's events one by one.
+func (l *live) logEvents(at event.Second) {
+	events := l.events(at)
+	skip := events.logged
+	for some := range events.All {
+		if skip -= len(some); skip >= 0 {
+			continue
+		}
+		log := l.unsaved.reserve(piece.Singles, -skip)
+		for _, word := range some[len(some)+skip:] {
+			log = append(log, logEntry{value: 1, at: uint32(at), tag: wordTag(word)})
+			l.cells.touched.add(Slot(word >> 3))
+		}
+		l.unsaved.commit(piece.Singles, log)
+		skip = 0
+	}
+	events.logged = events.Len()
+}
 
-// eventLog holds what was applied since the last saved Cut. An entry never
+func (l *live) logSightings(role int, sightings []sighting) {
+	log := l.unsaved.reserve(role, len(sightings))
+	for _, s := range sightings {
+		log = append(log, logEntry{value: s.Actor, at: s.At, tag: uint32(s.Slot) << tagBits})
+	}
+	l.unsaved.commit(role, log)
+}
+
+func (l *live) logPings(slots []Slot, events []event.Event) {
+	for from := 0; from < len(events); from += batchEvents {
+		log := l.unsaved.reserve(piece.Pings, 2*min(batchEvents, len(events)-from))
+		for i := from; i < min(from+batchEvents, len(events)); i++ {
+			if e := &events[i]; isPing(e) {
+				at, tag := storedSecond(e.Time.Second()), uint32(slots[i])<<tagBits
+				log = append(log, logEntry{value: e.Actor, at: at, tag: tag}, logEntry{value: uint64(momentOf(e)), at: at, tag: tag})
+			}
+		}
+		l.unsaved.commit(piece.Pings, log)
+	}
+}
+
+// eventLog holds what was applied since the last saved Cut. Nothing in it
 // changes once written, so an excerpt may be read without the lock.
 //
-// It swells in a drain or an overload, and so is kept in the arena. On the Go heap it
-// would take twice its size, and fault in each new page with the range's lock held.
+// Its entries swell in a drain or an overload, and so are kept in the arena. On the Go heap they
+// would take twice their size, and fault in each new page with the range's lock held.
 type eventLog struct {
-	volumes []*volume  // oldest first
-	open    []logEntry // the last volume's last chunk; nil once that volume is sealed
+	volumes []*volume              // oldest first
+	open    *volume                // the last, unless that is sealed
+	chunks  [piece.Sets][]logEntry // the open volume's last
 }
 
-// volume is the entries between two Cuts.
+// contents is some of a log: each list's chunks, one in each page.
+type contents [piece.Sets][][]logEntry
+
+// volume is what came between two Cuts.
 type volume struct {
-	chunks  [][]logEntry // one in each page
+	chunks  contents
 	pages   *arena.Pad[logEntry]
 	users   atomic.Int32    // the log, and the excerpts
 	cleanup runtime.Cleanup // frees the pages if one of them never lets go
-}
-
-func newVolume() *volume {
-	v := &volume{pages: new(arena.Pad[logEntry])}
-	v.users.Store(1)
-	v.cleanup = runtime.AddCleanup(v, (*arena.Pad[logEntry]).Free, v.pages)
-	return v
 }
 
 func (v *volume) release() {
@@ -81,29 +114,37 @@ func (v *volume) release() {
 	}
 }
 
-// reserve returns the open chunk with room for a batch's n entries. Pass it to commit.
-func (l *eventLog) reserve(n int) []logEntry {
-	if cap(l.open)-len(l.open) >= n {
-		arena.PrefetchAll(l.open[len(l.open):][:n])
-		return l.open
-	}
+func (l *eventLog) volume() *volume {
 	if l.open == nil {
-		l.volumes = append(l.volumes, newVolume())
+		v := &volume{pages: new(arena.Pad[logEntry])}
+		v.users.Store(1)
+		v.cleanup = runtime.AddCleanup(v, (*arena.Pad[logEntry]).Free, v.pages)
+		l.volumes, l.open = append(l.volumes, v), v
 	}
-	v := l.volumes[len(l.volumes)-1]
-	v.chunks = append(v.chunks, nil)
-	page := v.pages.AddPage()
-	arena.PrefetchAll(page[:n])
-	return page[:0]
+	return l.open
 }
 
-func (l *eventLog) commit(open []logEntry) {
-	chunks := l.volumes[len(l.volumes)-1].chunks
-	l.open, chunks[len(chunks)-1] = open, open
+// reserve returns a list's open chunk, with room for a batch's n entries. Pass it to commit.
+func (l *eventLog) reserve(list, n int) []logEntry {
+	if open := l.chunks[list]; cap(open)-len(open) >= max(n, 1) {
+		return open
+	}
+	v := l.volume()
+	v.chunks[list] = append(v.chunks[list], nil)
+	return v.pages.AddPage()[:0]
 }
 
-// seal has later entries go to a new volume.
-func (l *eventLog) seal() { l.open = nil }
+func (l *eventLog) commit(list int, open []logEntry) {
+	chunks := l.open.chunks[list]
+	l.chunks[list], chunks[len(chunks)-1] = open, open
+}
+
+func (l *eventLog) add(list int, entries []logEntry) {
+	l.commit(list, append(l.reserve(list, len(entries)), entries...))
+}
+
+// seal has all that comes later go to a new volume.
+func (l *eventLog) seal() { l.open, l.chunks = nil, [piece.Sets][]logEntry{} }
 
 // drop forgets the first n volumes, which are sealed.
 func (l *eventLog) drop(n int) {
@@ -120,10 +161,9 @@ func (l *eventLog) bytes() (total int64) {
 	return total
 }
 
-// excerpt is all of a log's entries at one moment. They stay until it is
-// released, even if the log has dropped them.
+// excerpt is all of a log at one moment. It stays until it is released, even if the log has dropped it.
 type excerpt struct {
-	chunks  [][]logEntry
+	chunks  contents
 	volumes []*volume
 }
 
@@ -131,7 +171,9 @@ func (l *eventLog) excerpt() excerpt {
 	e := excerpt{volumes: slices.Clone(l.volumes)}
 	for _, v := range e.volumes {
 		v.users.Add(1)
-		e.chunks = append(e.chunks, v.chunks...)
+		for list, chunks := range v.chunks {
+			e.chunks[list] = append(e.chunks[list], chunks...)
+		}
 	}
 	return e
 }

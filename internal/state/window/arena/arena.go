@@ -21,7 +21,7 @@ const (
 	stripeShift = 4
 	stripeBytes = BlockBytes << stripeShift // what a long List grows by
 	pageShift   = 6
-	pageBytes   = BlockBytes << pageShift // what an Array grows by
+	PageBytes   = BlockBytes << pageShift // what an Array grows by
 	slabBytes   = 2 << 20                 // a huge page: it holds one size, and returns to the system whole
 	regionBytes = 64 << 20                // mapped at once
 

@@ -7,29 +7,61 @@ import (
 
 // Array is a growable array whose elements never move. T holds no pointers.
 // The zero Array is empty.
-type Array[T any] struct{ pages []ref }
-
-// At returns element i, which is below Len.
-func (a *Array[T]) At(i uint32) *T {
-	var element T
-	perPage := uint32(pageBytes / unsafe.Sizeof(element))
-	return (*T)(unsafe.Add(a.pages[i/perPage].pointer(), uintptr(i%perPage)*unsafe.Sizeof(element)))
+type Array[T any] struct {
+	starts []unsafe.Pointer // of the pages, which saves At a load
+	pages  []ref
 }
 
+// At returns element i, which is below Len.
+func (a *Array[T]) At(i uint32) *T { return View[T]{a.starts}.At(i) }
+
+// View is an Array that doesn't change size.
+type View[T any] struct{ starts []unsafe.Pointer }
+
+// At returns element i, which is below the Array's Len.
+func (v View[T]) At(i uint32) *T {
+	var element T
+	perPage := uint32(PageBytes / unsafe.Sizeof(element))
+	return (*T)(unsafe.Add(v.starts[i/perPage], uintptr(i%perPage)*unsafe.Sizeof(element)))
+}
+
+// View returns the Array for a loop to keep in registers. It is valid until the Array changes size.
+func (a *Array[T]) View() View[T] { return View[T]{a.starts} }
+
 // Warm starts loading what At needs to find an element.
-func (a *Array[T]) Warm() { PrefetchAll(a.pages) }
+func (a *Array[T]) Warm() { PrefetchAll(a.starts) }
+
+// Fetch brings all elements into the cache. It loads them, as a processor drops so many prefetches.
+//
+//go:noinline
+func (a *Array[T]) Fetch() (sum byte) {
+	for _, start := range a.starts {
+		page := (*[PageBytes]byte)(start)
+		for i := 0; i < PageBytes; i += 64 {
+			sum += page[i]
+		}
+	}
+	return sum
+}
+
+// Locate is the half of At that reads nothing: element i is offset bytes past *page.
+func (a *Array[T]) Locate(i uint32) (page *unsafe.Pointer, offset uintptr) {
+	var element T
+	perPage := uint32(PageBytes / unsafe.Sizeof(element))
+	return &a.starts[i/perPage], uintptr(i%perPage) * unsafe.Sizeof(element)
+}
 
 // Run returns the elements from i to the end of its page.
 func (a *Array[T]) Run(i uint32) []T {
 	var element T
-	perPage := uint32(pageBytes / unsafe.Sizeof(element))
+	perPage := uint32(PageBytes / unsafe.Sizeof(element))
 	return unsafe.Slice(a.At(i), perPage-i%perPage)
 }
 
 // Len returns the number of elements.
 func (a *Array[T]) Len() uint32 {
 	var element T
-	return uint32(uintptr(len(a.pages)) * (pageBytes / unsafe.Sizeof(element)))
+	return uint32(uintptr(len(a.starts)) * (PageBytes / unsafe.Sizeof(element)))
 }
 
 // Grow adds zero elements, a page at a time, until there are at least n.
@@ -38,19 +70,20 @@ func (a *Array[T]) Grow(n uint32) {
 		page := pages.take()
 		clear(elements[T](page))
 		a.pages = append(a.pages, page)
+		a.starts = append(a.starts, page.pointer())
 	}
 }
 
 func elements[T any](page ref) []T {
 	var element T
-	return unsafe.Slice((*T)(page.pointer()), pageBytes/unsafe.Sizeof(element))
+	return unsafe.Slice((*T)(page.pointer()), PageBytes/unsafe.Sizeof(element))
 }
 
 // Pages yields all elements, in order, a stretch at a time.
 func (a *Array[T]) Pages() iter.Seq[[]T] {
 	return func(yield func([]T) bool) {
 		for _, page := range a.pages {
-			prefetchBytes(page.pointer(), pageBytes)
+			prefetchBytes(page.pointer(), 1<<10) // the processor sees the rest coming
 			if !yield(elements[T](page)) {
 				return
 			}
@@ -59,12 +92,12 @@ func (a *Array[T]) Pages() iter.Seq[[]T] {
 }
 
 // Bytes returns the memory held.
-func (a *Array[T]) Bytes() int64 { return int64(len(a.pages)) * pageBytes }
+func (a *Array[T]) Bytes() int64 { return int64(len(a.pages)) * PageBytes }
 
 // Free empties the Array.
 func (a *Array[T]) Free() {
 	free(a.pages)
-	a.pages = nil
+	*a = Array[T]{}
 }
 
 // Pad is pages that are all freed soon. They lie apart from the rest, so that
@@ -79,7 +112,7 @@ func (p *Pad[T]) AddPage() []T {
 }
 
 // Bytes returns the memory held.
-func (p *Pad[T]) Bytes() int64 { return int64(len(p.pages)) * pageBytes }
+func (p *Pad[T]) Bytes() int64 { return int64(len(p.pages)) * PageBytes }
 
 // Free empties the Pad.
 func (p *Pad[T]) Free() {
@@ -136,19 +169,21 @@ func (s *Shelf) Free() {
 
 // List is a sequence of words. It grows by blocks until it is as long as a stripe. A longer
 // one is not expected to last, and grows by stripes. The zero List is empty.
-type List[T ~uint64] struct {
+type List[T ~uint32 | ~uint64] struct {
 	next  unsafe.Pointer // where Put writes; a typed pointer's nil check would be a cache miss
 	room  int            // words from there to the end of the last part
 	parts []ref
 }
 
-const (
-	wordBytes    = 8
-	stripeBlocks = stripeBytes / BlockBytes
-)
+const stripeBlocks = stripeBytes / BlockBytes
+
+func sizeOf[T any]() int {
+	var element T
+	return int(unsafe.Sizeof(element))
+}
 
 // Len returns the number of words.
-func (l *List[T]) Len() int { return int(l.Bytes()/wordBytes) - l.room }
+func (l *List[T]) Len() int { return int(l.Bytes())/sizeOf[T]() - l.room }
 
 // Full reports whether the next Append will take more memory.
 func (l *List[T]) Full() bool { return l.room == 0 }
@@ -178,13 +213,13 @@ func (l *List[T]) part(i int) []T {
 	if i >= stripeBlocks {
 		bytes = stripeBytes
 	}
-	return unsafe.Slice((*T)(l.parts[i].pointer()), bytes/wordBytes)
+	return unsafe.Slice((*T)(l.parts[i].pointer()), bytes/sizeOf[T]())
 }
 
 // Put is Append for a List that has room.
 func (l *List[T]) Put(word T) {
 	*(*T)(l.next) = word
-	l.next, l.room = unsafe.Add(l.next, wordBytes), l.room-1
+	l.next, l.room = unsafe.Add(l.next, unsafe.Sizeof(word)), l.room-1
 }
 
 // Next returns the address that Put will write, for Prefetch.
@@ -192,7 +227,7 @@ func (l *List[T]) Next() unsafe.Pointer { return l.next }
 
 // All yields the words, a few at a time.
 func (l *List[T]) All(yield func([]T) bool) {
-	const blockWords = BlockBytes / wordBytes
+	blockWords := BlockBytes / sizeOf[T]()
 	for _, block := range l.parts[:min(stripeBlocks, len(l.parts))] {
 		block.prefetch()
 	}
@@ -235,3 +270,22 @@ func PrefetchAll[T any](s []T) {
 
 // PrefetchLines starts loading n cache lines, which need not all exist.
 func PrefetchLines(first unsafe.Pointer, n uintptr) { prefetchBytes(first, 64*n) }
+
+// group is how many lines Ahead asks for at once. A processor stalls when too many prefetches are under way.
+const group = 16
+
+// Ahead is for a loop that is about to read lines[i]. Now and then it starts loading some that are further on.
+func Ahead(lines []unsafe.Pointer, i int) {
+	if i%group == 0 {
+		fetchAhead(lines, i)
+	}
+}
+
+//go:noinline
+func fetchAhead(lines []unsafe.Pointer, i int) {
+	from := i + 2*group
+	if i == 0 {
+		from = 0
+	}
+	Prefetch(lines[min(from, len(lines)):min(i+3*group, len(lines))])
+}

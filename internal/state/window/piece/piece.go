@@ -1,5 +1,5 @@
-// Package piece reads and writes the immutable parts of a checkpoint: records
-// sorted by cell, with a sparse index. docs/formats/piece.md has the layout.
+// Package piece reads and writes the immutable parts of a checkpoint: groups
+// of cells in order, with a skip table. docs/formats/piece.md has the layout.
 package piece
 
 import (
@@ -12,14 +12,10 @@ import (
 )
 
 const (
-	version    = 1
-	blockBytes = 4 << 10 // a block ends with the record that takes it past this
+	// Version is that of the pieces that this package reads and writes. Package migrate converts earlier ones.
+	Version = 2
 
-	// MaxEntries bounds what one piece is made from, so that a few bytes can't claim much memory.
-	// An entry is an event, a fare or an event's repeats, and so adds less than 2³² to one count.
-	MaxEntries = 1 << 21
-
-	// MaxRun is the most by which a Run's Last may follow its First.
+	// MaxRun is the most by which a run's last second may follow its first.
 	MaxRun = 60
 )
 
@@ -45,6 +41,22 @@ type Totals [3]Counts
 // Both is the place in Totals of what both regions took in.
 const Both = 2
 
+// TotalsPlace returns the place, in a Group's Totals, of one count of its cell i.
+func TotalsPlace(i, shard, field int) uint32 {
+	return uint32(i<<totalsShift + shard*len(Counts{}) + field)
+}
+
+const totalsShift = 4
+
+// At returns the count of t that a TotalsPlace stands for.
+func (t *Totals) At(place uint32) *uint64 {
+	i := int(place % (1 << totalsShift))
+	return &t[i/len(Counts{})][i%len(Counts{})]
+}
+
+// CellOf returns the i of a TotalsPlace.
+func CellOf(place uint32) int { return int(place >> totalsShift) }
+
 // Add adds other to t.
 func (t *Totals) Add(other *Totals) {
 	for i := range t {
@@ -52,43 +64,8 @@ func (t *Totals) Add(other *Totals) {
 	}
 }
 
-// Second is what happened in a cell in one second.
-type Second struct {
-	At     event.Second
-	Counts Counts
-}
-
-// Run says that an actor was seen in the seconds First and Last. Sightings in
-// between are left out: no window is short enough to hold only those.
-type Run struct {
-	Actor       uint64
-	First, Last event.Second
-}
-
 // Roles is the number of sets of actors: drivers, then riders.
 const Roles = 2
-
-// Record is what a piece adds to one cell.
-type Record struct {
-	Cell    event.Cell
-	Totals  Totals
-	Seconds []Second     // in rising order
-	Runs    [Roles][]Run // within the span of Seconds
-	Pings   []Ping       // likewise, if the piece has them
-}
-
-// Reset empties the Record, and keeps its memory.
-func (r *Record) Reset(cell event.Cell) {
-	r.Cell, r.Totals, r.Seconds = cell, Totals{}, r.Seconds[:0]
-	r.dropSightings()
-}
-
-func (r *Record) dropSightings() {
-	r.Pings = r.Pings[:0]
-	for role := range r.Runs {
-		r.Runs[role] = r.Runs[role][:0]
-	}
-}
 
 // Meta is what can be known of a piece without reading it.
 type Meta struct {
@@ -96,11 +73,13 @@ type Meta struct {
 	// Base says that the piece holds every cell's totals, and so replaces the
 	// totals of all pieces before it.
 	Base             bool
-	Pings            bool         // its records have them
+	Pings            bool         // its groups have them
 	Closed           event.Second // the range's closed time at the cut
 	Floor            event.Second // from this piece on, the checkpoint may lack earlier seconds
-	Earliest, Latest event.Second // of its Seconds; Earliest is the greater if it has none
-	footer           int64        // where the records end
+	Earliest, Latest event.Second // of its seconds; Earliest is the greater if it has none
+	// Actors is about how many the windows held at the cut, by role and then by whether their ids need 64 bits. A load makes room for those at once.
+	Actors [Roles][2]uint64
+	footer int64 // where the groups and their cells end
 }
 
 // Overlaps reports whether the piece may hold a second in [from, to).
@@ -108,7 +87,7 @@ func (m *Meta) Overlaps(from, to event.Second) bool {
 	return m.Earliest <= m.Latest && m.Earliest < to && m.Latest >= from
 }
 
-// Empty reports whether the piece has no records.
+// Empty reports whether the piece has no cells.
 func (m *Meta) Empty() bool { return m.footer == 0 }
 
 // The kinds of piece, as a Note has them.
@@ -116,6 +95,7 @@ const (
 	change = iota
 	base
 	changeWithPings
+	// The next is kept for declared signals: see journal/formats-for-signals-and-parents.md.
 )
 
 // Note returns the form of m that ParseMeta reads.
@@ -126,8 +106,8 @@ func (m *Meta) Note() []byte {
 	} else if m.Pings {
 		kind = changeWithPings
 	}
-	return appendUvarints(nil, version, m.Sequence, kind, uint64(m.Closed), uint64(m.Floor),
-		uint64(m.Earliest), uint64(m.Latest), uint64(m.footer))
+	return appendUvarints(nil, Version, m.Sequence, kind, uint64(m.Closed), uint64(m.Floor),
+		uint64(m.Earliest), uint64(m.Latest), uint64(m.footer), m.Actors[0][0], m.Actors[0][1], m.Actors[1][0], m.Actors[1][1])
 }
 
 // VersionOf returns the version of the piece that a Note describes.
@@ -144,16 +124,6 @@ func ParseMeta(note []byte) (Meta, error) {
 		return Meta{}, ErrMalformed
 	}
 	return m, nil
-}
-
-// Packing says how narrowly a piece's cells and actors can be written.
-type Packing struct {
-	CellShift  uint // all cells agree in this many low bits
-	LeastActor [Roles]uint64
-	ActorBits  [Roles]uint // holds any actor's distance from the least
-	// The same for the actors of Pings.
-	LeastPinger uint64
-	PingerBits  uint
 }
 
 func appendUvarints(dst []byte, values ...uint64) []byte {
@@ -180,13 +150,25 @@ func (r *byteReader) upTo(limit uint64) uint64 {
 
 func (r *byteReader) next() uint64 { return r.upTo(math.MaxUint64) }
 
+// section returns bytes that follow their length.
+func (r *byteReader) section() []byte {
+	n := r.next()
+	if r.bad = r.bad || n > uint64(len(r.rest)); r.bad {
+		return nil
+	}
+	section := r.rest[:n]
+	r.rest = r.rest[n:]
+	return section
+}
+
 func (r *byteReader) second() event.Second { return event.Second(r.upTo(math.MaxUint32)) }
 
 func (r *byteReader) meta() Meta {
-	if r.next() != version {
+	if r.next() != Version {
 		r.bad = true
 	}
 	sequence, kind := r.next(), r.upTo(changeWithPings)
 	return Meta{Sequence: sequence, Base: kind == base, Pings: kind == changeWithPings, Closed: r.second(), Floor: r.second(),
-		Earliest: r.second(), Latest: r.second(), footer: int64(r.upTo(math.MaxInt64))}
+		Earliest: r.second(), Latest: r.second(), footer: int64(r.upTo(math.MaxInt64)),
+		Actors: [Roles][2]uint64{{r.next(), r.next()}, {r.next(), r.next()}}}
 }

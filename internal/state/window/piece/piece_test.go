@@ -2,154 +2,170 @@ package piece
 
 import (
 	"bytes"
-	"encoding/hex"
-	"fmt"
-	"io"
-	"math"
 	"math/rand/v2"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-const closed event.Second = 1_798_761_600
+const testClosed = 1_798_761_600
 
-// anySize returns numbers of every length up to bits.
-func anySize(random *rand.Rand, bits int) uint64 {
-	return random.Uint64() >> (64 - random.IntN(bits+1))
+// record is what a piece has of one cell.
+type record struct {
+	totals Totals
+	items  [Sets][][3]uint64
 }
 
-func randomRecords(random *rand.Rand, n int, packing Packing) []Record {
-	records, cell := make([]Record, n), event.Cell(5)
-	for i := range records {
-		r := &records[i]
-		cell += event.Cell(1+anySize(random, 30)) << packing.CellShift
-		r.Cell = cell
-		for range 4 {
-			r.Totals[random.IntN(3)][random.IntN(5)] = anySize(random, 64)
+func randomRecord(random *rand.Rand, items int) (r record) {
+	number := func() uint64 { return random.Uint64()>>1>>random.IntN(63) | 1 }
+	r.totals[random.IntN(3)][random.IntN(Fare+1)] = number()
+	for range items {
+		set, time, length := random.IntN(Sets), uint64(testClosed-random.IntN(2000)), uint64(random.IntN(MaxRun+1))
+		if set == Pings {
+			time, length = uint64(MomentOf(event.Second(time), random.Uint64N(1000), random.IntN(2) == 0)), 0
 		}
-		at := closed - event.Second(anySize(random, 12)) + 100
-		for range random.IntN(5) {
-			at += 1 + event.Second(anySize(random, 8))
-			r.Seconds = append(r.Seconds, Second{at, Counts{anySize(random, 7), anySize(random, 3), 1, 0, anySize(random, 34)}})
-			role := random.IntN(Roles)
-			actor := packing.LeastActor[role] + anySize(random, int(packing.ActorBits[role]))
-			r.Runs[role] = append(r.Runs[role], Run{actor, max(r.Seconds[0].At, at-event.Second(random.IntN(MaxRun+1))), at})
-		}
+		r.items[set] = append(r.items[set], [3]uint64{number() * 3, time, length})
 	}
-	return records
+	return r
 }
 
-func write(records []Record, packing Packing) ([]byte, Meta) {
-	w := NewWriter(Meta{Sequence: 3, Closed: closed, Floor: closed - 1860}, packing, 0)
-	for i := range records {
-		w.Add(&records[i])
+// write makes a piece of so many cells, of which every hundredth has a crowd.
+func write(random *rand.Rand, cells, crowd int) (data []byte, meta Meta, all map[event.Cell]record) {
+	w, all := NewWriter(Meta{Sequence: 3, Pings: true, Closed: testClosed, Actors: [Roles][2]uint64{{1, 2}, {3, 4}}}, 0), map[event.Cell]record{}
+	var g Group
+	flush := func() {
+		w.Add(&g)
+		g.Reset()
 	}
-	return w.Finish()
-}
-
-func open(data []byte, meta Meta) *Reader { return Open(bytes.NewReader(data), int64(len(data)), meta) }
-
-func TestRoundTrip(t *testing.T) {
-	for seed := range uint64(70) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		packing := Packing{CellShift: uint(seed % 19), LeastActor: [Roles]uint64{0, 1000}, ActorBits: [Roles]uint{uint(seed % 65), 26}}
-		records := randomRecords(random, int(anySize(random, 12)), packing)
-		data, meta := write(records, packing)
-		if parsed, err := ParseMeta(meta.Note()); err != nil || parsed != meta {
-			t.Fatalf("seed %d: note of %+v read as %+v, %v", seed, meta, parsed, err)
+	cell, items := event.Cell(0x89280000003ffff), 0
+	for i := range cells {
+		more := random.IntN(20)
+		if i%100 == 50 {
+			more = crowd
 		}
-		walker, seeker := open(data, meta), open(data, meta)
-		var got Record
-		for i, want := range records {
-			if !walker.Next() || !walker.Decode(&got) || fmt.Sprint(got) != fmt.Sprint(want) {
-				t.Fatalf("seed %d, record %d: %v\n got %v\nwant %v", seed, i, walker.Err(), got, want)
-			}
-			if random.IntN(1+int(seed*seed)/10) > 0 {
-				continue
-			}
-			absent := want.Cell - 1
-			picker, misser := open(data, meta), open(data, meta)
-			if !picker.Pick(want.Cell) || !picker.Decode(&got) || fmt.Sprint(got) != fmt.Sprint(want) ||
-				misser.Pick(absent) != (i > 0 && records[i-1].Cell == absent) || misser.Err() != nil {
-				t.Fatalf("seed %d: picking record %d: %v, %v", seed, i, picker.Err(), misser.Err())
-			}
-			if seeker.Find(absent) != (i > 0 && records[i-1].Cell == absent && seeker.Cell() == absent) ||
-				!seeker.Find(want.Cell) || seeker.Totals() != want.Totals {
-				t.Fatalf("seed %d: seeking record %d: %v", seed, i, seeker.Err())
+		if !Fits(len(g.Cells), items, more) {
+			flush()
+			items = 0
+		}
+		cell += event.Cell(1+random.IntN(1000)) << 18
+		r := randomRecord(random, more)
+		all[cell], items = r, items+more
+		g.Totals = r.totals.AppendTo(g.Totals, len(g.Cells))
+		for set, items := range r.items {
+			for _, item := range items {
+				g.Items[set].Add(len(g.Cells), item[0], item[1], item[2])
 			}
 		}
-		if walker.Next() || seeker.Seek(math.MaxUint64) || walker.Err() != nil || seeker.Err() != nil {
-			t.Fatalf("seed %d: at the end: %v, %v", seed, walker.Err(), seeker.Err())
+		g.Cells = append(g.Cells, cell)
+	}
+	if cells > 0 {
+		flush()
+	}
+	data, meta = w.Finish()
+	return data, meta, all
+}
+
+func read(reader *Reader, cell event.Cell) (r record) {
+	for group, to := reader.GroupsOf(cell); group < to; group++ {
+		i, found := slices.BinarySearch(reader.Cells(group), cell)
+		if !found || !reader.Read(group) {
+			continue
+		}
+		for _, t := range reader.Totals() {
+			if CellOf(t.Place) == i {
+				*r.totals.At(t.Place) += uint64(t.Amount)
+			}
+		}
+		for set := range r.items {
+			items := reader.Items(set)
+			for j, of := range items.Cells {
+				if int(of) == i {
+					r.items[set] = append(r.items[set], [3]uint64{items.Values[j], items.Times[j], items.Tags[j]})
+				}
+			}
+		}
+	}
+	return r
+}
+
+type countingReader struct {
+	*bytes.Reader
+	total, largest int
+}
+
+func (c *countingReader) ReadAt(p []byte, at int64) (int, error) {
+	c.total, c.largest = c.total+len(p), max(c.largest, len(p))
+	return c.Reader.ReadAt(p, at)
+}
+
+func TestEveryCellReadsBackWithoutItsCrowdedNeighbours(t *testing.T) {
+	const crowd = 60_000
+	for _, cells := range []int{0, 1, 700} {
+		data, meta, all := write(rand.New(rand.NewPCG(1, uint64(cells))), cells, crowd)
+		if parsed, err := ParseMeta(meta.Note()); err != nil || parsed != meta || meta.Empty() != (cells == 0) {
+			t.Fatalf("%+v came back as %+v: %v", meta, parsed, err)
+		}
+		for cell, want := range all {
+			file := &countingReader{Reader: bytes.NewReader(data)}
+			reader := new(Reader).Open(file, int64(len(data)), meta)
+			if got := read(reader, cell); reader.Err() != nil || !reflect.DeepEqual(got, want) {
+				t.Fatalf("cell %v of %d: error %v, or another record", cell, cells, reader.Err())
+			}
+			if quiet := len(want.items[0]) < 100; quiet && file.total > 64<<10 || file.largest > maxReadAhead {
+				t.Fatalf("cell %v took %d bytes to read, %d at once", cell, file.total, file.largest)
+			}
+			if got := read(reader, cell+1); !reflect.DeepEqual(got, record{}) {
+				t.Fatalf("a cell that isn't there has %+v", got)
+			}
 		}
 	}
 }
 
-// meter counts the bytes that are read of a piece.
-type meter struct {
-	io.ReaderAt
-	read int
-}
-
-func (m *meter) ReadAt(into []byte, at int64) (int, error) {
-	m.read += len(into)
-	return m.ReaderAt.ReadAt(into, at)
-}
-
-func TestACrowdIsNotReadForItsNeighbours(t *testing.T) {
-	const crowded, people = 20, 100_000
-	records := []Record{{Cell: 10}, {Cell: crowded, Seconds: []Second{{closed - 1, Counts{people}}}}, {Cell: 30}}
-	for actor := range uint64(people) {
-		records[1].Runs[0] = append(records[1].Runs[0], Run{actor, closed - 1, closed - 1})
+func TestACursorSeeksForward(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	data, meta, all := write(random, 2000, 0)
+	var cells []event.Cell
+	for cell := range all {
+		cells = append(cells, cell)
 	}
-	data, meta := write(records, Packing{ActorBits: [Roles]uint{64}})
-	for cell := event.Cell(5); cell <= 35; cell += 5 {
-		file := &meter{ReaderAt: bytes.NewReader(data)}
-		r, got := Open(file, int64(len(data)), meta), new(Record)
-		if found := r.Pick(cell) && r.Decode(got); found != (cell%10 == 0) || r.Err() != nil {
-			t.Errorf("cell %d: found is %v: %v", cell, found, r.Err())
+	slices.Sort(cells)
+	var c Cursor
+	c.Open(bytes.NewReader(data), int64(len(data)), meta)
+	for i := 0; i < len(cells); i += 1 + random.IntN(1+random.IntN(300)) {
+		if c.Find(cells[i]-1) || !c.Find(cells[i]) || c.Totals() != all[cells[i]].totals {
+			t.Fatalf("cell %d was not found as it was written: %v", i, c.Err())
 		}
-		if cell == crowded && len(got.Runs[0]) != people {
-			t.Errorf("the crowd has %d people, want %d", len(got.Runs[0]), people)
-		} else if cell != crowded && file.read > 3*blockBytes {
-			t.Errorf("cell %d took %d bytes to read, of %d", cell, file.read, len(data))
-		}
+	}
+	if c.Seek(cells[len(cells)-1]+1) || c.Err() != nil {
+		t.Errorf("there is a cell after the last: %v", c.Err())
 	}
 }
 
-// Stored pieces outlive the program that wrote them. This is the example in
-// docs/formats/piece.md.
-func TestFormatIsStable(t *testing.T) {
-	record := Record{Cell: 0x892a100d2c3ffff, Totals: Totals{{2, 0, 0, 0, 0}},
-		Seconds: []Second{{closed - 4, Counts{1}}, {closed - 1, Counts{1}}},
-		Runs:    [Roles][]Run{{{Actor: 42, First: closed - 4, Last: closed - 1}}}}
-	data, _ := write([]Record{record}, Packing{LeastActor: [Roles]uint64{42}})
-	const want = "0007feff8dd05baf1f01030080d9dbd906bccadbd906fcd8dbd906ffd8dbd90609002a000000ffff8f968da0a8c90800"
-	if got := hex.EncodeToString(data); got != want {
-		t.Errorf("the piece is\n%s\nwant\n%s", got, want)
+func TestAPieceThatIsCutShortIsAnError(t *testing.T) {
+	data, meta, _ := write(rand.New(rand.NewPCG(3, 3)), 200, 0)
+	for size := range len(data) {
+		if new(Reader).Open(bytes.NewReader(data[:size]), int64(len(data)), meta).Err() == nil {
+			t.Fatalf("%d of %d bytes opened", size, len(data))
+		}
 	}
 }
 
 func FuzzReader(f *testing.F) {
-	packing := Packing{CellShift: 18, ActorBits: [Roles]uint{22, 64}}
-	for _, n := range []int{0, 3, 150} {
-		data, meta := write(randomRecords(rand.New(rand.NewPCG(1, 1)), n, packing), packing)
-		f.Add(data, meta.Note(), uint64(1<<45))
-	}
-	f.Fuzz(func(t *testing.T, data, note []byte, cell uint64) {
+	data, meta, _ := write(rand.New(rand.NewPCG(4, 4)), 3, 0)
+	f.Add(data, meta.Note())
+	f.Fuzz(func(t *testing.T, data, note []byte) {
 		meta, err := ParseMeta(note)
 		if err != nil {
 			return
 		}
-		open(data, meta).Seek(event.Cell(cell))
-		open(data, meta).Pick(event.Cell(cell))
-		var record Record
-		for r, first := open(data, meta), true; r.Next(); first = false {
-			if !first && r.Cell() <= record.Cell {
-				t.Fatalf("cell %v follows %v", r.Cell(), record.Cell)
-			}
-			r.Totals()
-			r.Decode(&record)
+		var c Cursor
+		reader := new(Reader).Open(bytes.NewReader(data), int64(len(data)), meta)
+		for c.Open(bytes.NewReader(data), int64(len(data)), meta); c.Next(); {
+			cell := c.Cell()
+			c.Totals()
+			read(reader, cell)
 		}
 	})
 }

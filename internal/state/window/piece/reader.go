@@ -1,74 +1,77 @@
 package piece
 
 import (
-	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/column"
+	"github.com/twinsurge/twinsurge/internal/state/window/layer"
 )
 
 // maxReadAhead bounds what a Reader that is walking a piece asks for at once.
 const maxReadAhead = 256 << 10
 
-// Of a picked record, sliceBytes are held at a time. The next are read once fewer than itemBytes are left, which hold any one item and the lengths after it.
-const sliceBytes, itemBytes = 64 << 10, 256
-
-// block is an entry of the index.
-type block struct {
-	first      event.Cell
-	start, end int64
+// skip is a row of the skip table.
+type skip struct {
+	first       event.Cell
+	cells, body span
 }
 
-// Reader is a cursor that moves forward through a piece's records. After any
-// error it is at the end, and Err returns the error.
+// span is the bytes [start, end) of a piece.
+type span struct{ start, end int64 }
+
+// Reader reads a piece a group at a time. After any error it finds nothing more, and Err returns the error.
+// What its methods return is valid until the same method is called again. The zero Reader has no groups.
 type Reader struct {
-	file    io.ReaderAt
-	meta    Meta
-	packing Packing
-	index   []block
-	err     error
+	file  io.ReaderAt
+	meta  Meta
+	table []skip
+	err   error
 
-	buffer   []byte // whole blocks, read ahead
-	buffered int64  // where the buffer starts in the piece
-	next     int    // the block after the open one
-	rest     []byte // of the open block
-	cell     event.Cell
-	body     []byte // of the current record; nil before the first and after the last
-	entries  uint64 // the fewest that can have made what is decoded so far; see MaxEntries
+	cellBytes, bodyBytes buffer
 
-	bodyAt int64         // where body starts in the piece, if it was picked
-	unread int64         // bytes of the picked record that follow body
-	spill  func(*Record) // see DecodeInParts
+	// Of the group that was read last.
+	cells  []event.Cell
+	totals []byte
+	items  [Sets]packedItems
+
+	tallies  []layer.Tally
+	unpacked Items
 }
 
-// Open reads the index of a piece of that size. The cursor is before the first record.
-func Open(file io.ReaderAt, size int64, meta Meta) *Reader {
-	r := &Reader{file: file, meta: meta}
-	if !r.fill(meta.footer, size) {
-		return r
-	}
-	footer := byteReader{rest: r.buffer}
+type packedItems struct {
+	n       int
+	columns [4]column.Column
+}
+
+// buffer holds bytes of one section of the piece.
+type buffer struct {
+	bytes []byte
+	start int64
+}
+
+// Open reads the skip table of a piece of that size. It keeps the Reader's memory.
+func (r *Reader) Open(file io.ReaderAt, size int64, meta Meta) *Reader {
+	r.file, r.meta, r.table, r.err = file, meta, r.table[:0], nil
+	r.cellBytes.bytes, r.bodyBytes.bytes = r.cellBytes.bytes[:0], r.bodyBytes.bytes[:0]
+	footer := byteReader{rest: r.read(&r.cellBytes, span{meta.footer, size}, size)}
 	stored := footer.meta()
-	r.packing.CellShift = uint(footer.upTo(63))
-	for role := range Roles {
-		r.packing.LeastActor[role], r.packing.ActorBits[role] = footer.next(), uint(footer.upTo(64))
+	var row skip
+	for len(footer.rest) > 0 && !footer.bad {
+		row.first += event.Cell(footer.upTo(math.MaxUint64 - uint64(row.first)))
+		row.cells = span{row.cells.end, row.cells.end + int64(footer.upTo(uint64(meta.footer-row.cells.end)))}
+		row.body = span{row.body.end, row.body.end + int64(footer.upTo(uint64(meta.footer-row.body.end)))}
+		r.table = append(r.table, row)
 	}
-	if meta.Pings {
-		r.packing.LeastPinger, r.packing.PingerBits = footer.next(), uint(footer.upTo(64))
+	for i := range r.table { // the cells follow the bodies
+		r.table[i].cells.start += row.body.end
+		r.table[i].cells.end += row.body.end
 	}
-	r.index = make([]block, 0, len(footer.rest)/4)
-	for b := (block{end: meta.footer}); len(footer.rest) > 0 && !footer.bad; {
-		b.first += event.Cell(footer.upTo(math.MaxUint64 - uint64(b.first)))
-		b.start += int64(footer.upTo(uint64(meta.footer - b.start)))
-		if len(r.index) > 0 {
-			r.index[len(r.index)-1].end = b.start
-		}
-		r.index = append(r.index, b)
-	}
-	if r.buffer = r.buffer[:0]; footer.bad || stored != meta {
+	if footer.bad || stored != meta || row.cells.end+row.body.end != meta.footer {
 		r.fail(ErrMalformed)
 	}
 	return r
@@ -81,227 +84,130 @@ func (r *Reader) fail(err error) bool {
 	if r.err == nil {
 		r.err = fmt.Errorf("piece %d: %w", r.meta.Sequence, err)
 	}
-	r.index, r.next, r.rest, r.body = nil, 0, nil, nil
+	r.table, r.cells, r.totals, r.items = r.table[:0], r.cells[:0], nil, [Sets]packedItems{}
 	return false
 }
 
-// fill reads [start, end) into the buffer, which grows only as bytes arrive.
-func (r *Reader) fill(start, end int64) bool {
-	if start >= end {
-		return r.fail(ErrMalformed)
-	}
-	r.buffer, r.buffered = r.buffer[:0], start
-	for start < end {
-		have := len(r.buffer)
-		want := int(min(end-start, int64(max(have, 2*maxReadAhead))))
-		if cap(r.buffer) < have+want { // slices.Grow allocates twice under the race detector
-			r.buffer = append(make([]byte, 0, max(have+want, cap(r.buffer)*5/4)), r.buffer...)
-		}
-		r.buffer = r.buffer[:have+want]
-		if n, err := r.file.ReadAt(r.buffer[have:], start); n < want {
-			return r.fail(fmt.Errorf("reading at %d: %w", start, err))
-		}
-		start += int64(want)
-	}
-	return true
-}
-
-// openBlock reads further ahead the longer the cursor has been moving in order.
-func (r *Reader) openBlock(i int) bool {
-	b := r.index[i]
-	if end := r.buffered + int64(len(r.buffer)); b.start < r.buffered || b.end > end {
-		last := i
-		ahead := int64(min(4*len(r.buffer), maxReadAhead))
-		for b.start == end && last+1 < len(r.index) && r.index[last+1].end-b.start <= ahead {
-			last++
-		}
-		if !r.fill(b.start, r.index[last].end) {
-			return false
-		}
-	}
-	if r.body != nil && b.first <= r.cell {
-		return r.fail(ErrMalformed)
-	}
-	r.rest, r.next = r.buffer[b.start-r.buffered:b.end-r.buffered], i+1
-	r.cell, r.body = b.first, nil
-	return true
-}
-
-// Next moves to the next record, and reports whether there is one.
-func (r *Reader) Next() bool {
-	if len(r.rest) == 0 && (r.next == len(r.index) || !r.openBlock(r.next)) {
-		r.body = nil
-		return false
-	}
-	head := byteReader{rest: r.rest}
-	step, size := r.readHead(&head)
-	if head.bad || size > uint64(len(head.rest)) || step == 0 && r.body != nil {
-		return r.fail(ErrMalformed)
-	}
-	r.cell += step
-	r.body, r.rest = head.rest[:size], head.rest[size:]
-	return true
-}
-
-// Seek moves forward, if need be, to the first record of a cell that is not
-// less than cell, and reports whether there is one.
-func (r *Reader) Seek(cell event.Cell) bool {
-	if i := r.blockOf(cell); i >= r.next && !r.openBlock(i) {
-		return false
-	}
-	for r.body == nil || r.cell < cell {
-		if !r.Next() {
-			return false
-		}
-	}
-	return true
-}
-
-// Find is Seek, and reports whether the record is that very cell's.
-func (r *Reader) Find(cell event.Cell) bool { return r.Seek(cell) && r.cell == cell }
-
-// blockOf returns the only block that can hold a cell, or -1.
-func (r *Reader) blockOf(cell event.Cell) int {
-	return sort.Search(len(r.index), func(i int) bool { return r.index[i].first > cell }) - 1
-}
-
-// Pick is Find for a Reader that was opened for one cell, and must not move again.
-// It steps over the records before that one, and so doesn't read the megabytes of a crowded neighbour.
-func (r *Reader) Pick(cell event.Cell) bool {
-	i := r.blockOf(cell)
-	if i < 0 {
-		return false
-	}
-	b := r.index[i]
-	r.cell = b.first
-	for at := b.start; at < b.end && r.cell <= cell; {
-		bytes := r.part(b, at, min(at+2*binary.MaxVarintLen64, b.end))
-		head := byteReader{rest: bytes}
-		step, size := r.readHead(&head)
-		body := at + int64(len(bytes)-len(head.rest))
-		if head.bad || size > uint64(b.end-body) || step == 0 && at > b.start {
-			return r.fail(ErrMalformed)
-		}
-		if at, r.cell = body+int64(size), r.cell+step; r.cell == cell {
-			end := min(at, body+sliceBytes)
-			r.bodyAt, r.unread = body, at-end
-			r.body = r.part(b, body, end)
-			return r.err == nil
-		}
-	}
-	return false
-}
-
-// part returns [start, end) of a block. It reads enough at once for any usual block.
-func (r *Reader) part(b block, start, end int64) []byte {
-	held := start >= r.buffered && end <= r.buffered+int64(len(r.buffer))
-	if !held && !r.fill(start, min(max(end, start+2*blockBytes), b.end)) {
+// read returns some bytes, with room after them for a column.Reader. It reads further ahead, but not past limit,
+// the longer the spans have come in order. A buffer grows only as bytes arrive.
+func (r *Reader) read(b *buffer, s span, limit int64) []byte {
+	held := b.start + int64(len(b.bytes))
+	if s.start >= s.end {
+		r.fail(ErrMalformed)
 		return nil
 	}
-	return r.buffer[start-r.buffered : end-r.buffered]
-}
-
-// readHead returns a record's distance from the current cell, and the size of its body.
-func (r *Reader) readHead(head *byteReader) (step event.Cell, size uint64) {
-	step = event.Cell(head.upTo(^uint64(r.cell)>>r.packing.CellShift) << r.packing.CellShift)
-	return step, head.next()
-}
-
-// Cell returns the current record's cell.
-func (r *Reader) Cell() event.Cell { return r.cell }
-
-// Totals decodes only the current record's totals.
-func (r *Reader) Totals() (totals Totals) {
-	bits := bitReader{bytes: r.body}
-	for i := range totals {
-		bits.counts(&totals[i])
+	if s.start < b.start || s.end > held {
+		end := s.end
+		if b.start <= s.start && s.start <= held {
+			end = max(end, min(s.start+min(4*int64(len(b.bytes)), maxReadAhead), limit))
+		}
+		b.bytes, b.start = b.bytes[:0], s.start
+		for at := s.start; at < end; at = s.start + int64(len(b.bytes)) {
+			have := len(b.bytes)
+			want := int(min(end-at, int64(max(have, maxReadAhead))))
+			b.bytes = slices.Grow(b.bytes, want+column.Overread)[:have+want]
+			if n, err := r.file.ReadAt(b.bytes[have:], at); n < want {
+				b.bytes = b.bytes[:0]
+				r.fail(fmt.Errorf("reading at %d: %w", at, err))
+				return nil
+			}
+		}
 	}
-	if !bits.ok() {
+	return b.bytes[s.start-b.start : s.end-b.start]
+}
+
+// Groups returns the number of groups.
+func (r *Reader) Groups() int { return len(r.table) }
+
+// GroupsOf returns the groups [from, to) that may hold a cell. If none can, from is still the first that may hold a greater one.
+func (r *Reader) GroupsOf(cell event.Cell) (from, to int) {
+	to = sort.Search(len(r.table), func(i int) bool { return r.table[i].first > cell })
+	from = max(to-1, 0)
+	for from > 0 && r.table[from-1].first == cell {
+		from--
+	}
+	return from, to
+}
+
+// Cells returns a group's cells, in order. Only a cell that has groups to itself is in more than one.
+func (r *Reader) Cells(group int) []event.Cell {
+	if group >= len(r.table) {
+		return nil
+	}
+	row := r.table[group]
+	in := byteReader{rest: r.read(&r.cellBytes, row.cells, r.meta.footer)}
+	shift, cell := in.upTo(63), row.first
+	cells := append(r.cells[:0], cell)
+	for len(in.rest) > 0 && !in.bad {
+		step := event.Cell(in.upTo(^uint64(cell)>>shift) << shift)
+		in.bad = in.bad || step == 0
+		cell += step
+		cells = append(cells, cell)
+	}
+	if r.cells = cells; in.bad || len(cells) > GroupCells || group+1 < len(r.table) && cell > r.table[group+1].first {
 		r.fail(ErrMalformed)
 	}
-	return totals
+	return r.cells
 }
 
-// Decode reads the current record, once, and reports whether it is sound.
-func (r *Reader) Decode(into *Record) bool {
-	into.Reset(r.cell)
-	bits := bitReader{bytes: r.body}
-	for i := range into.Totals {
-		bits.counts(&into.Totals[i])
-	}
-	if r.readSeconds(&bits, into); len(into.Seconds) > 0 {
-		for role := range Roles {
-			r.readRuns(&bits, role, into)
-		}
-		if r.meta.Pings {
-			r.readPings(&bits, into)
-		}
-	}
-	return bits.ok() && r.entries <= MaxEntries || r.fail(ErrMalformed)
-}
-
-// DecodeInParts is Decode for a picked record that may be too large to hold. It calls each with some of the Runs and Pings
-// at a time. The Seconds are left in the Record.
-func (r *Reader) DecodeInParts(into *Record, each func(*Record)) bool {
-	r.spill = each
-	if !r.Decode(into) {
+// Read readies Totals and Items for the group whose Cells were asked for last, and reports whether it could.
+func (r *Reader) Read(group int) bool {
+	if group >= len(r.table) {
 		return false
 	}
-	each(into)
-	return true
+	in := byteReader{rest: r.read(&r.bodyBytes, r.table[group].body, r.table[0].cells.start)}
+	r.totals = in.section()
+	for set := range r.items {
+		items := &r.items[set]
+		items.n = int(in.upTo(groupItems))
+		columns := column.Reader{Rest: in.rest, Bad: in.bad}
+		for i := range items.columns {
+			items.columns[i] = columns.Next(items.n)
+		}
+		in.rest, in.bad = columns.Rest, columns.Bad
+	}
+	return !in.bad && len(in.rest) == 0 || r.fail(ErrMalformed)
 }
 
-// topUp makes sure that the next item is in memory.
-func (r *Reader) topUp(bits *bitReader, into *Record) {
-	if r.unread > 0 && bits.at/8+itemBytes > uint(len(bits.bytes)) {
-		r.nextSlice(bits, into)
+// Totals returns what the group adds to its cells' totals besides its amounts, by TotalsPlace.
+func (r *Reader) Totals() []layer.Tally {
+	var sound bool
+	r.tallies, sound = layer.Decode(r.tallies[:0], r.totals, 0)
+	outside := func(t layer.Tally) bool {
+		return CellOf(t.Place) >= len(r.cells) || t.Place%(1<<totalsShift) > TotalsPlace(0, Both, Fare)
 	}
+	if !sound || slices.ContainsFunc(r.tallies, outside) {
+		r.fail(ErrMalformed)
+		return nil
+	}
+	return r.tallies
 }
 
-func (r *Reader) nextSlice(bits *bitReader, into *Record) {
-	if r.spill != nil {
-		r.spill(into)
-		into.dropSightings()
+// Items returns one of the group's sets.
+func (r *Reader) Items(set int) *Items {
+	packed, items := &r.items[set], &r.unpacked
+	items.Resize(packed.n)
+	for i, values := range items.columns() {
+		packed.columns[i].Unpack(*values, 0)
 	}
-	start, last := r.bodyAt+int64(bits.at/8), r.bodyAt+int64(len(bits.bytes))+r.unread
-	end := min(last, start+sliceBytes)
-	r.bodyAt, r.unread = start, last-end
-	bits.bad = !r.fill(start, end) || bits.bad
-	bits.bytes, bits.at = r.buffer, bits.at%8
-}
-
-func (r *Reader) readSeconds(bits *bitReader, into *Record) {
-	var s Second
-	for i := range bits.length(r.unread) {
-		r.topUp(bits, into)
-		if step := bits.number(); i == 0 {
-			s.At = r.meta.Closed + (event.Second(step>>1) ^ -event.Second(step&1))
-		} else {
-			s.At += 1 + event.Second(min(step, math.MaxUint32))
-		}
-		bits.counts(&s.Counts)
-		for _, n := range s.Counts {
-			r.entries += n >> 32
-		}
-		if bits.bad = bits.bad || s.At < r.meta.Earliest || s.At > r.meta.Latest; bits.bad {
-			return
-		}
-		into.Seconds = append(into.Seconds, s)
+	least, greatest, greatestTag := uint64(r.meta.Earliest), uint64(r.meta.Latest), uint64(MaxRun)
+	if set == Pings {
+		least, greatest, greatestTag = uint64(Start(r.meta.Earliest)), uint64(Start(r.meta.Latest+1)-1), 0
 	}
-}
-
-func (r *Reader) readRuns(bits *bitReader, role int, into *Record) {
-	earliest, latest := into.Seconds[0].At, into.Seconds[len(into.Seconds)-1].At
-	lastBits, lengthBits := runWidths(earliest, latest)
-	for range bits.length(r.unread) {
-		r.topUp(bits, into)
-		run := Run{Actor: r.packing.LeastActor[role] + bits.take(r.packing.ActorBits[role])}
-		word := bits.take(lastBits + 1)
-		run.Last = earliest + event.Second(word&(1<<lastBits-1))
-		run.First = run.Last - event.Second(bits.take(uint(word>>lastBits)*lengthBits))
-		if bits.bad = bits.bad || run.First < max(earliest, run.Last-MaxRun) || run.Last > latest; bits.bad {
-			return
-		}
-		into.Runs[role] = append(into.Runs[role], run)
+	if set >= Sums {
+		greatestTag = 2*uint64(Untotalled) - 1
 	}
+	mask := lengthMask(set)
+	var cell, outside uint64 // the top bit of outside is set by a number that is too large, or a difference that is negative
+	times, tags := items.Times[:len(items.Cells)], items.Tags[:len(items.Cells)]
+	for i, step := range items.Cells {
+		cell += step
+		items.Cells[i] = cell
+		outside |= step | (GroupCells - step) | times[i] | (greatest - times[i]) | tags[i] | (greatestTag - tags[i]) | (times[i] - tags[i]&mask - least)
+	}
+	if outside>>63 != 0 || packed.n > 0 && cell >= uint64(len(r.cells)) {
+		r.fail(ErrMalformed)
+		items.Reset()
+	}
+	return items
 }

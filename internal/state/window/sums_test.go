@@ -8,7 +8,7 @@ import (
 )
 
 // Four billion events would take minutes to apply, so nearly all go in as
-// tallies, as Load puts them. They lie in one second, so that its sheet passes 2^32 too.
+// tallies, as repeats do. They lie in one second, so that its sheet passes 2^32 too.
 func TestWindowCountsPassFourBillion(t *testing.T) {
 	const most, more = 1<<32 - 4, 1000
 	const trips, busy = most + more, most + 63
@@ -24,9 +24,9 @@ func TestWindowCountsPassFourBillion(t *testing.T) {
 
 	for _, at := range []struct{ present, end event.Second }{{0, 1}, {0, 0}, {59, 61}, {60, 60}, {300, 301}, {900, 901}} {
 		r.Advance(testStart+at.present, testStart)
-		if at.present == 60 { // the other windows lose it as a packed row
+		if at.present == 60 { // the other windows lose it from a layer
 			r.catchUp()
-			r.live.combine(testStart)
+			r.live.pack(testStart, true)
 		}
 		for w, got := range mustRead(t, r, cell, testStart+at.end).Windows {
 			var want Counts
