@@ -35,7 +35,7 @@ A range's signals go in **pieces of their own**, beside the windows' and the pri
 Kinds 0 to 2 are the windows', and **kind 3 is kept for signals**; a node that doesn't know a kind refuses the checkpoint, and never skips the piece.
 So where nothing is declared no byte is written and no branch is taken.
 
-Such a piece has the same envelope as the others: records in order of cell, each with its length, and a sparse index. A record has one section for each signal that the cell saw:
+Such a piece has the same envelope as the others: cells in order, and a skip table. It has one section for each signal that its cells saw:
 
 | part | for | holds |
 |---|---|---|
