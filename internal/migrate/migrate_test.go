@@ -65,13 +65,15 @@ func TestAConversionEndsTheSameAfterACrashAtAnyWrite(t *testing.T) {
 			converted := maps.Clone(old)
 			delete(converted, eastDir+"/owner.version-"+name[:1])
 			converted[eastDir+"/owner.version-4"] = xxhash.Sum64(nil) // which every earlier release refuses
-			inCheckpoints := func(path string, _ uint64) bool { return strings.Contains(path, "/checkpoints/") }
+			newCheckpoint := func(path string, _ uint64) bool {
+				_, existed := old[path]
+				return !existed && strings.Contains(path, "/checkpoints/")
+			}
 			others := func(disk vfs.FS) map[string]uint64 { // a crash may use up a checkpoint's file number
 				files := hashes(t, disk, eastDir)
-				maps.DeleteFunc(files, inCheckpoints)
+				maps.DeleteFunc(files, newCheckpoint)
 				return files
 			}
-			maps.DeleteFunc(converted, inCheckpoints)
 
 			var crashes []vfs.FS
 			random := rand.New(rand.NewPCG(1, 1))

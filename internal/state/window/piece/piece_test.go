@@ -2,6 +2,7 @@ package piece
 
 import (
 	"bytes"
+	"encoding/hex"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -149,6 +150,22 @@ func TestAPieceThatIsCutShortIsAnError(t *testing.T) {
 		if new(Reader).Open(bytes.NewReader(data[:size]), int64(len(data)), meta).Err() == nil {
 			t.Fatalf("%d of %d bytes opened", size, len(data))
 		}
+	}
+}
+
+// Stored pieces outlive the program that wrote them. This is the example in docs/formats/piece.md.
+func TestFormatIsStable(t *testing.T) {
+	g := Group{Cells: []event.Cell{0x892a100d2c3ffff}}
+	g.Items[0].Add(0, 42, testClosed-1, 3)
+	for _, at := range []uint64{testClosed - 4, testClosed - 1} {
+		g.Items[Sums].Add(0, 1, at, uint64(LabelOf(event.From(event.East), int(event.DriverAvailable))))
+	}
+	w := NewWriter(Meta{Sequence: 3, Closed: testClosed, Floor: testClosed - 1860}, 0)
+	w.Add(&g)
+	data, _ := w.Finish()
+	const want = "00010000002a0000ffd8dbd9060000030000000002000000010000fcd8dbd90600020c00000000000002030080d9dbd906bccadbd906fcd8dbd906ffd8dbd9062900000000ffff8f968da0a8c9080128"
+	if got := hex.EncodeToString(data); got != want {
+		t.Errorf("the piece is\n%s\nwant\n%s", got, want)
 	}
 }
 
