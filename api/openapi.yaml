@@ -547,6 +547,11 @@ paths:
                   schema:
                     type: integer
                     format: uint32
+                - name: signals
+                  in: query
+                  description: After the cells, it goes on with a row for each signal that each has seen.
+                  schema:
+                    type: boolean
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'
@@ -1737,6 +1742,7 @@ components:
                     description: |-
                         A CEL expression that gives the target as a double, in place of weights and cushion. It may read
                          riders_N, drivers_N, requests_N and trips_N, where N is 60, 300 or 900, and free_drivers if the cluster has a --ping-life.
+                         Of a signal such as eta it may read what that keeps: eta_count_N, eta_sum_N, eta_mean_N, eta_distinct_N and eta_last_N.
                 deadband:
                     type: number
                     description: How far a target must be from the multiplier to move it, in whole tenths. A target of 1.0 always does.
@@ -1812,9 +1818,13 @@ components:
             properties:
                 cell:
                     type: string
-                    description: With its product, as in a packed block.
+                    description: With its product, as in a packed block. In a signal's row, the signal's number is added to the top byte.
                 shards:
                     $ref: '#/components/schemas/Shards'
+                signal:
+                    allOf:
+                        - $ref: '#/components/schemas/SignalTotals'
+                    description: In a signal's row, in place of shards.
         SendRequest:
             type: object
             properties:

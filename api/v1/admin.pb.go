@@ -2355,8 +2355,10 @@ type ScanRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The cell of the previous page's last row, in decimal as the row has it, or in hex.
-	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// After the cells, it goes on with a row for each signal that each has seen.
+	Signals       bool `protobuf:"varint,4,opt,name=signals,proto3" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2410,6 +2412,13 @@ func (x *ScanRangeRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ScanRangeRequest) GetSignals() bool {
+	if x != nil {
+		return x.Signals
+	}
+	return false
 }
 
 type ScanRangeResponse struct {
@@ -2476,9 +2485,11 @@ func (x *ScanRangeResponse) GetReadThroughMs() int64 {
 
 type ScanRangeResponse_Row struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// With its product, as in a packed block.
-	Cell          uint64  `protobuf:"fixed64,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Shards        *Shards `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	// With its product, as in a packed block. In a signal's row, the signal's number is added to the top byte.
+	Cell   uint64  `protobuf:"fixed64,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Shards *Shards `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	// In a signal's row, in place of shards.
+	Signal        *SignalTotals `protobuf:"bytes,3,opt,name=signal,proto3,oneof" json:"signal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2523,6 +2534,13 @@ func (x *ScanRangeResponse_Row) GetCell() uint64 {
 func (x *ScanRangeResponse_Row) GetShards() *Shards {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *ScanRangeResponse_Row) GetSignal() *SignalTotals {
+	if x != nil {
+		return x.Signal
 	}
 	return nil
 }
@@ -2747,20 +2765,23 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12!\n" +
 	"\flost_entries\x18\x02 \x01(\bR\vlostEntriesJ\x04\b\x03\x10\x04R\n" +
 	"after_term\"%\n" +
-	"\x17AbandonReplicasResponseJ\x04\b\x01\x10\x02R\x04term\"T\n" +
+	"\x17AbandonReplicasResponseJ\x04\b\x01\x10\x02R\x04term\"n\n" +
 	"\x10ScanRangeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xf7\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
+	"\asignals\x18\x04 \x01(\bR\asignals\"\xbc\x02\n" +
 	"\x11ScanRangeResponse\x127\n" +
 	"\x04rows\x18\x01 \x03(\v2#.twinsurge.v1.ScanRangeResponse.RowR\x04rows\x128\n" +
 	"\n" +
 	"watermarks\x18\x02 \x01(\v2\x18.twinsurge.v1.WatermarksR\n" +
 	"watermarks\x12&\n" +
-	"\x0fread_through_ms\x18\x03 \x01(\x03R\rreadThroughMs\x1aG\n" +
+	"\x0fread_through_ms\x18\x03 \x01(\x03R\rreadThroughMs\x1a\x8b\x01\n" +
 	"\x03Row\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12,\n" +
-	"\x06shards\x18\x02 \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards2\xc1\t\n" +
+	"\x06shards\x18\x02 \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards\x127\n" +
+	"\x06signal\x18\x03 \x01(\v2\x1a.twinsurge.v1.SignalTotalsH\x00R\x06signal\x88\x01\x01B\t\n" +
+	"\a_signal2\xc1\t\n" +
 	"\x05Admin\x12U\n" +
 	"\tGetStatus\x12\x1e.twinsurge.v1.GetStatusRequest\x1a\x14.twinsurge.v1.Status\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12o\n" +
@@ -2825,6 +2846,7 @@ var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*Watermarks)(nil),              // 31: twinsurge.v1.Watermarks
 	(*Gap)(nil),                     // 32: twinsurge.v1.Gap
 	(*Shards)(nil),                  // 33: twinsurge.v1.Shards
+	(*SignalTotals)(nil),            // 34: twinsurge.v1.SignalTotals
 }
 var file_twinsurge_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
@@ -2842,33 +2864,34 @@ var file_twinsurge_v1_admin_proto_depIdxs = []int32{
 	30, // 12: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
 	31, // 13: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
 	33, // 14: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
-	4,  // 15: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
-	0,  // 16: twinsurge.v1.Admin.InitCluster:input_type -> twinsurge.v1.InitClusterRequest
-	2,  // 17: twinsurge.v1.Admin.FindTwin:input_type -> twinsurge.v1.FindTwinRequest
-	13, // 18: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
-	15, // 19: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
-	17, // 20: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
-	19, // 21: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
-	21, // 22: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
-	23, // 23: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
-	25, // 24: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
-	27, // 25: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
-	5,  // 26: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
-	1,  // 27: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
-	3,  // 28: twinsurge.v1.Admin.FindTwin:output_type -> twinsurge.v1.FindTwinResponse
-	14, // 29: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
-	16, // 30: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
-	18, // 31: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
-	20, // 32: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
-	22, // 33: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
-	24, // 34: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
-	26, // 35: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
-	28, // 36: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
-	26, // [26:37] is the sub-list for method output_type
-	15, // [15:26] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	34, // 15: twinsurge.v1.ScanRangeResponse.Row.signal:type_name -> twinsurge.v1.SignalTotals
+	4,  // 16: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
+	0,  // 17: twinsurge.v1.Admin.InitCluster:input_type -> twinsurge.v1.InitClusterRequest
+	2,  // 18: twinsurge.v1.Admin.FindTwin:input_type -> twinsurge.v1.FindTwinRequest
+	13, // 19: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
+	15, // 20: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
+	17, // 21: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
+	19, // 22: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
+	21, // 23: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
+	23, // 24: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
+	25, // 25: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
+	27, // 26: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
+	5,  // 27: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
+	1,  // 28: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
+	3,  // 29: twinsurge.v1.Admin.FindTwin:output_type -> twinsurge.v1.FindTwinResponse
+	14, // 30: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
+	16, // 31: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
+	18, // 32: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
+	20, // 33: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
+	22, // 34: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
+	24, // 35: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
+	26, // 36: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
+	28, // 37: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
+	27, // [27:38] is the sub-list for method output_type
+	16, // [16:27] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_admin_proto_init() }
@@ -2878,6 +2901,7 @@ func file_twinsurge_v1_admin_proto_init() {
 	}
 	file_twinsurge_v1_surge_proto_init()
 	file_twinsurge_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
+	file_twinsurge_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -473,6 +473,7 @@ type Rule struct {
 	Cushion *uint32 `protobuf:"varint,5,opt,name=cushion,proto3,oneof" json:"cushion,omitempty"`
 	// A CEL expression that gives the target as a double, in place of weights and cushion. It may read
 	// riders_N, drivers_N, requests_N and trips_N, where N is 60, 300 or 900, and free_drivers if the cluster has a --ping-life.
+	// Of a signal such as eta it may read what that keeps: eta_count_N, eta_sum_N, eta_mean_N, eta_distinct_N and eta_last_N.
 	Target *string `protobuf:"bytes,6,opt,name=target,proto3,oneof" json:"target,omitempty"`
 	// How far a target must be from the multiplier to move it, in whole tenths. A target of 1.0 always does.
 	Deadband *float64 `protobuf:"fixed64,7,opt,name=deadband,proto3,oneof" json:"deadband,omitempty"`

@@ -72,6 +72,20 @@ class ClusterTest(unittest.TestCase):
         self.addCleanup(client.close)
         return client
 
+    def test_a_signal_and_a_product_are_declared_and_counted(self):
+        cell, east = "892a100d2b7ffff", self.connect("east")
+        self.assertIn(east.declare_signal("drift", ["sum", "last"]), east.signals())
+        self.assertIn(east.add_product("007"), east.products())
+        self.assertEqual(east.update_settings({"history": "20m"}), east.settings())
+        self.assertEqual(east.settings()["history"], "20m0s")
+        now = int(time.time() * 1000)
+        ack = east.send("drifts", 0, [{"time_ms": now, "cell": cell, "product": "007", "signal": "drift", "actor": 1, "value": v} for v in (-7, -2)])
+        read = self.connect("west").cell(cell, product="007", min_watermark_ms=ack)
+        self.assertEqual(read["windows"][2]["signals"], {"drift": {"sum": -9, "last": -2}})
+        self.assertEqual(read["signal_totals"]["drift"]["totals"], {"count": 2, "sum": -9})
+        with self.assertRaisesRegex(Error, "conflict"):
+            east.declare_signal("drift", "count")
+
     def test_a_product_has_its_own_windows_and_price(self):
         cell, west = "892a100d21bffff", self.connect("west")
         cap = west.set_cap(1.5, areas=[cell], product="xl")

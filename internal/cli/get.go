@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -128,6 +130,31 @@ func printCell(out io.Writer, cell *apiv1.Cell) {
 	if t.flush(); cell.FreeDrivers != nil {
 		fmt.Fprintf(out, "\nfree drivers: %d\n", *cell.FreeDrivers)
 	}
+	if len(cell.SignalTotals) > 0 {
+		fmt.Fprintln(out)
+		printSignals(out, cell)
+	}
+}
+
+// printSignals leaves out those that the cell has never seen.
+func printSignals(out io.Writer, cell *apiv1.Cell) {
+	t := newTable(out, "SIGNAL", "", "COUNT", "SUM", "DISTINCT", "LAST")
+	for _, name := range slices.Sorted(maps.Keys(cell.SignalTotals)) {
+		for _, w := range cell.Windows {
+			s := w.Signals[name]
+			t.row(name, fmt.Sprintf("%d min", w.Seconds/60), ifKept(s.Count), ifKept(s.Sum), ifKept(s.Distinct), ifKept(s.Last))
+		}
+		totals := cell.SignalTotals[name].GetTotals()
+		t.row(name, "all time", totals.GetCount(), totals.GetSum(), "", "")
+	}
+	t.flush()
+}
+
+func ifKept[T any](value *T) any {
+	if value == nil {
+		return ""
+	}
+	return *value
 }
 
 func printPrice(out io.Writer, price client.Price) {

@@ -84,6 +84,12 @@ func bookFor(ctx context.Context, c *client.Client, policy *apiv1.Policy) (*rule
 	if err != nil {
 		return nil, err
 	}
+	declared, err := c.FreshGrid(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cluster.Products = declared.Products // in the order of their numbers
+	cluster.Signals = declared.Signals
 	return register.Book(policy, caps, cluster.ForPolicy())
 }
 
@@ -178,7 +184,8 @@ func readAround(ctx context.Context, c *client.Client, book *rule.Book, cells []
 func meanAround(book *rule.Book, cell client.Cell, readings map[client.Cell]*apiv1.Cell) rule.Mean {
 	var sum rule.Tenths
 	for neighbour := range grid.Neighbours(cell) {
-		own := book.For(neighbour).Own(inputsOf(readings[neighbour]))
+		terms := book.For(neighbour)
+		own := terms.Own(inputsOf(terms.Rule, readings[neighbour]))
 		if own == rule.Failed {
 			own = rule.Par
 		}
@@ -187,11 +194,16 @@ func meanAround(book *rule.Book, cell client.Cell, readings map[client.Cell]*api
 	return rule.MeanOf(sum, grid.Count(cell))
 }
 
-func inputsOf(reading *apiv1.Cell) *rule.Inputs {
+func inputsOf(by *rule.Rule, reading *apiv1.Cell) *rule.Inputs {
 	in := &rule.Inputs{FreeDrivers: uint32(reading.GetFreeDrivers())}
 	for w, window := range reading.GetWindows() {
 		in.Drivers[w], in.Riders[w] = uint32(window.Drivers), uint32(window.Riders)
 		in.Requests[w], in.Trips[w] = window.Counts.GetRideRequest(), window.Counts.GetTripCompleted()
+	}
+	for i := 0; by.Formula != nil && i < len(by.Formula.Signals); i++ {
+		v, signal, _ := rule.ParseSignalVariable(by.Formula.Signals[i].Name)
+		w := reading.Windows[v.Window].Signals[signal]
+		in.Signals = append(in.Signals, v.From(int64(w.GetCount()), w.GetSum(), int64(w.GetDistinct()), int64(w.GetLast())))
 	}
 	return in
 }
@@ -202,7 +214,7 @@ func (e *policyEffect) add(terms rule.Terms, reading *apiv1.Cell, neighbours rul
 		e.Unread++
 		return
 	}
-	in := inputsOf(reading)
+	in := inputsOf(terms.Rule, reading)
 	target, _ := terms.Target(terms.Own(in), neighbours)
 	goal := terms.Goal(price, target)
 	change := priceChange{Cell: reading.Cell, Multiplier: price.Float(), Toward: goal.Float()}

@@ -20,6 +20,29 @@ func (s Signal) Kind() Kind { return Kinds - 1 + Kind(s) }
 // Signal returns the signal that k stands for, or zero for one of the four built-in kinds.
 func (k Kind) Signal() Signal { return Signal(max(k, Kinds-1) - (Kinds - 1)) }
 
+// keyShift is where the top byte of an H3 index begins. That byte is keyBase in every cell.
+const keyShift, keyBase = 56, 8
+
+// KeyOf returns the key under which a range counts a signal in a cell. For signal zero that is the cell itself.
+func KeyOf(cell Cell, signal Signal) Cell { return cell + Cell(signal)<<keyShift }
+
+// SplitKey is the inverse of KeyOf.
+func SplitKey(key Cell) (Cell, Signal) {
+	if signal := Signal(key>>keyShift - keyBase); signal <= MaxSignals {
+		return key - Cell(signal)<<keyShift, signal
+	}
+	return key, 0
+}
+
+// SignalSet has a bit for each of some signals.
+type SignalSet uint64
+
+// With adds a signal.
+func (set SignalSet) With(s Signal) SignalSet { return set | 1<<s }
+
+// Has reports whether s is a member.
+func (set SignalSet) Has(s Signal) bool { return set&(1<<s) != 0 }
+
 // Value returns the value of a signal's event.
 func (e *Event) Value() int32 { return int32(e.FareCents>>1) ^ -int32(e.FareCents&1) }
 

@@ -44,6 +44,7 @@ func (g *Gateway) openPort() {
 	transport.Serve(p, pricingMethods.ByName("PutPolicy"), security.Admin, admission.Control, plain(g.Pricing.PutPolicy))
 	transport.Serve(p, pricingMethods.ByName("ListPolicies"), security.Read, admission.Control, plain(g.Pricing.ListPolicies))
 
+	transport.Serve(p, catalogMethods.ByName("PutSignal"), security.Admin, admission.Control, plain(g.Catalog.PutSignal))
 	transport.Serve(p, catalogMethods.ByName("ListSignals"), security.Read, admission.Control, plain(g.Catalog.ListSignals))
 	transport.Serve(p, catalogMethods.ByName("AddProduct"), security.Admin, admission.Control, plain(g.Catalog.AddProduct))
 	transport.Serve(p, catalogMethods.ByName("ListProducts"), security.Read, admission.Control, plain(g.Catalog.ListProducts))

@@ -49,7 +49,7 @@ func (g *Gateway) readCells(ctx context.Context, req *apiv1.ReadCellsRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := transport.VisitOf(ctx).Hold(len(cells) * bytesPerCell); err != nil {
+	if err := transport.VisitOf(ctx).Hold(len(cells) * (bytesPerCell + len(g.grid().Signals)*bytesPerSignal)); err != nil {
 		return nil, err
 	}
 	answers, err := g.answerCells(ctx, cells, req.WindowEndMs, req.MinWatermarkMs)
@@ -71,10 +71,14 @@ func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, mi
 	transport.VisitOf(ctx).Resume(len(cells))
 	now := g.Latest()
 	messages, answers := make([]cellMessage, len(cells)), make([]*apiv1.Cell, len(cells))
+	signals := g.grid().Signals
 	for i, r := range readings {
 		answers[i] = messages[i].fill(cells[i], end, r, now)
 		if answers[i].Product = g.productOf(cells[i]); g.Cluster.PingLife > 0 {
 			answers[i].FreeDrivers = &r.FreeDrivers
+		}
+		if err := fillSignals(answers[i], r.Signals, signals); err != nil {
+			return nil, err
 		}
 	}
 	return answers, nil

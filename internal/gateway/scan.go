@@ -60,7 +60,8 @@ func (g *Gateway) checkScan(req *apiv1.ScanRangeRequest) (after event.Cell, limi
 			base = 10
 		}
 		raw, err := strconv.ParseUint(req.After, base, 64)
-		if after = event.Cell(raw); err != nil || !after.For(0).Valid() {
+		after = event.Cell(raw)
+		if cell, _ := event.SplitKey(after); err != nil || !cell.For(0).Valid() {
 			return 0, 0, schema.Invalid("after", "give the cell of the previous page's last row")
 		}
 	}
@@ -91,7 +92,15 @@ func (g *Gateway) scanAt(client admission.Client, node *forward.Peer, req *apiv1
 	res := &apiv1.ScanRangeResponse{Watermarks: fillWatermarks(&apiv1.Watermarks{}, page.Watermarks), ReadThroughMs: int64(page.ReadThrough)}
 	for i := range page.Rows {
 		row := &page.Rows[i]
-		res.Rows = append(res.Rows, &apiv1.ScanRangeResponse_Row{Cell: uint64(row.Cell), Shards: new(shardsMessage).fill(&row.Shards)})
+		out := &apiv1.ScanRangeResponse_Row{Cell: uint64(row.Cell)}
+		if _, signal := event.SplitKey(row.Cell); signal == 0 {
+			out.Shards = new(shardsMessage).fill(&row.Shards)
+		} else if req.Signals {
+			out.Signal = signalTotals(row.Shards.OfSignal())
+		} else {
+			break
+		}
+		res.Rows = append(res.Rows, out)
 	}
 	return res, nil
 }

@@ -37,6 +37,7 @@ type Comparison struct {
 	Differences []Difference `json:"differences"`
 
 	products event.Products
+	signals  event.Signals
 }
 
 // Tally counts the outcomes of a comparison.
@@ -85,6 +86,9 @@ func (c Cluster) Compare(ctx context.Context, progress Progress) (*Comparison, e
 		return nil, fmt.Errorf("east: %w", err)
 	}
 	result := &Comparison{Differences: []Difference{}, products: routes.Products}
+	for _, s := range routes.Signals {
+		result.signals = append(result.signals, event.SignalSpec{Name: s.Name})
+	}
 	var sample []event.Cell
 	group, done := max(1, groupCells/(1+len(first))), 0
 	for ranges := range slices.Chunk(status.Ranges, group) {
@@ -92,7 +96,7 @@ func (c Cluster) Compare(ctx context.Context, progress Progress) (*Comparison, e
 		if err != nil {
 			return nil, err
 		}
-		reads.judge(result, &result.Totals, shardCounter)
+		reads.judge(result, &result.Totals, result.shardCounter)
 		sample = append(sample, reads.sample(max(1, sampleCells*len(ranges)/len(status.Ranges)))...)
 		if done += len(ranges); progress != nil {
 			progress(fmt.Sprintf("compared %d of %d ranges", done, len(status.Ranges)))
@@ -106,6 +110,11 @@ func (c Cluster) Compare(ctx context.Context, progress Progress) (*Comparison, e
 }
 
 func (c Cluster) compareWindows(ctx context.Context, cells []event.Cell, resolution int, result *Comparison) error {
+	for i, key := range cells {
+		cells[i], _ = event.SplitKey(key)
+	}
+	slices.Sort(cells)
+	cells = slices.Compact(cells)
 	// Early releases took cells of any resolution. Those keep their totals, but can't be read.
 	cells = slices.DeleteFunc(cells, func(cell event.Cell) bool { return cell.Resolution() != resolution })
 	if len(cells) == 0 {
@@ -134,9 +143,9 @@ func (c Cluster) compareWindowsAt(ctx context.Context, age time.Duration, cells 
 		return err
 	}
 	end := (now - age.Milliseconds()) / 1000 * 1000
-	reads, err := c.sandwich(ctx, readWindows(cells, result.products, end))
+	reads, err := c.sandwich(ctx, readWindows(cells, result.products, result.signals, end))
 	if err == nil {
-		reads.judge(result, &result.Windows, func(i int) string { return windowCounter(i, end) })
+		reads.judge(result, &result.Windows, func(_ event.Signal, i int) string { return result.windowCounter(i, end) })
 	}
 	return err
 }
@@ -188,7 +197,7 @@ func (s sandwich) cells() []event.Cell {
 	return slices.Compact(cells)
 }
 
-func (s sandwich) judge(result *Comparison, tally *Tally, counter func(int) string) {
+func (s sandwich) judge(result *Comparison, tally *Tally, counter func(event.Signal, int) string) {
 	for _, cell := range s.cells() {
 		width := max(len(s.before[cell]), len(s.west[cell]), len(s.after[cell]))
 		before, west, after := padded(s.before[cell], width), padded(s.west[cell], width), padded(s.after[cell], width)
@@ -196,8 +205,9 @@ func (s sandwich) judge(result *Comparison, tally *Tally, counter func(int) stri
 		case i >= 0:
 			tally.Differ++
 			if len(result.Differences) < maxDifferences {
+				cell, signal := event.SplitKey(cell)
 				result.Differences = append(result.Differences, Difference{cell.String(), result.products.Name(cell.Product()),
-					counter(i), before[i], west[i], after[i]})
+					counter(signal, i), before[i], west[i], after[i]})
 			}
 		case slices.Equal(before, after):
 			tally.Equal++
@@ -229,7 +239,7 @@ func (s sandwich) sample(n int) []event.Cell {
 	}
 	moved := make(map[event.Cell]uint64, len(cells))
 	for _, cell := range cells {
-		moved[cell] = events(s.after[cell]) - events(s.before[cell])
+		moved[cell] = events(cell, s.after[cell]) - events(cell, s.before[cell])
 	}
 	slices.SortStableFunc(cells, func(a, b event.Cell) int { return cmp.Compare(moved[b], moved[a]) })
 	picked, rest := slices.Clone(cells[:n/2]), cells[n/2:]
@@ -239,10 +249,11 @@ func (s sandwich) sample(n int) []event.Cell {
 	return picked
 }
 
-// events sums the counter shards of a cell, leaving out the fares.
-func events(shards []uint64) (sum uint64) {
+// events sums the counter shards of a cell or a signal's key, leaving out the fares and values.
+func events(key event.Cell, shards []uint64) (sum uint64) {
+	_, signal := event.SplitKey(key)
 	for i, n := range shards {
-		if i%len(countNames) < event.Kinds {
+		if signal == 0 && i%len(countNames) < event.Kinds || signal != 0 && i%2 == 0 {
 			sum += n
 		}
 	}

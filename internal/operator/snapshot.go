@@ -28,8 +28,10 @@ type snapshot map[event.Cell][]uint64
 type reader func(ctx context.Context, r Region, upToMs int64) (snapshot, error)
 
 var (
-	countNames  = []string{"driver_available", "driver_busy", "ride_request", "trip_completed", "fare_cents"}
-	windowNames = append(slices.Clone(countNames), "drivers", "riders")
+	shardNames    = []string{"east", "west", "both"}
+	windowSeconds = []int{60, 300, 900}
+	countNames    = []string{"driver_available", "driver_busy", "ride_request", "trip_completed", "fare_cents"}
+	windowNames   = append(slices.Clone(countNames), "drivers", "riders")
 )
 
 func appendCounts(to []uint64, all ...*apiv1.Counts) []uint64 {
@@ -40,12 +42,20 @@ func appendCounts(to []uint64, all ...*apiv1.Counts) []uint64 {
 	return to
 }
 
-func shardCounter(i int) string {
-	return "shards." + []string{"east", "west", "both"}[i/len(countNames)] + "." + countNames[i%len(countNames)]
+func (c *Comparison) shardCounter(signal event.Signal, i int) string {
+	if signal != 0 {
+		return c.signals.Name(signal) + "." + shardNames[i/2] + "." + signalCounterNames[i%2]
+	}
+	return "shards." + shardNames[i/len(countNames)] + "." + countNames[i%len(countNames)]
 }
 
-func windowCounter(i int, endMs int64) string {
-	return fmt.Sprintf("%s in the %d s before %d", windowNames[i%len(windowNames)], []int{60, 300, 900}[i/len(windowNames)], endMs)
+func (c *Comparison) windowCounter(i int, endMs int64) string {
+	if i >= len(windowSeconds)*len(windowNames) {
+		i -= len(windowSeconds) * len(windowNames)
+		window := i / len(signalCounterNames)
+		return fmt.Sprintf("%s.%s in the %d s before %d", c.signals[window/len(windowSeconds)].Name, signalCounterNames[i%len(signalCounterNames)], windowSeconds[window%len(windowSeconds)], endMs)
+	}
+	return fmt.Sprintf("%s in the %d s before %d", windowNames[i%len(windowNames)], windowSeconds[i/len(windowNames)], endMs)
 }
 
 func scanRanges(ranges []*apiv1.RangeStatus) reader {
@@ -71,7 +81,7 @@ func scanRanges(ranges []*apiv1.RangeStatus) reader {
 func scanRange(ctx context.Context, r Region, which uint32, upToMs int64) (snapshot, error) {
 	cells := make(snapshot)
 	for after := ""; ; {
-		page, err := caughtUp(ctx, r, node.ScanRange, &apiv1.ScanRangeRequest{Range: which, After: after, Limit: scanPage}, upToMs,
+		page, err := caughtUp(ctx, r, node.ScanRange, &apiv1.ScanRangeRequest{Range: which, After: after, Limit: scanPage, Signals: true}, upToMs,
 			func(page *apiv1.ScanRangeResponse) int64 {
 				return max(page.ReadThroughMs, min(page.Watermarks.GetEast(), page.Watermarks.GetWest())) // an older node gives only those
 			})
@@ -79,13 +89,17 @@ func scanRange(ctx context.Context, r Region, which uint32, upToMs int64) (snaps
 			return cells, err
 		}
 		for _, row := range page.Rows {
-			cells[event.Cell(row.Cell)] = appendCounts(nil, row.Shards.GetEast(), row.Shards.GetWest(), row.Shards.GetBoth())
+			if row.Signal != nil {
+				cells[event.Cell(row.Cell)] = signalShards(row.Signal)
+			} else {
+				cells[event.Cell(row.Cell)] = appendCounts(nil, row.Shards.GetEast(), row.Shards.GetWest(), row.Shards.GetBoth())
+			}
 		}
 		after = strconv.FormatUint(page.Rows[len(page.Rows)-1].Cell, 16)
 	}
 }
 
-func readWindows(cells []event.Cell, products event.Products, endMs int64) reader {
+func readWindows(cells []event.Cell, products event.Products, signals event.Signals, endMs int64) reader {
 	return func(ctx context.Context, r Region, upToMs int64) (snapshot, error) {
 		request := &apiv1.ReadCellsRequest{WindowEndMs: endMs, MinWatermarkMs: upToMs}
 		for _, cell := range cells {
@@ -108,6 +122,9 @@ func readWindows(cells []event.Cell, products event.Products, endMs int64) reade
 		for i, cell := range cells {
 			for _, w := range response.Cells[i].Windows {
 				windows[cell] = append(appendCounts(windows[cell], w.Counts), w.Drivers, w.Riders)
+			}
+			for _, signal := range signals {
+				windows[cell] = appendSignalWindows(windows[cell], response.Cells[i], signal.Name)
 			}
 		}
 		return windows, nil

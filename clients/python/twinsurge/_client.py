@@ -307,6 +307,33 @@ class Client:
         """Replaces the rules, and returns the new policy. It needs the admin scope, and fails with "conflict" if another has been put since."""
         return self._ask("/v1/policy", {"if_version": if_version, "rules": rules, "request_id": secrets.randbits(64)}, method="PUT")
 
+    def declare_signal(self, name: str, keep: Iterable[str]) -> dict:
+        """Declares a signal that keeps any of "count", "sum", "distinct" and "last". Its events have signal and value in place of kind.
+
+        Like add_product and update_settings, it needs the admin scope and both regions, and is safe to repeat.
+        """
+        return self._ask(f"/v1/signals/{quote(name, safe='')}", {"keep": [keep] if isinstance(keep, str) else list(keep)}, method="PUT")
+
+    def signals(self) -> list:
+        """Lists the signals that are declared."""
+        return self._ask("/v1/signals")["signals"]
+
+    def add_product(self, name: str) -> dict:
+        """Adds a product to the running cluster."""
+        return self._ask("/v1/products", {"name": name})
+
+    def products(self) -> list:
+        """Lists the products, besides the default one."""
+        return self._ask("/v1/products")["products"]
+
+    def settings(self) -> dict[str, str]:
+        """Reads the settings in force, by the names of their flags."""
+        return _settings(self._ask("/v1/settings"))
+
+    def update_settings(self, settings: dict[str, str]) -> dict[str, str]:
+        """Changes any of "history", "price-history" and "zone-home", each written as for its flag, and returns all the settings."""
+        return _settings(self._ask("/v1/settings", {"settings": settings, "request_id": secrets.randbits(64)}, method="PATCH"))
+
     def _admit(self, multiplier):
         if not self._remember(multiplier):
             return False
@@ -422,6 +449,10 @@ class Client:
             elif seed.url not in advertised or (self._pinned and region == self.region):
                 entrances.append(known.get(url) or self._new_entrance(url))
         return entrances
+
+
+def _settings(answer: dict) -> dict[str, str]:
+    return {name: str(value) for name, value in answer["settings"].items()}
 
 
 def _whole(number: Any) -> Any:

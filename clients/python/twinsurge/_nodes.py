@@ -13,7 +13,7 @@ from ._process import PerProcess, this_process
 _SUSPECT_FOR = 10  # seconds that a silent node stays at the back of the queue
 _MAX_IDLE = 8  # connections kept to each node
 _REASONS = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}  # for a proxy's refusals
-_TEXT_FIELDS = {"product", "cell", "name", "url", "owner_node", "id", "cap", "reason", "next", "rows"}  # which may be all digits
+_TEXT_FIELDS = {"product", "cell", "name", "url", "owner_node", "id", "cap", "reason", "next", "rows", "products"}  # which may be all digits
 
 
 class Error(Exception):
@@ -32,11 +32,15 @@ class Error(Exception):
         self.refused = []
 
 
+def _is_number(field: str, text: str) -> bool:
+    return field not in _TEXT_FIELDS and (text.lstrip("-") if field == "sum" else text).isdecimal()
+
+
 def _decode(text):
     """Parses an answer, turning its 64-bit integers from strings into ints."""
 
     def convert(fields):
-        return {k: int(v) if isinstance(v, str) and v.isdecimal() and k not in _TEXT_FIELDS else v for k, v in fields.items()}
+        return {k: int(v) if isinstance(v, str) and _is_number(k, v) else v for k, v in fields.items()}
 
     return json.loads(text, object_hook=convert)
 

@@ -158,7 +158,7 @@ def _plain(message):
     for field in message.DESCRIPTOR.fields:
         value = getattr(message, field.name)
         if field.message_type and field.message_type.GetOptions().map_entry:
-            fields[field.name] = dict(value)
+            fields[field.name] = {k: _plain(v) if hasattr(v, "DESCRIPTOR") else v for k, v in value.items()}
         elif not field.has_presence:
             fields[field.name] = value if isinstance(value, (int, float, str)) else [_plain(v) if field.message_type else v for v in value]
         elif message.HasField(field.name):

@@ -29,6 +29,7 @@ const (
 	runItem    // the same, in one checkpoint and one minute
 	_          // likewise
 	driverItem // where free drivers are counted
+	valueItem  // a signal's sum and last value in a cell in one second
 	itemKinds  = 8
 )
 
@@ -42,13 +43,16 @@ const (
 )
 
 var sampleOf = [itemKinds]int{cellItem: inMemory, tallyItem: sinceSaved, actorItem: inWindows, actorItem + 1: inWindows,
-	runItem: sinceSaved, runItem + 1: sinceSaved, driverItem: sinceSaved, driverItem + 1: sinceSaved}
+	runItem: sinceSaved, runItem + 1: sinceSaved, driverItem: sinceSaved, valueItem: sinceSaved}
 
 // Survey estimates what events add to the ranges. That depends little on their number: a million pings of one driver take
 // no room, and a million riders take 17 MB. So it counts the distinct cells, actors and seconds in them, from samples.
 //
 // The estimates need only be in proportion, since the ranges measure what they hold in all.
 type Survey struct {
+	// Signals are those that the node has heard of. Any other is taken to keep everything.
+	Signals event.Signals
+
 	salt     uint64 // unknown to senders, who could otherwise keep out of the samples
 	pingLife time.Duration
 	samples  [samples]sample
@@ -70,6 +74,7 @@ func NewSurvey(salt uint64, pingLife time.Duration) *Survey {
 		samples: [...]sample{everSeen: {life: forever}, inMemory: {life: CellLife}, inWindows: {life: EventLife}, sinceSaved: {life: UnsavedLife}},
 		costs: [itemKinds][Accounts]float64{cellItem: {Cells: 1}, tallyItem: {Windows: 3, Checkpoints: 3},
 			actorItem: {Windows: 12}, actorItem + 1: {Windows: 17}, runItem: {Checkpoints: 5}, runItem + 1: {Checkpoints: 9},
+			valueItem:  {Unsaved: 3 * unsavedBytes, Windows: 4, Checkpoints: 8},
 			driverItem: {Unsaved: pingBytes, Windows: pingBytes * float64(pingLife.Milliseconds()) / float64(EventLife), Checkpoints: 8}}}
 }
 
@@ -91,11 +96,12 @@ func (s *Survey) Take(events []event.Event, now event.Millis, found *Findings) A
 	ever, memory, windows, unsaved := &s.samples[everSeen], &s.samples[inMemory], &s.samples[inWindows], &s.samples[sinceSaved]
 	for i := range events {
 		e := &events[i]
-		cell := mix(uint64(e.Cell) ^ s.salt)
+		signal := e.Kind.Signal()
+		cell := mix(uint64(event.KeyOf(e.Cell, signal)) ^ s.salt)
 		if memory.takes(cell) || ever.takes(cell) {
 			note(cell, cellItem)
 		}
-		if tally := mix(cell ^ (uint64(e.Time)/1000<<2 | uint64(e.Kind))); unsaved.takes(tally) {
+		if tally := mix(cell ^ (uint64(e.Time)/1000<<2 | uint64(e.Kind%event.Kinds))); unsaved.takes(tally) {
 			note(tally, tallyItem)
 		}
 		if s.pingLife > 0 && (e.Kind == event.DriverAvailable || e.Kind == event.DriverBusy) {
@@ -103,7 +109,14 @@ func (s *Survey) Take(events []event.Event, now event.Millis, found *Findings) A
 				note(driver, driverItem)
 			}
 		}
-		if e.Kind != event.DriverAvailable && e.Kind != event.RideRequest {
+		if signal != 0 {
+			if value := mix(^cell ^ uint64(e.Time)/1000); unsaved.takes(value) {
+				note(value, valueItem)
+			}
+			if int(signal) <= len(s.Signals) && !s.Signals[signal-1].Keep.Has(event.KeepDistinct) {
+				continue
+			}
+		} else if e.Kind != event.DriverAvailable && e.Kind != event.RideRequest {
 			continue
 		}
 		actor, wide := mix(mix(cell+uint64(e.Kind))^e.Actor), min(e.Actor>>32, 1)

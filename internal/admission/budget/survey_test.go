@@ -58,3 +58,20 @@ func BenchmarkSurvey(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*n), "ns/event")
 }
+
+func TestASignalIsChargedAsACellAndForWhatItKeeps(t *testing.T) {
+	const n = 200_000
+	s := NewSurvey(1, 0)
+	s.Signals = event.Signals{{Keep: event.KeepSum}, {Keep: event.KeepDistinct}}
+	var charged [3]Amounts
+	for signal := range charged {
+		events := riders(0, n, 0)
+		for i := 0; signal > 0 && i < n; i++ {
+			events[i].Kind = event.Signal(signal).Kind()
+		}
+		charged[signal] = s.Take(events, 0, new(Findings))
+	}
+	if plain, sum, distinct := charged[0], charged[1], charged[2]; sum[Cells] < plain[Cells]/2 || distinct[Windows] < sum[Windows]+6*n {
+		t.Errorf("requests cost %v, a sum %v, and distinct actors %v", plain, sum, distinct)
+	}
+}

@@ -69,6 +69,7 @@ func (p *Peer) Read(client admission.Client, queries []Query, minWatermark event
 		r.Watermarks = replica.Watermarks{event.Millis(numbers[0]), event.Millis(numbers[1])}
 		r.Lives = [2]uint32{uint32(numbers[2]), uint32(numbers[3])}
 		r.Gaps = res.Gaps
+		r.Signals = window.SignalReadings(res.Signals[uint32(i)])
 		for at, count := range countsOf(&r.Reading.Reading) {
 			*count = numbers[4+at]
 		}
@@ -90,6 +91,12 @@ func EncodeReadings(readings []Reading) *relaypb.ReadResponse {
 		}
 		if r.Refused != nil {
 			res.Refusals[uint32(i)] = EncodeRefusal(r.Refused)
+		}
+		if r.Signals != "" {
+			if res.Signals == nil {
+				res.Signals = map[uint32][]byte{}
+			}
+			res.Signals[uint32(i)] = []byte(r.Signals)
 		}
 		if r.Lacking {
 			res.Lacking = append(res.Lacking, uint32(i))

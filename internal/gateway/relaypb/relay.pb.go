@@ -454,7 +454,9 @@ type ReadResponse struct {
 	// The indexes of the readings that lack events which the other region has.
 	Lacking []uint32 `protobuf:"varint,3,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	// Those of all the readings.
-	Gaps          []*v1.Gap `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*v1.Gap `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// By the cell's index: its window.SignalReadings, if it has any.
+	Signals       map[uint32][]byte `protobuf:"bytes,10,rep,name=signals,proto3" json:"signals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +515,13 @@ func (x *ReadResponse) GetLacking() []uint32 {
 func (x *ReadResponse) GetGaps() []*v1.Gap {
 	if x != nil {
 		return x.Gaps
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetSignals() map[uint32][]byte {
+	if x != nil {
+		return x.Signals
 	}
 	return nil
 }
@@ -1639,7 +1648,7 @@ type Surveys_Survey struct {
 
 func (x *Surveys_Survey) Reset() {
 	*x = Surveys_Survey{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[28]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1660,7 @@ func (x *Surveys_Survey) String() string {
 func (*Surveys_Survey) ProtoMessage() {}
 
 func (x *Surveys_Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[28]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1737,7 @@ type Snapshots_Snapshot struct {
 
 func (x *Snapshots_Snapshot) Reset() {
 	*x = Snapshots_Snapshot{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[29]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1749,7 @@ func (x *Snapshots_Snapshot) String() string {
 func (*Snapshots_Snapshot) ProtoMessage() {}
 
 func (x *Snapshots_Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[29]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1805,7 @@ type ProgressResponse_Progress struct {
 
 func (x *ProgressResponse_Progress) Reset() {
 	*x = ProgressResponse_Progress{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[30]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1817,7 @@ func (x *ProgressResponse_Progress) String() string {
 func (*ProgressResponse_Progress) ProtoMessage() {}
 
 func (x *ProgressResponse_Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[30]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,15 +1904,20 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x05cells\x18\x01 \x03(\x06R\x05cells\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x03R\x04ends\x12(\n" +
 	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\x12\x16\n" +
-	"\x06client\x18\x04 \x01(\tR\x06client\"\x89\x02\n" +
+	"\x06client\x18\x04 \x01(\tR\x06client\"\x8b\x03\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12G\n" +
 	"\brefusals\x18\x02 \x03(\v2+.twinsurge.relay.ReadResponse.RefusalsEntryR\brefusals\x12\x18\n" +
 	"\alacking\x18\x03 \x03(\rR\alacking\x12%\n" +
-	"\x04gaps\x18\x04 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x1aU\n" +
+	"\x04gaps\x18\x04 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12D\n" +
+	"\asignals\x18\n" +
+	" \x03(\v2*.twinsurge.relay.ReadResponse.SignalsEntryR\asignals\x1aU\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"$\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\x1a:\n" +
+	"\fSignalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"$\n" +
 	"\fQuoteRequest\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\xec\x01\n" +
 	"\x06Quotes\x12\x18\n" +
@@ -2011,7 +2025,7 @@ func file_twinsurge_relay_relay_proto_rawDescGZIP() []byte {
 	return file_twinsurge_relay_relay_proto_rawDescData
 }
 
-var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*Refusal)(nil),                    // 0: twinsurge.relay.Refusal
 	(*PingRequest)(nil),                // 1: twinsurge.relay.PingRequest
@@ -2040,23 +2054,24 @@ var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*AppendRequest_Part)(nil),         // 24: twinsurge.relay.AppendRequest.Part
 	(*AppendResponse_Receipt)(nil),     // 25: twinsurge.relay.AppendResponse.Receipt
 	nil,                                // 26: twinsurge.relay.ReadResponse.RefusalsEntry
-	nil,                                // 27: twinsurge.relay.Quotes.RefusalsEntry
-	(*Surveys_Survey)(nil),             // 28: twinsurge.relay.Surveys.Survey
-	(*Snapshots_Snapshot)(nil),         // 29: twinsurge.relay.Snapshots.Snapshot
-	(*ProgressResponse_Progress)(nil),  // 30: twinsurge.relay.ProgressResponse.Progress
-	(*v1.Gap)(nil),                     // 31: twinsurge.v1.Gap
-	(*leasepb.Step)(nil),               // 32: twinsurge.lease.Step
-	(*v1.GetMultiplierRequest)(nil),    // 33: twinsurge.v1.GetMultiplierRequest
-	(*v1.ListMultipliersRequest)(nil),  // 34: twinsurge.v1.ListMultipliersRequest
-	(*v1.ScanHistoryRequest)(nil),      // 35: twinsurge.v1.ScanHistoryRequest
-	(*v1.Multiplier)(nil),              // 36: twinsurge.v1.Multiplier
-	(*v1.ListMultipliersResponse)(nil), // 37: twinsurge.v1.ListMultipliersResponse
-	(*v1.ScanHistoryResponse)(nil),     // 38: twinsurge.v1.ScanHistoryResponse
-	(*v1.ListBatchesRequest)(nil),      // 39: twinsurge.v1.ListBatchesRequest
-	(*v1.ListBatchesResponse)(nil),     // 40: twinsurge.v1.ListBatchesResponse
-	(*leasepb.Zones)(nil),              // 41: twinsurge.lease.Zones
-	(*v1.ScanRangeRequest)(nil),        // 42: twinsurge.v1.ScanRangeRequest
-	(*v1.ScanRangeResponse)(nil),       // 43: twinsurge.v1.ScanRangeResponse
+	nil,                                // 27: twinsurge.relay.ReadResponse.SignalsEntry
+	nil,                                // 28: twinsurge.relay.Quotes.RefusalsEntry
+	(*Surveys_Survey)(nil),             // 29: twinsurge.relay.Surveys.Survey
+	(*Snapshots_Snapshot)(nil),         // 30: twinsurge.relay.Snapshots.Snapshot
+	(*ProgressResponse_Progress)(nil),  // 31: twinsurge.relay.ProgressResponse.Progress
+	(*v1.Gap)(nil),                     // 32: twinsurge.v1.Gap
+	(*leasepb.Step)(nil),               // 33: twinsurge.lease.Step
+	(*v1.GetMultiplierRequest)(nil),    // 34: twinsurge.v1.GetMultiplierRequest
+	(*v1.ListMultipliersRequest)(nil),  // 35: twinsurge.v1.ListMultipliersRequest
+	(*v1.ScanHistoryRequest)(nil),      // 36: twinsurge.v1.ScanHistoryRequest
+	(*v1.Multiplier)(nil),              // 37: twinsurge.v1.Multiplier
+	(*v1.ListMultipliersResponse)(nil), // 38: twinsurge.v1.ListMultipliersResponse
+	(*v1.ScanHistoryResponse)(nil),     // 39: twinsurge.v1.ScanHistoryResponse
+	(*v1.ListBatchesRequest)(nil),      // 40: twinsurge.v1.ListBatchesRequest
+	(*v1.ListBatchesResponse)(nil),     // 41: twinsurge.v1.ListBatchesResponse
+	(*leasepb.Zones)(nil),              // 42: twinsurge.lease.Zones
+	(*v1.ScanRangeRequest)(nil),        // 43: twinsurge.v1.ScanRangeRequest
+	(*v1.ScanRangeResponse)(nil),       // 44: twinsurge.v1.ScanRangeResponse
 }
 var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	5,  // 0: twinsurge.relay.Appends.requests:type_name -> twinsurge.relay.AppendRequest
@@ -2064,61 +2079,62 @@ var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	24, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
 	25, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
 	26, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
-	31, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
-	27, // 6: twinsurge.relay.Quotes.refusals:type_name -> twinsurge.relay.Quotes.RefusalsEntry
-	28, // 7: twinsurge.relay.Surveys.surveys:type_name -> twinsurge.relay.Surveys.Survey
-	29, // 8: twinsurge.relay.Snapshots.snapshots:type_name -> twinsurge.relay.Snapshots.Snapshot
-	30, // 9: twinsurge.relay.ProgressResponse.ranges:type_name -> twinsurge.relay.ProgressResponse.Progress
-	32, // 10: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
-	33, // 11: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
-	34, // 12: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
-	35, // 13: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
-	0,  // 14: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
-	36, // 15: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
-	37, // 16: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
-	38, // 17: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
-	39, // 18: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
-	0,  // 19: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
-	40, // 20: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
-	23, // 21: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
-	0,  // 22: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
-	0,  // 23: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 24: twinsurge.relay.Quotes.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 25: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
-	41, // 26: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
-	10, // 27: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
-	0,  // 28: twinsurge.relay.Snapshots.Snapshot.refusal:type_name -> twinsurge.relay.Refusal
-	32, // 29: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
-	41, // 30: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
-	0,  // 31: twinsurge.relay.ProgressResponse.Progress.refusal:type_name -> twinsurge.relay.Refusal
-	41, // 32: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
-	1,  // 33: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
-	3,  // 34: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
-	7,  // 35: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
-	9,  // 36: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	11, // 37: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
-	13, // 38: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
-	15, // 39: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
-	17, // 40: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
-	42, // 41: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	19, // 42: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
-	21, // 43: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
-	2,  // 44: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 45: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
-	8,  // 46: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	10, // 47: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	12, // 48: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
-	14, // 49: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
-	16, // 50: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
-	18, // 51: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
-	43, // 52: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	20, // 53: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
-	22, // 54: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
-	44, // [44:55] is the sub-list for method output_type
-	33, // [33:44] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	32, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
+	27, // 6: twinsurge.relay.ReadResponse.signals:type_name -> twinsurge.relay.ReadResponse.SignalsEntry
+	28, // 7: twinsurge.relay.Quotes.refusals:type_name -> twinsurge.relay.Quotes.RefusalsEntry
+	29, // 8: twinsurge.relay.Surveys.surveys:type_name -> twinsurge.relay.Surveys.Survey
+	30, // 9: twinsurge.relay.Snapshots.snapshots:type_name -> twinsurge.relay.Snapshots.Snapshot
+	31, // 10: twinsurge.relay.ProgressResponse.ranges:type_name -> twinsurge.relay.ProgressResponse.Progress
+	33, // 11: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
+	34, // 12: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
+	35, // 13: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
+	36, // 14: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
+	0,  // 15: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
+	37, // 16: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
+	38, // 17: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
+	39, // 18: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
+	40, // 19: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
+	0,  // 20: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
+	41, // 21: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
+	23, // 22: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
+	0,  // 23: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 24: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 25: twinsurge.relay.Quotes.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 26: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
+	42, // 27: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
+	10, // 28: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
+	0,  // 29: twinsurge.relay.Snapshots.Snapshot.refusal:type_name -> twinsurge.relay.Refusal
+	33, // 30: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
+	42, // 31: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
+	0,  // 32: twinsurge.relay.ProgressResponse.Progress.refusal:type_name -> twinsurge.relay.Refusal
+	42, // 33: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
+	1,  // 34: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
+	3,  // 35: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
+	7,  // 36: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
+	9,  // 37: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
+	11, // 38: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
+	13, // 39: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
+	15, // 40: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
+	17, // 41: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
+	43, // 42: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	19, // 43: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
+	21, // 44: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
+	2,  // 45: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 46: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
+	8,  // 47: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	10, // 48: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	12, // 49: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
+	14, // 50: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
+	16, // 51: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
+	18, // 52: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
+	44, // 53: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	20, // 54: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
+	22, // 55: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
+	45, // [45:56] is the sub-list for method output_type
+	34, // [34:45] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_relay_relay_proto_init() }
@@ -2137,7 +2153,7 @@ func file_twinsurge_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_relay_relay_proto_rawDesc), len(file_twinsurge_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -89,10 +89,15 @@ func (k *knownCells) take(answer *feedpb.KnownCells, now time.Duration) {
 	}
 }
 
+// locate returns an event's range, and its key there. Each signal in a cell takes the memory of a cell, and counts as one.
+func (k *knownCells) locate(e *event.Event) (*rangeCells, event.Cell) {
+	return &k.ranges[k.partitioner.Range(e.Cell)], event.KeyOf(e.Cell, e.Kind.Signal())
+}
+
 // admit reports whether an event for a cell may be stored, and puts a new cell on the q. While the
 // range's set is missing or full, each event that it doesn't know is taken for a new cell.
-func (k *knownCells) admit(t *quota, cell event.Cell) bool {
-	r := &k.ranges[k.partitioner.Range(cell)]
+func (k *knownCells) admit(t *quota, e *event.Event) bool {
+	r, cell := k.locate(e)
 	if r.Has(cell) {
 		return true
 	}
@@ -118,8 +123,8 @@ func (k *knownCells) sift(t *quota, s *event.Span, store func(*event.Span)) {
 	k.events, _ = event.DecodeBlock(k.events[:0], s.Block)
 	k.glimpses = k.glimpses[:0]
 	for i := range k.events {
-		cell := k.events[i].Cell
-		k.glimpses = append(k.glimpses, k.ranges[k.partitioner.Range(cell)].Glimpse(cell))
+		r, key := k.locate(&k.events[i])
+		k.glimpses = append(k.glimpses, r.Glimpse(key))
 	}
 	from := 0
 	storeUpTo := func(to int) {
@@ -129,7 +134,7 @@ func (k *knownCells) sift(t *quota, s *event.Span, store func(*event.Span)) {
 		}
 	}
 	for i := range k.events {
-		if cell := k.events[i].Cell; k.glimpses[i] != 0 && !k.admit(t, cell) {
+		if cell := k.events[i].Cell; k.glimpses[i] != 0 && !k.admit(t, &k.events[i]) {
 			if t.refused == nil {
 				t.refused = refusal.Exhausted("cells", "this client has used up its share of the memory for cells, so events for new ones are refused, "+
 					"such as seq %d of source %q for %v; its other events are still taken", s.FirstSeq+uint64(i), s.Source, cell)

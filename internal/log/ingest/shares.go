@@ -41,7 +41,9 @@ func (a *accountant) estimate(client admission.Client, s *event.Span, at event.M
 	a.events, _ = event.DecodeBlock(a.events[:0], s.Block)
 	found := a.found[client]
 	found.Client = client
-	amounts := a.survey().Take(a.events, at, &found)
+	survey := a.survey()
+	survey.Signals = a.Cluster.Current().Signals
+	amounts := survey.Take(a.events, at, &found)
 	a.found[client] = found
 	return amounts
 }

@@ -17,6 +17,7 @@ import (
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/ext"
 
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
@@ -44,16 +45,16 @@ var environment = sync.OnceValues(func() (*cel.Env, error) {
 })
 
 // Compile names the first mistake in a target, with its line and column. freeDrivers says whether the cluster counts them.
-func Compile(text string, freeDrivers bool) (*rule.Formula, error) {
-	return compile(text, freeDrivers, maxNesting)
+func Compile(text string, freeDrivers bool, signals ...event.SignalSpec) (*rule.Formula, error) {
+	return compile(text, freeDrivers, signals, maxNesting)
 }
 
 // CompileStored also takes one that is slow to compile, since an earlier release may have stored it.
-func CompileStored(text string, freeDrivers bool) (*rule.Formula, error) {
-	return compile(text, freeDrivers, maxParts)
+func CompileStored(text string, freeDrivers bool, signals ...event.SignalSpec) (*rule.Formula, error) {
+	return compile(text, freeDrivers, signals, maxParts)
 }
 
-func compile(text string, freeDrivers bool, deepest int) (*rule.Formula, error) {
+func compile(text string, freeDrivers bool, signals event.Signals, deepest int) (*rule.Formula, error) {
 	if len(text) > maxBytes {
 		return nil, fmt.Errorf("it costs too much: it may have %d bytes at most", maxBytes)
 	}
@@ -67,6 +68,12 @@ func compile(text string, freeDrivers bool, deepest int) (*rule.Formula, error) 
 	} else if nesting(ast.NavigateAST(parsed.NativeRep())) > deepest {
 		return nil, fmt.Errorf("it costs too much: lists may be nested %d deep at most", deepest)
 	}
+	f := new(rule.Formula)
+	if f.Signals, err = signalVariables(parsed.NativeRep(), signals); err != nil {
+		return nil, err
+	} else if env, err = declare(env, f.Signals); err != nil {
+		return nil, err
+	}
 	checked, issues := env.Check(parsed)
 	if issues.Err() != nil {
 		return nil, firstOf(issues)
@@ -74,7 +81,6 @@ func compile(text string, freeDrivers bool, deepest int) (*rule.Formula, error) 
 	if !checked.OutputType().IsExactType(cel.DoubleType) {
 		return nil, fmt.Errorf("it gives %v, and must give a double, such as 2.0", checked.OutputType())
 	}
-	f := new(rule.Formula)
 	if f.Reads, err = inspect(checked.NativeRep(), freeDrivers); err != nil {
 		return nil, err
 	}
@@ -83,7 +89,7 @@ func compile(text string, freeDrivers bool, deepest int) (*rule.Formula, error) 
 		return nil, err
 	}
 	f.Eval = func(in rule.Inputs) (float64, error) {
-		out, _, err := program.Eval((*activation)(&in))
+		out, _, err := program.Eval(&activation{in, f.Signals})
 		if err != nil {
 			return 0, err
 		}
@@ -144,11 +150,19 @@ func mistake(at common.Location, what string) error {
 	return fmt.Errorf("line %d, column %d: %s", at.Line(), at.Column()+1, what)
 }
 
-type activation rule.Inputs
+type activation struct {
+	rule.Inputs
+	named []rule.SignalVariable
+}
 
 func (a *activation) ResolveName(name string) (any, bool) {
 	if v, ok := variables[name]; ok {
-		return types.Double((*rule.Inputs)(a).Read(v)), true
+		return types.Double(a.Read(v)), true
+	}
+	for i := range a.named {
+		if a.named[i].Name == name {
+			return types.Double(a.Signals[i]), true
+		}
 	}
 	return nil, false
 }

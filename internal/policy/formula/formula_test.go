@@ -2,10 +2,12 @@ package formula
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
@@ -103,5 +105,30 @@ func BenchmarkEvaluate(b *testing.B) {
 func BenchmarkCompileTheLargest(b *testing.B) {
 	for b.Loop() {
 		termsOf(b, strings.Repeat("trips_60+", 99)+"1.0")
+	}
+}
+
+func TestATargetReadsWhatSignalsKeep(t *testing.T) {
+	signals := event.Signals{{Name: "eta", Keep: event.KeepCount | event.KeepSum}, {Name: "eta_sum", Keep: event.KeepLast}}
+	for text, want := range map[string]string{"eta_last_60": "eta keeps count,sum", "eta_sum_mean_60": "needs count,sum", "1.0 + rain_sum_60": `column 7: the signal "rain" is not declared`} {
+		if _, err := Compile(text, false, signals...); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", text, err, want)
+		}
+	}
+	r := rule.Default()
+	var err error
+	if r.Formula, err = Compile("1.5 + eta_mean_300 - eta_sum_last_60 + 0.0 * eta_mean_300", false, signals...); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		mean, last float64
+		want       rule.Tenths
+	}{{0, 0, rule.Par}, {1, 0, 25}, {0, 1, 10}, {1.25, 0, 27}, {1, -1, 35}, {1 << 40, 1<<40 - 2, 35}, {1, 0, 25}} {
+		in := &rule.Inputs{Signals: []float64{c.mean, c.last}}
+		own := r.Own(in)
+		want := map[string]float64{"own_target": c.want.Float(), "eta_mean_300": c.mean, "eta_sum_last_60": c.last}
+		if got := r.Receipt(in, own, rule.Unheard).Values(); !maps.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
 	}
 }

@@ -110,9 +110,9 @@ func (r *Reader) index(at event.Millis) (*rule.Book, error) {
 	r.targets = targets{}
 	current := r.copy.Settings(r.cluster)
 	r.cluster.Hear(current)
-	return r.copy.bookBy(at, current.ForPolicy(), func(text string, freeDrivers bool) (f *rule.Formula, err error) {
+	return r.copy.bookBy(at, current.ForPolicy(), func(text string, freeDrivers bool, signals ...event.SignalSpec) (f *rule.Formula, err error) {
 		if f = known[text]; f == nil {
-			f, err = formula.CompileStored(text, freeDrivers)
+			f, err = formula.CompileStored(text, freeDrivers, signals...)
 		}
 		r.targets[text] = f
 		return f, err

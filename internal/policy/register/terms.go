@@ -48,10 +48,10 @@ func Check(request *pb.Request, cluster *rule.Cluster) error {
 
 // Screen is Check for the log's leader, which has no time to compile a target. The node that took the request has done that.
 func Screen(request *pb.Request, cluster *rule.Cluster) error {
-	return check(request, cluster, func(string, bool) (*rule.Formula, error) { return new(rule.Formula), nil })
+	return check(request, cluster, func(string, bool, ...event.SignalSpec) (*rule.Formula, error) { return new(rule.Formula), nil })
 }
 
-type compiler func(text string, freeDrivers bool) (*rule.Formula, error)
+type compiler func(text string, freeDrivers bool, signals ...event.SignalSpec) (*rule.Formula, error)
 
 func check(request *pb.Request, cluster *rule.Cluster, compile compiler) (err error) {
 	switch call := request.GetCall().(type) {
@@ -114,7 +114,7 @@ func (t targets) formula(text string, cluster *rule.Cluster, compile compiler) (
 	} else if len(t) == maxTargets {
 		return nil, fmt.Errorf("target: it costs too much: a policy may have %d different ones, which any number of rules may share", maxTargets)
 	}
-	if t[text], err = compile(text, cluster.PingLife != 0); err != nil {
+	if t[text], err = compile(text, cluster.PingLife != 0, cluster.Signals...); err != nil {
 		return nil, fmt.Errorf("target: %w", err)
 	}
 	return t[text], nil

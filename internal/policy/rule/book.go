@@ -55,9 +55,10 @@ type Cap struct {
 // Book finds a cell's Terms by walking down H3's hierarchy for as long as any area lies
 // ahead, so the time doesn't depend on how many rules and caps there are. It is never changed.
 type Book struct {
-	Version uint64 // of the policy
-	Reads   Set    // by any rule's Formula
-	Smooths bool   // some rule has Smoothing
+	Version uint64          // of the policy
+	Reads   Set             // by any rule's Formula
+	Signals event.SignalSet // likewise
+	Smooths bool            // some rule has Smoothing
 	Past    Past
 	// Recall indexes one of the Past's policies, without caps. It returns nil if this node can't price by it.
 	Recall func(version uint64) *Book
@@ -108,6 +109,9 @@ func NewBook(fallback Rule, policy Policy, caps []Cap) *Book {
 		b.rules = append(b.rules, c.Rule)
 		if b.Smooths = b.Smooths || c.Smoothing != 0; c.Formula != nil {
 			b.Reads |= c.Formula.Reads
+			for _, v := range c.Formula.Signals {
+				b.Signals = b.Signals.With(v.Signal)
+			}
 		}
 		add(c.Scope, match{rule: int32(i), ceiling: none.ceiling})
 	}

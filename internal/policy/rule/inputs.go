@@ -2,7 +2,9 @@ package rule
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
+	"slices"
 )
 
 // Inputs are what a Formula may read of a cell, the shortest window first.
@@ -10,6 +12,7 @@ type Inputs struct {
 	Drivers, Riders [3]uint32 // distinct
 	Requests, Trips [3]uint64
 	FreeDrivers     uint32
+	Signals         []float64 // one for each of the Formula's
 }
 
 // Variable is one of the Inputs, or one of the two further numbers in a Receipt. The order is stored.
@@ -57,7 +60,7 @@ func (in *Inputs) silent(reads Set) bool {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(in.Signals, func(value float64) bool { return value != 0 })
 }
 
 // Set has a bit for each of some Variables.
@@ -79,7 +82,8 @@ func (s Set) All(yield func(Variable) bool) {
 }
 
 // Receipt is what a publication's target was worked out from, beyond its demand and supply.
-// It is varints: a Set, and then its members. A Rule with neither a Formula nor Smoothing gives an empty one.
+// It is varints: a Set, and then its members. Signals' variables follow, each as a name with its length and a packFloat,
+// so that a reader needs no list of signals. A Rule with neither a Formula nor Smoothing gives an empty one.
 type Receipt string
 
 // Receipt records the arguments of Own and of Target.
@@ -111,8 +115,16 @@ func (r *Rule) Receipt(in *Inputs, own Tenths, neighbours Mean) Receipt {
 			packed = binary.AppendUvarint(packed, in.Read(v))
 		}
 	}
+	for i, value := range in.Signals {
+		name := r.Formula.Signals[i].Name
+		packed = append(binary.AppendUvarint(packed, uint64(len(name))), name...)
+		packed = binary.AppendUvarint(packed, packFloat(value))
+	}
 	return Receipt(packed)
 }
+
+// packFloat reverses a number's bytes, so that a round one makes a short varint.
+func packFloat(value float64) uint64 { return bits.ReverseBytes64(math.Float64bits(value)) }
 
 // Values returns the numbers by name, or nil if there are none.
 func (r Receipt) Values() map[string]float64 {
@@ -134,6 +146,11 @@ func (r Receipt) Values() map[string]float64 {
 		default:
 			values[names[v]] = float64(n)
 		}
+	}
+	for size := next(); size > 0 && size < uint64(len(rest)); size = next() {
+		name := string(rest[:size])
+		rest = rest[size:]
+		values[name] = math.Float64frombits(bits.ReverseBytes64(next()))
 	}
 	return values
 }

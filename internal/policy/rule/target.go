@@ -17,8 +17,9 @@ const slack = 1e-9
 
 // Formula is a compiled target. Package formula makes one, so that CEL stays out of the client.
 type Formula struct {
-	Eval  func(Inputs) (float64, error) // may be called from any goroutine
-	Reads Set
+	Eval    func(Inputs) (float64, error) // may be called from any goroutine
+	Reads   Set
+	Signals []SignalVariable
 
 	// known has recent results, each with its inputs above it. Most cells have only
 	// a few people, so the same inputs come again and again, and CEL takes a microsecond.
@@ -29,12 +30,18 @@ const knownBits, tenthsBits = 13, 16
 
 // tenths returns the result rounded down, and kept between par and the highest max that there can be.
 func (f *Formula) tenths(in *Inputs) Tenths {
-	key, width := uint64(0), (64-tenthsBits)/max(bits.OnesCount16(uint16(f.Reads)), 1)
+	key, width := uint64(0), (64-tenthsBits)/max(bits.OnesCount16(uint16(f.Reads))+len(f.Signals), 1)
 	for v := range f.Reads.All {
 		n := in.Read(v)
 		if key = key<<width | n; n>>width != 0 {
 			return f.evaluate(in)
 		}
+	}
+	for _, value := range in.Signals {
+		if !(value >= 0 && value < float64(uint64(1)<<width) && value == math.Trunc(value)) {
+			return f.evaluate(in)
+		}
+		key = key<<width | uint64(value)
 	}
 	place := &f.known[key*0x9e3779b97f4a7c15>>(64-knownBits)]
 	if known := place.Load(); known != 0 && known>>tenthsBits == key {

@@ -51,6 +51,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		r.unsettleAll(locked.Windows())
 		locked.Windows().WatchRides(books.Reads&rule.Rides != 0)
 		locked.Windows().WatchFreeDrivers(books.Reads.Has(rule.FreeDrivers))
+		locked.Windows().WatchSignals(books.Signals)
 	}
 	if p.notices = p.notices[:0]; s.Afresh {
 		p.announceAfresh(id, r)
@@ -298,7 +299,24 @@ func inputs(by *rule.Rule, windows *window.Range, c *window.Change) rule.Inputs 
 	if by.Formula != nil && by.Formula.Reads.Has(rule.FreeDrivers) {
 		in.FreeDrivers = windows.FreeDrivers(c.Slot)
 	}
+	if by.Formula != nil && len(by.Formula.Signals) > 0 {
+		in.Signals = signalInputs(by.Formula.Signals, windows, c.Cell)
+	}
 	return in
+}
+
+func signalInputs(variables []rule.SignalVariable, windows *window.Range, cell event.Cell) []float64 {
+	values := make([]float64, len(variables))
+	var signal [len(window.Lengths)]window.SignalWindow
+	for i := range variables {
+		v := &variables[i]
+		if i == 0 || v.Signal != variables[i-1].Signal {
+			signal = windows.Signal(cell, v.Signal)
+		}
+		w := signal[v.Window]
+		values[i] = v.From(w.Count, w.Sum, w.Distinct, w.Last)
+	}
+	return values
 }
 
 func byCell(a, b board.Dated) int { return cmp.Compare(a.Cell, b.Cell) }

@@ -144,8 +144,9 @@ func (r *running) advance(shard event.Shard, arriving event.Millis) {
 	if shard == leases {
 		present = max(present, arriving)
 	}
-	if r.unheard == nil {
-		r.windows.SetHistory(event.Second(r.cluster.Current().History / time.Second))
+	current := r.cluster.Current()
+	if r.windows.SetSignals(current.Signals); r.unheard == nil {
+		r.windows.SetHistory(event.Second(current.History / time.Second))
 	}
 	r.windows.Advance(present.Second(), closed.Second())
 }

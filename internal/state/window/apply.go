@@ -37,6 +37,9 @@ type round struct {
 	singles, fares []logEntry // see countApart
 	claims         roster.Claims
 	again          []sighting // of drivers who may become regulars
+
+	keyed []event.Event // see signalTable.keyed
+	lasts []uint16
 }
 
 var rounds = sync.Pool{New: func() any { return new(round) }}
@@ -101,6 +104,7 @@ func (r *Range) count(all []event.Event) {
 		l.regulars.table.Warm()
 	}
 	for events := range slices.Chunk(all, roundEvents) {
+		events = l.signals.keyed(b, events)
 		b.sighted, b.untimely = [event.Kinds]int{}, false
 		if l.untimely {
 			l.fetchLists(b, events)
@@ -122,6 +126,7 @@ func (r *Range) count(all []event.Event) {
 		if l.ridesWatched {
 			l.noteRideEvents(b.slots[:], events)
 		}
+		l.takeSamples(b, events)
 		if l.fleet != nil {
 			l.logPings(b.slots[:], events)
 			l.fleet.queueEvents(b.slots[:], events)
@@ -202,7 +207,7 @@ func (l *live) countUsual(b *round, events []event.Event) (others, fared int) {
 }
 
 func (b *round) addFare(slot Slot, e *event.Event) {
-	b.fares = append(b.fares, logEntry{value: uint64(e.FareCents), at: storedSecond(e.Time.Second()), tag: amountTag(slot, e.Origin, fareField)})
+	b.fares = append(b.fares, logEntry{value: e.Amount(), at: storedSecond(e.Time.Second()), tag: amountTag(slot, e.Origin, fareField)})
 }
 
 // countOthers counts any event.

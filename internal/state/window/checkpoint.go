@@ -289,7 +289,7 @@ func (r *Range) evictIdle() {
 			return false
 		}
 		idle := r.live.present-event.Second(cells.entry(slot).latest) >= kept
-		return idle && (r.mayEvict == nil || r.mayEvict(slot))
+		return idle && r.released(slot)
 	})
 }
 

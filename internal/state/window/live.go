@@ -42,6 +42,7 @@ type live struct {
 	cells   cellTable
 	actors  [piece.Roles]roster.Roster
 	fleet   *fleet
+	signals signalTable
 	carries map[counter]int64 // the multiple of 2^32 in each window count that has one
 	// earlier has, while an actor's latest run began near the present, its sighting before that
 	// run. Few actors have one, and few sightings come out of order to ask for it.
@@ -76,6 +77,7 @@ type waiting struct {
 // admit gives a slot to a cell that has none.
 func (l *live) admit(cell event.Cell) Slot {
 	l.makeWheel()
+	l.signals.noteKey(cell)
 	return l.cells.add(cell)
 }
 
@@ -127,6 +129,7 @@ func (l *live) advance(to event.Second) {
 	if l.fleet != nil {
 		l.fleet.advance(to)
 	}
+	l.signals.lasts.advance(to)
 	l.spare = nil
 	var due []event.Second
 	for at := range l.early {
@@ -296,7 +299,7 @@ func (l *live) bytes() int64 {
 	if l.wheel == nil {
 		return 0
 	}
-	total := l.cells.bytes() + l.actorBytes() + l.fleet.bytes() + int64(unsafe.Sizeof(*l.wheel))
+	total := l.cells.bytes() + l.actorBytes() + l.fleet.bytes() + l.signals.lasts.bytes() + int64(unsafe.Sizeof(*l.wheel))
 	total += l.sheetBytes + l.regulars.table.Bytes()
 	for _, edges := range l.edges {
 		total += int64(cap(edges)) * int64(unsafe.Sizeof(edge{}))
@@ -319,6 +322,7 @@ func (l *live) close() {
 	l.unsaved.drop(len(l.unsaved.volumes))
 	l.regulars.table.Free()
 	l.cells.close()
+	l.signals.lasts.bySlot.Free()
 	l.forgetActors()
 	if l.fleet != nil {
 		l.fleet.table.Free()

@@ -227,7 +227,7 @@ func (l *loader) load(p *stored, withTotals bool) error {
 		for role := range piece.Roles {
 			l.sight(role, reader.Items(role))
 		}
-		if l.live.fleet != nil {
+		if l.live.fleet != nil || l.live.signals.highest > 0 {
 			l.ping(reader.Items(piece.Pings))
 		}
 		l.giveWay()
@@ -371,9 +371,16 @@ func (l *loader) sight(role int, runs *piece.Items) {
 
 func (l *loader) ping(pings *piece.Items) {
 	for i, cell := range pings.Cells {
-		l.live.fleet.enqueue(l.slots[cell], ping{Actor: pings.Values[i], Moment: piece.Moment(pings.Times[i])})
+		slot, p := l.slots[cell], ping{Actor: pings.Values[i], Moment: piece.Moment(pings.Times[i])}
+		if _, signal := event.SplitKey(l.live.cells.ids[slot]); signal != 0 {
+			l.live.signals.lasts.add(slot, sampleOf(p), l.live.present)
+		} else if l.live.fleet != nil {
+			l.live.fleet.enqueue(slot, p)
+		}
 	}
-	l.live.fleet.flush()
+	if l.live.fleet != nil {
+		l.live.fleet.flush()
+	}
 }
 
 // widen adds each window to the next longer one.
@@ -413,6 +420,7 @@ func (l *loader) loadBase(base *piece.Cursor, sum *digest.Sum) (cellFilter, erro
 	var all []event.Cell
 	for next := 0; base.Next(); {
 		cell, totals := base.Cell(), base.Totals()
+		l.live.signals.noteKey(cell)
 		for next < len(l.cells) && l.cells[next] < cell {
 			next++
 		}
@@ -428,8 +436,13 @@ func (l *loader) loadBase(base *piece.Cursor, sum *digest.Sum) (cellFilter, erro
 	return newCellFilter(all), base.Err()
 }
 
-func addToDigest(sum *digest.Sum, cell event.Cell, totals *piece.Totals) {
+func addToDigest(sum *digest.Sum, key event.Cell, totals *piece.Totals) {
+	cell, signal := event.SplitKey(key)
 	for shard := range totals {
-		sum.AddCounts(shard, cell, [event.Kinds]uint64(totals[shard][:]), totals[shard][piece.Fare])
+		if counts := countsOf(&totals[shard]); signal == 0 {
+			sum.AddCounts(shard, cell, counts.ByKind, counts.FareCents)
+		} else {
+			sum.AddSignal(shard, cell, signal, uint64(counts.ofSignal().Count), counts.FareCents)
+		}
 	}
 }

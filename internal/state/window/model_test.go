@@ -101,7 +101,7 @@ func bruteForce(events []event.Event, cell event.Cell, end event.Second) (readin
 	}
 	seen := map[key]bool{}
 	for _, e := range events {
-		if e.Cell != cell {
+		if e.Cell != cell || e.Kind.Signal() != 0 {
 			continue
 		}
 		reading.Shards.ByRegion[e.Origin.Region()].addEvent(e)
@@ -147,6 +147,7 @@ func freeByBruteForce(events []event.Event, cell event.Cell, end, life event.Sec
 
 func (m *model) expected(events []event.Event, cell event.Cell, end event.Second) Reading {
 	reading := bruteForce(events, cell, end)
+	reading.Signals = m.signalsByBruteForce(events, cell, end)
 	reading.FreeDrivers = freeByBruteForce(events, cell, end, m.pingLife)
 	if reading.FreeDrivers > 0 && reading.FreeDrivers < reading.Windows[2].Drivers {
 		m.reached["free driver"]++
@@ -168,6 +169,7 @@ type model struct {
 	free            map[event.Cell]uint32 // as reported
 	reported        map[event.Cell]Distinct
 	rides           map[event.Cell][2][3]uint64 // as reported; nil unless they are watched
+	signals         *signalModel                // nil unless some events are signals'
 
 	checkpoint []Piece
 	saved      int // events that it holds
@@ -212,6 +214,7 @@ func (m *model) apply() {
 			Origin:    event.Origin(m.pick(0, 0, 0, 0, 1, 1, 1, 1, 2, 3)),
 		}
 	}
+	m.makeSomeSignals(batch)
 	split := m.random.IntN(len(batch) + 1)
 	m.r.Apply(batch[:split], batch[split:])
 	m.events = append(m.events, batch...)
@@ -254,6 +257,7 @@ func (m *model) read() {
 
 func (m *model) readAt(cell event.Cell, end event.Second) {
 	got, want := new(Reading), m.expected(m.events, cell, end)
+	m.declareSignals(m.r)
 	finish, tooOld := m.r.Read(cell, end, got), end < m.closed-testHistory-grace
 	check := func() {
 		var err error
@@ -278,7 +282,7 @@ func (m *model) finishReads() {
 func (m *model) knownCells() []event.Cell {
 	cells := map[event.Cell]bool{}
 	for _, e := range m.events {
-		cells[e.Cell] = true
+		cells[event.KeyOf(e.Cell, e.Kind.Signal())] = true
 	}
 	return slices.Sorted(maps.Keys(cells))
 }
@@ -291,7 +295,7 @@ func (m *model) scan() {
 			want = append(want, Row{cell, bruteForce(m.events, cell, 0).Shards})
 		}
 	}
-	finish := m.r.Scan(after, limit)
+	finish := m.checkingSignalRows(m.r.Scan(after, limit))
 	m.unfinished = append(m.unfinished, func() {
 		if got, err := finish(); err != nil || !slices.Equal(got, want) {
 			m.Fatalf("scan after %v: error %v\n got %+v\nwant %+v", after, err, got, want)
@@ -315,9 +319,10 @@ func (m *model) watch() {
 	m.r.WatchFreeDrivers(true)
 	clear(m.rides)
 	m.r.WatchRides(m.rides != nil)
+	m.watchSignals()
 	m.r.Watch(func(slot Slot) bool {
 		m.reached["eviction"]++
-		return m.reported[m.r.Cell(slot)] == Distinct{} && m.rides[m.r.Cell(slot)] == [2][3]uint64{}
+		return m.reported[m.r.Cell(slot)] == Distinct{} && m.rides[m.r.Cell(slot)] == [2][3]uint64{} && m.signals.silent(m.r.Cell(slot))
 	})
 }
 
@@ -325,6 +330,7 @@ func (m *model) changed() {
 	m.r.Changed(func(changes []Change) {
 		for _, c := range changes {
 			m.reported[m.r.Cell(c.Slot)], m.free[c.Cell] = c.Distinct, m.r.FreeDrivers(c.Slot)
+			m.noteSignals(c.Cell)
 			if requests, trips := m.r.Rides(c.Slot); m.rides != nil {
 				m.rides[c.Cell] = [2][3]uint64{requests, trips}
 			}
@@ -394,6 +400,7 @@ func (m *model) restart() {
 func (m *model) checkLoadedFloor() {
 	fresh := mustLoadWith(m, m.checkpoint, m.disk, m.pingLife)
 	defer fresh.Close()
+	m.declareSignals(fresh)
 	cell, end := m.cell(), m.present-event.Second(m.random.IntN(4000))
 	var got Reading
 	if finish := fresh.Read(cell, end, &got); finish != nil && errors.Is(finish(), ErrForgotten) {

@@ -105,6 +105,7 @@ func (r *Range) Changed(fn func([]Change)) {
 	if f := r.live.fleet; f != nil && f.watched {
 		f.noteChanges(cells)
 	}
+	r.passOnSignalChanges()
 	space := changeSpaces.Get().(*[batchEvents]Change)
 	defer changeSpaces.Put(space)
 	changes := space[:0]
@@ -164,6 +165,7 @@ func (r *Range) Watch(release func(Slot) bool) {
 func (r *Range) Unwatch() {
 	r.mayEvict, r.live.ridesWatched = nil, false
 	r.WatchFreeDrivers(false)
+	r.WatchSignals(0)
 }
 
 // Slot returns a cell's slot, or zero if it is not in memory.

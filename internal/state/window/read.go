@@ -22,6 +22,14 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 		return func() error { return fmt.Errorf("%w: it ends at %d, before %d", ErrForgotten, end, oldest) }
 	}
 	r.serve()
+	if finish = r.readKey(cell, end, into); r.live.signals.highest > 0 {
+		return r.readSignals(cell, end, into, finish)
+	}
+	return finish
+}
+
+// readKey is Read for a cell without its signals, or for the key of one of those.
+func (r *Range) readKey(cell event.Cell, end event.Second, into *Reading) (finish func() error) {
 	slot := r.live.cells.find(cell)
 	if slot == 0 && !r.base.cells.mayHold(cell) {
 		return nil
@@ -38,6 +46,7 @@ func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish f
 			into.Windows[w] = s.window()
 		}
 		into.FreeDrivers = uint64(r.live.fleet.free(slot, end-1))
+		into.last = r.live.signals.lasts.upTo(slot, end-1)
 	}
 	needsBase := slot == 0 || r.live.cells.aside(slot).partial
 	if inMemory && !needsBase {
@@ -111,7 +120,8 @@ func (d *diskRead) finish() error {
 	if !d.past {
 		return nil
 	}
-	count := &recount{end: d.end, pingLife: d.pingLife}
+	_, signal := event.SplitKey(d.cell)
+	count := &recount{end: d.end, pingLife: d.pingLife, ofSignal: signal != 0}
 	return count.run(d.space, d.into, func() error {
 		count.addLog(d.unsaved.chunks, d.slot)
 		return count.addPieces(d.disk, d.pieces, d.cell)

@@ -17,6 +17,8 @@ const pingers = piece.Roles
 type recount struct {
 	end      event.Second
 	pingLife event.Second
+	ofSignal bool // its pings are samples
+	last     sample
 
 	counts [len(Lengths)]piece.Counts // of this reading of the record, each under the shortest window that it is in
 	actors ranking
@@ -39,6 +41,7 @@ func (c *recount) run(space *RecountSpace, into *Reading, read func() error) err
 		c.addActors(into)
 		more = c.actors.nextPart()
 	}
+	into.last = c.last.value
 	var counts piece.Counts
 	for w := range into.Windows {
 		counts.Add(&c.counts[w])
@@ -79,7 +82,11 @@ func (c *recount) see(role int, actor uint64, w int) {
 }
 
 func (c *recount) ping(p ping) {
-	if at := p.Second(); c.end-c.pingLife <= at && at < c.end {
+	if c.ofSignal {
+		if s := sampleOf(p); p.Second() < c.end && s.after(c.last) {
+			c.last = s
+		}
+	} else if at := p.Second(); c.end-c.pingLife <= at && at < c.end {
 		c.actors.raise(pingers, p.Actor, uint32(p.Moment-piece.Start(c.end-c.pingLife)))
 	}
 }

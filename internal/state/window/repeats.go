@@ -17,7 +17,8 @@ func (r *Range) ApplyRepeats(repeats []event.Repeat) {
 	b := rounds.Get().(*round)
 	defer rounds.Put(b)
 	for i := range repeats {
-		e := &repeats[i].Of
+		e := repeats[i].Of
+		r.live.signals.rekey(&e)
 		slot := r.Admit(e.Cell)
 		r.live.cells.changed.add(slot)
 		b.singles = append(b.singles, logEntry{value: uint64(repeats[i].Times), at: storedSecond(e.Time.Second()), tag: amountTag(slot, e.Origin, field(e.Kind%event.Kinds))})

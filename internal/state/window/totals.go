@@ -141,7 +141,9 @@ func (r *Range) Scan(after event.Cell, limit int) func() ([]Row, error) {
 	held, base, disk := r.live.cells.firstAfter(after, limit), r.base.stored, r.disk
 	return func() (rows []Row, err error) {
 		err = mergeTotals(held, base, disk, after+1, func(cell event.Cell, totals *piece.Totals) bool {
-			rows = append(rows, Row{Cell: cell, Shards: shardsOf(totals)})
+			if *totals != (piece.Totals{}) { // else it was admitted only to be priced
+				rows = append(rows, Row{Cell: cell, Shards: shardsOf(totals)})
+			}
 			return len(rows) < limit
 		})
 		if err != nil {

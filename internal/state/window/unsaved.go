@@ -77,12 +77,16 @@ func (l *live) logPings(slots []Slot, events []event.Event) {
 		log := l.unsaved.reserve(piece.Pings, 2*min(batchEvents, len(events)-from))
 		for i := from; i < min(from+batchEvents, len(events)); i++ {
 			if e := &events[i]; isPing(e) {
-				at, tag := storedSecond(e.Time.Second()), uint32(slots[i])<<tagBits
-				log = append(log, logEntry{value: e.Actor, at: at, tag: tag}, logEntry{value: uint64(momentOf(e)), at: at, tag: tag})
+				log = appendPing(log, slots[i], ping{Actor: e.Actor, Moment: momentOf(e)})
 			}
 		}
 		l.unsaved.commit(piece.Pings, log)
 	}
+}
+
+func appendPing(log []logEntry, slot Slot, p ping) []logEntry {
+	at, tag := uint32(p.Second()), uint32(slot)<<tagBits
+	return append(log, logEntry{value: p.Actor, at: at, tag: tag}, logEntry{value: uint64(p.Moment), at: at, tag: tag})
 }
 
 // eventLog holds what was applied since the last saved Cut. Nothing in it

@@ -39,9 +39,12 @@ type Reading struct {
 	Windows     [len(Lengths)]Window
 	FreeDrivers uint64 // zero unless pings have a life
 	Shards      Shards
+	Signals     SignalReadings
+
+	last int32 // of a signal's key
 }
 
-// Row is one cell's totals.
+// Row is the totals of one cell, or of one signal in it: see event.SplitKey.
 type Row struct {
 	Cell   event.Cell
 	Shards Shards
