@@ -32,23 +32,24 @@ func (c *Cluster) Amended(changes Changes) (*Cluster, error) {
 			return nil, fmt.Errorf("%.64q can't be set on a running cluster, as only %s can; add a product with 'twinsurge product add'", name, strings.Join(Changeable, ", "))
 		}
 	}
-	added := *c
-	added.Products = slices.Concat(c.Products, changes.Products)
-	added.Signals = slices.Concat(c.Signals, changes.Signals)
-	added.ChangedAt = changes.At
-	added.heard = nil
-	amended, err := added.With(changes.Values)
+	set := Default()
+	set.History = c.History
+	set.PriceHistory = c.PriceHistory
+	parsed, err := set.With(changes.Values)
 	if err != nil {
 		return nil, err
 	}
-	if _, rehomed := changes.Values["zone-home"]; rehomed {
-		for zone, home := range c.ZoneHomes {
-			if _, named := amended.ZoneHomes[zone]; !named {
-				amended.ZoneHomes[zone] = home
-			}
-		}
-	}
-	return amended, nil
+	amended := *c
+	amended.heard = nil
+	amended.ChangedAt = changes.At
+	amended.Products = slices.Concat(c.Products, changes.Products)
+	amended.Signals = slices.Concat(c.Signals, changes.Signals)
+	amended.History = parsed.History
+	amended.PriceHistory = parsed.PriceHistory
+	amended.ZoneHomes = map[event.Cell]event.Region{}
+	maps.Copy(amended.ZoneHomes, c.ZoneHomes)
+	maps.Copy(amended.ZoneHomes, parsed.ZoneHomes)
+	return &amended, nil
 }
 
 // Overlaid returns the Changeable values v once later ones have been set too, in their usual text.

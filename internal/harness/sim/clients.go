@@ -26,6 +26,7 @@ type clients struct {
 	cells   []event.Cell
 	sources []*source
 	pending int
+	signals int  // that they know to be declared
 	careful bool // they reuse no identity
 	closing bool
 }
@@ -60,6 +61,9 @@ func (r *run) startClients() {
 	}
 	r.every(r.shape.sendEvery, r.sendSomething)
 	r.every(100*ms, r.readSomething)
+	if r.shape.signals {
+		r.every(1500*ms, r.declareSomething)
+	}
 }
 
 func (r *run) sendSomething() {
@@ -113,9 +117,9 @@ func (r *run) newEvent() event.Event {
 	cluster := &r.shape.cluster
 	offset := world.Pick(r.World, 0, 0, 0, -r.Between(0, min(cluster.MaxAge, 70*time.Second)),
 		-r.Between(0, min(cluster.MaxAge, 20*time.Minute)), r.Between(0, cluster.MaxAhead))
-	return event.Event{Time: r.Now() + event.Millis(offset.Milliseconds()), Cell: world.Pick(r.World, r.clients.cells...),
+	return r.asSignal(event.Event{Time: r.Now() + event.Millis(offset.Milliseconds()), Cell: world.Pick(r.World, r.clients.cells...),
 		Actor: r.Rand.Uint64N(world.Pick[uint64](r.World, 4, 60)), FareCents: r.Rand.Uint32(),
-		Kind: world.Pick(r.World, event.DriverAvailable, event.DriverBusy, event.RideRequest, event.RideRequest, event.TripCompleted)}
+		Kind: world.Pick(r.World, event.DriverAvailable, event.DriverBusy, event.RideRequest, event.RideRequest, event.TripCompleted)})
 }
 
 // resemble makes an event the same as another but for its time, or with sameTime altogether, and takes away its fare.

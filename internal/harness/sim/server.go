@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/node"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 // server is a machine, and the process on it if there is one.
@@ -41,9 +42,10 @@ type server struct {
 type life struct {
 	*world.Process
 	*node.Actors
-	id      string
-	told    *plan.View
-	restart int // the region's count of disk losses when it started
+	settings *settings.Cluster
+	id       string
+	told     *plan.View
+	restart  int // the region's count of disk losses when it started
 }
 
 type diskCopy struct {
@@ -81,6 +83,7 @@ func (n *server) boot() {
 	// Its cores are full for two seconds in six, so that whatever gives way to live work has to.
 	core.Busy = func() float64 { return float64(l.Now() / 2000 % 3 / 2) }
 	l.Actors = node.Assemble(core, l.Spawn)
+	l.settings = core.Cluster
 	l.OnExit = l.Close
 	n.tell(n.view)
 }

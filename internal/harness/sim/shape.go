@@ -35,6 +35,7 @@ type shape struct {
 	sendEvery  time.Duration
 	resend     float64       // the share of sends that repeat old events
 	repeats    bool          // senders say much the same again, and the feed combines it
+	signals    bool          // see declareSomething
 	wildClocks bool          // see jumpManyClocks
 	adrift     bool          // no machine calls its clock synchronised; otherwise all do, right or wrong
 	pauses     bool          // see addPauses

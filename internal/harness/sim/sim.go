@@ -82,6 +82,7 @@ func Run(seed uint64, transcript io.Writer) Result {
 		if seed%5 < 2 {
 			s.addLives()
 		}
+		s.signals = seed%7 == 6 // never with a restore, which may take declarations back
 		s.adrift = seed%2 == 1
 	}, (*run).rage)
 }

@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -21,6 +22,8 @@ const never = time.Duration(math.MaxInt64)
 type Ledger struct {
 	// Excuses counts the acknowledgements that Check let a read lack.
 	Excuses excuses.Tally
+	// Signals are those that have been declared.
+	Signals event.Signals
 
 	byCell map[event.Cell][]*Fact
 	reads  []Read
@@ -201,11 +204,11 @@ func (l *Ledger) Check() (reads, exact int, err error) {
 		if !l.renamed(r) {
 			return len(l.reads), exact, fmt.Errorf("same life: at %.4f s, %s gave watermarks %v under a name that the next life uses too", r.At.Seconds(), r.Node, r.Watermarks)
 		}
-		least, most := l.bounds(r)
+		least, most, measurements := l.bounds(r)
 		if least.totals == most.totals {
 			exact++
 		}
-		if err := within(r.Reading.Reading, least, most); err != nil {
+		if err := cmp.Or(within(r.Reading.Reading, least, most), l.checkSignals(r, measurements)); err != nil {
 			return len(l.reads), exact, fmt.Errorf("at %.4f s, %s read %v ending %d with watermarks %v and gaps %v: %w",
 				r.At.Seconds(), r.Node, r.Cell, r.End, r.Watermarks, r.Gaps, err)
 		}
@@ -220,8 +223,8 @@ func (l *Ledger) renamed(r *Read) bool {
 	})
 }
 
-// bounds recounts the facts that r must hold, and those that it may.
-func (l *Ledger) bounds(r *Read) (least, most *recount) {
+// bounds recounts the facts that r must hold, and those that it may. It lists signals' facts apart.
+func (l *Ledger) bounds(r *Read) (least, most *recount, measurements []measurement) {
 	least, most = &recount{end: r.End}, &recount{end: r.End}
 	for _, f := range l.byCell[r.Cell] {
 		var owed bool
@@ -229,6 +232,10 @@ func (l *Ledger) bounds(r *Read) (least, most *recount) {
 		for _, s := range f.sends {
 			offered[s.region] = offered[s.region] || s.at <= r.At && !s.refused
 			owed = owed || s.commit != 0 && s.commit <= r.Watermarks[s.region] && !l.excuses(r, s) && !l.Excuses.Grant("watermark_of_lost_region", r.unknownTo(s))
+		}
+		if f.Kind.Signal() != 0 && (owed || offered != [2]bool{}) {
+			measurements = append(measurements, measurement{f.Event, owed, offered})
+			continue
 		}
 		both := offered[event.East] && offered[event.West]
 		if owed {
@@ -238,7 +245,7 @@ func (l *Ledger) bounds(r *Read) (least, most *recount) {
 			most.add(f.Event, offered, both)
 		}
 	}
-	return least, most
+	return least, most, measurements
 }
 
 // excuses reports whether s had been given up by the time of r, and r says so.
