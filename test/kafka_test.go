@@ -52,31 +52,6 @@ func TestKafka(t *testing.T) {
 	p.aProductGoesInAndComesOut()
 }
 
-func TestKafkaSourceRate(t *testing.T) {
-	if os.Getenv("TWINSURGE_RATES") == "" {
-		t.Skip("a measurement: set TWINSURGE_RATES")
-	}
-	const records, each = 3_000_000, 10_000
-	p := &pipeline{broker: startBroker(t), ledger: new(ledger)}
-	p.cluster, p.producer = startCluster(t), p.broker.client()
-	p.broker.create(4, "rides", "rides.dead")
-	for range records / each {
-		p.ledger.record(ack{}, p.produceSound(randomBatch(each, cells...)))
-	}
-	start, nodesBefore := time.Now(), p.nodeSeconds()
-	source := p.connector("source", "rides", "--region", east)
-	eventually(t, "the source has read the topic", func() error {
-		offsets, ends := p.broker.committed(p.group(east), "rides")
-		return unless(offsets == ends, "it is at %d of %d", offsets, ends)
-	})
-	took, nodes := time.Since(start), p.nodeSeconds()-nodesBefore
-	must(t, source.Process.Signal(syscall.SIGTERM))
-	must(t, source.Wait())
-	cpu := source.ProcessState.UserTime() + source.ProcessState.SystemTime()
-	t.Logf("%.0f records a second; for each CPU-second, %.0f of the source and %.0f of the nodes", records/took.Seconds(), records/cpu.Seconds(), records/nodes)
-	p.settle("rides", p.group(east))
-}
-
 // nodeSeconds returns the CPU time that the nodes have used so far.
 func (p *pipeline) nodeSeconds() (seconds float64) {
 	for _, node := range p.Nodes() {
@@ -87,15 +62,6 @@ func (p *pipeline) nodeSeconds() (seconds float64) {
 		seconds += stat.CPUTime()
 	}
 	return seconds
-}
-
-func (p *pipeline) produceSound(b batch) batch {
-	records := make([]*kgo.Record, len(b.Events))
-	for i, e := range b.Events {
-		records[i] = jsonRecord(e)
-	}
-	must(p.t, p.producer.ProduceSync(p.t.Context(), records...).FirstErr())
-	return b
 }
 
 // connector logs in over TLS, by each mechanism in turn.

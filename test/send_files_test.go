@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -49,4 +50,22 @@ func TestAReplayHoldsNoEventBehindALaterRow(t *testing.T) {
 		got := c.totalsSoFar(cells[0]).RideRequest
 		return unless(got == 2, "%d events are stored, and 2 are due", got)
 	})
+}
+
+func TestFilesWhoseRecordsCarryTheirIdentityOrSeveralEvents(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	const twoEvents = "time: {from: at, format: unix_ms}\ncell: cell\nkind: {always: RIDE_REQUEST}\nactor: {from: n}\nevents: {all: {}, high: {where: [{from: n, min: 3}]}}\n"
+	byPlace, byFields := fileWith(t, "m.yaml", twoEvents), fileWith(t, "m.yaml", twoEvents+"identity: {name: rows, source: cell, seq: n}")
+	for i, test := range []struct {
+		flags []string
+		want  uint64
+	}{{[]string{"--mapping", byPlace}, 6 + 4}, {[]string{"--mapping", byFields}, 4 + 2}, {[]string{"--mapping", byFields, "--replay", "--start", time.Now().Format(time.RFC3339)}, 4 + 4}} {
+		r := &rides{t: t, cluster: c, cell: cells[i]}
+		rows := strings.NewReplacer("_", fmt.Sprintf("\n%d,%s,", time.Now().UnixMilli(), r.cell)).Replace
+		for _, text := range []string{"at,cell,n_3_1_2_3", "at,cell,n_4_3", "at,cell,n_4_3"} {
+			c.run(append([]string{"send", fileWith(t, "rows.csv", rows(text))}, test.flags...)...)
+		}
+		r.counted(test.want)
+	}
 }

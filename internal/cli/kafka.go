@@ -3,13 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,8 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/sasl/plain"
-	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/kafka"
@@ -33,12 +29,13 @@ func newKafkaSourceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "source TOPIC",
 		Short: "Send a topic's records as events",
-		Long: `Sends each record of TOPIC as one event, until Ctrl-C. Its place in Kafka
-is its identity, so a crash, a rebalance, or a connector in each region
+		Long: `Sends the records of TOPIC as events, until Ctrl-C. A record's identity is its place in Kafka,
+or the fields that the --mapping names, so a crash, a rebalance, or a connector in each region
 counts nothing twice. A bad record goes to the dead-letter topic with its reason.
 Both topics must exist. See docs/guides/kafka.md.`,
-		Example: `  twinsurge kafka source rides --brokers kafka-1:9092 --addr east-1.example.com:7600`,
-		Args:    cobra.ExactArgs(1),
+		Example: `  twinsurge kafka source rides --brokers kafka-1:9092 --addr east-1.example.com:7600
+  twinsurge kafka source rides --schema-registry https://registry:8081 --mapping rides.yaml --from 15m`,
+		Args: cobra.ExactArgs(1),
 	}
 	var source kafka.Source
 	flags := cmd.Flags()
@@ -46,14 +43,40 @@ Both topics must exist. See docs/guides/kafka.md.`,
 	flags.StringVar(&source.Group, "group", "", "the consumer group (default: twinsurge-CLUSTER-REGION)")
 	flags.StringVar(&source.Prefix, "source-prefix", "kafka/", "starts the events' sources; the same wherever this topic is read")
 	mappingFlag(cmd, &source.Mapping)
-	return runConnector(cmd, source.Register, func(ctx context.Context, c connector) error {
-		source.Kafka, source.Cluster, source.Topic, source.Format, source.Logger = c.kafka, c.cluster, c.topic, c.format, c.logger
+	flags.StringVar(&source.SchemaFile, "schema", "", "the .avsc or .proto `file` of values that have no schema registry's framing")
+	flags.StringVar(&source.Message, "message", "", "the `name` of their message, if --schema has several")
+	flags.StringVar(&source.ReplacesIdentity, "replace-identity", "", "let the --mapping give records other identities than they had under this `scheme`, which the refusal names")
+	flags.Func("from", "at the group's first start, begin at this `time`: a duration ago such as 15m, or RFC 3339 (default: the topic's start)", func(text string) (err error) {
+		source.From, err = parseFrom(text)
+		return err
+	})
+	registry := schemaRegistryFlags(cmd)
+	return runConnector(cmd, func(c connector) (err error) {
+		source.Register(c.metrics)
+		source.Kafka, source.Topic, source.Format, source.Logger = c.kafka, c.topic, c.format, c.logger
 		source.DeadLetters = cmp.Or(source.DeadLetters, c.topic+".dead")
 		if source.DeadLetters == c.topic {
 			return errors.New("--dead-letters must be another topic")
 		}
+		if source.Registry, err = registry.client(); err != nil {
+			return err
+		}
+		return source.Check()
+	}, func(ctx context.Context, c connector) error {
+		source.Cluster = c.cluster
 		return source.Run(ctx)
 	})
+}
+
+func parseFrom(text string) (time.Time, error) {
+	from, err := time.Parse(time.RFC3339, text)
+	if ago, notDuration := time.ParseDuration(text); notDuration == nil {
+		from, err = time.Now().Add(-ago), nil
+	}
+	if err != nil || from.After(time.Now()) {
+		return from, errors.New("give a duration such as 15m or 0s, or a past time such as 2027-01-31T18:30:00Z")
+	}
+	return from, nil
 }
 
 func newKafkaSinkCommand() *cobra.Command {
@@ -67,10 +90,12 @@ It begins with the oldest in the history, or else where it had stopped. The topi
 	}
 	place := cmd.Flags().String("zone", "", "only the zone of this cell or LAT,LNG")
 	every := cmd.Flags().Duration("every", 500*time.Millisecond, "how often to ask each range for its new publications")
-	return runConnector(cmd, func(prometheus.Registerer) {}, func(ctx context.Context, c connector) error {
-		if c.format == kafka.CSV {
+	return runConnector(cmd, func(c connector) error {
+		if c.format != kafka.JSON && c.format != kafka.Protobuf {
 			return errors.New("a sink's --format must be json or protobuf")
 		}
+		return nil
+	}, func(ctx context.Context, c connector) error {
 		zone, err := parseZone(*place)
 		if err != nil {
 			return err
@@ -90,22 +115,28 @@ type connector struct {
 	metrics prometheus.Registerer
 }
 
-// runConnector gives cmd the flags for both ends, and makes run its work. It calls register before it waits for the cluster.
-func runConnector(cmd *cobra.Command, register func(prometheus.Registerer), run func(context.Context, connector) error) *cobra.Command {
+// runConnector gives cmd the flags for both ends, and makes run its work. It calls prepare before it waits for the cluster.
+func runConnector(cmd *cobra.Command, prepare func(connector) error, run func(context.Context, connector) error) *cobra.Command {
 	connection, brokers := connectionFlags(cmd), brokerFlags(cmd)
 	region := regionFlag(cmd, "region", "use only this region")
-	format := cmd.Flags().String("format", string(kafka.JSON), "of the records' values: json, protobuf, or for a source with a --mapping, csv")
+	format := cmd.Flags().String("format", string(kafka.JSON), "of the records' values: json or protobuf, or for a source avro or csv; a schema registry's framing says its own")
 	listen := cmd.Flags().String("metrics-listen", "", "serve /metrics at this `address`, in plain text and to anyone")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		outliveHangups()
 		c := connector{topic: args[0], format: kafka.Format(*format), logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
-		if c.format != kafka.JSON && c.format != kafka.Protobuf && c.format != kafka.CSV {
-			return fmt.Errorf("--format must be json, protobuf or csv, not %q", c.format)
+		if c.format != kafka.JSON && c.format != kafka.Protobuf && c.format != kafka.Avro && c.format != kafka.CSV {
+			return fmt.Errorf("--format must be json, protobuf, avro or csv, not %q", c.format)
 		}
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 		c.metrics = prometheus.WrapRegistererWith(prometheus.Labels{"topic": c.topic}, registry)
-		register(c.metrics)
+		if c.kafka, err = brokers.options(); err != nil {
+			return err
+		}
+		c.kafka = append(c.kafka, kgo.WithLogger(kgo.BasicLogger(cmd.ErrOrStderr(), kgo.LogLevelWarn, nil)))
+		if err := prepare(c); err != nil {
+			return err
+		}
 		if *listen != "" {
 			listener, err := net.Listen("tcp", *listen)
 			if err != nil {
@@ -115,10 +146,6 @@ func runConnector(cmd *cobra.Command, register func(prometheus.Registerer), run 
 			defer server.Close()
 			go server.Serve(listener)
 		}
-		if c.kafka, err = brokers.options(); err != nil {
-			return err
-		}
-		c.kafka = append(c.kafka, kgo.WithLogger(kgo.BasicLogger(cmd.ErrOrStderr(), kgo.LogLevelWarn, nil)))
 		if c.cluster, err = awaitCluster(cmd.Context(), connection, *region, c.logger); err == nil {
 			defer c.cluster.Close()
 			err = run(cmd.Context(), c)
@@ -140,46 +167,4 @@ func awaitCluster(ctx context.Context, connection *connection, region regionValu
 		}
 		logger.Warn("waiting for the cluster; if its nodes are up, check --addr and --ca", "error", err)
 	}
-}
-
-// brokers is the flags by which a command reaches Kafka.
-type brokers struct {
-	seeds                   []string
-	tls                     bool
-	caFile, mechanism, user string
-}
-
-func brokerFlags(cmd *cobra.Command) *brokers {
-	b, flags := new(brokers), cmd.Flags()
-	flags.StringSliceVar(&b.seeds, "brokers", []string{"localhost:9092"}, "the `addresses` of a few Kafka brokers")
-	flags.BoolVar(&b.tls, "kafka-tls", false, "reach the brokers over TLS")
-	flags.StringVar(&b.caFile, "kafka-ca", "", "reach the brokers over TLS, trusting the certificate in this `file`")
-	flags.StringVar(&b.mechanism, "kafka-sasl", "", "log in by plain, scram-sha-256 or scram-sha-512, with $TWINSURGE_KAFKA_PASSWORD")
-	flags.StringVar(&b.user, "kafka-user", "", "the user for --kafka-sasl")
-	cmd.MarkFlagsRequiredTogether("kafka-sasl", "kafka-user")
-	return b
-}
-
-func (b *brokers) options() ([]kgo.Opt, error) {
-	options := []kgo.Opt{kgo.SeedBrokers(b.seeds...)}
-	if b.caFile != "" {
-		config, err := trusting(b.caFile)
-		if err != nil {
-			return nil, err
-		}
-		options = append(options, kgo.DialTLSConfig(config))
-	} else if b.tls {
-		options = append(options, kgo.DialTLSConfig(new(tls.Config)))
-	}
-	switch password := os.Getenv("TWINSURGE_KAFKA_PASSWORD"); b.mechanism {
-	case "":
-		return options, nil
-	case "plain":
-		return append(options, kgo.SASL(plain.Auth{User: b.user, Pass: password}.AsMechanism())), nil
-	case "scram-sha-256":
-		return append(options, kgo.SASL(scram.Auth{User: b.user, Pass: password}.AsSha256Mechanism())), nil
-	case "scram-sha-512":
-		return append(options, kgo.SASL(scram.Auth{User: b.user, Pass: password}.AsSha512Mechanism())), nil
-	}
-	return nil, fmt.Errorf("--kafka-sasl must be plain, scram-sha-256 or scram-sha-512, not %q", b.mechanism)
 }

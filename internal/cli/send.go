@@ -16,14 +16,14 @@ import (
 const sendHelp = `Sends the events in FILE, or on standard input if FILE is -. The file has one JSON
 object a line, or is CSV with headings, separated by commas, tabs, semicolons or |. It is
 UTF-8 or UTF-16, and may be compressed with gzip. The fields are time_ms (or time, in RFC 3339),
-cell (or lat and lng), kind, actor, fare_cents and product. Any other is an error. For records
+cell (or lat and lng), kind, actor, fare_cents, product, signal and value. Any other is an error. For records
 of your own shape, give a --mapping: see docs/guides/mapping.md.
 
 The whole file is checked first, so a malformed record stops it before anything is sent.
 With --dead-letters such records are written there, each with its reason, and the rest go.
 
 It is safe to run twice, or again after a failure: an event's identity is the file's
-content and its place in it, so it counts once. A file that has changed is another
+content and its place in it, unless the mapping names one, so it counts once. A file that has changed is another
 file, and counts afresh; for one that grows at its end, give the same --source each time.
 A last row with no newline is then left for the next run, and records that are too old or
 too new make it fail only once the others are stored.
@@ -122,7 +122,7 @@ func describeSpan(s trace.Survey, speed float64) string {
 
 // mappingFlag replaces *m if it is given.
 func mappingFlag(cmd *cobra.Command, m **mapping.Mapping) {
-	cmd.Flags().Func("mapping", "a YAML `file` that says where an event's fields are in your own JSON or CSV", func(path string) (err error) {
+	cmd.Flags().Func("mapping", "a YAML `file` that says where an event's fields are in your own records", func(path string) (err error) {
 		*m, err = mapping.Load(path)
 		return err
 	})

@@ -24,7 +24,7 @@ func (s *session) checkDuplicates(ctx context.Context, r run, refused []letter) 
 	for _, l := range refused {
 		settled[l.of] = true
 	}
-	for firstSeq, records := range event.Pages(uint64(r.records[0].Offset), r.records) {
+	for firstSeq, records := range event.Pages(r.firstSeq, r.records) {
 		listed, err := s.Cluster.ListBatchesAt(ctx, r.source, firstSeq, len(records))
 		if err != nil {
 			return nil, nil, err
@@ -57,7 +57,7 @@ func (s *session) checkDuplicates(ctx context.Context, r run, refused []letter) 
 			case covered[record]:
 				dead = append(dead, letter{record, client.IdentityReused, shortNameShared})
 			default:
-				again = append(again, run{r.source, stretch{sent.records[i : i+1], sent.events[i : i+1]}})
+				again = append(again, run{r.source, firstSeq, true, sent}.only(i))
 			}
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -99,22 +98,28 @@ func isEarlier(member kadm.DescribedGroupMember) bool { return member.ClientID =
 // fedThisCluster reports whether the records before an offset of an earlier release's default group went to this cluster.
 // That group was named for no cluster, so only the cluster can tell: it is sent the last few again.
 func (s *session) fedThisCluster(ctx context.Context, partition int32, offset int64) (bool, error) {
+	if schemeOf(s.decoder.Mapping).String() != byOffsets { // the operator has said so, with --replace-identity
+		return true, nil
+	}
 	const lookBack, enough = 1000, 8 // one new event might be a record that only this release can read
 	records, err := s.recordsBetween(ctx, partition, max(s.starts[partition], offset-lookBack), offset)
 	if err != nil {
 		return false, err
 	}
+	d, err := s.decode(ctx, records, false)
+	if err != nil {
+		return false, err
+	}
 	var unknown, knownInARow int
-	for _, record := range slices.Backward(records) {
-		e, err := s.eventOf(record.Value, time.Time{})
-		if err != nil {
+	for i, record := range slices.Backward(records) {
+		if d.shapes[0].errs[i] != nil {
 			continue
 		}
 		b, err := s.names.boundaryFor(ctx, record)
 		if err != nil {
 			return false, err
 		}
-		ack, err := s.Cluster.Send(ctx, client.Batch{Source: s.names.of(b, record), FirstSeq: uint64(record.Offset), Events: []client.Event{e}})
+		ack, err := s.Cluster.Send(ctx, client.Batch{Source: s.names.of(b, record), FirstSeq: uint64(record.Offset), Events: d.shapes[0].events[i : i+1]})
 		s.meters.count(accepted, ack.Accepted)
 		if reason := client.ReasonOf(err); err != nil && reason != client.TooOld && reason != client.TooNew && reason != client.IdentityReused {
 			return false, err

@@ -134,9 +134,30 @@ func (s *session) startsOf(ctx context.Context, assigned map[int32]kgo.Offset) (
 // the group first read the topic were never its to read, but any others are reported.
 func (s *session) beginning(partition int32) kgo.EpochOffset {
 	if s.newGroup {
-		return kgo.EpochOffset{Epoch: noEpoch, Offset: s.starts[partition]}
+		return kgo.EpochOffset{Epoch: noEpoch, Offset: max(s.starts[partition], s.from[partition])}
 	}
 	return kgo.EpochOffset{Epoch: noEpoch}
+}
+
+// findFrom finds the offsets of Source.From, if the group is new.
+func (s *session) findFrom(ctx context.Context) error {
+	if s.From.IsZero() {
+		return nil
+	} else if !s.newGroup {
+		s.Logger.Info("the group has read this topic before, and goes on from there: --from is only for its first start", "group", s.group)
+		return nil
+	}
+	// Where no record is late enough the library asks for the end afterwards, which would pass over what came meanwhile.
+	ends, endsErr := s.admin.ListCommittedOffsets(ctx, s.Topic)
+	after, afterErr := s.admin.ListOffsetsAfterMilli(ctx, max(0, s.From.UnixMilli()), s.Topic)
+	if err := cmp.Or(endsErr, afterErr, ends.Error(), after.Error()); err != nil {
+		return fmt.Errorf("finding the offsets of --from: %w", err)
+	}
+	s.from = map[int32]int64{}
+	for partition, first := range after[s.Topic] {
+		s.from[partition] = min(first.Offset, ends[s.Topic][partition].Offset)
+	}
+	return nil
 }
 
 // inherit moves the starts of unread partitions up to where an earlier release's default group had got.

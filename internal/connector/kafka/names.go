@@ -30,6 +30,7 @@ func lifeOf(metadata kadm.Metadata, topic string) life {
 }
 
 // names gives each record the source of its identity. Its seq is its offset.
+// That is, unless the mapping takes both from the record's fields.
 //
 // Within one life of a partition, Kafka gives an offset to a second record only under a later leader epoch.
 // So a full name, which has the life and the epoch, is never shared, and depends on nothing but the record.
@@ -97,19 +98,26 @@ func (n *names) hasShort(partition int32) bool {
 }
 
 // full hashes the topic's name with its life, so a long name can be clipped.
-func (n *names) full(partition, epoch int32) string {
+func (n *names) full(partition, epoch int32, suffix string) string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%s\n%x\n%s", n.life.kafka, n.life.topic[:], n.topic))
 	head := n.prefix + n.topic
-	tail := fmt.Sprintf("/%d/%x/%d", partition, sum[:6], epoch)
+	tail := fmt.Sprintf("/%d/%x/%d%s", partition, sum[:6], epoch, suffix)
 	return head[:min(len(head), event.MaxSourceBytes-len(tail))] + tail
 }
 
-// of returns a record's source.
+// of returns the source of a record's only event.
 func (n *names) of(b boundary, record *kgo.Record) string {
 	if b.isShort(record) {
 		return n.short(record.Partition)
 	}
-	return n.full(record.Partition, record.LeaderEpoch)
+	return n.full(record.Partition, record.LeaderEpoch, "")
+}
+
+// anyShort reports whether an earlier release may have read the topic.
+func (n *names) anyShort() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(n.boundaries)), func(b boundary) bool { return b.FullFrom != noEpoch })
 }
 
 // boundaryFor returns one that is final for the records of this one's partition and leader epoch.

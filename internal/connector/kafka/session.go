@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,6 @@ import (
 )
 
 const (
-	maxPollRecords = 50_000
 	sessionTimeout = 10 * time.Second // how long a dead connector's partitions wait for another
 	commitEvery    = time.Second
 	renewWithin    = 20 * time.Minute // Kafka keeps offsets for a week by default
@@ -31,6 +31,7 @@ type session struct {
 	life     life
 	starts   map[int32]int64 // where the partitions began when the session did
 	epochs   map[int32]int32 // and their leader epochs
+	from     map[int32]int64 // where a new group begins them, if not there
 	newGroup bool            // it had read nothing of the topic, in this life or the last
 
 	kafka      *kgo.Client // for all but the group and its fetches
@@ -64,8 +65,10 @@ func (source *Source) runSession(ctx context.Context) error {
 	if err := whenReady(ctx, s.Logger, func() error { return s.names.settle(ctx, s.epochs) }); err != nil {
 		return err
 	}
-	if err := whenReady(ctx, s.Logger, func() error { return s.checkMembers(ctx) }); err != nil {
-		return err
+	for _, step := range []func(context.Context) error{s.checkMembers, s.claimScheme, s.findFrom} {
+		if err := whenReady(ctx, s.Logger, func() error { return step(ctx) }); err != nil {
+			return err
+		}
 	}
 	return s.consume(ctx)
 }
@@ -115,17 +118,16 @@ func (s *session) consume(ctx context.Context) error {
 		}
 	})
 	s.Logger.Info("reading", "topic", s.Topic, "group", s.group, "region", s.Cluster.Region())
+	polls := make(chan *poll, maxPollsInHand-2) // and one at each end
+	background.Go(func() { s.fetchPolls(ctx, consumer, surveys, polls) })
 	for {
-		var surveyed survey
 		select {
-		case surveyed = <-surveys:
-		default:
-		}
-		if err := s.poll(ctx, consumer, surveyed); err != nil {
-			return err
-		}
-		if name := s.Cluster.ClusterName(); name != s.cluster {
-			return fmt.Errorf("the nodes are now those of the cluster %s: %w", name, errStartOver)
+		case p := <-polls:
+			if err := s.finish(ctx, p); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }
@@ -147,50 +149,11 @@ func (s *session) join(ctx context.Context) (*kgo.Client, error) {
 }
 
 func (s *session) renewNames(ctx context.Context) {
-	brief, cancel := context.WithTimeout(ctx, sessionTimeout+askTimeout)
+	brief, cancel := context.WithTimeout(ctx, 2*(sessionTimeout+askTimeout))
 	defer cancel()
-	if err := s.names.renew(brief); err != nil && !errors.Is(err, errLocked) && ctx.Err() == nil {
+	if err := cmp.Or(s.names.renew(brief), s.storeScheme(brief)); err != nil && !errors.Is(err, errLocked) && ctx.Err() == nil {
 		s.Logger.Warn("renewing the names of the sources", "error", err)
 	}
-}
-
-// poll stores one poll's records. The survey is from before the poll, and is heeded only after the
-// records that the client had fetched by then: those may have left the broker since, and are not lost.
-func (s *session) poll(ctx context.Context, consumer *kgo.Client, surveyed survey) error {
-	brief, cancel := context.WithTimeout(ctx, pollTimeout)
-	fetches := consumer.PollRecords(brief, maxPollRecords)
-	cancel()
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	for _, fetch := range fetches {
-		for _, topic := range fetch.Topics {
-			if topic.TopicID != [16]byte{} && topic.TopicID != s.life.topic {
-				return errMadeAnew
-			}
-		}
-	}
-	if err := s.deliver(ctx, fetches.Records()); err != nil {
-		return err
-	}
-	at := s.positions.all()
-	fetches.EachPartition(func(p kgo.FetchTopicPartition) {
-		if from, owned := at[p.Partition]; owned && len(p.Records) > 0 {
-			s.reportExpired(p.Partition, from.Offset, min(p.LogStartOffset, p.Records[0].Offset))
-			last := p.Records[len(p.Records)-1]
-			at[p.Partition] = kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}
-			s.positions.move(p.Partition, at[p.Partition])
-		}
-	})
-	for _, failure := range fetches.Errors() {
-		if err := s.heedFailure(failure); err != nil {
-			return err
-		}
-	}
-	if fetches.NumRecords() == maxPollRecords {
-		return nil
-	}
-	return s.heedSurvey(surveyed)
 }
 
 func (s *session) heedFailure(failure kgo.FetchError) error {

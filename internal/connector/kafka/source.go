@@ -14,13 +14,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/twinsurge/twinsurge/client"
-	"github.com/twinsurge/twinsurge/internal/connector/mapping"
-	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // Source sends a topic's records to a cluster as events.
 //
-// Every connector gives a record the same identity (see names), so it may be sent any
+// Every connector gives a record the same identity (see names and scheme), so it may be sent any
 // number of times, by any number of connectors. That leaves one rule: an offset
 // is committed only after every record before it is acknowledged, by the cluster
 // or as a dead letter. No transaction is needed.
@@ -31,11 +29,14 @@ type Source struct {
 	DeadLetters string // a topic
 	Group       string // or "" for one that is named for the cluster and the region
 	Prefix      string // of the events' sources
-	Format      Format
-	Mapping     *mapping.Mapping // nil if the records are the API's events
 	Logger      *slog.Logger
+	Encoding
+	// From is where a group that has no offsets begins, by the records' timestamps. Zero is the topic's start.
+	From time.Time
+	// ReplacesIdentity names a scheme of identities that the topic has had, and that the mapping's is to replace.
+	ReplacesIdentity string
 
-	decode  decoder
+	decoder *decoder
 	meters  *sourceMeters
 	current atomic.Pointer[session] // nil until the first knows its topic
 }
@@ -45,12 +46,22 @@ func (s *Source) Register(metrics prometheus.Registerer) {
 	s.meters = newSourceMeters(metrics, lagMeter{s})
 }
 
+// Check refuses settings that are at odds. It needs no cluster, and must come before Run.
+func (s *Source) Check() (err error) {
+	if s.decoder, err = s.Encoding.decoder(); err != nil {
+		return err
+	}
+	for _, shape := range s.decoder.Shapes {
+		if most := maxPrefixBytes - len(shape.Suffix()); len(s.Prefix) > most {
+			return fmt.Errorf("--source-prefix has %d bytes, and the most is %d", len(s.Prefix), most)
+		}
+	}
+	return nil
+}
+
 // Run returns when ctx ends, or on a failure that needs an operator.
 func (s *Source) Run(ctx context.Context) (err error) {
-	if len(s.Prefix) > maxPrefixBytes {
-		return fmt.Errorf("--source-prefix has %d bytes, and the most is %d", len(s.Prefix), maxPrefixBytes)
-	}
-	if s.decode, err = s.Format.decoder(s.Mapping, s.Cluster.Grid()); err != nil {
+	if err := s.decoder.CheckGrid(s.Cluster.Grid()); err != nil {
 		return err
 	}
 	for s.Cluster.ClusterName() == "" {
@@ -64,19 +75,6 @@ func (s *Source) Run(ctx context.Context) (err error) {
 		return fmt.Errorf("under Kafka's ACLs, this user needs Read on the groups whose names start with %q, and on its --group: %w", groupPrefix, err)
 	}
 	return err
-}
-
-// eventOf fails with mapping.ErrSkipped for a record that is meant to make no event.
-// written is as for mapping.WrittenAt.
-func (s *Source) eventOf(value []byte, written time.Time) (event.Event, error) {
-	if len(value) > maxValueBytes {
-		return event.Event{}, fmt.Errorf("the value has %d bytes, and the most is %d", len(value), maxValueBytes)
-	}
-	e, err := s.decode(value, written)
-	if err != nil {
-		return e, err
-	}
-	return e, e.Check(s.Cluster.Grid()) // or it would fail its whole run before it is sent
 }
 
 // groups returns the group to join, and the one that an earlier release joined when it was given the same flags.

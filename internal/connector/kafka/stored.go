@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -39,11 +38,14 @@ type stretch struct {
 
 func (s *session) readStretch(ctx context.Context, partition int32, offsets span) (stretch, error) {
 	records, err := s.recordsBetween(ctx, partition, offsets.From, offsets.To)
-	events := make([]event.Event, len(records))
-	for i, record := range records {
-		events[i], _ = s.eventOf(record.Value, time.Time{}) // an earlier release stored the events that this one doubts
+	if err != nil {
+		return stretch{}, err
 	}
-	return stretch{records, events}, err
+	d, err := s.decode(ctx, records, false)
+	if err != nil {
+		return stretch{}, err
+	}
+	return stretch{records, d.shapes[0].events}, nil // an earlier release stored the events that this one doubts
 }
 
 func (s stretch) within(offsets span) stretch {

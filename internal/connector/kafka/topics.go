@@ -17,6 +17,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/connector/serde"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -27,6 +28,9 @@ const (
 	askTimeout      = 5 * time.Second // for a question that will be asked again
 	metadataMaxAge  = 5 * time.Second // how long an added partition, or a topic made anew, can go unnoticed
 )
+
+// ErrLogin is for a SASL mechanism to wrap if its credentials are refused before they reach a broker.
+var ErrLogin = errors.New("the login is refused")
 
 var (
 	errNoTopic = errors.New("must exist and be open to this user")
@@ -91,7 +95,8 @@ func whenReady(ctx context.Context, logger *slog.Logger, step func() error) erro
 func needsOperator(err error) bool {
 	verdict, answered := errors.AsType[*kerr.Error](err)
 	_, distrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return answered && !verdict.Retriable || distrusted || errors.Is(err, errOthersGroup) || client.ReasonOf(err) != ""
+	return answered && !verdict.Retriable || distrusted || errors.Is(err, errOthersGroup) || errors.Is(err, errOtherScheme) ||
+		errors.Is(err, serde.ErrRefused) || errors.Is(err, ErrLogin) || client.ReasonOf(err) != ""
 }
 
 // checkTopics fails at the start, rather than at the first record that needs a topic.

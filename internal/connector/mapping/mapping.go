@@ -8,23 +8,18 @@
 package mapping
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
-	"time"
-	"unicode/utf8"
-
-	"github.com/uber/h3-go/v4"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/platform/textfile"
 )
 
-// ErrSkipped is returned for a record of a kind or product that the mapping says to pass over.
+// ErrSkipped is returned for a record that the mapping says to pass over, for its kind or product or by a condition.
 var ErrSkipped = errors.New("the mapping skips this record")
 
 // Doubt is the error for a record that spells an event which is probably not what happened. Such a record doesn't fit.
@@ -39,59 +34,75 @@ func IsDoubt(err error) bool {
 	return ok
 }
 
-// Mapping says where in a record each field of an event is, and how it is written.
-// A place is a path in JSON, or the heading of a column in CSV.
+// Gravest returns the first error that is no Doubt, or else the first Doubt.
+func Gravest(errs ...error) (doubt error) {
+	for _, err := range errs {
+		if err != nil && !IsDoubt(err) {
+			return err
+		} else if doubt == nil {
+			doubt = err
+		}
+	}
+	return doubt
+}
+
+// Mapping says which events a record makes.
 type Mapping struct {
 	// Columns are the headings of CSV that has none.
 	Columns []string
+	// KeyFormat says how a Kafka record's key is written.
+	KeyFormat string
+	// Identity is nil if a record is known by its position in a topic or a file.
+	Identity *Identity
+	// Shapes has one for each event that a record may make, in order of name.
+	Shapes []*Shape
 
-	Time struct{ From, Format, Zone string }
-
-	Cell, Lat, Lng string
-
-	Kind struct {
-		From   string
-		Values map[string]string // to a kind's name, or to "skip"
-		Always string
-	}
-	Actor struct {
-		From   string
-		For    map[string]string // by a kind's name, in place of From
-		Format string
-	}
-	Fare    struct{ From, Unit string }
-	Product struct {
-		From   string
-		Values map[string]string // to a product's name, to "default" or to "skip"
-		Always string
-	}
-
-	readTime  func(string) (event.Millis, error)
-	readActor func(string) (uint64, error)
-	readFare  func(string) (uint32, error)
-	keys      keys
-	native    bool
-	checking  bool
+	paths  []string
+	fields Fields
+	native bool
 }
 
-const skip = "skip"
+// The bounds of a mapping's events.
+const (
+	MaxShapes         = 8
+	MaxShapeNameBytes = 16
+)
 
 var (
-	kindNames = []string{
-		event.DriverAvailable: "DRIVER_AVAILABLE", event.DriverBusy: "DRIVER_BUSY",
-		event.RideRequest: "RIDE_REQUEST", event.TripCompleted: "TRIP_COMPLETED",
-	}
-	nativeNames = []string{"time_ms", "time", "cell", "lat", "lng", "kind", "actor", "fare_cents", "product"}
+	nativeNames = []string{"time_ms", "time", "cell", "lat", "lng", "kind", "actor", "fare_cents", "product", "signal", "value"}
+	shapeName   = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9_-]{1,%d}$`, MaxShapeNameBytes))
 )
 
 // Native returns the mapping of records that have the API's own fields, or
 // "time" in RFC 3339 in place of time_ms.
 func Native() *Mapping {
-	m := &Mapping{Cell: "cell", Lat: "lat", Lng: "lng", native: true,
-		readTime: timeFormats["unix_ms"], readActor: actorFormats["number"], readFare: fareUnits["cents"]}
-	m.Time.From, m.Kind.From, m.Actor.From, m.Fare.From, m.Product.From = "time_ms", "kind", "actor", "fare_cents", "product"
-	m.keys = keysOf(m.places())
+	s := &Shape{Cell: placeAt("cell"), Lat: placeAt("lat"), Lng: placeAt("lng"), writtenTime: placeAt("time"), native: true}
+	s.Time.From, s.Time.Format = placeAt("time_ms"), "unix_ms"
+	s.Fare.From, s.Fare.Unit = placeAt("fare_cents"), "cents"
+	s.Kind.From = placeAt("kind")
+	s.Actor.From = placeAt("actor")
+	s.Product.From = placeAt("product")
+	s.Signal.From = placeAt("signal")
+	s.Value.From = placeAt("value")
+	if err := s.compile(); err != nil {
+		panic(err)
+	}
+	m := &Mapping{Shapes: []*Shape{s}, native: true}
+	m.assignSlots(m.places())
 	return m
+}
+
+// CheckName refuses a record's field that may be a native one misspelt. A user's
+// own mapping names what it wants, and so leaves the rest alone.
+func (m *Mapping) CheckName(name string) error {
+	if m.native && !slices.Contains(nativeNames, name) {
+		return errUnknown(name)
+	}
+	return nil
+}
+
+func errUnknown(name string) error {
+	return fmt.Errorf("%.64s: unknown field: use %s, or give a mapping", name, strings.Join(nativeNames, ", "))
 }
 
 // Load reads a mapping from a YAML file.
@@ -108,64 +119,56 @@ func Load(path string) (*Mapping, error) {
 }
 
 // Parse reads a mapping in YAML, and refuses one that leaves anything to be guessed.
-func Parse(text []byte) (m *Mapping, err error) {
-	m = new(Mapping)
-	if err := textfile.DecodeYAML(text, m); err != nil {
+func Parse(text []byte) (*Mapping, error) {
+	type mapping struct {
+		Shape     `yaml:",inline"`
+		Events    map[string]Shape
+		Identity  *Identity
+		Columns   []string
+		KeyFormat string `yaml:"key_format"`
+	}
+	var given mapping
+	if err := textfile.DecodeYAML(text, &given); err != nil {
 		return nil, fmt.Errorf("not a mapping: %w", err)
 	}
-	switch {
-	case m.Time.From == "":
-		return nil, errors.New("time.from is missing")
-	case (m.Lat == "") != (m.Lng == "") || m.Cell == "" && m.Lat == "":
-		return nil, errors.New("give cell, or lat and lng")
-	case (m.Kind.From == "") == (m.Kind.Always == "") || m.Kind.Always != "" && m.Kind.Values != nil:
-		return nil, errors.New("give either kind.from, with its values, or kind.always")
-	case m.Product.From != "" && m.Product.Always != "" || m.Product.From == "" && m.Product.Values != nil:
-		return nil, errors.New("give either product.from, with its values, or product.always")
-	case slices.Contains(slices.Collect(maps.Values(m.Product.Values)), ""):
-		return nil, errors.New("a name under product.values is empty or null: give it a product, default or skip")
-	case m.Fare.From == "" && m.Fare.Unit != "":
-		return nil, errors.New("fare.from is missing")
+	m := &Mapping{Columns: given.Columns, KeyFormat: given.KeyFormat, Identity: given.Identity}
+	if given.Events == nil {
+		m.Shapes = []*Shape{&given.Shape}
+		if err := given.compile(); err != nil {
+			return nil, err
+		}
+	} else if len(given.Events) == 0 || len(given.Events) > MaxShapes {
+		return nil, fmt.Errorf("give 1 to %d events", MaxShapes)
 	}
-	if m.readTime, err = timeReader(m.Time.Format, m.Time.Zone); err != nil {
-		return nil, err
+	for _, name := range slices.Sorted(maps.Keys(given.Events)) {
+		if !shapeName.MatchString(name) {
+			return nil, fmt.Errorf("events: %.64q is not a name of up to %d small letters, digits, - and _", name, MaxShapeNameBytes)
+		}
+		shape := given.Events[name].over(given.Shape)
+		shape.name = name
+		if err := shape.compile(); err != nil {
+			return nil, fmt.Errorf("events.%s: %w", name, err)
+		}
+		m.Shapes = append(m.Shapes, &shape)
 	}
-	if m.readActor, err = choose("actor.format", cmp.Or(m.Actor.Format, "number"), actorFormats); err != nil {
-		return nil, err
-	}
-	if m.Fare.From != "" {
-		if m.readFare, err = choose("fare.unit", m.Fare.Unit, fareUnits); err != nil {
+	if m.Identity != nil {
+		if err := m.Identity.check(); err != nil {
 			return nil, err
 		}
 	}
-	if err := m.checkKinds(); err != nil {
-		return nil, err
-	}
-	m.keys = keysOf(m.places())
+	m.assignSlots(m.places())
 	return m, nil
 }
 
-func (m *Mapping) checkKinds() error {
-	given := slices.DeleteFunc(slices.Sorted(maps.Values(m.Kind.Values)), func(name string) bool { return name == skip })
-	if m.Kind.Always != "" {
-		given = []string{m.Kind.Always}
-	} else if m.Kind.Values == nil {
-		given = kindNames
+func (m *Mapping) places() (places []*Place) {
+	for _, shape := range m.Shapes {
+		places = append(places, shape.places()...)
 	}
-	for _, name := range slices.AppendSeq(slices.Clone(given), maps.Keys(m.Actor.For)) {
-		if !slices.Contains(kindNames, name) {
-			return fmt.Errorf("%q is not a kind: use %s", name, strings.Join(kindNames, ", "))
-		}
+	if m.Identity != nil {
+		places = append(places, m.Identity.places()...)
 	}
-	for _, name := range given {
-		if m.actorOf(name) == "" {
-			return fmt.Errorf("give actor.from, or %s under actor.for", name)
-		}
-	}
-	return nil
+	return places
 }
-
-func (m *Mapping) actorOf(kind string) string { return cmp.Or(m.Actor.For[kind], m.Actor.From) }
 
 func choose[T any](setting, name string, choices map[string]T) (choice T, _ error) {
 	choice, ok := choices[name]
@@ -175,171 +178,31 @@ func choose[T any](setting, name string, choices map[string]T) (choice T, _ erro
 	return choice, nil
 }
 
-// Event returns a record's event, also with a Doubt. An error starts with the place to blame.
-func (m *Mapping) Event(record Record, grid event.Grid) (e event.Event, err error) {
-	if e.Kind, err = m.kind(record); err != nil { // first, since a record to be skipped may lack the rest
-		return e, err
-	}
-	product, err := m.product(record, grid.Products)
-	if err != nil {
-		return e, err
-	}
-	var errs [4]error
-	e.Time, errs[0] = m.time(record)
-	e.Cell, errs[1] = m.place(record, grid.Resolution)
-	e.Cell = e.Cell.For(product)
-	e.Actor, errs[2] = read(record, m.actorOf(kindNames[e.Kind]), m.readActor)
-	e.FareCents, errs[3] = m.fare(record, e.Kind)
-	return e, Gravest(errs[:]...)
-}
-
-// Gravest returns the first error that is no Doubt, or else the first Doubt.
-func Gravest(errs ...error) (doubt error) {
-	for _, err := range errs {
-		if err != nil && !IsDoubt(err) {
-			return err
-		} else if doubt == nil {
-			doubt = err
-		}
-	}
-	return doubt
-}
-
-func read[T any](record Record, place string, parse func(string) (T, error)) (value T, err error) {
-	text := record(place)
-	if text == "" {
-		return value, fmt.Errorf("%s: it is missing", place)
-	}
-	if value, err = parse(text); err != nil && err != ErrSkipped {
-		err = blame(place, text, err)
-	}
-	return value, err
-}
-
-func blame(place, text string, err error) error {
-	if !IsDoubt(err) && !utf8.ValidString(text) {
-		err = textfile.ErrEncoding
-	}
-	return fmt.Errorf("%s: %.64q %w", place, text, err)
-}
-
-// WrittenAt returns the mapping for a record that was written at a known time, or m if that is zero.
-// A local time in the hour that repeats is then whichever of its two moments is close to the writing, and a Doubt if neither is.
-func (m *Mapping) WrittenAt(written time.Time) *Mapping {
-	if written.IsZero() {
-		return m
-	}
-	timed := *m
-	timed.readTime = func(text string) (event.Millis, error) {
-		t, err := m.readTime(text)
-		if repeated, ok := errors.AsType[repeatedHour](err); ok {
-			margin := max(t-repeated.other, repeated.other-t) / 4
-			for _, moment := range []event.Millis{t, repeated.other} {
-				if apart := event.Millis(written.UnixMilli()) - moment; max(apart, -apart) <= margin {
-					return moment, nil
-				}
-			}
-		}
-		return t, err
-	}
-	return &timed
-}
-
-// Checking returns a mapping that refuses the same records, but leaves out the cell of a point. Finding that is most of an event's cost.
+// Checking returns a mapping that refuses the same records, but leaves out the cell of a point.
 func (m *Mapping) Checking() *Mapping {
 	checking := *m
-	checking.checking = true
+	checking.Shapes = nil
+	for _, shape := range m.Shapes {
+		copied := *shape
+		copied.checking = true
+		checking.Shapes = append(checking.Shapes, &copied)
+	}
 	return &checking
 }
 
-func (m *Mapping) time(record Record) (event.Millis, error) {
-	if m.native && record(m.Time.From) == "" && record("time") != "" {
-		return read(record, "time", rfc3339)
-	}
-	return read(record, m.Time.From, m.readTime)
-}
-
-func (m *Mapping) fare(record Record, kind event.Kind) (uint32, error) {
-	// If no record had to have a fare, a misspelt place would make them all zero.
-	if needed := kind == event.TripCompleted && !m.native; m.Fare.From == "" || !needed && record(m.Fare.From) == "" {
-		return 0, nil
-	}
-	return read(record, m.Fare.From, m.readFare)
-}
-
-func (m *Mapping) kind(record Record) (event.Kind, error) {
-	if m.Kind.Always != "" {
-		return event.Kind(slices.Index(kindNames, m.Kind.Always)), nil
-	}
-	return read(record, m.Kind.From, func(text string) (event.Kind, error) {
-		name, known := lookUp(m.Kind.Values, text)
-		switch {
-		case m.Kind.Values == nil:
-			name = strings.ToUpper(text)
-		case !known:
-			return 0, errors.New("is not among the mapping's kind.values")
-		case name == skip:
-			return 0, ErrSkipped
+// CheckGrid refuses a mapping that names a product or a signal which the cluster lacks.
+func (m *Mapping) CheckGrid(grid event.Grid) error {
+	for _, s := range m.Shapes {
+		for _, name := range append(slices.Sorted(maps.Values(s.Product.Values)), s.Product.Always) {
+			if _, err := grid.Products.Find(name); err != nil && name != skip {
+				return fmt.Errorf("the mapping's product %w", err)
+			}
 		}
-		if kind := slices.Index(kindNames, name); kind >= 0 {
-			return event.Kind(kind), nil
-		}
-		return 0, fmt.Errorf("is not one of %s", strings.Join(kindNames, ", "))
-	})
-}
-
-// CheckProducts refuses a mapping that names one which the cluster lacks.
-func (m *Mapping) CheckProducts(products event.Products) error {
-	for _, name := range append(slices.Sorted(maps.Values(m.Product.Values)), m.Product.Always) {
-		if _, err := products.Find(name); err != nil && name != skip {
-			return fmt.Errorf("the mapping's product %w", err)
+		for _, name := range append(slices.Sorted(maps.Values(s.Signal.Values)), s.Signal.Always) {
+			if _, err := s.findSignal(grid.Signals, name); err != nil && name != skip && name != "" {
+				return fmt.Errorf("the mapping's signal %w", err)
+			}
 		}
 	}
 	return nil
-}
-
-func (m *Mapping) product(record Record, products event.Products) (event.Product, error) {
-	// If no record had to have one, a misspelt place would make them all the default.
-	if m.Product.From == "" || m.native && record(m.Product.From) == "" {
-		return products.Find(m.Product.Always)
-	}
-	text := record(m.Product.From)
-	name, known := lookUp(m.Product.Values, text)
-	switch {
-	case name == skip:
-		return 0, ErrSkipped
-	case !known && text == "":
-		return 0, fmt.Errorf("%s: it is missing", m.Product.From)
-	case !known && m.Product.Values != nil:
-		return 0, blame(m.Product.From, text, errors.New("is not among the mapping's product.values"))
-	case !known:
-		name = text
-	}
-	product, err := products.Find(name)
-	if err != nil {
-		return 0, fmt.Errorf("%s: %w", m.Product.From, err)
-	}
-	return product, nil
-}
-
-func (m *Mapping) place(record Record, resolution int) (event.Cell, error) {
-	if m.Cell != "" {
-		if hex := record(m.Cell); hex != "" {
-			cell, refused := schema.Cell(m.Cell, hex, resolution)
-			if refused != nil {
-				return 0, refused
-			}
-			return cell, nil
-		} else if m.Lat == "" || record(m.Lat) == "" && record(m.Lng) == "" {
-			return 0, fmt.Errorf("%s: it is missing", m.Cell)
-		}
-	}
-	point, err := pointIn(record, m.Lat, m.Lng)
-	if err == nil && point == (h3.LatLng{}) {
-		err = Doubt{fmt.Errorf("%s, %s: 0,0 stands for no position, as from a device without a GPS fix", m.Lat, m.Lng)}
-	}
-	if m.checking {
-		return 0, err
-	}
-	return event.Cell(h3.LatLngToCell(point, resolution)), err
 }

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -24,14 +25,14 @@ func fromGuide(language string) (blocks []string) {
 	return blocks
 }
 
-var grid = event.Grid{Resolution: 9, Products: event.Products{"pool", "xl"}}
+var testGrid = event.Grid{Resolution: 9, Products: event.Products{"pool", "xl"}}
 
 func eventIn(m *Mapping, object string) (event.Event, error) {
-	record, err := m.JSON([]byte(object))
-	if err != nil {
+	record := m.NewRecord()
+	if err := m.JSON().Read([]byte(object), record); err != nil {
 		return event.Event{}, err
 	}
-	return m.Event(record, grid)
+	return m.Shapes[0].Event(record, &testGrid, time.Time{})
 }
 
 // The actors were worked out with sha256sum.
@@ -44,9 +45,10 @@ func TestTheGuidesExamples(t *testing.T) {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
 	}
-	row := must(must(taxis.Table(taxis.Columns)).Row(strings.Split(fromGuide("csv")[0], ",")))
+	row := taxis.NewRecord()
+	must(0, must(taxis.Table(taxis.Columns)).Row(strings.Split(fromGuide("csv")[0], ","), row))
 	want = event.Event{Time: at, Cell: timesSquare, Kind: event.TripCompleted, Actor: 0x599463ea77eb645c, FareCents: 1250}
-	if got := must(taxis.Event(row, grid)); got != want {
+	if got := must(taxis.Shapes[0].Event(row, &testGrid, time.Time{})); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
@@ -80,11 +82,11 @@ func TestAProductIsMappedOrRefused(t *testing.T) {
 	} {
 		m := must(Parse([]byte(fromGuide("yaml")[0] + "\n" + c.product)))
 		e, err := eventIn(m, strings.Replace(fromGuide("json")[0], "{", `{"car": `+c.car+",", 1))
-		if err == nil && grid.Products.Name(e.Cell.Product()) != c.want || err != nil && (len(c.want) < 5 || !strings.HasPrefix(err.Error(), c.want)) {
+		if err == nil && testGrid.Products.Name(e.Cell.Product()) != c.want || err != nil && (len(c.want) < 5 || !strings.HasPrefix(err.Error(), c.want)) {
 			t.Errorf("%+v: got product %d, %v", c, e.Cell.Product(), err)
 		}
 	}
-	if m := must(Parse([]byte(fromGuide("yaml")[0] + "\n" + byValues))); m.CheckProducts(grid.Products) != nil || m.CheckProducts(event.Products{"pool"}) == nil {
+	if m := must(Parse([]byte(fromGuide("yaml")[0] + "\n" + byValues))); m.CheckGrid(testGrid) != nil || m.CheckGrid(event.Grid{Products: event.Products{"pool"}}) == nil {
 		t.Error("a mapping is not held to the cluster's products")
 	}
 }
@@ -138,7 +140,7 @@ func FuzzEvent(f *testing.F) {
 	f.Add(fromGuide("json")[0])
 	f.Fuzz(func(t *testing.T, object string) {
 		for _, m := range []*Mapping{m, Native()} {
-			if e, err := eventIn(m, object); err == nil && e.Check(grid) != nil {
+			if e, err := eventIn(m, object); err == nil && e.Check(testGrid) != nil {
 				t.Errorf("accepted %+v", e)
 			}
 		}

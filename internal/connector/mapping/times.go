@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -16,7 +17,13 @@ var timeFormats = map[string]func(string) (event.Millis, error){
 	"unix_s": unixTime(3, "seconds"), "unix_ms": unixTime(0, "milliseconds"),
 	"unix_us": unixTime(-3, "microseconds"), "unix_ns": unixTime(-6, "nanoseconds"),
 	"rfc3339": rfc3339,
+	typedTime: func(string) (event.Millis, error) {
+		return 0, errors.New("has no timestamp's type in its schema: give its unit or pattern as time.format")
+	},
 }
+
+// typedTime is the format of times whose schema says that they are timestamps. Those are read under every other format too.
+const typedTime = "timestamp"
 
 // A time outside these years is a placeholder, or a number in another unit. The cluster
 // would refuse it for its age, but a replay moves it to the present.
@@ -72,33 +79,53 @@ func writtenTime(t time.Time) (event.Millis, error) {
 	return ms, nil
 }
 
-func timeReader(format, zone string) (func(string) (event.Millis, error), error) {
-	errZone := errors.New("time.zone, such as UTC or America/New_York, goes with a time.format that is a pattern without %z, and with no other")
+// timeReader also returns the zone of local times, or nil.
+func timeReader(format, zone string) (_ func(string) (event.Millis, error), location *time.Location, err error) {
+	errZone := errors.New("time.zone, such as UTC or America/New_York, goes with a time.format that is timestamp or a pattern without %z, and with no other")
+	if zone == "Local" {
+		return nil, nil, errZone
+	} else if zone != "" {
+		if location, err = time.LoadLocation(zone); err != nil {
+			return nil, nil, fmt.Errorf("time.zone: %w", err)
+		}
+	}
 	if !strings.Contains(format, "%") {
 		read, err := choose("time.format, unless it is a pattern with %Y and so on,", format, timeFormats)
-		if err == nil && zone != "" {
-			return nil, errZone
+		if err == nil && zone != "" && format != typedTime {
+			return nil, nil, errZone
 		}
-		return read, err
+		return read, location, err
 	}
 	p, err := newPattern(format)
 	if err != nil {
-		return nil, fmt.Errorf("time.format %q %w", format, err)
+		return nil, nil, fmt.Errorf("time.format %q %w", format, err)
 	}
-	if p.hasOffset == (zone != "") || zone == "Local" {
-		return nil, errZone
-	}
-	location, err := time.LoadLocation(zone)
-	if err != nil {
-		return nil, fmt.Errorf("time.zone: %w", err)
+	if p.hasOffset == (zone != "") {
+		return nil, nil, errZone
 	}
 	return func(text string) (event.Millis, error) {
 		t, err := p.parse(text)
 		if err != nil {
 			return 0, err
 		}
-		return inZone(t, location)
-	}, nil
+		return inZone(t, cmp.Or(location, time.UTC))
+	}, location, nil
+}
+
+var errNoZone = errors.New("is a local time: give a mapping whose time.format is timestamp, with its time.zone")
+
+// nearWriting settles a local time in the hour that repeats, for a record that was written at a known time.
+// It is whichever of its two moments is close to the writing, and stays a Doubt if neither is.
+func nearWriting(t event.Millis, err error, written time.Time) (event.Millis, error) {
+	if repeated, ok := errors.AsType[repeatedHour](err); ok && !written.IsZero() {
+		margin := max(t-repeated.other, repeated.other-t) / 4
+		for _, moment := range []event.Millis{t, repeated.other} {
+			if apart := event.Millis(written.UnixMilli()) - moment; max(apart, -apart) <= margin {
+				return moment, nil
+			}
+		}
+	}
+	return t, err
 }
 
 // ErrRepeatedHour is the Doubt about a local time that came twice.

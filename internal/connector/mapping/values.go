@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -12,15 +13,15 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/uber/h3-go/v4"
-
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/grid"
 	"github.com/twinsurge/twinsurge/internal/platform/textfile"
 )
 
 // The errors of this file follow the value that they are about.
 
 var (
+	errCompound  = errors.New("holds more than an ID")
 	errNotWhole  = errors.New("is not a whole number of at most 64 bits")
 	errNotCents  = errors.New("is not a whole number of cents below 2^32")
 	errNotAmount = errors.New("is not an amount from 0 to 42949672.95")
@@ -29,30 +30,41 @@ var (
 var actorFormats = map[string]func(string) (uint64, error){
 	"number": func(text string) (uint64, error) { return wholeNumber(text, math.MaxUint64, errNotWhole) },
 	"string": stringActor,
-	"uuid": func(text string) (uint64, error) {
-		id, err := hex.DecodeString(strings.ReplaceAll(text, "-", ""))
-		if err != nil || len(id) != 16 {
-			return 0, errors.New("is not a UUID")
-		}
-		return digest(id), nil
-	},
+	"uuid":   uuidActor,
+}
+
+func uuidActor(text string) (uint64, error) {
+	digits := make([]byte, 0, 32)
+	for part := range strings.SplitSeq(text, "-") {
+		digits = append(digits, part...)
+	}
+	id, err := hex.AppendDecode(make([]byte, 0, 16), digits)
+	if err != nil || len(id) != 16 {
+		return 0, errors.New("is not a UUID")
+	}
+	return digest(id), nil
 }
 
 // stringActor takes the text as it is, so 0123, 123 and 123.0 are three people.
 func stringActor(text string) (uint64, error) {
-	if (text[0] == '{' || text[0] == '[') && json.Valid([]byte(text)) {
-		return 0, errors.New("holds more than an ID")
+	err := checkID(text)
+	if err == nil && !utf8.ValidString(text) { // any other sender would make another actor of the name
+		err = Doubt{textfile.ErrEncoding}
 	}
-	actor := digest([]byte(text))
-	if !utf8.ValidString(text) { // any other sender would make another actor of the name
-		return actor, Doubt{textfile.ErrEncoding}
+	return digest([]byte(text)), err
+}
+
+// checkID refuses text that can't be relied on to stand for one thing.
+func checkID(text string) error {
+	if (text[0] == '{' || text[0] == '[') && json.Valid([]byte(text)) {
+		return errCompound
 	}
 	if strings.HasSuffix(text, ".0") || strings.Contains(text, ".") && strings.ContainsAny(text, "eE") {
 		if d, ok := parseDecimal(text); ok && d.rounded() {
-			return actor, Doubt{errRounded}
+			return Doubt{errRounded}
 		}
 	}
-	return actor, nil
+	return nil
 }
 
 var fareUnits = map[string]func(string) (uint32, error){
@@ -73,14 +85,22 @@ var fareUnits = map[string]func(string) (uint32, error){
 	},
 }
 
-// lookUp finds a record's text among a mapping's values. The code 2 may be written 2.0.
+// lookUp finds a record's text among a mapping's values.
 func lookUp(values map[string]string, text string) (name string, known bool) {
-	if name, known = values[text]; !known && strings.Contains(text, ".") {
-		if code, err := wholeNumber(text, math.MaxUint64, errNotWhole); err == nil {
-			name, known = values[strconv.FormatUint(code, 10)]
-		}
+	if name, known = values[text]; !known {
+		name, known = values[asCode(text)]
 	}
 	return name, known
+}
+
+// asCode returns 2 for 2.0, and any text that is no whole number as it is.
+func asCode(text string) string {
+	if strings.Contains(text, ".") {
+		if code, err := wholeNumber(text, math.MaxUint64, errNotWhole); err == nil {
+			return strconv.FormatUint(code, 10)
+		}
+	}
+	return text
 }
 
 // digest can be worked out in any language, and nobody can choose a name that collides with another's.
@@ -107,16 +127,17 @@ func MayLocate(field string) bool {
 	return noCell == nil || noLatitude == nil
 }
 
-func pointIn(record Record, lat, lng string) (point h3.LatLng, err error) {
-	if point.Lat, err = read(record, lat, degrees(90)); err == nil {
-		point.Lng, err = read(record, lng, degrees(180))
+func degreesIn(record Record, place *Place, limit float64) (float64, error) {
+	value := place.in(record)
+	if value.kind == floatKind && math.Abs(value.float()) <= limit {
+		return value.float(), nil
 	}
-	return point, err
+	return parse(place, value, degrees(limit))
 }
 
 // CellAt returns the cell around a point that is given in degrees.
 func CellAt(lat, lng string, resolution int) (event.Cell, error) {
-	given := map[string]string{"lat": lat, "lng": lng}
-	point, err := pointIn(func(name string) string { return given[name] }, "lat", "lng")
-	return event.Cell(h3.LatLngToCell(point, resolution)), err
+	y, badLat := parse(new(placeAt("lat")), Text(lat), degrees(90))
+	x, badLng := parse(new(placeAt("lng")), Text(lng), degrees(180))
+	return grid.CellAt(y, x, resolution), cmp.Or(badLat, badLng)
 }

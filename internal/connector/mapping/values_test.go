@@ -20,9 +20,9 @@ func gives(value any, err error, want string) bool {
 
 func readerInNewYork(format string) (func(string) (event.Millis, error), error) {
 	if strings.HasSuffix(format, "z") || !strings.Contains(format, "%") {
-		return timeReader(format, "")
+		return textTimeReader(format, "")
 	}
-	return timeReader(format, "America/New_York")
+	return textTimeReader(format, "America/New_York")
 }
 
 func TestATimeIsReadAsStrptimeReadsItOrRefusedWithTheCause(t *testing.T) {
@@ -95,7 +95,7 @@ func TestATimeThatAnEarlierReleaseReadKeepsItsValue(t *testing.T) {
 			if strings.HasSuffix(format, "z") {
 				name = ""
 			}
-			read := must(timeReader(format, name))
+			read := must(textTimeReader(format, name))
 			for at := time.Unix(1798761600, 0); at.Year() < 2028; at = at.Add(time.Duration(r.Int64N(int64(3 * time.Hour)))) {
 				text := at.In(time.FixedZone("", -12600)).Format(strings.Replace(layout, "05", "05.999999999", r.IntN(2)))
 				want := must(time.ParseInLocation(layout, text, zone)).UnixMilli()
@@ -124,7 +124,7 @@ func TestAWholeNumberIsReadExactlyOrNotAtAll(t *testing.T) {
 	}
 	m := must(Parse([]byte(`{time: {from: t, format: unix_s}, cell: c, actor: {from: a}, kind: {from: k, values: {2: RIDE_REQUEST}}, product: {from: p, values: {1: pool, 1.0: xl}}}`)))
 	e, err := eventIn(m, `{"t": 1798761600.0, "c": "892a100d67bffff", "a": 7.0, "k": 2.0, "p": 1.0}`)
-	if err != nil || e.Kind != event.RideRequest || e.Actor != 7 || grid.Products.Name(e.Cell.Product()) != "xl" {
+	if err != nil || e.Kind != event.RideRequest || e.Actor != 7 || testGrid.Products.Name(e.Cell.Product()) != "xl" {
 		t.Errorf("got %+v, %v", e, err)
 	}
 }
@@ -172,7 +172,7 @@ func TestTheTimeOfWritingDecidesTheHourThatRepeats(t *testing.T) {
 		-time.Second: "1825565400000", 10 * time.Minute: "1825565400000", time.Hour: "1825569000000", 70 * time.Minute: "1825569000000",
 		40 * time.Minute: "came twice", 24 * time.Hour: "came twice",
 	} {
-		if got, err := m.WrittenAt(first.Add(after)).readTime("11/07/2027 01:30:00 AM"); !gives(int64(got), err, want) {
+		if got, err := m.Shapes[0].time(Record{Text("11/07/2027 01:30:00 AM")}, first.Add(after)); !gives(int64(got), err, want) {
 			t.Errorf("written %v after the first: got %d, %v", after, got, err)
 		}
 	}
@@ -181,7 +181,7 @@ func TestTheTimeOfWritingDecidesTheHourThatRepeats(t *testing.T) {
 func TestAMappingMeansWhatItsYAMLMeans(t *testing.T) {
 	const base = "time: {from: t, format: unix_s}\ncell: c\nactor: &who {from: 0123}\nkind: {always: RIDE_REQUEST}\n"
 	m := must(Parse([]byte("---\n" + base + "lat: ~\nfare: {<<: *who, unit: cents}\nproduct: {from: no, values: {1e3: xl, 007: pool}}\n---\n")))
-	if got := fmt.Sprint(m.Fare, m.Product); got != "{0123 cents} {no map[007:pool 1e3:xl] }" {
+	if got := fmt.Sprint(m.Shapes[0].Fare, m.Shapes[0].Product); got != "{0123 cents} {no map[007:pool 1e3:xl] }" {
 		t.Errorf("got %s", got)
 	}
 	for more, want := range map[string]string{
@@ -206,8 +206,13 @@ func TestATimeAtWhichStrptimeWouldGuessIsReadRightlyOrRefused(t *testing.T) {
 		{"%Y-%j %H:%M", "2027-366 00:00", "doesn't exist"},
 		{"%a %Y-%j %H:%M", "Mon 2027-366 00:00", "doesn't exist"},
 	} {
-		if got, err := must(timeReader(c.format, "UTC"))(c.text); !gives(int64(got), err, c.want) {
+		if got, err := must(textTimeReader(c.format, "UTC"))(c.text); !gives(int64(got), err, c.want) {
 			t.Errorf("%+v: got %d, %v", c, got, err)
 		}
 	}
+}
+
+func textTimeReader(format, zone string) (func(string) (event.Millis, error), error) {
+	read, _, err := timeReader(format, zone)
+	return read, err
 }

@@ -22,7 +22,7 @@ func separatorOf(start []byte, m *mapping.Mapping) rune {
 		if m.Columns != nil && s.err == nil {
 			s.err = s.advance()
 			s.table.Learn([][]string{s.row})
-			_, s.raw.bad = s.table.Row(s.row)
+			s.raw.bad = s.table.Row(s.row, s.raw.values)
 		}
 		if s.err == nil && s.raw.bad == nil {
 			return separator
@@ -67,7 +67,7 @@ func newCSVSplitter(text io.Reader, m *mapping.Mapping, separator rune) *csvSpli
 	s.rows.FieldsPerRecord = -1
 	s.rows.ReuseRecord = true
 	s.rows.TrimLeadingSpace = separator != '\t' // which it would trim too
-	s.raw = rawRecord{line: 1, text: s.rowText}
+	s.raw = rawRecord{line: 1, text: s.rowText, values: m.NewRecord()}
 	headings := m.Columns
 	if headings == nil {
 		s.err = s.advance()
@@ -84,7 +84,8 @@ func (s *csvSplitter) next() (rawRecord, error) {
 		s.err = s.advance()
 	}
 	if s.err == nil {
-		s.raw.values, s.raw.bad = s.table.Row(s.row)
+		clear(s.raw.values)
+		s.raw.bad = s.table.Row(s.row, s.raw.values)
 	}
 	return s.raw, s.err
 }

@@ -70,7 +70,7 @@ func (s Survey) Close() {
 // Check reads a whole file. It stops at the first misfit, unless there is a place for DeadLetters.
 // For a replay it also sorts the events, so that the time which that takes makes none late.
 func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err error) {
-	if err := l.Mapping.CheckProducts(l.Grid.Products); err != nil {
+	if err := l.Mapping.CheckGrid(l.Grid); err != nil {
 		return s, err
 	}
 	s.file = file
@@ -79,7 +79,7 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 	if err != nil {
 		return s, err
 	}
-	for record, err := range Read(text, l.Mapping.Checking(), l.Grid) {
+	for record, err := range l.read(text, l.Mapping.Checking()) {
 		if err == nil || record.Doubted && mapping.Credible(record.Time) {
 			s.add(record)
 		}
@@ -116,6 +116,7 @@ func (l Load) text(file *io.SectionReader, digest io.Writer) (io.Reader, error) 
 
 // Load says how to send a file. An event's seq is its record's Place, so sending
 // the same file again adds only what a mended mapping makes of the other records.
+// The records' own identities, if the mapping names those, take the place of the file's, except in a replay.
 // A file that an earlier release has begun keeps that one's numbering: see chooseNumbering.
 type Load struct {
 	Source      string // if empty, a digest of the file, the resolution, Start and Speed
@@ -148,8 +149,11 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	defer fail(nil)
 	u := &upload{client: c, fail: fail, room: make(chan struct{}, maxPendingBatches),
 		result: Result{Source: cmp.Or(l.Source, l.identity(survey)), DeadLetters: survey.Misfits, UnfinishedBytes: survey.Unfinished}}
-	numbering, err := l.chooseNumbering(ctx, u, &survey)
-	if err != nil {
+	var numbering numbering
+	var err error
+	if l.byFields() {
+		u.result.Source = l.Mapping.Identity.Name + "/…"
+	} else if numbering, err = l.chooseNumbering(ctx, u, &survey); err != nil {
 		return u.result, err
 	}
 	// Records from before an earlier run's origin fall before Start, perhaps by months.
@@ -161,7 +165,11 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	var reports sync.WaitGroup
 	reports.Go(func() { u.report(ctx, l.Progress) })
 
-	if err := l.queueAll(ctx, u, l.records(entries, numbering, survey.origin)); err != nil {
+	records := l.records(entries, numbering, survey.origin)
+	if l.byFields() {
+		records = inIdentityOrder(records)
+	}
+	if err := l.queueAll(ctx, u, records); err != nil {
 		fail(err)
 	}
 	u.pending.Wait()
@@ -191,7 +199,7 @@ func (l Load) inFile(survey Survey) iter.Seq2[entry, error] {
 			return
 		}
 		var ordinal uint64
-		for record, err := range Read(text, l.Mapping, l.Grid) {
+		for record, err := range l.read(text, l.Mapping) {
 			if _, misfit := err.(*Misfit); misfit && l.DeadLetters != nil {
 				if !record.Doubted {
 					continue
@@ -246,7 +254,7 @@ func (l Load) queueAll(ctx context.Context, u *upload, records iter.Seq2[Record,
 		if l.Replay {
 			wait = time.Until(time.UnixMilli(int64(record.Time)))
 		}
-		if n := len(batch); wait > replayStep || n == batchEvents || n > 0 && record.Place != batch[n-1].Place+1 {
+		if n := len(batch); wait > replayStep || n == batchEvents || n > 0 && !record.follows(&batch[n-1]) {
 			if err := u.queue(ctx, batch); err != nil {
 				return err
 			}
@@ -288,7 +296,7 @@ func (u *upload) queue(ctx context.Context, records []Record) error {
 		return err
 	}
 	// A run with another mapping may have left a reservation, even if this run makes none.
-	batch := client.Batch{Source: u.result.Source, FirstSeq: records[0].Place, Events: make([]event.Event, len(records)), Reserved: true}
+	batch := client.Batch{Source: cmp.Or(records[0].Source, u.result.Source), FirstSeq: records[0].Place, Events: make([]event.Event, len(records)), Reserved: true}
 	for i, r := range records {
 		batch.Events[i] = r.Event
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -59,6 +60,9 @@ var errMayHaveBegunElsewhere = errors.New("the other region is cut off, and an e
 func (l Load) askNumbering(ctx context.Context, c *client.Client, source string, survey *Survey) (_ numbering, adds bool, _ error) {
 	lister := &stored.Lister{Client: c}
 	found, err := storedBatches(ctx, lister, source, survey.Places)
+	if err == nil && len(found) == 0 { // a mapping with more shapes spreads the same records over more seqs
+		found, err = storedBatches(ctx, lister, source, survey.Places*mapping.MaxShapes)
+	}
 	if err == nil && len(found) == 0 && l.StartGiven && lister.CutOff && stored.Upgraded(c) {
 		err = errMayHaveBegunElsewhere
 	}

@@ -18,7 +18,7 @@ import (
 // scattered is the entry at some place of a file whose times are in no order.
 func scattered(place uint64) entry {
 	e := event.Event{Time: event.Millis(place * 7919 % 1000), Cell: event.Cell(place + 1), Kind: event.Kind(place % 4), Actor: ^place, FareCents: uint32(place)}
-	return entry{Record{e, int(place) + 2, place, place%5 == 0}, place / 2}
+	return entry{Record{Event: e, Line: int(place) + 2, Place: place, Doubted: place%5 == 0}, place / 2}
 }
 
 func scheduleOf(t *testing.T, entries uint64) (*schedule, error) {

@@ -12,6 +12,7 @@ import (
 	"io"
 	"iter"
 	"regexp"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -27,10 +28,14 @@ type Record struct {
 	event.Event
 	Line int
 	// Place counts the records before it, with those that make no event, so mending a mapping doesn't change it.
+	// A record takes a place for each of the mapping's shapes.
 	// Every row of CSV counts, but for a first one that no mapping could make an event of, as with most headings.
 	Place uint64
 	// Doubted marks a misfit whose Event an earlier release may have stored: see mapping.Doubt.
 	Doubted bool
+	// Source and Seq are the identity that the record carries, if the mapping names one.
+	Source string
+	Seq    uint64
 }
 
 // Misfit is a record that makes no event.
@@ -42,7 +47,7 @@ type Misfit struct {
 
 func (m *Misfit) Error() string { return fmt.Sprintf("line %d: %s", m.Line, m.Message) }
 
-// Read yields the records of some text that the mapping doesn't skip. It goes on after
+// Read yields the events of some text that the mapping doesn't skip. It goes on after
 // a *Misfit, and ends after any other error.
 func Read(text io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
@@ -54,21 +59,41 @@ func Read(text io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record,
 				}
 				return
 			}
-			record := Record{Line: raw.line, Place: raw.place}
-			if raw.bad == nil || mapping.IsDoubt(raw.bad) {
-				record.Event, err = m.Event(raw.values, grid)
-			}
-			if err = mapping.Gravest(raw.bad, err); err == mapping.ErrSkipped {
-				continue
-			} else if err != nil {
-				record.Doubted = mapping.IsDoubt(err)
-				err = &Misfit{raw.line, err.Error(), raw.text()}
-			}
-			if !yield(record, err) {
+			if !raw.events(m, &grid, yield) {
 				return
 			}
 		}
 	}
+}
+
+// events yields what each shape makes of the record, and reports whether to go on.
+func (raw *rawRecord) events(m *mapping.Mapping, grid *event.Grid, yield func(Record, error) bool) bool {
+	record := Record{Line: raw.line, Place: raw.place * uint64(len(m.Shapes))}
+	if raw.bad != nil && !mapping.IsDoubt(raw.bad) {
+		return yield(record, &Misfit{raw.line, raw.bad.Error(), raw.text()})
+	}
+	var source []byte
+	var unnamed error
+	if m.Identity != nil {
+		source, record.Seq, unnamed = m.Identity.Of(raw.values, make([]byte, 0, event.MaxSourceBytes))
+	}
+	for _, shape := range m.Shapes {
+		var err error
+		record.Event, err = shape.Event(raw.values, grid, time.Time{})
+		if source != nil {
+			record.Source = string(source) + shape.Suffix()
+		}
+		err = mapping.Gravest(raw.bad, err, unnamed)
+		record.Doubted = err != nil && mapping.IsDoubt(err)
+		if err != nil && err != mapping.ErrSkipped {
+			err = &Misfit{raw.line, err.Error(), raw.text()}
+		}
+		if err != mapping.ErrSkipped && !yield(record, err) {
+			return false
+		}
+		record.Place++
+	}
+	return true
 }
 
 // finishedLines is text without a last line that its writer may be in the middle of.
@@ -146,14 +171,16 @@ func splitter(text io.Reader, m *mapping.Mapping) func() (rawRecord, error) {
 func splitJSON(r io.Reader, m *mapping.Mapping) func() (rawRecord, error) {
 	lines := bufio.NewScanner(r)
 	lines.Buffer(nil, maxRecordBytes)
-	raw := rawRecord{text: lines.Text}
+	raw := rawRecord{text: lines.Text, values: m.NewRecord()}
+	reader := m.JSON()
 	var records uint64
 	return func() (rawRecord, error) {
 		for raw.line++; lines.Scan() && lines.Err() == nil; raw.line++ {
 			if len(bytes.TrimSpace(lines.Bytes())) > 0 {
 				raw.place = records
 				records++
-				raw.values, raw.bad = m.JSON(lines.Bytes())
+				clear(raw.values)
+				raw.bad = reader.Read(lines.Bytes(), raw.values)
 				return raw, nil
 			}
 		}

@@ -46,8 +46,8 @@ TRIP_COMPLETED, 7,1798761601000,,37.775938728915946,-122.41795063018799,1250`
 
 func TestBothFormatsGiveTheSameRecords(t *testing.T) {
 	want := []Record{
-		{event.Event{Time: 1798761600123, Cell: 0x892a100d2c3ffff, Kind: event.RideRequest, Actor: 1<<64 - 1}, 2, 0, false},
-		{event.Event{Time: 1798761601000, Cell: 0x8928308280fffff, Kind: event.TripCompleted, Actor: 7, FareCents: 1250}, 4, 1, false},
+		{event.Event{Time: 1798761600123, Cell: 0x892a100d2c3ffff, Kind: event.RideRequest, Actor: 1<<64 - 1}, 2, 0, false, "", 0},
+		{event.Event{Time: 1798761601000, Cell: 0x8928308280fffff, Kind: event.TripCompleted, Actor: 7, FareCents: 1250}, 4, 1, false, "", 0},
 	}
 	for _, input := range []string{asJSON, asCSV} {
 		if got, err := readAll(input); err != nil || !slices.Equal(got, want) {

@@ -1,4 +1,4 @@
-// Package grid finds a cell's neighbours. It is apart from event, which must build without C.
+// Package grid finds a point's cell, and a cell's neighbours. It is apart from event, which must build without C.
 package grid
 
 import (

@@ -9,12 +9,12 @@ import (
 	"math"
 	"strings"
 
-	"github.com/uber/h3-go/v4"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/grid"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -81,7 +81,7 @@ func Place(lat, lng float64, resolution int) (event.Cell, *refusal.Error) {
 	case !(math.Abs(lng) <= 180):
 		return 0, Invalid("lng", "give degrees from -180 to 180")
 	}
-	cell := event.Cell(h3.LatLngToCell(h3.NewLatLng(lat, lng), resolution))
+	cell := grid.CellAt(lat, lng, resolution)
 	if !cell.Valid() {
 		return 0, Invalid("lat", "no cell of resolution %d lies there", resolution)
 	}

@@ -1,0 +1,168 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/connector/mapping"
+)
+
+// errGuessedOtherwise keeps one identity from holding two events.
+var errGuessedOtherwise = errors.New("its local time came twice, and an earlier release may have stored it under the other of the two: write times with their offset from UTC")
+
+// run is events of one source with consecutive seqs, and their records.
+type run struct {
+	source   string
+	firstSeq uint64
+	short    bool // the source is a short name
+	stretch
+}
+
+func (r run) only(i int) run {
+	return run{r.source, r.firstSeq + uint64(i), r.short, stretch{r.records[i : i+1], r.events[i : i+1]}}
+}
+
+// runsOf returns the events of a poll's records under their identities, and the dead letters of those that make none.
+func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run, dead []letter, _ error) {
+	d, err := s.decode(ctx, records, true)
+	if err != nil {
+		return nil, nil, err
+	}
+	for n, shape := range s.decoder.Shapes {
+		var more []run
+		if s.decoder.Identity != nil {
+			var reused []letter
+			more, reused = s.runsByFields(d, d.shapes[n], shape.Suffix())
+			dead = append(dead, reused...)
+		} else if more, err = s.runsByOffset(ctx, records, d.shapes[n], shape.Suffix()); err != nil {
+			return nil, nil, err
+		}
+		runs = append(runs, more...)
+	}
+	return runs, append(dead, s.misfits(d)...), nil
+}
+
+// misfits returns a letter for each distinct fault of each record, and counts the records that every shape skips.
+func (s *session) misfits(d *decoded) (dead []letter) {
+	var passedOver int
+	for i, record := range d.records {
+		var last error
+		skips := 0
+		for _, c := range d.shapes {
+			if err := c.errs[i]; err == mapping.ErrSkipped {
+				skips++
+			} else if err != nil && !errors.Is(err, last) {
+				dead = append(dead, letter{record, client.Invalid, err.Error()})
+				last = err
+			}
+		}
+		if skips == len(d.shapes) && !record.Attrs.IsControl() {
+			passedOver++
+		}
+	}
+	s.meters.count(skipped, passedOver)
+	return dead
+}
+
+func (s *session) runsByOffset(ctx context.Context, records []*kgo.Record, c column, suffix string) (runs []run, _ error) {
+	for from, to := 0, 0; from < len(records); from = to {
+		first := records[from]
+		for to < len(records) && records[to].Partition == first.Partition && records[to].LeaderEpoch == first.LeaderEpoch {
+			to++
+		}
+		var b boundary
+		if err := whenReady(ctx, s.Logger, func() (err error) {
+			b, err = s.names.boundaryFor(ctx, first)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		if suffix != "" { // no earlier release made several events of a record
+			b = boundary{FullFrom: noEpoch}
+		}
+		runs = s.appendEpoch(runs, b, records[from:to], column{c.events[from:to], c.errs[from:to]}, suffix)
+	}
+	return runs, nil
+}
+
+// appendEpoch adds the runs of records that have one partition and leader epoch.
+func (s *session) appendEpoch(runs []run, b boundary, records []*kgo.Record, c column, suffix string) []run {
+	if records[0].LeaderEpoch < b.FullFrom && s.decoder.Shapes[0].Time.Zone != "" {
+		guessed := s.decoder.decode(records, s.Cluster.Grid(), false).shapes[0]
+		for i, record := range records {
+			if c.errs[i] == nil && c.events[i].Time != guessed.events[i].Time && b.isShort(record) {
+				c.errs[i] = errGuessedOtherwise
+			}
+		}
+	}
+	sources := map[bool]string{true: s.names.short(records[0].Partition), false: s.names.full(records[0].Partition, records[0].LeaderEpoch, suffix)}
+	for from, to := 0, 0; from < len(records); from = to {
+		if to = from + 1; c.errs[from] != nil {
+			continue
+		}
+		short := b.isShort(records[from])
+		for to < len(records) && c.errs[to] == nil && records[to].Offset == records[to-1].Offset+1 && b.isShort(records[to]) == short {
+			to++
+		}
+		runs = append(runs, run{sources[short], uint64(records[from].Offset), short, stretch{records[from:to], c.events[from:to]}})
+	}
+	return runs
+}
+
+const fieldsReused = "another record has the same values at the mapping's identity, and makes another event; " +
+	"a producer that starts its counter again needs a new name"
+
+// runsByFields gathers each source's events from all partitions. Of two records with one identity, the second is a duplicate or a dead letter.
+func (s *session) runsByFields(d *decoded, c column, suffix string) (runs []run, reused []letter) {
+	type key struct {
+		source, index int32
+		seq           uint64
+	}
+	keys := make([]key, 0, len(d.records))
+	numbers := map[string]int32{}
+	for i, source := range d.sources {
+		if c.errs[i] != nil {
+			continue
+		}
+		number, known := numbers[source]
+		if !known {
+			number = int32(len(numbers))
+			numbers[source] = number
+		}
+		keys = append(keys, key{number, int32(i), d.seqs[i]})
+	}
+	slices.SortFunc(keys, func(a, b key) int {
+		if a.source != b.source {
+			return int(a.source - b.source)
+		}
+		return cmp.Or(cmp.Compare(a.seq, b.seq), int(a.index-b.index))
+	})
+	sorted := stretch{slices.Grow(d.records[:0:0], len(keys)), slices.Grow(c.events[:0:0], len(keys))}
+	var from, copies int
+	for n, k := range keys {
+		record, e := d.records[k.index], c.events[k.index]
+		sameSource := n > 0 && keys[n-1].source == k.source
+		if sameSource && keys[n-1].seq == k.seq {
+			if e == sorted.events[len(sorted.events)-1] {
+				copies++
+			} else {
+				reused = append(reused, letter{record, client.IdentityReused, fieldsReused})
+			}
+			continue
+		}
+		if !sameSource || keys[n-1].seq+1 != k.seq {
+			runs = append(runs, run{source: d.sources[k.index] + suffix, firstSeq: k.seq})
+			from = len(sorted.events)
+		}
+		sorted.records = append(sorted.records, record)
+		sorted.events = append(sorted.events, e)
+		runs[len(runs)-1].stretch = stretch{sorted.records[from:], sorted.events[from:]}
+	}
+	s.meters.count(duplicate, copies)
+	return runs, reused
+}

@@ -1,0 +1,85 @@
+package mapping
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Condition is what a record must meet to make an event.
+type Condition struct {
+	From     Place
+	In       []string
+	NotIn    []string `yaml:"not_in"`
+	Min, Max *float64
+	// Missing is "keep" or "skip". If it is neither, a record without the value doesn't fit:
+	// otherwise a misspelt place would keep or skip every record without a word.
+	Missing string
+}
+
+func (c *Condition) check() error {
+	switch {
+	case !c.From.given():
+		return errors.New("a condition under where has no from")
+	case c.In == nil && c.NotIn == nil && c.Min == nil && c.Max == nil && c.Missing != skip:
+		return errors.New("a condition under where needs in, not_in, min, max or missing: skip")
+	case c.In != nil && len(c.In) == 0, c.Min != nil && c.Max != nil && *c.Min > *c.Max:
+		return errors.New("no record can meet a condition under where")
+	case c.Missing != "" && c.Missing != "keep" && c.Missing != skip:
+		return errors.New("a condition's missing must be keep or skip")
+	}
+	return nil
+}
+
+// meets returns ErrSkipped if any condition rules a record out, whether or not the others can be judged.
+func meets(record Record, conditions []Condition) (misfit error) {
+	for i := range conditions {
+		if err := conditions[i].judge(record); err == ErrSkipped {
+			return err
+		} else if misfit == nil {
+			misfit = err
+		}
+	}
+	return misfit
+}
+
+func (c *Condition) judge(record Record) error {
+	value := c.From.in(record)
+	switch {
+	case value.Missing() && c.Missing == "":
+		return errMissing(&c.From)
+	case value.Missing() && c.Missing != skip:
+		return nil
+	case value.Missing(), c.In != nil && !among(c.In, value), c.NotIn != nil && among(c.NotIn, value):
+		return ErrSkipped
+	case c.Min == nil && c.Max == nil:
+		return nil
+	}
+	x, err := numberOf(&c.From, value)
+	if err == nil && (c.Min != nil && x < *c.Min || c.Max != nil && x > *c.Max) {
+		return ErrSkipped
+	}
+	return err
+}
+
+func among(values []string, value Value) bool {
+	text := value.String()
+	return slices.Contains(values, text) || slices.Contains(values, asCode(text))
+}
+
+func numberOf(place *Place, value Value) (float64, error) {
+	if value.kind == floatKind && !math.IsNaN(value.float()) {
+		return value.float(), nil
+	} else if value.kind == wholeKind {
+		return float64(value.number), nil
+	}
+	return parse(place, value, func(text string) (float64, error) {
+		x, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+		if err != nil || math.IsNaN(x) {
+			return 0, notANumber(text, errors.New("is not a number"))
+		}
+		return x, nil
+	})
+}

@@ -1,0 +1,106 @@
+package mapping
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// Identity says where a record carries its own identity, which every copy of the record then has too.
+type Identity struct {
+	// Name starts every source. A topic's name can't, since its mirror has another; and without one,
+	// two streams that number their records alike would take each other's identities.
+	Name string
+	// Either Source names a producer, and Seq is its counter, or ID is a record's alone.
+	Source Parts
+	Seq    Place
+	ID     Parts
+}
+
+// Parts are places whose values make up one name together.
+type Parts []Place
+
+// UnmarshalYAML takes one place or a list.
+func (p *Parts) UnmarshalYAML(node *yaml.Node) error {
+	if node.Kind == yaml.SequenceNode {
+		return node.Decode((*[]Place)(p))
+	}
+	*p = make(Parts, 1)
+	return node.Decode(&(*p)[0])
+}
+
+const maxIdentityNameBytes = 64
+
+func (id *Identity) check() error {
+	switch {
+	case id.Name == "" || len(id.Name) > maxIdentityNameBytes || strings.Contains(id.Name, "#"):
+		return fmt.Errorf("give identity.name, of up to %d bytes and without #: the same for a topic and its mirrors, and another for any other records", maxIdentityNameBytes)
+	case (len(id.Source) > 0) != id.Seq.given() || (len(id.ID) > 0) == id.Seq.given():
+		return errors.New("give either identity.source and identity.seq, or identity.id")
+	}
+	for _, part := range id.parts() {
+		if !part.given() {
+			return errors.New("a place under identity is empty")
+		}
+	}
+	return nil
+}
+
+func (id *Identity) parts() Parts {
+	if len(id.ID) > 0 {
+		return id.ID
+	}
+	return id.Source
+}
+
+func (id *Identity) places() []*Place {
+	places := []*Place{&id.Seq}
+	for i := range id.parts() {
+		places = append(places, &id.parts()[i])
+	}
+	return places
+}
+
+// Of returns a record's identity, to whose source each shape adds its Suffix. It appends the source to a buffer.
+// Events' identities depend on this function: it may never change.
+func (id *Identity) Of(record Record, buffer []byte) (source []byte, seq uint64, err error) {
+	source = append(buffer[:0], id.Name...)
+	parts := id.parts()
+	for i := range parts {
+		value := parts[i].in(record)
+		if value.kind == compoundKind {
+			return source, 0, blame(&parts[i], value.text, errCompound)
+		}
+		text, err := parse(&parts[i], value, func(text string) (string, error) { return text, checkID(text) })
+		if err != nil {
+			return source, 0, errors.New(err.Error()) // no Doubt: an earlier release had no such identities
+		}
+		source = append(append(source, '/'), url.PathEscape(text)...)
+	}
+	if len(source) > event.MaxSourceBytes-len("#")-MaxShapeNameBytes {
+		sum := sha256.Sum256(source)
+		source = fmt.Appendf(source[:len(id.Name)], "/%%%%%x", sum[:16]) // nothing that is escaped has %%
+	}
+	if value := id.Seq.in(record); value.kind == wholeKind {
+		seq = value.number
+	} else if id.Seq.given() {
+		seq, err = parse(&id.Seq, value, func(text string) (uint64, error) { return wholeNumber(text, math.MaxUint64, errNotWhole) })
+	}
+	return source, seq, err
+}
+
+// Digest differs between identities that may name a record otherwise. A place's later alternatives are no part of it.
+func (id *Identity) Digest() string {
+	text := fmt.Appendf(nil, "%q", id.Name)
+	for _, place := range id.places() {
+		text = fmt.Appendf(text, "%q", place.paths[:min(1, len(place.paths))])
+	}
+	return fmt.Sprintf("%.4x", sha256.Sum256(text))
+}

@@ -1,0 +1,106 @@
+package mapping
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// JSONReader fills records from objects of JSON.
+type JSONReader struct {
+	paths   []string // by slot
+	fields  Fields   // one pass over an object finds the paths that are only names
+	queries []int    // the slots of those that use more of gjson's syntax
+	native  bool
+}
+
+// JSON returns the reader of the mapping's records.
+func (m *Mapping) JSON() *JSONReader {
+	r := NewJSONReader(m.paths)
+	r.native = m.native
+	return r
+}
+
+// NewJSONReader returns a reader of some paths, which are given by slot. The slot of an empty path is left alone.
+func NewJSONReader(paths []string) *JSONReader {
+	r := &JSONReader{paths: paths, fields: FieldsOf(paths)}
+	for slot, path := range paths {
+		steps := Steps(path)
+		paddedIndex := false
+		for i, name := range steps {
+			steps[i] = gjson.Escape(name)
+			paddedIndex = paddedIndex || len(name) > 1 && name[0] == '0'
+		}
+		if strings.Join(steps, ".") != path || paddedIndex {
+			r.queries = append(r.queries, slot)
+		}
+	}
+	return r
+}
+
+// Read fills an empty record from one object, also with a Doubt. The record holds a copy.
+func (r *JSONReader) Read(object []byte, record Record) error {
+	const maxDepth = 10_000 // encoding/json's. gjson's check is several times faster, and has no such bound
+	if (len(object) > maxDepth || !gjson.ValidBytes(object)) && !json.Valid(object) {
+		return fmt.Errorf("not a JSON object: %w", json.Unmarshal(object, new(json.RawMessage)))
+	}
+	root := gjson.ParseBytes(object)
+	if !root.IsObject() {
+		return errors.New("not a JSON object")
+	}
+	err := r.fields.scan(root, record, r.native)
+	for _, slot := range r.queries {
+		record[slot] = valueOf(root.Get(r.paths[slot]))
+	}
+	if IsDoubt(err) { // gjson looks in every object of a repeated key, and so did earlier releases
+		for slot, path := range r.paths {
+			if path != "" {
+				record[slot] = valueOf(root.Get(path))
+			}
+		}
+	}
+	return err
+}
+
+// JSONScalar returns the value of a JSON document that is neither an object nor an array.
+func JSONScalar(document []byte) (_ Value, ok bool) {
+	value := gjson.ParseBytes(document)
+	return valueOf(value), value.Type != gjson.JSON && json.Valid(document)
+}
+
+func valueOf(value gjson.Result) Value {
+	switch value.Type {
+	case gjson.String:
+		return Text(value.Str)
+	case gjson.Null:
+		return Value{}
+	default:
+		return Text(value.Raw) // a float64 would round a 64-bit actor
+	}
+}
+
+// scan doubts an object that has one of the fields twice, since some readers of JSON take the first and others the last.
+func (f Fields) scan(object gjson.Result, record Record, native bool) (err error) {
+	var seen uint64
+	object.ForEach(func(name, value gjson.Result) bool {
+		switch i := f.Index(name.String()); {
+		case i < 0 && native:
+			err = errUnknown(name.Str)
+			return false
+		case i < 0:
+		case seen&(1<<i) != 0:
+			err = Doubt{fmt.Errorf("%s: the record has this key twice", f[i].Name)}
+		default:
+			seen |= 1 << i
+			f[i].Set(record, valueOf(value))
+			if err == nil && f[i].Within != nil {
+				err = f[i].Within.scan(value, record, false)
+			}
+		}
+		return true
+	})
+	return err
+}

@@ -1,0 +1,125 @@
+package mapping
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Value is what a record has at one place. Every value can be read as text, and means the same that way:
+// the types only spare the conversion, except that a timestamp also says what its unit is.
+// The zero Value is missing, as is empty text.
+type Value struct {
+	kind   valueKind
+	text   string
+	number uint64
+}
+
+type valueKind uint8
+
+const (
+	textKind valueKind = iota
+	bytesKind
+	compoundKind
+	wholeKind // not negative
+	floatKind
+	timestampKind      // in Unix milliseconds
+	localTimestampKind // what some zone's clocks showed, as if the zone were UTC
+)
+
+// Text returns a value that is written out.
+func Text(text string) Value { return Value{text: text} }
+
+// Bytes returns a value that need not be UTF-8.
+func Bytes(bytes string) Value { return Value{kind: bytesKind, text: bytes} }
+
+// Compound returns what stands for a whole record, message, list or map. It reads as the name of its type, and is nobody's ID.
+func Compound(typeName string) Value { return Value{kind: compoundKind, text: typeName} }
+
+// Uint returns a whole number.
+func Uint(n uint64) Value { return Value{kind: wholeKind, number: n} }
+
+// Int returns an integer.
+func Int(n int64) Value {
+	if n < 0 {
+		return Text(strconv.FormatInt(n, 10))
+	}
+	return Uint(uint64(n))
+}
+
+// Float returns a number in floating point.
+func Float(x float64) Value { return Value{kind: floatKind, number: math.Float64bits(x)} }
+
+// Bool returns true or false.
+func Bool(b bool) Value { return Text(strconv.FormatBool(b)) }
+
+// UUID returns the usual text of 16 bytes.
+func UUID(id []byte) Value {
+	return Text(fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:]))
+}
+
+// Decimal returns unscaled / 10^scale. A whole number has no point, so that 7.000 isn't taken for 7,000.
+func Decimal(unscaled *big.Int, scale int) Value {
+	const maxScale = 400
+	if scale < -maxScale || scale > maxScale {
+		return Text(fmt.Sprintf("%ve%d", unscaled, -scale))
+	}
+	digits, negative := strings.CutPrefix(unscaled.String(), "-")
+	digits = strings.Repeat("0", max(0, scale+1-len(digits))) + digits + strings.Repeat("0", max(0, -scale))
+	point := len(digits) - max(0, scale)
+	text := strings.TrimSuffix(digits[:point]+"."+strings.TrimRight(digits[point:], "0"), ".")
+	if negative {
+		text = "-" + text
+	}
+	return Text(text)
+}
+
+// Rational is Decimal for a number that has been divided already.
+func Rational(r *big.Rat) Value {
+	places, _ := r.FloatPrec()
+	return Text(r.FloatString(places))
+}
+
+// TwosComplement returns the integer in some big-endian bytes, as decimals are stored.
+func TwosComplement(bytes []byte) *big.Int {
+	n := new(big.Int).SetBytes(bytes)
+	if len(bytes) > 0 && bytes[0] >= 0x80 {
+		n.Sub(n, new(big.Int).Lsh(big.NewInt(1), uint(8*len(bytes))))
+	}
+	return n
+}
+
+// Timestamp returns a moment, or if local is set, what the clocks of an unnamed zone showed.
+func Timestamp(unixMs int64, local bool) Value {
+	if local {
+		return Value{kind: localTimestampKind, number: uint64(unixMs)}
+	}
+	return Value{kind: timestampKind, number: uint64(unixMs)}
+}
+
+// Missing reports whether there is nothing at the place.
+func (v Value) Missing() bool { return v.kind <= bytesKind && v.text == "" }
+
+func (v Value) float() float64 { return math.Float64frombits(v.number) }
+
+func (v Value) time() time.Time { return time.UnixMilli(int64(v.number)).UTC() }
+
+func (v Value) String() string {
+	switch v.kind {
+	case wholeKind:
+		return strconv.FormatUint(v.number, 10)
+	case floatKind:
+		if math.Abs(v.float()) >= 1<<53 { // the exponent shows that its last digits are lost
+			return strconv.FormatFloat(v.float(), 'e', 17, 64)
+		}
+		return strconv.FormatFloat(v.float(), 'f', -1, 64)
+	case timestampKind:
+		return v.time().Format(time.RFC3339Nano)
+	case localTimestampKind:
+		return v.time().Format("2006-01-02T15:04:05.999")
+	}
+	return v.text
+}
