@@ -112,6 +112,7 @@ type Client struct {
 	hedges      route.Budget
 	fallbacks   [64]fallback // by shard
 	setback     atomic.Pointer[setback]
+	deferred    deferred
 	stuck       atomic.Int64  // requests that are resting after a long failure
 	stuckRounds chan struct{} // a slot for each such read that isn't
 

@@ -28,6 +28,7 @@ func (c *Client) deliver(pieces []piece, b backoff) {
 			}
 		}
 		switch {
+		case again && c.deferNewCells(pieces, err):
 		case again && c.sleep(c.life, pause) != nil:
 			c.settle(pieces, nil, explain(ErrClosed, err))
 		case again:
@@ -63,7 +64,7 @@ func (c *Client) post(pieces []piece, failing time.Duration) ([]Ack, error) {
 	for i := range pieces {
 		pieces[i].inDoubt = pieces[i].inDoubt || unclear
 	}
-	pieces[0].lane.adapt(sent, weight, time.Since(sent) > 2*c.cfg.Patience || ReasonOf(err) == Overloaded)
+	pieces[0].lane.adapt(sent, weight, time.Since(sent) > 2*c.cfg.Patience || ReasonOf(err) == Overloaded && refusedCells(err) == nil)
 	if err != nil {
 		return nil, err
 	}

@@ -56,6 +56,9 @@ type fakeCluster struct {
 	oldest, ageing atomic.Int64 // the earliest time that is taken, and how far each write moves that on
 	acksToLose     atomic.Int64 // so many writes are stored, and answered as if they may not be
 
+	newCell atomic.Uint64 // events for this cell are refused, and the others of their request stored
+	readGap atomic.Int64  // a node refuses a read of cells that comes sooner after the last that it took
+
 	mu     sync.Mutex
 	events map[identity]event.Event
 }
@@ -73,6 +76,7 @@ type fakeNode struct {
 	refusal                        atomic.Pointer[client.Reason]
 	price                          atomic.Pointer[apiv1.Multiplier]
 	sends, misrouted, expressCalls atomic.Int64
+	readsPaidAt                    time.Time
 }
 
 func newFakeCluster() *fakeCluster {
@@ -239,8 +243,16 @@ func (n *fakeNode) Send(ctx context.Context, req *connect.Request[apiv1.SendRequ
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	var refused error
 	for id, e := range taken {
-		n.events[id] = e
+		if uint64(e.Cell) == n.newCell.Load() {
+			refused = refuseSaying(client.Overloaded, "no room"+refusal.CellsFollow+e.Cell.String())
+		} else {
+			n.events[id] = e
+		}
+	}
+	if refused != nil {
+		return nil, refused
 	}
 	if n.acksToLose.Add(-1) >= 0 {
 		return nil, refuse(client.Unavailable)
@@ -252,6 +264,9 @@ func (n *fakeNode) GetCell(_ context.Context, req *connect.Request[apiv1.GetCell
 	if n.loading.Load() {
 		n.refusedAlone.Add(1)
 		return nil, refuse(client.Unavailable)
+	}
+	if n.shedsRead() {
+		return nil, refuse(client.Overloaded)
 	}
 	totals := &apiv1.Counts{}
 	n.mu.Lock()
@@ -275,6 +290,9 @@ func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadC
 		err.Meta().Set("Retry-After", "1")
 		return nil, err
 	}
+	if n.shedsRead() {
+		return nil, refuse(client.Overloaded)
+	}
 	if len(req.Msg.Cells) > 1000 {
 		return nil, refuse(client.TooLarge)
 	}
@@ -284,6 +302,18 @@ func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadC
 		resp.Cells = append(resp.Cells, &apiv1.Cell{Cell: cell, WatermarkMs: watermark})
 	}
 	return connect.NewResponse(resp), nil
+}
+
+func (n *fakeNode) shedsRead() bool {
+	const burst = 4
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	gap, owed := time.Duration(n.readGap.Load()), max(time.Until(n.readsPaidAt), 0)
+	if owed > burst*gap {
+		return true
+	}
+	n.readsPaidAt = time.Now().Add(owed + gap)
+	return false
 }
 
 // answerPart returns the watermark of an answer for many cells.

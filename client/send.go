@@ -84,10 +84,7 @@ func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, e
 	if err := c.reserve(ctx, weight); err != nil {
 		return err
 	}
-	d := &delivery{ctx: ctx, each: each, reserved: b.Reserved, done: func(ack Ack, err error) {
-		c.room.Release(weight)
-		done(ack, err)
-	}}
+	d := &delivery{ctx: ctx, each: each, reserved: b.Reserved, done: done, release: c.room.Release, held: weight}
 	c.enqueueAll(d.split(b, len(c.table.Load().own.shards)))
 	return nil
 }
@@ -150,9 +147,11 @@ type delivery struct {
 	each     bool // a refused event is taken out, and the rest go on
 	reserved bool
 	done     func(Ack, error)
+	release  func(events int64) // gives back room in the buffer
 
 	mu      sync.Mutex
-	left    int
+	left    int64 // the size of the pieces that aren't settled
+	held    int64 // of the buffer
 	ack     Ack
 	err     error
 	refused []*Error
@@ -168,6 +167,7 @@ type piece struct {
 	lane      *lane // once it is queued
 	queuedAt  time.Time
 	surcharge int  // what the first piece of a small request weighs on its behalf
+	deferred  bool // its events are for cells that were refused as new
 	inDoubt   bool // an attempt got no clear answer, and may have stored it
 }
 
@@ -179,7 +179,7 @@ func (d *delivery) split(b Batch, shards int) []piece {
 			seq += uint64(len(events))
 		}
 	}
-	d.left = len(pieces)
+	d.expect(pieces, nil)
 	return pieces
 }
 
@@ -192,14 +192,21 @@ func (d *delivery) newPiece(source string, seq uint64, events []Event, first, sh
 }
 
 // expect records that a piece, which is yet to be settled, has become some more and some refusals.
-func (d *delivery) expect(pieces int, refused []*Error) {
+func (d *delivery) expect(pieces []piece, refused []*Error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.left, d.refused = d.left+pieces, append(d.refused, refused...)
+	for _, p := range pieces {
+		d.left += p.size()
+	}
+	d.refused = append(d.refused, refused...)
 }
 
+// size is about the memory that a piece takes, in events.
+func (p piece) size() int64 { return int64(p.events + pieceWeight) }
+
 // settle records the outcome of one piece.
-func (d *delivery) settle(ack Ack, err error) {
+func (p piece) settle(ack Ack, err error) {
+	d := p.delivery
 	d.mu.Lock()
 	if ack.Commit > d.ack.Commit {
 		d.ack.Commit, d.ack.Region = ack.Commit, ack.Region
@@ -208,7 +215,10 @@ func (d *delivery) settle(ack Ack, err error) {
 	if d.err == nil {
 		d.err = err
 	}
-	d.left--
+	if d.left -= p.size(); d.left < d.held {
+		d.release(d.held - d.left)
+		d.held = d.left
+	}
 	last := d.left == 0
 	d.mu.Unlock()
 	switch {

@@ -16,6 +16,8 @@ const (
 	foreignGathers = 4
 	// And one for a node whose answers are piling up, this many.
 	slowGathers = 2
+	// For a node that refuses reads, they wait up to longestGather.
+	longestGather = 100 * time.Millisecond
 	// How long a node may hold a shared request for one multiplier. The second is
 	// enough for it to find out that it is cut off.
 	ownPatienceMs, foreignPatienceMs = 100, 1000
@@ -52,12 +54,28 @@ func (c *Client) prepareSharing(n *node) {
 	s.cells.OnBeat = true
 	s.ownPrices.OnBeat = true
 	s.foreignPrices.OnBeat = true
-	s.cells.Call = func(cells []Cell) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) }
-	s.ownPrices.Call = func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
+	setCall(&s.cells, func(cells []Cell) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) })
+	setCall(&s.ownPrices, func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
 		return c.readSharedPrices(n, cells, ownPatienceMs)
-	}
-	s.foreignPrices.Call = func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
+	})
+	setCall(&s.foreignPrices, func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
 		return c.readSharedPrices(n, cells, foreignPatienceMs)
+	})
+}
+
+func setCall[A any](q *gather.Queue[Cell, A], call func([]Cell) ([]A, error)) {
+	q.Call = func(cells []Cell) ([]A, error) {
+		answers, err := call(cells)
+		slowIfRefused(q, len(cells), err)
+		return answers, err
+	}
+}
+
+// slowIfRefused gathers more reads into each call to an overloaded node, while the calls would still count as small.
+// The throttle alone would do the opposite: what it refuses ends at once, so reads no longer overlap, and each call carries one.
+func slowIfRefused[A any](q *gather.Queue[Cell, A], cells int, err error) {
+	if ReasonOf(err) == Overloaded && cells < fewCells/3 {
+		q.Slow(longestGather)
 	}
 }
 
@@ -110,7 +128,9 @@ func holderOverloaded(asked *node) *Error {
 func share[T any](ctx context.Context, n *node, q *gather.Queue[Cell, portion[T]], cell Cell, alone func() (*T, error)) (*T, error) {
 	if q.Alone() {
 		defer q.Back()
-		return alone()
+		value, err := alone()
+		slowIfRefused(q, 1, err)
+		return value, err
 	}
 	p, err := inCompany(ctx, n, q, cell)
 	switch {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -111,4 +112,27 @@ func TestReadsThatWaitForADeadRegionLeaveItToTheProbes(t *testing.T) {
 			t.Fatalf("its nodes are still called %d times a second", n)
 		}
 	}
+}
+
+func TestANodeThatTakesFewCallsGetsFullerOnes(t *testing.T) {
+	const reads, gap = 1000, 4 * time.Millisecond
+	ctx, f, c := dial(t, client.Config{Patience: 5 * time.Second})
+	f.readGap.Store(int64(8 * gap))
+	cell := client.Cell(h3.Cell(0x862a100d7ffffff).Children(9)[0])
+	var readers sync.WaitGroup
+	var answered atomic.Int64
+	for range reads {
+		readers.Go(func() {
+			once, cancel := context.WithTimeout(ctx, time.Second) // which ends before a retry
+			defer cancel()
+			if _, err := c.Cell(once, cell, client.ReadOptions{}); err == nil {
+				answered.Add(1)
+			}
+		})
+		time.Sleep(gap)
+	}
+	if readers.Wait(); answered.Load() < reads/2 {
+		t.Errorf("%d of %d reads were answered", answered.Load(), reads)
+	}
+	t.Log(answered.Load())
 }

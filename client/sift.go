@@ -93,7 +93,7 @@ func (c *Client) sift(pieces []piece, err error) (rest []piece) {
 			continue
 		}
 		stretches := p.without(refused)
-		p.expect(len(stretches), refused)
+		p.expect(stretches, refused)
 		again = append(again, stretches...)
 		sifted = append(sifted, p)
 	}

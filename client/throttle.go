@@ -49,7 +49,9 @@ func (t *readThrottle) refusal(now time.Time) *Error {
 func (t *readThrottle) refused(why *Error, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.last.Swap(why) == nil {
+	repeated := *why
+	repeated.RetryAfter = max(why.RetryAfter, time.Second) // only a read that reached the node is tried again soon
+	if t.last.Swap(&repeated) == nil {
 		t.at, t.wanted, t.taken = now, 1, 0
 	}
 	t.taken = max(t.taken-1, 0)

@@ -20,6 +20,9 @@ import (
 const (
 	// Requests that end in a refusal may use about one part in refusalShare of the CPU.
 	refusalShare = 20
+	// A read that is shed is charged a tenth of its cost, so such reads may use half of the CPU. Holding them sooner
+	// would do harm: readers that come at their own pace open a connection for each read that is held.
+	shedReadCost = 2 * time.Microsecond
 	// handshakeCost is about twice what the server of a TLS handshake computes.
 	handshakeCost = time.Millisecond
 	// What a body costs to read, roughly, by the byte.
@@ -79,9 +82,13 @@ func New(cores int, bytes int64) *Controller {
 }
 
 var (
-	errTooManyReads  = refusal.Exhausted("CPU", "this node has more reads than it has CPU for, and this client has had its share: wait a moment and ask again")
+	// ErrTooManyReads refuses a read that is shed.
+	ErrTooManyReads  = refusal.Exhausted("CPU", "this node has more reads than it has CPU for, and this client has had its share: wait a moment and ask again")
 	errTooManyWrites = refusal.Exhausted("CPU", "this node has more writes than it has CPU for, and this client has had its share: wait a moment and send them again")
 )
+
+// Paced reports whether a refusal is Admit's.
+func Paced(why *refusal.Error) bool { return why == ErrTooManyReads || why == errTooManyWrites }
 
 func (c *Controller) pacerOf(f Flow) *pacer {
 	if f.Priority == Write {
@@ -99,7 +106,20 @@ func (c *Controller) Admit(ctx context.Context, f Flow, cost time.Duration) *ref
 	case f.Priority == Write:
 		return errTooManyWrites
 	}
-	return errTooManyReads
+	return ErrTooManyReads
+}
+
+// PacesReads reports whether reads have a limit.
+func (c *Controller) PacesReads() bool { return c.reads.limited.Load() }
+
+// Shed reports whether Admit would refuse a flow's read at once. If so the read
+// counts as refused with ErrTooManyReads, and hold is as Refuse returns it.
+func (c *Controller) Shed(f Flow) (hold time.Duration, shed bool) {
+	if !c.reads.sheds(f) {
+		return 0, false
+	}
+	now := time.Now()
+	return c.Refuse(f, ErrTooManyReads, Cost{Arrived: now}, now), true
 }
 
 // Charge tells of more work that an admitted request is about to cause.
@@ -176,6 +196,9 @@ func (c *Controller) Refuse(f Flow, why *refusal.Error, w Cost, now time.Time) (
 	}
 	owed := max(d.paidAt.Sub(now), 0)
 	cost := max(w.Computed, requestCost) + time.Duration(w.BodyBytes)*costPerByte
+	if f.Priority != Write && why.Reason == refusal.Overloaded {
+		cost = shedReadCost + time.Duration(w.BodyBytes)*costPerByte
+	}
 	debtors := time.Duration(max(len(c.debts), 1))
 	d.paidAt = now.Add(min(owed+cost*refusalShare*debtors/time.Duration(c.cores), longest))
 	c.debts[f] = d

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A lane overflows when it holds over maxPaced requests and the oldest has waited for
-	// overflowAfter. That one is then turned away, and the lane is served newest first.
-	maxPaced, overflowAfter = 16, timing.Beat
+	// A lane is full when it holds leastPaced requests, and as much work as the rate allows in laneSpan. It then
+	// turns newcomers away at once, which costs far less than a wait, and is served newest first.
+	leastPaced, laneSpan = 16, timing.Beat
 	// No request waits longer than pacedPatience for its turn.
 	pacedPatience = timing.Fresh / 4
 	// So much of the rate may be saved up, and so much of it counts as lately when clients are compared.
@@ -57,17 +57,42 @@ func (p *pacer) await(ctx context.Context, f Flow, cost time.Duration) bool {
 		p.mu.Unlock()
 		return true
 	}
+	if p.overflows(f) {
+		p.mu.Unlock()
+		return false
+	}
 	w, l := &waiter{since: now, ctx: ctx, cost: cost, slot: make(chan time.Duration, 1)}, &p.clients.Wait(f.Client).Backlog[f.Priority]
 	l.overflowed = l.overflowed && len(l.waiters) > 0
-	for len(l.waiters) >= maxPaced && now.Sub(l.waiters[0].since) > overflowAfter {
-		l.overflowed = true
-		p.turnAway(l.pop())
-	}
 	l.waiters = append(l.waiters, w)
 	p.releaseLater()
 	p.mu.Unlock()
 	_, admitted := <-w.slot
 	return admitted
+}
+
+// sheds reports whether await would turn a flow's request away at once.
+func (p *pacer) sheds(f Flow) bool {
+	if !p.limited.Load() {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.overflows(f)
+}
+
+// overflows reports whether a flow's lane is full, and if so notes that a request is turned away.
+func (p *pacer) overflows(f Flow) bool {
+	s := p.clients.shares[f.Client]
+	if s == nil {
+		return false
+	}
+	l := &s.Backlog[f.Priority]
+	if len(l.waiters) < leastPaced || float64(len(l.waiters))*float64(l.waiters[0].cost) < p.rate*float64(laneSpan) {
+		return false
+	}
+	l.overflowed = true
+	p.heldBack = true
+	return true
 }
 
 func (p *pacer) admit(f Flow, cost time.Duration) {

@@ -16,16 +16,17 @@ type Priority int
 // The priorities. Resumed work goes first, and the others share by their weights,
 // so that none is shut out by another behind the same address.
 const (
-	Resumed   Priority = iota // it was let in before, so it is never refused
-	Relayed                   // another node let it in, and refusing it wastes what it cost there
-	SmallRead                 // a read of a few cells, which shouldn't wait behind one of hundreds
+	Resumed    Priority = iota // it was let in before, so it is never refused
+	Relayed                    // another node let it in, and refusing it wastes what it cost there
+	SharedRead                 // a SmallRead of the Go client, which stands for several, and isn't repeated at once
+	SmallRead                  // a read of a few cells, which shouldn't wait behind one of hundreds
 	Read
 	Write
 	Control // routes and an operator's calls. They compute little, and need no permit.
 	priorities
 )
 
-var weights = [priorities]time.Duration{Resumed: 1, Relayed: 16, Write: 16, SmallRead: 8, Read: 1, Control: 1}
+var weights = [priorities]time.Duration{Resumed: 1, Relayed: 16, Write: 16, SharedRead: 8, SmallRead: 8, Read: 1, Control: 1}
 
 const (
 	// timeSlice is how much work a slot does before it lets the rest of the node run.

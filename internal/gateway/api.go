@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/gateway/fastpath"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 )
@@ -67,7 +68,7 @@ func (g *Gateway) openPort() {
 func (g *Gateway) Handler() http.Handler { return g.handler }
 
 // Server returns a server for the client port. If it has a TLSConfig, use ServeTLS.
-func (g *Gateway) Server() *http.Server { return g.port.Server(g.handler) }
+func (g *Gateway) Server() *fastpath.Server { return g.port.Server(g.handler) }
 
 // Caller names who made the request that an Admin or Pricing method is serving.
 func Caller(ctx context.Context) admission.Client { return transport.VisitOf(ctx).Client }

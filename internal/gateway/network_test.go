@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -27,7 +26,10 @@ func inMadeUpTime(t *testing.T, test func(*testing.T)) {
 type network struct{ ports sync.Map } // by address
 
 // serve runs a server until it is closed, or the test ends.
-func (n *network) serve(t testing.TB, addr string, server *http.Server) {
+func (n *network) serve(t testing.TB, addr string, server interface {
+	Serve(net.Listener) error
+	io.Closer
+}) {
 	p := &port{arrivals: make(chan net.Conn)}
 	p.open, p.close = context.WithCancel(context.Background())
 	n.ports.Store(addr, p)

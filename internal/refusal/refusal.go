@@ -37,6 +37,9 @@ const Elsewhere Reason = "elsewhere"
 // The gateway asks the other region if that can answer; a client sees Unavailable.
 const Unsound Reason = "unsound"
 
+// CellsFollow precedes the list of cells that ends the refusal of events for new ones. The Go client reads it.
+const CellsFollow = "; cells refused: "
+
 // Error is a refusal. Its message says what is wrong and what to do.
 type Error struct {
 	Reason   Reason

@@ -55,6 +55,7 @@ func (p *Port) maxConnections() int {
 // connection is one connection of the client port, as its requests see it.
 type connection struct {
 	net.Conn
+	address    admission.Client
 	identified atomic.Bool
 	spared     sync.Once // a token has been checked without waiting
 
@@ -72,7 +73,7 @@ func connectionOf(ctx context.Context) (*connection, bool) {
 // accepted runs in the server's accept loop.
 func (h holdings) accepted(ctx context.Context, conn net.Conn) context.Context {
 	h.connections.Add(conn)
-	return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn, unread: map[payer]int{}})
+	return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn, address: admission.Address(conn.RemoteAddr().String()), unread: map[payer]int{}})
 }
 
 func (h holdings) changed(conn net.Conn, state http.ConnState) {

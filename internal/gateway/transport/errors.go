@@ -107,8 +107,19 @@ func WriteRefusal(w http.ResponseWriter, r *refusal.Error) {
 }
 
 func writeError(w http.ResponseWriter, status int, r *refusal.Error) {
-	setRefusalHeaders(w.Header(), r)
-	w.Header().Set("Content-Type", "application/json")
+	body := describeError(w.Header(), r)
 	w.WriteHeader(status)
-	json.NewEncoder(w).Encode(map[string]string{"reason": string(r.Reason), "message": r.Message})
+	w.Write(body)
+}
+
+// describeError sets a refusal's headers, and returns its body.
+func describeError(h http.Header, r *refusal.Error) []byte {
+	body, _ := json.Marshal(struct {
+		Message string         `json:"message"`
+		Reason  refusal.Reason `json:"reason"`
+	}{r.Message, r.Reason})
+	setRefusalHeaders(h, r)
+	h.Set("Content-Type", "application/json")
+	h.Set("Content-Length", strconv.Itoa(len(body)+1))
+	return append(body, '\n')
 }

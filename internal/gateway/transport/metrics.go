@@ -50,6 +50,11 @@ func (p *Port) newMeters() meters {
 	}
 }
 
+// shed returns the function that records a request which is refused before it has a visit.
+func (m meters) shed(method string) func() {
+	return m.requests.WithLabelValues(method, string(refusal.Overloaded)).Inc
+}
+
 // observer returns the function that records each of a method's requests.
 func (m meters) observer(method string, timed bool) func(start time.Time, refused *refusal.Error) {
 	ok := m.requests.WithLabelValues(method, "ok")

@@ -88,8 +88,8 @@ func Serve[Req, Res any](p *Port, method protoreflect.MethodDescriptor, need sec
 		}
 		if err != nil {
 			refused := Public(v.refuse(err))
-			if refused.Wait = retryAfter(refused); v.Routed && v.refused.Resource == ingest.Intake {
-				refused.Wait = timing.Poll // the Go client narrows its window too, and a second would leave the log idle
+			if refused.Wait = retryAfter(refused); v.Routed && (v.refused.Resource == ingest.Intake || admission.Paced(v.refused)) {
+				refused.Wait = timing.Poll // the Go client slows down by itself, and a second would leave the node idle
 			}
 			v.release()
 			call.Refuse(refused)
@@ -156,7 +156,8 @@ func (p *Port) mount(method protoreflect.MethodDescriptor, restDoor *door, overC
 	p.mountConnect(method, restDoor, overConnect)
 	rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule)
 	pattern := rule.ProtoReflect().WhichOneof(rule.ProtoReflect().Descriptor().Oneofs().ByName("pattern")) // named for its verb
-	err := p.rest.HandlePath(strings.ToUpper(string(pattern.Name())), rule.ProtoReflect().Get(pattern).String(), func(w http.ResponseWriter, hr *http.Request, path map[string]string) {
+	verb, template := strings.ToUpper(string(pattern.Name())), rule.ProtoReflect().Get(pattern).String()
+	serve := func(w http.ResponseWriter, hr *http.Request, path map[string]string) {
 		v, hr, err := restDoor.admit(w, hr)
 		defer v.end()
 		if err == nil {
@@ -166,8 +167,9 @@ func (p *Port) mount(method protoreflect.MethodDescriptor, restDoor *door, overC
 			v.discardBody()
 			WriteRefusal(w, v.refuse(err))
 		}
-	})
-	if err != nil {
+	}
+	p.byPattern[verb+" "+template] = serve
+	if err := p.rest.HandlePath(verb, template, serve); err != nil {
 		panic(fmt.Sprintf("the schema gives %s a bad path: %v", method.FullName(), err))
 	}
 }

@@ -54,18 +54,20 @@ type Config struct {
 // frames, on streams and express connections. Mount every method before the first request.
 type Port struct {
 	Config
-	holdings holdings
-	meters   meters
-	decoder  decoder
-	mux      *http.ServeMux
-	rest     *runtime.ServeMux
-	framed   map[protoreflect.MethodDescriptor]framedHandler
-	handler  http.Handler
+	holdings  holdings
+	meters    meters
+	decoder   decoder
+	mux       *http.ServeMux
+	rest      *runtime.ServeMux
+	byPattern map[string]runtime.HandlerFunc // what rest leads to, by verb and path
+	framed    map[protoreflect.MethodDescriptor]framedHandler
+	handler   http.Handler
 }
 
 // New returns a Port that has no methods yet, only health checks, metrics, profiles and the console.
 func New(c Config) *Port {
-	p := &Port{Config: c, decoder: decoder{c.Grid}, mux: http.NewServeMux(), framed: map[protoreflect.MethodDescriptor]framedHandler{}}
+	p := &Port{Config: c, decoder: decoder{c.Grid}, mux: http.NewServeMux(), framed: map[protoreflect.MethodDescriptor]framedHandler{},
+		byPattern: map[string]runtime.HandlerFunc{}}
 	p.holdings = p.newHoldings()
 	p.meters = p.newMeters()
 	p.rest = runtime.NewServeMux(runtime.WithDisablePathLengthFallback(),
@@ -75,9 +77,12 @@ func New(c Config) *Port {
 	p.mux.Handle("/v1/", p.rest)
 	p.mountExpress()
 	p.mountExtras(p.mux)
-	p.handler = p.ForBrowsers(uncompressedOnly(p.mux))
+	p.handler = p.screened(p.mux)
 	return p
 }
+
+// screened makes the checks that every request must pass, whatever its path.
+func (p *Port) screened(next http.Handler) http.Handler { return p.ForBrowsers(uncompressedOnly(next)) }
 
 // Handler serves the methods, but doesn't account for connections: see Server.
 func (p *Port) Handler() http.Handler { return p.handler }

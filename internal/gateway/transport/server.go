@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/gateway/fastpath"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -23,12 +24,12 @@ const longestQuiet = timing.Housekeeping
 
 // Server returns a server for a handler that wraps the Port's own. It speaks HTTP/1.1 and HTTP/2,
 // so that REST and gRPC share the port. If it has a TLSConfig, use ServeTLS.
-func (p *Port) Server(handler http.Handler) *http.Server {
+func (p *Port) Server(handler http.Handler) *fastpath.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return &http.Server{
+	return fastpath.New(&http.Server{
 		Handler:           p.accounted(handler),
 		TLSConfig:         p.clientTLS(),
 		Protocols:         protocols,
@@ -42,7 +43,7 @@ func (p *Port) Server(handler http.Handler) *http.Server {
 		ErrorLog:          slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1000, MaxReadFrameSize: 64 << 10, WriteByteTimeout: SlowClientLimit,
 			SendPingTimeout: longestQuiet, PingTimeout: IdleClientLimit},
-	}
+	}, p.fastRoutes(), p.newShedder())
 }
 
 // clientTLS has each handshake wait for its permit. No token has been shown yet, so they are shared out by address.

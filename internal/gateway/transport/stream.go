@@ -62,7 +62,11 @@ func (p *Port) ServeStream(method protoreflect.MethodDescriptor, need security.S
 		}
 		return nil
 	}, p.connectOptions(method))
-	p.mountConnect(method, p.newDoor(method, need, admission.Control), handler)
+	p.mountConnect(method, p.newDoor(method, need, admission.Control), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		v := VisitOf(r.Context())
+		v.writer = &corkedWriter{ResponseWriter: w}
+		handler.ServeHTTP(v.writer, r)
+	}))
 }
 
 func fieldOfType(in, kind protoreflect.MessageDescriptor) protoreflect.FieldDescriptor {
@@ -130,6 +134,7 @@ type stream struct {
 	next    chan *streamCall
 	spare   atomic.Int32
 	workers sync.WaitGroup
+	shed    shedCalls
 
 	sending chan struct{} // a lock, for which a call may wait up to twice SlowClientLimit
 	// These count messages. They stand in for deadlines, which HTTP/2 makes dear to renew.
@@ -196,8 +201,9 @@ func (s *stream) work(call *streamCall) {
 	from := s.visit // of which only what never changes is used
 	for call != nil {
 		call.method.serve(from.Context, call, from.address, from.authorization, call.Size())
-		from.port.Admission.Memory.Give(from.Client, call.held)
-		<-s.slots
+		if !call.handedOver {
+			call.end()
+		}
 		if call = nil; s.spare.Add(1) <= spareWorkers {
 			call = <-s.next
 		}
@@ -249,26 +255,40 @@ func (s *stream) watch(control *http.ResponseController, over <-chan struct{}, c
 // streamCall is one request of a stream. Reading it gives its body.
 type streamCall struct {
 	bytes.Reader
-	stream *stream
-	id     uint64
-	method streamed
-	held   int
+	stream     *stream
+	id         uint64
+	method     streamed
+	held       int
+	handedOver bool // to refuseSoon
+}
+
+func (c *streamCall) end() {
+	from := c.stream.visit
+	from.port.Admission.Memory.Give(from.Client, c.held)
+	<-c.stream.slots
 }
 
 func (*streamCall) Close() error { return nil }
 
-func (c *streamCall) Answer(m proto.Message) { c.send(c.method.answerField, m) }
+func (c *streamCall) Answer(m proto.Message) { c.stream.send(encoded{c.id, c.method.answerField, m}) }
 
 func (c *streamCall) Refuse(r *refusal.Error) {
-	c.send(refusalField, &apiv1.Refusal{Reason: string(r.Reason), Message: r.Message, RetryAfterSeconds: uint32(r.Wait / time.Second)})
+	why := &apiv1.Refusal{Reason: string(r.Reason), Message: r.Message, RetryAfterSeconds: uint32(r.Wait / time.Second)}
+	if c.handedOver = r.Reason == refusal.Overloaded; c.handedOver {
+		c.stream.refuseSoon(shedCall{c, why})
+	} else {
+		c.stream.send(encoded{c.id, refusalField, why})
+	}
 }
 
-// send ignores a failure, which ends the receiving too.
-func (c *streamCall) send(field protowire.Number, m proto.Message) {
-	s := c.stream
+// send writes messages together. It ignores a failure, which ends the receiving too.
+func (s *stream) send(messages ...encoded) {
 	s.offered.Add(1)
 	s.sending <- struct{}{}
-	s.bidi.Send(&encoded{c.id, field, m})
+	for i := range messages {
+		s.visit.writer.(*corkedWriter).corked = i < len(messages)-1
+		s.bidi.Send(&messages[i])
+	}
 	s.sent.Add(1)
 	<-s.sending
 }

@@ -172,10 +172,13 @@ func clientOf(grant *security.Grant, address admission.Client) admission.Client 
 
 // flow keeps a client's small reads apart from its large ones.
 func (v *Visit) flow() admission.Flow {
-	if v.priority == admission.Read && v.small && !v.large {
-		return admission.Flow{Client: v.Client, Priority: admission.SmallRead}
+	switch {
+	case v.priority != admission.Read || !v.small || v.large:
+		return admission.Flow{Client: v.Client, Priority: v.priority}
+	case v.Routed:
+		return admission.Flow{Client: v.Client, Priority: admission.SharedRead}
 	}
-	return admission.Flow{Client: v.Client, Priority: v.priority}
+	return admission.Flow{Client: v.Client, Priority: admission.SmallRead}
 }
 
 // awaitPermit waits in the queue, the first time that it is called: once the body has been read.

@@ -154,6 +154,8 @@ type quota struct {
 	limit   [budget.Stores]int64
 	refused error // why some events were left out
 	cuts    int   // spans that were made for that
+
+	refusedCells []event.Cell // those that refused lists
 }
 
 func (a *accountant) openQuota(client admission.Client) quota {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
@@ -18,6 +19,8 @@ const (
 	maxCellsAsked = 512 << 10
 	// MaxCuts bounds the spans that one request becomes when events are left out of it. A resend gets further.
 	MaxCuts = 1024
+	// maxCellsListed fit in the message of a refusal.
+	maxCellsListed = 96
 )
 
 // knownCells lets a leader tell an event for a new cell. Only the ranges know which
@@ -111,6 +114,21 @@ func (k *knownCells) admit(t *quota, cell event.Cell) bool {
 	return true
 }
 
+// refuseCell makes the request's refusal, or lists one more cell in it.
+func (t *quota) refuseCell(source string, seq uint64, cell event.Cell) {
+	switch cell = cell.For(0); {
+	case t.refused == nil:
+		t.refused = refusal.Exhausted("cells", "this client has used up its share of the memory for cells, so events for new ones are refused, "+
+			"such as seq %d of source %q; its other events are still taken%s%v", seq, source, refusal.CellsFollow, cell)
+		t.refusedCells = append(t.refusedCells, cell)
+	case len(t.refusedCells) < maxCellsListed && !slices.Contains(t.refusedCells, cell):
+		if why, ok := t.refused.(*refusal.Error); ok && why.Resource == "cells" {
+			why.Message += " " + cell.String()
+			t.refusedCells = append(t.refusedCells, cell)
+		}
+	}
+}
+
 // sift passes store a span, or if some of its events are for cells that its client has no room for, each run of the others.
 func (k *knownCells) sift(t *quota, s *event.Span, store func(*event.Span)) {
 	k.events, _ = event.DecodeBlock(k.events[:0], s.Block)
@@ -128,10 +146,7 @@ func (k *knownCells) sift(t *quota, s *event.Span, store func(*event.Span)) {
 	}
 	for i := range k.events {
 		if cell := k.events[i].Cell; k.glimpses[i] != 0 && !k.admit(t, cell) {
-			if t.refused == nil {
-				t.refused = refusal.Exhausted("cells", "this client has used up its share of the memory for cells, so events for new ones are refused, "+
-					"such as seq %d of source %q for %v; its other events are still taken", s.FirstSeq+uint64(i), s.Source, cell)
-			}
+			t.refuseCell(s.Source, s.FirstSeq+uint64(i), cell)
 			if t.cuts >= MaxCuts {
 				return
 			}

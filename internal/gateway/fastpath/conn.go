@@ -1,0 +1,216 @@
+package fastpath
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// watchAfter is how long a request runs before anything looks whether its client
+// is still there. Most end sooner, and so never pay for a second goroutine.
+const watchAfter = 200 * time.Millisecond
+
+// rewound is a connection with bytes that were read from it put back.
+type rewound struct {
+	net.Conn
+	unread []byte
+}
+
+func unwrap(c net.Conn) net.Conn {
+	if r, ok := c.(*rewound); ok {
+		return r.Conn
+	}
+	return c
+}
+
+func (r *rewound) Read(p []byte) (int, error) {
+	if len(r.unread) == 0 {
+		return r.Conn.Read(p)
+	}
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}
+
+// CloseWrite lets net/http end an answer before it closes a connection that still has input.
+func (r *rewound) CloseWrite() error {
+	if half, ok := r.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return nil
+}
+
+// putBack takes what a reader of the connection has buffered.
+func (r *rewound) putBack(in *bufio.Reader) {
+	buffered, _ := in.Peek(in.Buffered())
+	r.unread = slices.Concat(buffered, r.unread)
+	in.Reset(r)
+}
+
+// conn is a connection on the fast path.
+type conn struct {
+	server     *Server
+	socket     *rewound
+	in         *bufio.Reader
+	response   response
+	bodyLeft   int64
+	remoteAddr string
+
+	idle     atomic.Bool // between requests
+	watch    *time.Timer // its function alone uses in, from when it fires until it signals watched
+	watching bool        // watch was set for the last request
+	watched  chan struct{}
+}
+
+func newConn(s *Server, socket net.Conn, buffers *bufio.ReadWriter) *conn {
+	r, ok := socket.(*rewound)
+	if !ok {
+		r = &rewound{Conn: socket}
+	}
+	r.putBack(buffers.Reader)
+	return &conn{server: s, socket: r, in: buffers.Reader, response: response{out: buffers.Writer, header: http.Header{}}, watched: make(chan struct{}, 1)}
+}
+
+// serve answers a request whose head has been read, and then the next ones.
+// It reports whether it has stopped before one that is for net/http.
+func (c *conn) serve(r *http.Request, handler http.Handler) (unusual bool) {
+	ctx, hungUp := context.WithCancel(r.Context())
+	defer hungUp()
+	c.remoteAddr = r.RemoteAddr
+	c.watch = time.AfterFunc(time.Hour, func() {
+		if _, err := c.in.Peek(1); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			hungUp()
+		}
+		c.watched <- struct{}{}
+	})
+	c.watch.Stop()
+	defer context.AfterFunc(c.server.closing, func() { c.socket.Close() })()
+	defer context.AfterFunc(c.server.draining, func() {
+		if c.idle.Swap(false) {
+			c.socket.Close()
+		}
+	})()
+	for handler != nil {
+		if !c.answer(r.WithContext(ctx), handler) || !c.awaitRequest() {
+			return false
+		}
+		for c.shed(ctx) {
+			if !c.awaitRequest() {
+				return false
+			}
+		}
+		r, handler = c.readHead()
+	}
+	c.socket.putBack(c.in)
+	c.socket.SetDeadline(time.Time{})
+	return true
+}
+
+// answer reports whether the connection can take another request.
+func (c *conn) answer(r *http.Request, handler http.Handler) bool {
+	now := time.Now()
+	c.socket.SetWriteDeadline(now.Add(c.server.WriteTimeout))
+	if r.ContentLength > int64(c.in.Buffered()) {
+		c.socket.SetReadDeadline(now.Add(c.server.ReadTimeout))
+	}
+	c.bodyLeft = r.ContentLength
+	c.watchAfterBody()
+	r.Body = (*body)(c)
+	r.RemoteAddr = c.remoteAddr
+	c.response.reset(now)
+	handler.ServeHTTP(&c.response, r)
+	if c.bodyLeft > 0 {
+		io.Copy(io.Discard, (*body)(c))
+	}
+	return c.response.finish() && c.bodyLeft == 0
+}
+
+func (c *conn) watchAfterBody() {
+	if c.watching = c.bodyLeft == 0; c.watching {
+		c.watch.Reset(watchAfter)
+	}
+}
+
+// awaitRequest reports whether another request has begun to come.
+func (c *conn) awaitRequest() bool {
+	c.socket.SetReadDeadline(time.Now().Add(c.server.IdleTimeout))
+	if c.idle.Store(true); c.server.draining.Err() != nil {
+		return false
+	}
+	if c.watching && !c.watch.Stop() {
+		<-c.watched
+	}
+	c.watching = false
+	next, err := c.in.Peek(1)
+	for skipped := 0; err == nil && (next[0] == '\r' || next[0] == '\n') && skipped < 4; skipped++ { // as old clients add after a body
+		c.in.Discard(1)
+		next, err = c.in.Peek(1)
+	}
+	return c.idle.Swap(false) && err == nil
+}
+
+// parser reads a copy of a request's head, so that the connection keeps the original.
+type parser struct {
+	head bytes.Reader
+	in   bufio.Reader
+}
+
+var parsers = sync.Pool{New: func() any { return new(parser) }}
+
+// readHead takes a request's head if all of that has come, and the request is for the fast path. Otherwise it takes nothing.
+func (c *conn) readHead() (*http.Request, http.Handler) {
+	head := c.peekHead()
+	p := parsers.Get().(*parser)
+	defer parsers.Put(p)
+	p.head.Reset(head)
+	p.in.Reset(&p.head)
+	r, err := http.ReadRequest(&p.in)
+	if err != nil || p.in.Buffered()+p.head.Len() > 0 || !wellFormed(r) { // lines that end without CR can end a head sooner
+		return nil, nil
+	}
+	handler := c.server.handlerOf(r)
+	if handler != nil {
+		c.in.Discard(len(head))
+	}
+	return r, handler
+}
+
+// wellFormed makes the checks that http.Server adds to those of http.ReadRequest.
+func wellFormed(r *http.Request) bool {
+	for name, values := range r.Header {
+		if !httpguts.ValidHeaderFieldName(name) || slices.ContainsFunc(values, func(v string) bool { return !httpguts.ValidHeaderFieldValue(v) }) {
+			return false
+		}
+	}
+	return r.URL.Host == "" && r.Host != "" && httpguts.ValidHostHeader(r.Host)
+}
+
+// body is a connection as its request's handler reads it.
+type body conn
+
+func (b *body) Read(p []byte) (int, error) {
+	if b.bodyLeft == 0 {
+		return 0, io.EOF
+	}
+	n, err := b.in.Read(p[:min(int64(len(p)), b.bodyLeft)])
+	b.bodyLeft -= int64(n)
+	if (*conn)(b).watchAfterBody(); b.bodyLeft == 0 {
+		return n, io.EOF
+	} else if err == io.EOF {
+		return n, io.ErrUnexpectedEOF
+	}
+	return n, err
+}
+
+func (*body) Close() error { return nil }

@@ -1,0 +1,56 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
+)
+
+// shedder refuses the excess of single reads over REST as their doors would, but with no visit, and with a response that is made once.
+type shedder struct {
+	*Port
+	response []byte
+	counts   map[string]func() // of the refusals, by what follows the cell in the path
+}
+
+func (p *Port) newShedder() *shedder {
+	s := &shedder{Port: p, counts: map[string]func(){"": p.meters.shed("GetCell"), "/multiplier": p.meters.shed("GetMultiplier")}}
+	header := http.Header{}
+	body := describeError(header, Public(admission.ErrTooManyReads))
+	var response bytes.Buffer
+	(&http.Response{StatusCode: http.StatusTooManyRequests, ProtoMajor: 1, ProtoMinor: 1, Header: header,
+		ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body))}).Write(&response)
+	s.response = response.Bytes()
+	return s
+}
+
+// Shedding implements fastpath.Shedder.
+func (s *shedder) Shedding() bool { return s.Admission.PacesReads() }
+
+// Shed implements fastpath.Shedder.
+func (s *shedder) Shed(ctx context.Context, target, authorization string) []byte {
+	path, _, _ := strings.Cut(target, "?")
+	cell, rest := cutCell(path)
+	count := s.counts[rest]
+	if cell == "" || count == nil {
+		return nil
+	}
+	conn, _ := connectionOf(ctx)
+	grant, err := s.authorize(conn.address, authorization, security.Read)
+	if err != nil {
+		return nil
+	}
+	hold, shed := s.Admission.Shed(admission.Flow{Client: clientOf(grant, conn.address), Priority: admission.SmallRead})
+	if !shed {
+		return nil
+	}
+	count()
+	time.Sleep(hold)
+	return s.response
+}
