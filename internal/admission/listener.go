@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// An overloaded node rests for acceptRest after accepting acceptsPerCore connections for each of its cores.
-const acceptRest, acceptsPerCore = time.Millisecond, 1
+// An overloaded node rests for acceptRest after accepting one connection for each of its cores.
+const acceptRest = time.Millisecond
 
 // Pace returns a listener that accepts slowly in an overload.
 //
@@ -26,7 +26,7 @@ type pacedListener struct {
 }
 
 func (l *pacedListener) Accept() (net.Conn, error) {
-	if l.accepted >= acceptsPerCore*l.controller.cores && l.controller.Overloaded() {
+	if l.accepted >= l.controller.cores && l.controller.Overloaded() {
 		time.Sleep(acceptRest)
 		l.accepted = 0
 	}

@@ -21,12 +21,13 @@ const (
 	SharedRead                 // a SmallRead of the Go client, which stands for several, and isn't repeated at once
 	SmallRead                  // a read of a few cells, which shouldn't wait behind one of hundreds
 	Read
+	Stream // a write of a watch or a mirror
 	Write
 	Control // routes and an operator's calls. They compute little, and need no permit.
 	priorities
 )
 
-var weights = [priorities]time.Duration{Resumed: 1, Relayed: 16, Write: 16, SharedRead: 8, SmallRead: 8, Read: 1, Control: 1}
+var weights = [priorities]time.Duration{Resumed: 1, Relayed: 16, Write: 16, SharedRead: 8, SmallRead: 8, Read: 1, Stream: 1, Control: 1}
 
 const (
 	// timeSlice is how much work a slot does before it lets the rest of the node run.

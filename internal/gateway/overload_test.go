@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/json"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -205,4 +206,41 @@ func TestAnOverloadedNodeShedsReadsBeforeTheyCostAnythingAndTakesWrites(t *testi
 			}
 		})
 	}
+}
+
+func TestAReadThatIsShedUnparsedIsRefusedLikeAnyOther(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		n := w.nodes[0][1]
+		starve(t, n)
+		time.Sleep(time.Second / 2)
+		client := &http.Client{Transport: &http.Transport{DialContext: w.dial, MaxIdleConnsPerHost: 1000}}
+		var unparsed atomic.Int64
+		var asking sync.WaitGroup
+		for range 1000 {
+			asking.Go(func() {
+				res, err := client.Get(n.url + "/v1/cells/" + testCell.String())
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				defer res.Body.Close()
+				var why struct{ Reason, Message string }
+				if err := json.NewDecoder(res.Body).Decode(&why); err == nil && res.StatusCode == http.StatusOK {
+					return
+				}
+				if res.StatusCode != http.StatusTooManyRequests || res.Header.Get("Retry-After") != "1" || res.Header.Get("Twinsurge-Reason") != why.Reason ||
+					why.Reason != "overloaded" || why.Message != admission.ErrTooManyReads.Message {
+					t.Error(res.Status, res.Header, why)
+				}
+				if res.Header.Get("Date") == "" {
+					unparsed.Add(1)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if asking.Wait(); unparsed.Load() < 500 {
+			t.Errorf("%d reads were refused unparsed", unparsed.Load())
+		}
+	})
 }

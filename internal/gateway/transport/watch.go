@@ -30,6 +30,7 @@ type watcher = Streamer[apiv1.WatchMultipliersRequest, apiv1.Multiplier]
 
 // ServeWatch mounts the method that streams multipliers. Quiet streams get signs of life only while following reports that the node hears its logs.
 func (p *Port) ServeWatch(method protoreflect.MethodDescriptor, watch watcher, following func() bool) {
+	watch = paced(watch)
 	overREST := func(w http.ResponseWriter, hr *http.Request, path map[string]string) error {
 		return p.watchOverREST(w, hr, path, watch, following)
 	}
@@ -112,6 +113,7 @@ func appendWatchLine(line []byte, m *apiv1.Multiplier) ([]byte, error) {
 
 // ServeMirror mounts the method that streams a mirror's updates.
 func (p *Port) ServeMirror(method protoreflect.MethodDescriptor, mirror Streamer[apiv1.MirrorMultipliersRequest, apiv1.MirrorUpdate]) {
+	mirror = paced(mirror)
 	overREST := func(w http.ResponseWriter, hr *http.Request, path map[string]string) error {
 		var req apiv1.MirrorMultipliersRequest
 		if err := p.decoder.rest(hr, path, &req); err != nil {
