@@ -4,13 +4,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/twinsurge/twinsurge/client"
 )
 
-func TestSignalsAreCountedAndPricedThroughACutAndARebuild(t *testing.T) {
+func TestSignalsAreCountedAndPricedThroughACutAndARestart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "--ranges", "8", "--checkpoint-every", "1s")
 	cell, now := cells[0], time.Now().Unix()*1000
@@ -34,6 +36,11 @@ func TestSignalsAreCountedAndPricedThroughACutAndARebuild(t *testing.T) {
 		contains(t, fmt.Sprint(err), "400 invalid", words)
 	}
 	contains(t, fmt.Sprint(c.steer(east, http.MethodPut, "/v1/signals/eta", `{"keep": ["last"]}`, new(struct{}))), "409 conflict")
+
+	for _, step := range shellBlocks(t, "signals.md", 3) {
+		shell(t, step, "TWINSURGE_DIR="+c.dir, "NODE="+c.any(east), "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"))
+	}
+	c.priceReaches("892a100d2c3ffff", 2)
 
 	sender, err := client.Dial(c.patiently(), client.Config{URLs: c.URLs(west)})
 	must(t, err)
@@ -75,9 +82,8 @@ func TestSignalsAreCountedAndPricedThroughACutAndARebuild(t *testing.T) {
 	c.waitUntilHealthy()
 	expect(east)
 	c.kill(c.names(west)...)
-	c.wipe(c.names(west)...)
+	c.wipe("west-1")
 	c.start(c.names(west)...)
-	c.run("region", "rebuild", west)
 	c.waitUntilHealthy()
 	expect(west)
 	contains(t, c.run("get", cell, "--region", west), "model    15 min")

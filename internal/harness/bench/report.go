@@ -118,5 +118,5 @@ func (r *Record) recount() (recount.Verdict, error) {
 		return recount.Verdict{}, err
 	}
 	t.Reschedule(r.Schedule)
-	return recount.Check(*r.Claims, t.Replay(r.Skipped), event.Millis(r.Load.PingLife.Milliseconds())), nil
+	return recount.Check(*r.Claims, t.Replay(r.Skipped), event.Millis(r.Load.PingLife.Milliseconds()), r.Load.signals()...), nil
 }

@@ -25,6 +25,7 @@ type grpcNode struct {
 	err      error // why there is no conn
 	token    string
 	products event.Products
+	signals  event.Signals
 }
 
 func dialGRPC(life context.Context, url string, cfg Config) grpcNode {
@@ -37,7 +38,7 @@ func dialGRPC(life context.Context, url string, cfg Config) grpcNode {
 	if err == nil {
 		context.AfterFunc(life, func() { conn.Close() })
 	}
-	return grpcNode{conn, err, cfg.Token, cfg.Products}
+	return grpcNode{conn, err, cfg.Token, cfg.Products, cfg.Signals}
 }
 
 func (n grpcNode) withToken(ctx context.Context) context.Context {
@@ -98,6 +99,11 @@ func (n grpcNode) requestOf(b client.Batch) *apiv1.SendRequest {
 		e, m := &b.Events[i], &messages[i]
 		m.TimeMs, m.Cell, m.Kind, m.Actor, m.FareCents = int64(e.Time), e.Cell.String(), kindOf(*e), &e.Actor, e.FareCents
 		m.Product, events[i] = n.products.Name(e.Cell.Product()), m
+		if m.Signal = n.signals.Name(e.Kind.Signal()); m.Signal != "" {
+			m.Kind = apiv1.Kind_KIND_UNSPECIFIED
+			m.FareCents = 0
+			m.Value = e.Value()
+		}
 	}
 	return &apiv1.SendRequest{Batches: []*apiv1.Batch{{Source: b.Source, FirstSeq: b.FirstSeq, Events: events}}}
 }

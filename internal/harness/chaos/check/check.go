@@ -81,10 +81,12 @@ type Verdict struct {
 	ExactReads int64 `json:"exact_reads"`
 	// ExactFreeReads is the same for those with free drivers.
 	ExactFreeReads int64 `json:"exact_free_reads"`
-	PartialReads   int64 `json:"partial_reads"`
-	StreamLines    int64 `json:"stream_lines"`
-	Publications   int64 `json:"publications"`
-	EpochChanges   int64 `json:"epoch_changes"`
+	// ExactSignalWindows is the same for the windows of signals that were not empty.
+	ExactSignalWindows int64 `json:"exact_signal_windows"`
+	PartialReads       int64 `json:"partial_reads"`
+	StreamLines        int64 `json:"stream_lines"`
+	Publications       int64 `json:"publications"`
+	EpochChanges       int64 `json:"epoch_changes"`
 	// ReadsLinearized are the reads of multipliers that Porcupine was given.
 	ReadsLinearized int64 `json:"reads_linearized"`
 	ReusesCaught    int64 `json:"reuses_refused"`

@@ -22,7 +22,7 @@ type terms struct {
 
 var defaultTerms = terms{max: ceilingPrice, step: maxStep, cushion: cushion}
 
-func (t terms) own(demand, supply, rides, free int64) int64 {
+func (t terms) own(demand, supply, rides, free, signal int64) int64 {
 	target := 10 * (demand + t.cushion) / (supply + t.cushion)
 	switch t.formula {
 	case record.GapTarget:
@@ -31,12 +31,14 @@ func (t terms) own(demand, supply, rides, free int64) int64 {
 		target = floorPrice + rides/4
 	case record.FreeTarget:
 		target = floorPrice + free
+	case record.SignalTarget:
+		target = floorPrice + signal
 	}
 	return min(max(target, floorPrice), t.max)
 }
 
 func (t terms) ownWithin(f findings) bounds[int64] {
-	return bounds[int64]{t.own(f.demand.least, f.supply.most, f.rides.least, f.free.least), t.own(f.demand.most, f.supply.least, f.rides.most, f.free.most)}
+	return bounds[int64]{t.own(f.demand.least, f.supply.most, f.rides.least, f.free.least, f.signal.least), t.own(f.demand.most, f.supply.least, f.rides.most, f.free.most, f.signal.most)}
 }
 
 // slack is how far from a target a price may rest.
