@@ -101,7 +101,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 		return leases
 	})
 	spawn(c.Addr(actor.Reads, 0), func(env actor.Env) actor.Actor {
-		return serve.NewConfirmer(env, serve.Config{Cluster: c.Cluster, Session: leases.Session(), HasWitness: c.Witness != "",
+		return serve.NewConfirmer(env, serve.Config{Cluster: c.Cluster, Session: leases.Session(), HasWitness: c.Witness != "", Cores: c.Cores,
 			Position: func(s event.Shard) *leasepb.Position { return a.Shards[s].Position() }})
 	})
 	spawn(c.Addr(actor.Checkpoints, 0), func(env actor.Env) actor.Actor {

@@ -29,6 +29,8 @@ type tier struct {
 	farApart bool
 	// light duties cost too little to be moved for the sake of a machine's speed.
 	light bool
+	// logs is set in a tier of ranges: see affinity.
+	logs []*group
 
 	// overhead is a node's load from other duties, given this one's total.
 	overhead func(n *node, total float64) float64
@@ -40,6 +42,7 @@ type balancer struct {
 	load     []float64  // per core, by node index
 	held     [][]*group // by node index; may list groups that have since moved
 	lightest []*node    // the open nodes, in order of load
+	affinity affinity
 	mean     float64
 	run      int     // see round.run
 	hot      []bool  // by node index: it holds a hot group
@@ -73,7 +76,7 @@ func (r *round) balance(t tier) {
 
 func (r *round) newBalancer(t tier) *balancer {
 	b := &balancer{tier: t, round: r, load: make([]float64, len(r.nodes)), held: make([][]*group, len(r.nodes)),
-		lightest: slices.Clone(r.open), gap: wideGap, run: r.run()}
+		lightest: slices.Clone(r.open), gap: wideGap, run: r.run(), affinity: r.newAffinity(t)}
 	if r.current.Version == 0 || r.rerated || moving(r.current) || r.window.busy {
 		b.gap = narrowGap
 	}
@@ -152,7 +155,7 @@ func (b *balancer) replacement(g *group, slot int) *node {
 	if best == math.MaxInt {
 		return nil
 	}
-	return cmp.Or(b.taker(g, slot, best, well), b.taker(g, slot, best, func(*node) bool { return true }))
+	return cmp.Or(b.relatedTaker(g, slot, best, well), b.taker(g, slot, best, well), b.taker(g, slot, best, func(*node) bool { return true }))
 }
 
 // separate moves copies away from others that they may fail with.
@@ -178,6 +181,8 @@ func (b *balancer) level() (moved bool) {
 				return false
 			}
 			b.gap, moved = narrowGap, true
+			for b.levelWithinLog(g) {
+			}
 		}
 	}
 	return moved
@@ -196,14 +201,21 @@ func (b *balancer) leastGap(donor *node) float64 {
 // bestMove finds the move that most lowers the heavier of its two nodes. It
 // must gain half the weight moved, so that noise cannot bring the move back.
 // A hot range never does, so its neighbours leave instead.
-func (b *balancer) bestMove(donor *node) (best *group, to *node) {
+func (b *balancer) bestMove(donor *node) (*group, *node) {
+	if g, to := b.bestMoveTo(donor, b.relatedTaker); g != nil {
+		return g, to
+	}
+	return b.bestMoveTo(donor, b.taker)
+}
+
+func (b *balancer) bestMoveTo(donor *node, taker func(*group, int, int, func(*node) bool) *node) (best *group, to *node) {
 	var bestGain float64
 	for _, g := range b.held[donor.index] {
 		slot := g.slotOf(donor)
 		if !g.idle || slot < b.from || slot >= b.to || slices.Contains(b.fixed, g) {
 			continue
 		}
-		n := b.taker(g, slot, b.risk(g.slots), trusted)
+		n := taker(g, slot, b.risk(g.slots), trusted)
 		if n == nil {
 			continue
 		}
@@ -265,7 +277,9 @@ func (b *balancer) move(g *group, slot int, to *node) bool {
 	b.load[to.index] += g.weight / b.cores(to)
 	b.held[to.index] = append(b.held[to.index], g)
 	b.sort()
+	b.affinity.count(g, -1)
 	put(g.slots, slot, to)
+	b.affinity.count(g, 1)
 	g.changed, g.idle = true, g.unborn()
 	return true
 }

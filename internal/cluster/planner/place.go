@@ -38,7 +38,7 @@ func (r *round) place() {
 	if r.current.Version == 0 || r.rerated {
 		r.balance(leaders)
 	}
-	r.placeRanges(ranges, r.duties(shards, leaderSlack))
+	r.placeRanges(ranges, shards, r.duties(shards, leaderSlack))
 	if !moving(r.current) && !anyChanged(shards) && !anyChanged(ranges) {
 		r.balance(leaders)
 	}
@@ -49,14 +49,14 @@ func (r *round) place() {
 
 // placeRanges shares out the ranges among nodes that have other duties. The bulky
 // go first, as if there were no others, which then make room.
-func (r *round) placeRanges(ranges []*group, duties []float64) {
+func (r *round) placeRanges(ranges, logs []*group, duties []float64) {
 	bulky, events := r.bulky(ranges), eventWeight(ranges)
 	others := func(n *node, _ float64) float64 { return duties[n.index]*events + n.streamWeight() }
 	r.balance(tier{groups: bulky, copies: true, to: replicas, swapTo: plan.Copies, overhead: others})
-	r.balance(tier{groups: ranges, fixed: bulky, copies: true, to: replicas, swapTo: plan.Copies, overhead: others})
-	r.balance(tier{groups: ranges, copies: true, from: replicas, to: plan.Copies, swapTo: plan.Copies, light: true,
+	r.balance(tier{groups: ranges, logs: logs, fixed: bulky, copies: true, to: replicas, swapTo: plan.Copies, overhead: others})
+	r.balance(tier{groups: ranges, logs: logs, copies: true, from: replicas, to: plan.Copies, swapTo: plan.Copies, light: true,
 		overhead: func(n *node, total float64) float64 { return duties[n.index] * total }})
-	r.balance(tier{groups: ranges, to: 1, swapTo: replicas, light: true})
+	r.balance(tier{groups: ranges, logs: logs, to: 1, swapTo: replicas, light: true})
 }
 
 func anyChanged(groups []*group) bool {
@@ -79,6 +79,7 @@ func eachChanged(groups []*group, assign func(i int, names []string)) {
 type group struct {
 	slots      []*node // as they will be once its move, if any, is done
 	sources    []*node // the nodes that may have its data; none in a first plan
+	leaseLog   int     // of a range
 	weight     float64
 	reads      float64 // the part of weight that is reads
 	cost       float64 // the share of the window that moving it takes

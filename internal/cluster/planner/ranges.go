@@ -5,6 +5,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -143,6 +144,7 @@ func (r *round) rangeGroups() []*group {
 	for i, g := range r.next.Ranges {
 		listed := slices.Concat(g.Replicas, g.Keepers)
 		gr := r.newGroup(listed, g.Goal)
+		gr.leaseLog = int(event.Range(i).LeaseShard(r.cfg.Shards))
 		gr.reads = reads[i]
 		gr.weight = weights[i] + gr.reads
 		gr.cost = 1 / float64(len(groups))

@@ -106,6 +106,8 @@ var Bugs = []Bug{
 		"e.Register != nil || l.revision != before", "e.Register != nil", "went back:"},
 	{"a cap outdates no confirmation", "log/shard/confirm.go",
 		"e.Register != nil || l.revision != before", "l.revision != before", "after the cap was due"},
+	{"a relay answers from what it last heard of the caps", "pricing/serve/relay.go",
+		"r.awaitCaps(func(caps *lease.Confirmed) {", "await := r.awaitCaps\nif last := r.query(register.Shard, true).confirmed; last != nil {\nawait = func(then func(*lease.Confirmed)) { then(last) }\n}\nawait(func(caps *lease.Confirmed) {", "after the cap was due"},
 	{"a takeover outdates no confirmation of the twin's", "log/shard/confirm.go",
 		" || l.revision.Zones != before.Zones", "", "went back:"},
 	{"a bound region renews its own confirmations", "pricing/serve/query.go",

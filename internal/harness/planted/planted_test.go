@@ -47,6 +47,8 @@ var scenarios = map[string]string{
 	"a bound region renews its own confirmations":       "ARegionThatWakesToProbesAloneGivesNoOldEpoch",
 	"any answer of the witness renews a confirmation":   "ARegionThatWakesToProbesAloneGivesNoOldEpoch",
 
+	"a relay answers from what it last heard of the caps": "RelaysOfTheCapsHoldUpNoSurgeAndHideNoCap",
+
 	"ack before fsync":                        "APowerCutInACutLosesNothing",
 	"a new life opens at once":                "AnOverrideInACutCommitsPastEveryWatermark",
 	"every election continues the life":       "AbandonedNodesThatReturnApartAcknowledgeNothing",

@@ -194,10 +194,8 @@ func TestAHolderThatWasPausedWithItsClocksGivesNoPriceAboveACap(t *testing.T) {
 			east.acknowledge(capOrder(1))
 			due, before := r.Now()+timing.Partial, east.standbyVersion(cell, holder)
 			r.pass(2 * time.Second)
-			r.Network.Lose = func(msg any) bool { _, word := msg.(*shardpb.Outcome); return word }
 			holder.Stall(actor.State, 3*time.Second)
 			holder.expectOnlyPar(cell, due, 3*time.Second)
-			r.Network.Lose = nil
 			r.pass(6 * time.Second)
 			east.expectPrice(cell, rule.Par)
 			for _, p := range east.publications(cell, 0) {

@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/serve"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -61,12 +62,10 @@ func TestAVoterThatWasPausedDuringACapGivesNoPriceAboveIt(t *testing.T) {
 		east.acknowledge(capOrder(1))
 		due := r.Now() + timing.Partial
 		r.pass(2500 * ms)
-		r.Network.Lose = func(msg any) bool { _, word := msg.(*shardpb.Outcome); return word }
 		for _, service := range []actor.Service{actor.Log, actor.State, actor.Lease} {
 			holder.Stall(service, 3*time.Second)
 		}
 		holder.expectOnlyPar(cell, due, 3*time.Second)
-		r.Network.Lose = nil
 	})
 }
 
@@ -110,4 +109,64 @@ func TestARegionThatWakesToProbesAloneGivesNoOldEpoch(t *testing.T) {
 			r.Network.Lose = nil
 		})
 	}
+}
+
+// farFromTheCaps gives a script a surging cell in a region of nine logs, whose holder asks about the caps by way of two relays.
+func farFromTheCaps(t *testing.T, script func(r *run, east *region, cell event.Cell, relays []*server)) {
+	steered(t, func(s *shape) {
+		calmRegions(24, 9)(s)
+		s.cluster.Shards = 9
+		s.cluster.Lease = 8 * time.Second
+		s.pauses = true
+	}, func(r *run, east *region, cells []event.Cell) {
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return len(serve.RelaysOf(east.plan, east.holderOf(c).Name)) == 2 })]
+		var relays []*server
+		for _, name := range serve.RelaysOf(east.plan, east.holderOf(cell).Name) {
+			relays = append(relays, east.find(name))
+		}
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(10 * time.Second)
+		script(r, east, cell, relays)
+	})
+}
+
+// expectSurges fails the run unless a node gives each of a second's reads within a beat.
+func (n *server) expectSurges(cell event.Cell, while string) {
+	r := n.region.run
+	for range 20 {
+		got, err := n.Prices.Multiplier(cell)
+		r.fail(err)
+		given := false
+		n.confirm(got, func(confirmed bool) { given = confirmed })
+		if r.pass(timing.Beat); !given || !got.Surges() {
+			r.fail(fmt.Errorf("%s, got %v, and confirmed is %v", while, got.Value, given))
+		}
+	}
+}
+
+// In the end every relay has an answer from before the cap, and no clock in the region shows the pause.
+func TestRelaysOfTheCapsHoldUpNoSurgeAndHideNoCap(t *testing.T) {
+	farFromTheCaps(t, func(r *run, east *region, cell event.Cell, relays []*server) {
+		holder := east.holderOf(cell)
+		voter := func(m *world.Machine) bool { return slices.Contains(east.plan.LogNodes(0), m.Name) }
+		heal := r.Network.Sever(func(from, to *world.Machine) bool { return from == holder.Machine && voter(to) })
+		holder.expectSurges(cell, "with no way to the caps' log")
+		heal()
+		r.pass(time.Second)
+		for _, relay := range relays {
+			relay.Stall(actor.Reads, 1500*ms)
+			r.pass(500 * ms)
+			holder.expectSurges(cell, "with "+relay.Name+" silent")
+			r.pass(500 * ms)
+		}
+
+		holder.Stall(actor.State, 9*time.Second)
+		east.acknowledge(capOrder(1))
+		due := r.Now() + timing.Partial
+		for _, n := range east.nodes {
+			n.pauseWithClocks(5 * time.Second)
+		}
+		r.pass(3 * time.Second)
+		holder.expectOnlyPar(cell, due, 6*time.Second)
+	})
 }

@@ -4,6 +4,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/cryptotest"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/pricing/serve"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -53,6 +56,10 @@ func TestScale(t *testing.T) {
 		}
 		act("start", func() {})
 		act("steady for 10 s", func() { r.pass(10 * time.Second) })
+		act("reads for 2 s", func() {
+			waits := r.confirmEverywhere(east, 2*time.Second)
+			t.Logf("a confirmation takes %v at the median, and %v at p99", waits[len(waits)/2], waits[len(waits)*99/100])
+		})
 		act("2% die for 5 s", func() {
 			for range max(*scaleNodes/50, 1) {
 				r.strike(fault{"kill", kill}, east, 5*time.Second)
@@ -79,6 +86,30 @@ func TestScale(t *testing.T) {
 	if result.Err != nil {
 		t.Fatalf("%.2000v", result.Err)
 	}
+}
+
+// confirmEverywhere has every node of a region confirm a surge in each range that it holds, every 5 ms. It returns the waits, in order.
+func (r *run) confirmEverywhere(g *region, d time.Duration) (waits []time.Duration) {
+	for end := r.Elapsed() + d; r.Elapsed() < end; r.pass(5 * ms) {
+		for _, n := range g.nodes {
+			read, began := serve.NewRead(&r.shape.cluster), r.Elapsed()
+			for id, placed := range g.plan.Ranges {
+				if placed.Replicas[0] == n.Name {
+					read.AddLease(event.Range(id), false, true)
+				}
+			}
+			if len(read.Needs()) == 0 {
+				continue
+			}
+			read.Done = func() {
+				if waits = append(waits, r.Elapsed()-began); read.Answers().Caps() == nil {
+					r.fail(fmt.Errorf("%s heard nothing of the caps", n.Name))
+				}
+			}
+			n.Post(n.addr(actor.Reads, 0), read)
+		}
+	}
+	return slices.Sorted(slices.Values(waits))
 }
 
 // watchScale keeps raising oldest to the age of the watermark of any range's

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/twinsurge/twinsurge/internal/log/replication"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -30,30 +28,6 @@ func (s *Shard) carry(from actor.Addr, d *shardpb.Detour) {
 		on.PatienceMs = d.PatienceMs
 		on.Found = d.Found
 		s.env.Send(s.env.Self().At(s.group.Leader()), on)
-	}
-}
-
-// relayed is a publisher's question that a follower has passed on to its leader.
-type relayed struct {
-	from   actor.Addr
-	id, as uint64
-}
-
-// relay lets a publisher that can't reach the leader hear of the caps. The question gets an ID of its own,
-// as the leader answers only one copy of each, and the way back from the first may be the broken one.
-func (s *Shard) relay(from actor.Addr, question *shardpb.Order) {
-	const most = 256
-	if leader := s.group.Leader(); leader != "" {
-		as := s.env.Rand().Uint64()
-		s.relayed = append(s.relayed[max(len(s.relayed)-most, 0):], relayed{from, question.Id, as})
-		s.env.Send(s.env.Self().At(leader), &shardpb.Order{Id: as, What: question.What})
-	}
-}
-
-func (s *Shard) relayBack(answer *shardpb.Outcome) {
-	if i := slices.IndexFunc(s.relayed, func(r relayed) bool { return r.as == answer.Id }); i >= 0 {
-		s.env.Send(s.relayed[i].from, &shardpb.Outcome{Id: s.relayed[i].id, Done: answer.Done, Refused: answer.Refused, Reply: answer.Reply})
-		s.relayed = slices.Delete(s.relayed, i, i+1)
 	}
 }
 

@@ -19,7 +19,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
-	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -90,7 +89,6 @@ type Publisher struct {
 func New(env actor.Env, cfg Config) *Publisher {
 	p := &Publisher{Config: cfg, env: env, region: env.Self().Region, recalling: map[event.Range]bool{}}
 	p.books.Store(new(books))
-	p.inquiry.id = env.Rand().Uint64() >> 1 // so that an answer to an earlier life matches nothing
 	p.inquiry.words.Store(new([]word))
 	return p
 }
@@ -117,10 +115,6 @@ func (p *Publisher) Receive(from actor.Addr, msg any) {
 	case *registerpb.Census:
 		if from.Region == p.region {
 			p.answerCensus(from, msg)
-		}
-	case *shardpb.Outcome:
-		if from.Region == p.region {
-			p.hearOfCaps(from.Node, msg)
 		}
 	case *serve.Hold:
 		msg.Then(msg.Answer)

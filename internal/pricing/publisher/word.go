@@ -6,11 +6,8 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/policy/register"
-	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/serve"
@@ -22,26 +19,20 @@ const wordLasts = timing.Fresh - timing.Skew
 
 // inquiry is how a publisher knows that it lacks no cap. A lease says nothing of that: it comes from another log.
 //
-// It keeps asking to read the register, which a leader answers only once it has committed a later entry. So the answer has
-// every cap that was acknowledged before the question left, and is as old as that, however long it was on its way.
-// No two clocks are compared. If the leader can't be reached, its followers pass the question on.
+// It keeps having the node's serve.Confirmer read the register's log. So the answer has every cap that was acknowledged
+// before the question left, and is as old as that, however long it was on its way. No two clocks are compared.
 type inquiry struct {
-	id     uint64
-	open   []word // not answered yet, the oldest first
-	source string // who answered last
-
-	words atomic.Pointer[[]word] // the answered ones, likewise
+	words atomic.Pointer[[]word] // the oldest first
 
 	late *lease.Confirmed // see vet
 }
 
 // word is one question, and what the register was when it was answered.
 type word struct {
-	id     uint64
 	uptime time.Duration
 	wall   event.Millis
 	logs   []event.Millis // by shard, its commit time then
-	rule.Heard
+	caps   *lease.Confirmed
 }
 
 // old goes by whichever clock has moved further, as Uptime may stand still while the machine is suspended.
@@ -60,29 +51,15 @@ func (p *Publisher) keepAsking() {
 }
 
 func (p *Publisher) askForCaps() {
-	q, heard, uptime, wall := &p.inquiry, p.Rules.Heard(), p.env.Uptime(), p.Wall()
-	q.open = slices.DeleteFunc(q.open, func(w word) bool { return w.old(uptime, wall) })
-	nodes := []string{q.source}
-	if q.source == "" || len(q.open) > 1 {
-		nodes = p.view.Local.LogNodes(register.Shard)
-	}
-	q.id++
-	q.open = append(q.open, word{id: q.id, uptime: uptime, wall: wall, logs: p.Leases.LogTimes()})
-	read := &registerpb.Request{Have: &registerpb.Have{Digest: heard.Digest, Closed: int64(heard.Closed)}}
-	for _, node := range nodes {
-		p.env.Send(p.env.Self().Sibling(actor.Log, register.Shard).At(node), &shardpb.Order{Id: q.id, What: &shardpb.Order_Register{Register: read}})
-	}
+	asked := word{uptime: p.env.Uptime(), wall: p.Wall(), logs: p.Leases.LogTimes()}
+	p.env.Send(p.env.Self().Sibling(actor.Reads, 0), &serve.Hold{Then: func(caps *lease.Confirmed) {
+		asked.caps = caps
+		p.hearOfCaps(asked)
+	}})
 }
 
-func (p *Publisher) hearOfCaps(from string, answer *shardpb.Outcome) {
-	q, update := &p.inquiry, answer.GetReply().GetUpdate()
-	i := slices.IndexFunc(q.open, func(w word) bool { return w.id == answer.Id })
-	if i < 0 || update == nil {
-		return
-	}
-	latest, uptime, wall := q.open[i], p.env.Uptime(), p.Wall()
-	latest.Heard = rule.Heard{Closed: event.Millis(update.Closed), Digest: update.Digest}
-	q.open, q.source = slices.Delete(q.open, 0, i+1), from
+func (p *Publisher) hearOfCaps(latest word) {
+	q, uptime, wall := &p.inquiry, p.env.Uptime(), p.Wall()
 	q.words.Store(new(append(slices.DeleteFunc(slices.Clone(*q.words.Load()), func(w word) bool { return w.old(uptime, wall) }), latest)))
 }
 
@@ -93,7 +70,7 @@ func (p *Publisher) hearOfCaps(from string, answer *shardpb.Outcome) {
 // is old in a range's log, whose leader is asked about every read and every step.
 func (p *Publisher) capsUntil(b *books, id event.Range) (until event.Millis, fresh bool) {
 	for _, w := range slices.Backward(*p.inquiry.words.Load()) {
-		if b.heard.Digest == w.Digest || b.heard.Closed >= w.Closed {
+		if w.caps.KnownTo(b.heard.Closed, b.heard.Digest) {
 			return w.logs[id.LeaseShard(len(w.logs))] + event.Millis(wordLasts.Milliseconds()), !w.old(p.env.Uptime(), p.Wall())
 		}
 	}

@@ -13,18 +13,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
-const (
-	// Rounds are roundGap apart at least, and gapPerNode for each node of a large region. So however many
-	// reads there are, a node sends a bounded number of probes, and the voters of the caps' log get a bounded number.
-	roundGap   = 2 * time.Millisecond
-	gapPerNode = 50 * time.Microsecond
-)
-
 // Config sets up a Confirmer.
 type Config struct {
 	Cluster    *settings.Cluster
 	Session    uint64 // the lease.Holder's
 	HasWitness bool
+	Cores      int
 	// Position returns that of this node's replica of a log.
 	Position func(event.Shard) *leasepb.Position
 }
@@ -41,11 +35,14 @@ type Confirmer struct {
 	timed   bool   // a timer will begin the next
 	queries []query
 	voters  voters
+	pace    pace
+	relay   relay
 }
 
 // NewConfirmer returns a Confirmer that confirms nothing before its first view.
 func NewConfirmer(env actor.Env, cfg Config) *Confirmer {
-	c := &Confirmer{Config: cfg, env: env, queries: make([]query, cfg.Cluster.Shards+1), voters: newVoters(env, cfg)}
+	c := &Confirmer{Config: cfg, env: env, queries: make([]query, cfg.Cluster.Shards+1), voters: newVoters(env, cfg), pace: newPace(cfg.Cores)}
+	c.relay.Confirmer = c
 	for s := range event.Shard(cfg.Cluster.Shards) {
 		c.queries[s] = query{Confirmer: c, shard: s}
 	}
@@ -64,28 +61,43 @@ func (c *Confirmer) query(s event.Shard, onlyCaps bool) *query {
 func (c *Confirmer) Receive(from actor.Addr, msg any) {
 	switch msg := msg.(type) {
 	case *plan.View:
+		if c.view == nil || c.view.Local != msg.Local {
+			c.relay.follow(msg.Local)
+		}
 		c.view = msg
 	case *Read:
 		c.await(msg)
 	case *Hold:
 		c.hold(from, msg)
 	case *leasepb.Probe:
+		c.pace.noteProbe(site{from.Region, from.Node}, msg, c.env.Uptime())
 		c.env.Send(from, c.positions(msg))
+		if msg.Caps && from.Region == c.env.Self().Region {
+			c.relay.readFor(from, msg)
+		}
 	case *leasepb.Positions:
 		if c.asked(msg.Session, msg.Seq) {
 			c.voters.hear(site{from.Region, from.Node}, msg)
 			c.settle()
 		}
 	case *leasepb.Confirmation:
-		q := msg.Question
-		if c.asked(q.GetSession(), q.GetSeq()) && from.Region == c.env.Self().Region && int(from.Shard) < c.Cluster.Shards && (!q.GetOnlyCaps() || from.Shard == register.Shard) {
-			c.query(from.Shard, q.GetOnlyCaps()).hearLeader(from.Node, msg)
-		}
+		c.hearConfirmation(from, msg)
 	case *witnesspb.Answer:
 		s, seq := msg.Ask.GetIssuer()-c.Session, uint64(msg.Ask.GetNumber())
 		if from == actor.TheWitness && s < uint64(c.Cluster.Shards) && seq <= c.seq && msg.Zones != nil {
 			c.queries[s].hearWitness(seq, msg.Zones)
 		}
+	}
+	c.relay.flush()
+}
+
+func (c *Confirmer) hearConfirmation(from actor.Addr, msg *leasepb.Confirmation) {
+	switch q := msg.Question; {
+	case !c.asked(q.GetSession(), q.GetSeq()) || from.Region != c.env.Self().Region:
+	case from.Service == actor.Reads:
+		c.relay.hear(msg)
+	case int(from.Shard) < c.Cluster.Shards && (!q.GetOnlyCaps() || from.Shard == register.Shard):
+		c.query(from.Shard, q.GetOnlyCaps()).hearLeader(from.Node, msg)
 	}
 }
 
@@ -105,20 +117,29 @@ func (c *Confirmer) await(r *Read) {
 	}
 }
 
-func (c *Confirmer) hold(from actor.Addr, held *Hold) {
+// awaitCaps calls then with what the caps' log says in a later round, unless that log is silent.
+func (c *Confirmer) awaitCaps(then func(*lease.Confirmed)) {
 	r := &Read{cluster: c.Cluster, needs: []Need{{Shard: register.Shard, OnlyCaps: true}}}
 	r.Done = func() {
-		if held.Answer = r.Answers().Caps(); held.Answer != nil {
-			c.env.Send(from, held)
+		if caps := r.Answers().Caps(); caps != nil {
+			then(caps)
 		}
 	}
 	c.await(r)
+}
+
+func (c *Confirmer) hold(from actor.Addr, held *Hold) {
+	c.awaitCaps(func(caps *lease.Confirmed) {
+		held.Answer = caps
+		c.env.Send(from, held)
+	})
 }
 
 // round asks whatever the waiting reads lack, and sets the timer for the next round.
 func (c *Confirmer) round() {
 	c.timed = false
 	c.seq++
+	c.relay.ask() // first, so that a log's majority is chosen to include the relay
 	for i := range c.queries {
 		c.timed = c.queries[i].pursue() || c.timed
 	}
@@ -130,11 +151,13 @@ func (c *Confirmer) round() {
 		if p.to == (site{self.Region, self.Node}) {
 			c.voters.hear(p.to, c.positions(p.Probe))
 		} else {
+			c.pace.charge(messagesOf(p.Probe), c.voters.peers[p.to].gap)
 			c.env.Send(actor.Addr{Region: p.to.region, Node: p.to.node, Service: actor.Reads}, p.Probe)
 		}
 	}
-	c.env.After(max(roundGap, gapPerNode*time.Duration(len(c.view.Local.Members))), c.round)
+	c.env.After(c.pace.endRound(c.env.Uptime()), c.round)
 	c.settle()
+	c.relay.flush()
 }
 
 func (c *Confirmer) settle() {
@@ -144,7 +167,7 @@ func (c *Confirmer) settle() {
 }
 
 func (c *Confirmer) positions(p *leasepb.Probe) *leasepb.Positions {
-	answer := &leasepb.Positions{Session: p.Session, Seq: p.Seq}
+	answer := &leasepb.Positions{Session: p.Session, Seq: p.Seq, GapMs: uint32(c.pace.own().Milliseconds())}
 	for _, s := range p.Shards[:min(len(p.Shards), c.Cluster.Shards)] {
 		if int(s) < c.Cluster.Shards {
 			answer.Positions = append(answer.Positions, c.Position(event.Shard(s)))

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// After hedge without a majority, every voter is asked, and the leader. For another site it is farHedge.
-	hedge, farHedge = 10 * time.Millisecond, timing.Heartbeat
-	// The least times between two questions to a leader, and between two to another site.
-	leaderGap, farGap = 4 * time.Millisecond, 10 * time.Millisecond
+	// After farHedge, a read's messages are taken for lost, and sent again whatever the budget of hedges.
+	farHedge = timing.Heartbeat
+	// farGap is the least time between two questions to another site.
+	farGap = 10 * time.Millisecond
 	// In a region of more nodes than this, a bound log's leader asks the twin and the witness for all of them.
 	// Otherwise the witness would hear from every node about every log.
 	mostAskingFar = 6
@@ -43,7 +43,7 @@ type query struct {
 		zones zone.Table
 	}
 
-	probed, hedged, askedLeader attempt
+	probed, hedged, askedLeader, askedReplicas attempt
 }
 
 // attempt is the last round in which something was sent.
@@ -106,16 +106,27 @@ func (q *query) pursue() bool {
 	if q.release(nil, func(w waiter) bool { return now-w.since >= lease.InquiryPatience }); len(q.waiting) == 0 {
 		return false
 	}
+	for i := len(q.waiting) - 1; i >= 0 && q.waiting[i].after == q.seq-1; i-- {
+		q.waiting[i].since = now // the wait for a round says nothing of the voters
+	}
 	oldest, newest := q.waiting[0], q.waiting[len(q.waiting)-1]
 	waited := now - oldest.since
+	if q.onlyCaps && q.relay.inUse {
+		if q.relay.mayBypass(q, now) {
+			q.askLeader(newest, q.askedLeader.seq > q.answered, now)
+		}
+		return true
+	}
 	if q.readIndex == nil {
-		q.askLeader(newest, q.source == "", now)
+		q.askLeader(newest, false, now)
 		return true
 	}
 
-	t := q.tally()
-	late := waited >= hedge && t.own <= oldest.after
-	if late && now-q.hedged.at >= hedge {
+	t, delay := q.tally(), q.voters.trip.hedgeDelay()
+	late := waited >= delay && t.own <= oldest.after
+	sinceHedge := min(waited, now-q.hedged.at)
+	hedging := late && (sinceHedge >= farHedge || sinceHedge >= delay && q.pace.spendHedge())
+	if hedging {
 		q.hedged = attempt{q.seq, now}
 		q.voters.probeAll(q.env.Self().Region, q.shard, q.readIndex)
 	}
@@ -125,7 +136,8 @@ func (q *query) pursue() bool {
 	}
 
 	doubted := t.doubt > q.answered
-	if doubted || late || waited >= farHedge || q.bound != nil && q.bound.Twin == nil {
+	noMajority := hedging && waited >= 2*delay || late && q.voters.majoritySilent(q.readIndex)
+	if doubted || noMajority || waited >= farHedge || q.bound != nil && q.bound.Twin == nil {
 		q.askLeader(newest, doubted || waited >= timing.Beat, now)
 		return true
 	}
@@ -153,21 +165,27 @@ func (q *query) probe() {
 }
 
 // askLeader makes sure that a question has left since a read came, and repeats one that may have been lost.
-// If the leader is in doubt, it asks every replica. Followers pass on a question about the caps.
+// If the leader is in doubt, it asks every replica, but only once in a retry. Followers pass on a question about the caps.
 func (q *query) askLeader(w waiter, everyReplica bool, now time.Duration) {
-	retry := timing.Poll
+	delay, retry := q.voters.trip.hedgeDelay(), timing.Poll
 	if q.onlyCaps {
 		retry = timing.Beat
 	}
+	retry = max(retry, delay)
 	switch age := now - q.askedLeader.at; {
-	case q.askedLeader.seq > w.after && age < retry, q.askedLeader.seq > q.answered && age < leaderGap:
+	case q.askedLeader.seq > w.after && age < retry, q.askedLeader.seq > q.answered && age < delay:
+		return
+	}
+	nodes := []string{q.source}
+	inDoubt := everyReplica || q.source == "" || now-q.waiting[0].since >= retry
+	if inDoubt && (q.askedReplicas == attempt{} || now-q.askedReplicas.at >= retry) {
+		q.askedReplicas = attempt{q.seq, now}
+		nodes = q.view.Local.LogNodes(q.shard)
+	} else if q.source == "" {
 		return
 	}
 	q.askedLeader = attempt{q.seq, now}
-	nodes := []string{q.source}
-	if everyReplica || now-q.waiting[0].since >= retry {
-		nodes = q.view.Local.LogNodes(q.shard)
-	}
+	q.pace.charge(questionMessages, 0)
 	for _, node := range nodes {
 		q.env.Send(q.env.Self().Sibling(actor.Log, q.shard).At(node), &leasepb.Question{Session: q.Session, Seq: q.seq, OnlyCaps: q.onlyCaps})
 	}

@@ -6,7 +6,8 @@
 // All of a node's waiting reads share that trip, which is a quorum read. The node keeps each log leader's last
 // confirmation, and asks a majority of the voters whether their logs have changed since. One probe to a node covers
 // all its logs, and is answered from memory. Whatever that leaves in doubt is put to the leader, who runs a ReadIndex.
-// models/reads.pml checks the rule, and journal/quorum-reads.md has the alternatives.
+// Most nodes of a large region ask about the caps by way of others: see relay. Rounds are spaced by their cost: see pace.
+// models/reads.pml and relay.pml check the rules. journal/quorum-reads.md and reads-at-scale.md have the alternatives.
 package serve
 
 import (

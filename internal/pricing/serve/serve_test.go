@@ -1,6 +1,9 @@
 package serve
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,6 +37,7 @@ type region struct {
 	leads     bool                         // or else questions go unanswered
 	bound     *leasepb.Bound
 	down      string
+	lag       time.Duration // of every voter's answers
 	questions int
 	probes    int
 }
@@ -54,6 +58,21 @@ func (l leader) Receive(from actor.Addr, msg any) {
 	l.env.Send(from, &leasepb.Confirmation{Question: msg.(*leasepb.Question), ClosedMs: 1000, ReadIndex: at, Bound: l.bound})
 }
 
+// lagging delays a Confirmer's probes by the region's lag.
+type lagging struct {
+	*region
+	env actor.Env
+	*Confirmer
+}
+
+func (l lagging) Receive(from actor.Addr, msg any) {
+	if _, probe := msg.(*leasepb.Probe); probe && l.lag > 0 {
+		l.env.After(l.lag, func() { l.Confirmer.Receive(from, msg) })
+		return
+	}
+	l.Confirmer.Receive(from, msg)
+}
+
 // newRegion returns one whose reader has a confirmation from every log, and whose leader has since fallen silent.
 func newRegion(t *testing.T) *region {
 	w := &region{World: actortest.NewWorld(1), positions: map[string]*leasepb.Position{}, leads: true}
@@ -66,11 +85,11 @@ func newRegion(t *testing.T) *region {
 	for i, node := range append(voterNodes[:3:3], reader.Node) {
 		w.positions[node] = &leasepb.Position{Id: uint64(10 + i), Term: term, Changed: index, ClosedMs: 1000}
 		w.Start(reader.At(node), func(env actor.Env) actor.Actor {
-			return NewConfirmer(env, Config{Cluster: cluster, Session: uint64(7 + i), Position: func(s event.Shard) *leasepb.Position {
+			return lagging{w, env, NewConfirmer(env, Config{Cluster: cluster, Cores: 4, Session: uint64(7 + i), Position: func(s event.Shard) *leasepb.Position {
 				p := proto.CloneOf(w.positions[node])
 				p.Shard = uint32(s)
 				return p
-			}})
+			}})}
 		})
 	}
 	local := new(plan.Plan)
@@ -149,7 +168,7 @@ func TestASilentVoterDelaysOnlyTheFirstReads(t *testing.T) {
 		w.down = down
 		w.read(1, false)
 		for range 20 {
-			if began := w.Uptime(); w.read(1, false) == nil || w.Uptime()-began > hedge+roundGap {
+			if began := w.Uptime(); w.read(1, false) == nil || w.Uptime()-began > leastHedgeDelay+roundGap {
 				t.Fatalf("with %s down, a read took %v", down, w.Uptime()-began)
 			}
 		}
@@ -201,5 +220,100 @@ func TestALargeBoundRegionLeavesTheOtherSitesToItsLeaders(t *testing.T) {
 	w.Run(time.Second)
 	if w.probes = 0; w.read(0, false) == nil || w.probes > 0 {
 		t.Errorf("a read took %d probes", w.probes)
+	}
+}
+
+// stream begins a read in each millisecond for a second, and returns how many were confirmed, caps and all.
+func (w *region) stream() (given int) {
+	for range 1000 {
+		r := NewRead(cluster)
+		r.AddLease(1, false, true)
+		r.Done = func() {
+			if r.Answers().Lease(1) != nil && r.Answers().Caps() != nil {
+				given++
+			}
+		}
+		w.Tell(reader, r)
+		w.Run(time.Millisecond)
+	}
+	w.Run(time.Second)
+	return given
+}
+
+func TestSlowVotersAreAskedHardlyMoreThanFastOnes(t *testing.T) {
+	var onTime int
+	for _, lag := range []time.Duration{0, 20 * time.Millisecond, 80 * time.Millisecond} {
+		w := newRegion(t)
+		w.leads = true
+		w.lag = lag
+		given := w.stream()
+		sent := w.probes + w.questions
+		if lag == 0 {
+			onTime = sent
+		}
+		if t.Logf("%v late: %d probes and %d questions", lag, w.probes, w.questions); given != 1000 || sent > onTime*11/10 {
+			t.Errorf("%d reads were confirmed", given)
+		}
+	}
+}
+
+// relayBy has the reader ask about the caps by way of a new node, which votes in no log.
+func (w *region) relayBy(node string) {
+	local := w.view.Local.Successor()
+	local.Shards[1].Nodes = []string{"a", node, "c"}
+	local.Ranges = []plan.Range{{}, {Replicas: []string{reader.Node}}}
+	w.Start(reader.At(node), func(env actor.Env) actor.Actor { return NewConfirmer(env, Config{Cluster: cluster, Session: 99}) })
+	w.Tell(reader, &plan.View{Local: local})
+	w.Tell(reader.At(node), &plan.View{Local: local})
+	w.leads = true
+}
+
+func TestTheCapsAreReadWhateverBefallsARelay(t *testing.T) {
+	for name, lost := range map[string]func(from, to string) bool{
+		"nothing":                func(_, _ string) bool { return false },
+		"its death":              func(_, to string) bool { return to == "relay" },
+		"a cut from the voters":  func(from, to string) bool { return from == "relay" && to != reader.Node },
+		"the loss of its answer": func(from, to string) bool { return from == "relay" && to == reader.Node },
+	} {
+		w, direct := newRegion(t), 0
+		w.relayBy("relay")
+		w.Lose = func(from, to actor.Addr, msg proto.Message) bool {
+			probe, _ := msg.(*leasepb.Probe)
+			question, _ := msg.(*leasepb.Question)
+			if from == reader && (slices.Contains(probe.GetShards(), 0) || question.GetOnlyCaps()) {
+				direct++
+			}
+			return lost(from.Node, to.Node)
+		}
+		if given := w.stream(); given != 1000 || (direct == 0) != (name == "nothing") {
+			t.Errorf("after %s, %d reads were confirmed, and the caps' log was asked %d times", name, given, direct)
+		}
+	}
+}
+
+func TestFewNodesAskAnyOneAboutTheCaps(t *testing.T) {
+	for _, logs := range []int{2, 5, 6, 14, 64} {
+		p := new(plan.Plan)
+		for s := range logs {
+			p.Shards = append(p.Shards, plan.Shard{Nodes: []string{fmt.Sprint("a", s), fmt.Sprint("b", s), fmt.Sprint("c", s)}})
+		}
+		for id := range fanIn * logs {
+			p.Ranges = append(p.Ranges, plan.Range{Replicas: []string{fmt.Sprint("holder", id)}})
+		}
+		asks := map[string]string{}
+		for _, r := range p.Ranges {
+			for node := r.Replicas[0]; node != ""; node = asks[node] {
+				upstream := RelaysOf(p, node)
+				if asks[node] = cmp.Or(upstream...); len(upstream) > 3 || upstream != nil && !slices.Equal(RelaysOf(p, upstream[0]), upstream[1:]) {
+					t.Fatalf("among %d logs, %s has the relays %q", logs, node, upstream)
+				}
+			}
+		}
+		askers := map[string]int{"": -fanIn} // the log's own holders probe it anyway
+		for _, asked := range asks {
+			if askers[asked]++; askers[asked] > fanIn {
+				t.Fatalf("among %d logs, too many ask %q", logs, asked)
+			}
+		}
 	}
 }

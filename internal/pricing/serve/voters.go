@@ -26,16 +26,25 @@ type voters struct {
 	peers  map[site]*peer
 	probes []probe // of the round that is being made
 	swept  time.Duration
+	trip   roundTrip // to the nodes of this region
 }
 
 type peer struct {
 	positions []heard // by shard
 	probedAt  time.Duration
+	gap       time.Duration // that it wants between probes
+	// timed is the probe whose round trip is being measured, unless zero.
+	timed attempt
 	// owedSince is when the oldest probe left that nothing has followed, if owes.
 	owes      bool
 	owedSince time.Duration
 	// Until shunUntil, the node is the last choice, since it has been slow.
 	shunUntil time.Duration
+}
+
+// silentFor is false of a nil peer, which has yet to be probed.
+func (p *peer) silentFor(d, now time.Duration) bool {
+	return p != nil && p.owes && now-p.owedSince >= d
 }
 
 type heard struct {
@@ -57,10 +66,18 @@ func (v *voters) hear(from site, msg *leasepb.Positions) {
 	if p == nil {
 		return
 	}
-	if now := v.env.Uptime(); p.owes && now-p.owedSince >= hedge {
+	self, now := v.env.Self(), v.env.Uptime()
+	if p.silentFor(v.trip.hedgeDelay(), now) {
 		p.shunUntil = now + timing.Silence
 	}
+	if msg.Seq == p.timed.seq && from.region == self.Region && from.node != self.Node {
+		v.trip.observe(now - p.timed.at)
+	}
+	if msg.Seq >= p.timed.seq {
+		p.timed = attempt{}
+	}
 	p.owes = false
+	p.gap = time.Duration(msg.GapMs) * time.Millisecond
 	for _, at := range msg.Positions {
 		if int(at.Shard) < v.shards && msg.Seq > p.positions[at.Shard].seq {
 			p.positions[at.Shard] = heard{msg.Seq, at}
@@ -102,7 +119,7 @@ func (v *voters) probeMajority(s event.Shard, at *leasepb.ReadIndex) {
 	cost := func(voter *leasepb.Voter) int {
 		to := site{self.Region, voter.Node}
 		switch p, h := v.peers[to], v.position(to, s); {
-		case p != nil && (now < p.shunUntil || p.owes && now-p.owedSince >= hedge), h.seq != 0 && h.Id != voter.Id && now-p.probedAt < timing.Silence:
+		case p != nil && now < p.shunUntil, p.silentFor(v.trip.hedgeDelay(), now), h.seq != 0 && h.Id != voter.Id && now-p.probedAt < timing.Silence:
 			return 3
 		case voter.Node == self.Node || v.find(to) != nil:
 			return 0
@@ -120,6 +137,17 @@ func (v *voters) probeMajority(s event.Shard, at *leasepb.ReadIndex) {
 	}
 }
 
+// majoritySilent reports whether too few of a log's voters in this region can be reached for a quorum read.
+func (v *voters) majoritySilent(at *leasepb.ReadIndex) bool {
+	silent := 0
+	for _, voter := range at.Voters {
+		if v.peers[site{v.env.Self().Region, voter.Node}].silentFor(farHedge, v.env.Uptime()) {
+			silent++
+		}
+	}
+	return 2*silent >= len(at.Voters)
+}
+
 func (v *voters) probeAll(region event.Region, s event.Shard, at *leasepb.ReadIndex) {
 	for _, voter := range at.GetVoters() {
 		v.add(site{region, voter.Node}, s)
@@ -133,13 +161,18 @@ func (v *voters) find(to site) *leasepb.Probe {
 	return nil
 }
 
-func (v *voters) add(to site, s event.Shard) {
+// probeFor returns this round's probe of a node, which may be a new one.
+func (v *voters) probeFor(to site) *leasepb.Probe {
 	p := v.find(to)
 	if p == nil {
 		p = &leasepb.Probe{Session: v.nonce}
 		v.probes = append(v.probes, probe{to, p})
 	}
-	if !slices.Contains(p.Shards, uint32(s)) {
+	return p
+}
+
+func (v *voters) add(to site, s event.Shard) {
+	if p := v.probeFor(to); !slices.Contains(p.Shards, uint32(s)) {
 		p.Shards = append(p.Shards, uint32(s))
 	}
 }
@@ -158,6 +191,9 @@ func (v *voters) takeProbes(seq uint64) []probe {
 		if !p.owes {
 			p.owes = true
 			p.owedSince = now
+		}
+		if p.timed == (attempt{}) {
+			p.timed = attempt{seq, now}
 		}
 		p.probedAt = now
 	}

@@ -2092,10 +2092,12 @@ func (x *Bound) GetTwin() *ReadIndex {
 
 // Probe asks a node, of either region, for its replicas' positions in some logs.
 type Probe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	Shards        []uint32               `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Seq     uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Shards  []uint32               `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// Also asks the node to read the caps' log for the sender. That is answered later, by a Confirmation of only the caps.
+	Caps          bool `protobuf:"varint,4,opt,name=caps,proto3" json:"caps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2151,12 +2153,21 @@ func (x *Probe) GetShards() []uint32 {
 	return nil
 }
 
+func (x *Probe) GetCaps() bool {
+	if x != nil {
+		return x.Caps
+	}
+	return false
+}
+
 // Positions answers a Probe, with one for each of its shards.
 type Positions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	Positions     []*Position            `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Session   uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Seq       uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Positions []*Position            `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	// The time that the node wants between one sender's probes, given how many others probe it.
+	GapMs         uint32 `protobuf:"varint,4,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2210,6 +2221,13 @@ func (x *Positions) GetPositions() []*Position {
 		return x.Positions
 	}
 	return nil
+}
+
+func (x *Positions) GetGapMs() uint32 {
+	if x != nil {
+		return x.GapMs
+	}
+	return 0
 }
 
 // Position is a quorum.Position. Only the shard is set if the node has no voter in that log.
@@ -2477,15 +2495,17 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x10east_incarnation\x18\x01 \x01(\x06R\x0feastIncarnation\x12)\n" +
 	"\x10west_incarnation\x18\x02 \x01(\x06R\x0fwestIncarnation\x12\x12\n" +
 	"\x04life\x18\x03 \x01(\rR\x04life\x12.\n" +
-	"\x04twin\x18\x04 \x01(\v2\x1a.twinsurge.lease.ReadIndexR\x04twin\"K\n" +
+	"\x04twin\x18\x04 \x01(\v2\x1a.twinsurge.lease.ReadIndexR\x04twin\"_\n" +
 	"\x05Probe\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
-	"\x06shards\x18\x03 \x03(\rR\x06shards\"p\n" +
+	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x12\n" +
+	"\x04caps\x18\x04 \x01(\bR\x04caps\"\x87\x01\n" +
 	"\tPositions\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x127\n" +
-	"\tpositions\x18\x03 \x03(\v2\x19.twinsurge.lease.PositionR\tpositions\"\xa0\x01\n" +
+	"\tpositions\x18\x03 \x03(\v2\x19.twinsurge.lease.PositionR\tpositions\x12\x15\n" +
+	"\x06gap_ms\x18\x04 \x01(\rR\x05gapMs\"\xa0\x01\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
