@@ -69,7 +69,8 @@ type fakeNode struct {
 	die           context.CancelFunc
 
 	frozen                         atomic.Bool
-	leaderless                     atomic.Bool // it shows life, but holds every write
+	refusesNext, answeredMany      atomic.Int64 // reads of many cells
+	leaderless                     atomic.Bool  // it shows life, but holds every write
 	refusal                        atomic.Pointer[client.Reason]
 	price                          atomic.Pointer[apiv1.Multiplier]
 	sends, misrouted, expressCalls atomic.Int64
@@ -278,6 +279,10 @@ func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadC
 	if len(req.Msg.Cells) > 1000 {
 		return nil, refuse(client.TooLarge)
 	}
+	if n.refusesNext.Add(-1) >= 0 {
+		return nil, overloadedForASecond()
+	}
+	n.answeredMany.Add(1)
 	resp := &apiv1.ReadCellsResponse{}
 	watermark := n.answerPart()
 	for _, cell := range req.Msg.Cells {
@@ -303,6 +308,9 @@ func (n *fakeNode) GetMultiplier(_ context.Context, req *connect.Request[apiv1.G
 }
 
 func (n *fakeNode) ReadMultipliers(_ context.Context, req *connect.Request[apiv1.ReadMultipliersRequest]) (*connect.Response[apiv1.ReadMultipliersResponse], error) {
+	if n.refusesNext.Add(-1) >= 0 {
+		return nil, overloadedForASecond()
+	}
 	resp := &apiv1.ReadMultipliersResponse{}
 	watermark := n.answerPart()
 	for _, cell := range req.Msg.Cells {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/route"
 )
 
 // Multiplier reads a cell's multiplier. It never returns a lower (epoch,
@@ -63,15 +64,21 @@ type Price struct {
 func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error) {
 	age := beginAgeing()
 	prices, err := scatter(ctx, c.divide(cells, false), func(ctx context.Context, g group) ([]Price, error) {
+		if g.node.Backlogged() && !g.alone {
+			return slices.Repeat([]Price{{Err: backlogged(g.node)}}, len(g.cells)), nil
+		}
 		req := &apiv1.ReadMultipliersRequest{}
 		req.Cells, req.Products = c.names(g.cells)
-		resp, err := read(ctx, c, g.via, 0, func(ctx context.Context, n *node) (*apiv1.ReadMultipliersResponse, error) {
+		resp, err := readPart(ctx, c, g, 0, route.PartPatience, func(ctx context.Context, n *node) (*apiv1.ReadMultipliersResponse, error) {
 			resp, err := message(n.api().ReadMultipliers(ctx, connect.NewRequest(req)))
 			if len(resp.GetRefused()) > fewCells && slices.ContainsFunc(resp.Refused, func(r *apiv1.Refused) bool { return Reason(r.Reason) == Overloaded }) {
 				return nil, holderOverloaded(n) // or mend would make a call of each
 			}
 			return resp, err
 		})
+		if refused, _ := errors.AsType[*Error](err); ReasonOf(err) == Overloaded && ctx.Err() == nil {
+			return slices.Repeat([]Price{{Err: refused}}, len(g.cells)), nil
+		}
 		given := make(map[Cell]*apiv1.Multiplier, len(g.cells))
 		for _, m := range resp.GetMultipliers() {
 			cell, _ := c.CellOf(m)
@@ -103,7 +110,7 @@ func (c *Client) mend(ctx context.Context, cells []Cell, prices []Price) error {
 	var reads errgroup.Group
 	reads.SetLimit(maxParallelReads)
 	for i, cell := range cells {
-		if m := prices[i].Multiplier; m != nil && c.admit(cell, m) {
+		if m := prices[i].Multiplier; prices[i].Err != nil || m != nil && c.admit(cell, m) {
 			continue
 		}
 		reads.Go(func() error {

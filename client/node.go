@@ -19,6 +19,7 @@ import (
 // node is what the Client knows of one server.
 type node struct {
 	route.Health
+	route.Arrears
 	url string
 	// proxied says that url has a path, as an entrance's does and an advertised one's never.
 	proxied bool

@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -53,8 +51,12 @@ func (c *Client) Cells(ctx context.Context, cells []Cell, o ReadOptions) ([]*api
 	// Asking a standby may save a request. But a range counts far more cheaply while
 	// nobody reads it, so that is not worth it for a call that would disturb them all.
 	few := len(cells) < len(c.table.Load().own.ranges)
+	groups := c.divide(cells, few)
+	if err := c.awaitRoom(ctx, groups); err != nil {
+		return nil, err
+	}
 	age := beginAgeing()
-	answers, err := scatter(ctx, c.divide(cells, few), func(ctx context.Context, g group) ([]*apiv1.Cell, error) { return c.readGroup(ctx, g, o) })
+	answers, err := scatter(ctx, groups, func(ctx context.Context, g group) ([]*apiv1.Cell, error) { return c.readGroup(ctx, g, o) })
 	fresh := age.freshFrom()
 	for _, answer := range answers {
 		answer.Partial = answer.Partial || answer.WatermarkMs < fresh
@@ -65,7 +67,7 @@ func (c *Client) Cells(ctx context.Context, cells []Cell, o ReadOptions) ([]*api
 func (c *Client) readGroup(ctx context.Context, g group, o ReadOptions) ([]*apiv1.Cell, error) {
 	req := &apiv1.ReadCellsRequest{WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
 	req.Cells, req.Products = c.names(g.cells)
-	return read(ctx, c, g.via, o.wait(), func(ctx context.Context, n *node) ([]*apiv1.Cell, error) {
+	return readPart(ctx, c, g, o.wait(), forever, func(ctx context.Context, n *node) ([]*apiv1.Cell, error) {
 		resp, err := message(n.api().ReadCells(ctx, connect.NewRequest(req)))
 		if err == nil && len(resp.Cells) != len(g.cells) {
 			return nil, &Error{Reason: Unavailable, Node: n.url, Message: "the answer has the wrong number of cells"}
@@ -79,56 +81,4 @@ func message[T any](resp *connect.Response[T], err error) (*T, error) {
 		return nil, err
 	}
 	return resp.Msg, nil
-}
-
-// group is the cells of a call that one node is asked for.
-type group struct {
-	via     choice
-	cells   []Cell
-	indexes []int // of each in the call
-}
-
-// divide groups cells by the node that holds them. If anyReplica will do, it
-// prefers a node that is being asked already.
-func (c *Client) divide(cells []Cell, anyReplica bool) (groups []*group) {
-	own := c.table.Load().own
-	open := map[*node]*group{}
-	for i, cell := range cells {
-		via := cellRoute(cell)
-		n := c.best(own, via)
-		if j := slices.IndexFunc(via(own), func(n *node) bool { return open[n] != nil }); anyReplica && open[n] == nil && j >= 0 {
-			n = via(own)[j]
-		}
-		g := open[n]
-		if g == nil || len(g.cells) == maxRequestCells {
-			g = &group{via: via}
-			open[n], groups = g, append(groups, g)
-		}
-		g.cells, g.indexes = append(g.cells, cell), append(g.indexes, i)
-	}
-	return groups
-}
-
-// scatter reads the groups at once, and returns their answers in the order of the call.
-func scatter[T any](ctx context.Context, groups []*group, read func(context.Context, group) ([]T, error)) ([]T, error) {
-	total := 0
-	for _, g := range groups {
-		total += len(g.cells)
-	}
-	answers := make([]T, total)
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxParallelReads)
-	for _, g := range groups {
-		reads.Go(func() error {
-			part, err := read(ctx, *g)
-			for i, answer := range part {
-				answers[g.indexes[i]] = answer
-			}
-			return err
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return nil, err
-	}
-	return answers, nil
 }

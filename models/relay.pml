@@ -94,3 +94,5 @@ active [LOG] proctype confirmer() {
 	:: d_step { n == RESTARTER && !node[n].session -> node[n].session = 1; node[n].seq = 0; forget(n) }
 	od
 }
+
+active proctype operator() { capped = 1 }

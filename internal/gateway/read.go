@@ -142,6 +142,12 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		}
 	}
 
+	wide := wideRead{began: start, persists: live && len(cells) > transport.FewCells && !routed(ctx)}
+	if wide.persists && g.needsBacklogged(region, cells) {
+		return nil, errBacklogged
+	}
+	defer wide.end()
+
 	queries, best := make([]forward.Query, len(cells)), make([]*replica.Reading, len(cells))
 	for i, cell := range cells {
 		queries[i] = forward.Query{Cell: cell, End: end}
@@ -154,12 +160,14 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		Ask: func(to *forward.Peer, queries []forward.Query, done func([]forward.Reading, error)) {
 			g.askRead(ctx, to, queries, live, minWatermark, done)
 		},
-		Settle: func(i int, _ *forward.Peer, r *forward.Reading) bool {
+		Settle: func(i int, from *forward.Peer, r *forward.Reading) bool {
 			if r.Refused != nil {
 				if r.Refused.Reason == refusal.Elsewhere {
 					return false
 				}
-				refused = r.Refused
+				if refused = r.Refused; refused.Reason == refusal.Overloaded {
+					wide.refusedBy(from)
+				}
 				return !resendable(refused.Reason) && refused.Reason != refusal.Unsound // the other replica may not have strayed
 			}
 			if good(&r.Reading) || best[i] == nil || fresher(region, r.Watermarks, best[i].Watermarks, minWatermark) {
@@ -176,6 +184,8 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 	}
 	s.Enough = func(i int) bool {
 		switch overloaded := refused != nil && refused.Reason == refusal.Overloaded; { // asking again would add to it
+		case best[i] == nil && overloaded && wide.asksAgain():
+			return false
 		case best[i] == nil && s.Expecting():
 			return overloaded && !past
 		case best[i] == nil:

@@ -44,6 +44,7 @@ const (
 // HTTP/2, later calls would queue on a connection that a cut had swallowed.
 type Peer struct {
 	route.Health
+	route.Arrears
 	name   string
 	Region event.Region
 	addr   string

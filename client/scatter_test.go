@@ -1,0 +1,74 @@
+package client_test
+
+import (
+	"context"
+	"math"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/uber/h3-go/v4"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/client"
+)
+
+func overloadedForASecond() *connect.Error {
+	err := refuse(client.Overloaded)
+	err.Meta().Set("Retry-After", "1")
+	return err
+}
+
+func cellsOfEveryNode() (cells []client.Cell) {
+	for _, parent := range h3.Cell(0x832a10fffffffff).Children(6) {
+		cells = append(cells, client.Cell(parent.CenterChild(9)))
+	}
+	return cells
+}
+
+func TestAWideReadWastesNoNodesWorkOnAnothersRefusal(t *testing.T) {
+	const begun = 8
+	ctx, f, c := dial(t, client.Config{Patience: 20 * time.Second})
+	busy, idle := f.regions[0][1], f.regions[0][0]
+	busy.refusesNext.Store(math.MaxInt64)
+	var reads sync.WaitGroup
+	for range begun {
+		reads.Go(func() {
+			if _, err := c.Cells(ctx, cellsOfEveryNode(), client.ReadOptions{}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	for ctx.Err() == nil && (idle.answeredMany.Load() < begun || busy.refusesNext.Load() > math.MaxInt64-2*begun) {
+		time.Sleep(time.Millisecond)
+	}
+	brief, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	if _, err := c.Cells(brief, cellsOfEveryNode(), client.ReadOptions{}); err == nil {
+		t.Error("a read behind those was answered")
+	}
+	busy.refusesNext.Store(0)
+	if reads.Wait(); idle.answeredMany.Load() != begun {
+		t.Errorf("for %d whole answers, a node gave %d parts", begun, idle.answeredMany.Load())
+	}
+}
+
+func TestThePricesOfAnOverloadedNodeFailAlone(t *testing.T) {
+	ctx, f, c := dial(t, client.Config{Patience: 20 * time.Second})
+	f.each(0, func(n *fakeNode) { n.price.Store(&apiv1.Multiplier{Epoch: 1}) })
+	f.regions[0][1].refusesNext.Store(math.MaxInt64)
+	cells := cellsOfEveryNode()
+	prices, err := c.Multipliers(ctx, cells)
+	given, refused := 0, 0
+	for _, p := range prices {
+		if p.Multiplier != nil {
+			given++
+		} else if p.Err.Reason == client.Overloaded {
+			refused++
+		}
+	}
+	if err != nil || given == 0 || refused == 0 || given+refused != len(cells) {
+		t.Errorf("%d prices were given and %d refused: %v", given, refused, err)
+	}
+}
