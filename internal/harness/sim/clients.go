@@ -27,6 +27,7 @@ type clients struct {
 	sources []*source
 	pending int
 	careful bool // they reuse no identity
+	pinned  bool // no resend goes to the other region
 	closing bool
 }
 
@@ -185,7 +186,7 @@ func (r *run) retry(b *batch, n *server) {
 		r.finish(b)
 		return
 	}
-	if n == nil && r.Chance(0.3) {
+	if n == nil && r.Chance(0.3) && !r.clients.pinned {
 		b.to = b.to.twin()
 	}
 	r.attempt(b, n)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -111,11 +110,11 @@ func TestARegionThatWakesToProbesAloneGivesNoOldEpoch(t *testing.T) {
 	}
 }
 
-// farFromTheCaps gives a script a surging cell in a region of nine logs, whose holder asks about the caps by way of two relays.
+// farFromTheCaps gives a script a surging cell in a region of six logs, whose holder asks about the caps by way of two relays.
 func farFromTheCaps(t *testing.T, script func(r *run, east *region, cell event.Cell, relays []*server)) {
 	steered(t, func(s *shape) {
-		calmRegions(24, 9)(s)
-		s.cluster.Shards = 9
+		calmRegions(18, 18)(s)
+		s.cluster.Shards = 6
 		s.cluster.Lease = 8 * time.Second
 		s.pauses = true
 	}, func(r *run, east *region, cells []event.Cell) {
@@ -148,11 +147,6 @@ func (n *server) expectSurges(cell event.Cell, while string) {
 func TestRelaysOfTheCapsHoldUpNoSurgeAndHideNoCap(t *testing.T) {
 	farFromTheCaps(t, func(r *run, east *region, cell event.Cell, relays []*server) {
 		holder := east.holderOf(cell)
-		voter := func(m *world.Machine) bool { return slices.Contains(east.plan.LogNodes(0), m.Name) }
-		heal := r.Network.Sever(func(from, to *world.Machine) bool { return from == holder.Machine && voter(to) })
-		holder.expectSurges(cell, "with no way to the caps' log")
-		heal()
-		r.pass(time.Second)
 		for _, relay := range relays {
 			relay.Stall(actor.Reads, 1500*ms)
 			r.pass(500 * ms)

@@ -9,8 +9,9 @@ import (
 
 const (
 	// messagesPerCore is how many a node may send and receive in a second to confirm reads, its own and
-	// others'. It is a third of what a one-core machine can handle (journal/runs/separate-machines.md).
-	messagesPerCore = 1000
+	// others'. It is half of what a one-core machine can handle (journal/runs/separate-machines.md).
+	// Few nodes come near it, since each goes at the pace of the busiest that it probes.
+	messagesPerCore = 1500
 	// Rounds are at least roundGap apart, and at most longestGap.
 	roundGap, longestGap = 2 * time.Millisecond, timing.Beat
 	// questionMessages is what a question to a leader is charged: the eight of a ReadIndex, twice, since a leader names no gap of its own.
