@@ -54,6 +54,8 @@ At `--reads 50` both old and new failed reads, with the senders 0.3 to 2 s late 
 
 ## What is not done
 
+Both [have since been built](reads-at-scale.md).
+
 - **A node's leases are in as many logs as before.** A lease's log is `range mod shards`, and the range's prices are in that log. Any balancing or failover of ranges adds logs to a node, so the planner can't keep them to two for free.
   One probe covers all the logs that a voter has, so a region of three needs two messages a round. A large one needs up to two probes for each log.
 - **Log 0's voters hear from every node that has a surge.** Rounds are 50 µs apart for each node of the region, and at least 2 ms, which bounds that at 20,000 probes a second whatever the reads. A region of 180 waits up to 9 ms for it. Having each log's voters ask on behalf of their readers is untried.
