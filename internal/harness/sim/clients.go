@@ -27,12 +27,12 @@ type clients struct {
 	sources []*source
 	pending int
 	careful bool // they reuse no identity
-	pinned  bool // no resend goes to the other region
 	closing bool
 }
 
 // source is a sender, and all that it has ever made.
 type source struct {
+	routed   bool // it passes over a dead node at once, so that a script can tell where and when its events arrive
 	name     string
 	home     event.Region
 	firstSeq uint64
@@ -41,6 +41,7 @@ type source struct {
 
 // batch is a stretch of one source's events, within one page, being sent until it is acknowledged.
 type batch struct {
+	routed bool // as its source is
 	event.Span
 	facts []*audit.Fact
 	to    *region
@@ -134,7 +135,7 @@ func (r *run) send(s *source, from, to int, region event.Region) {
 			events[i] = f.Event
 		}
 		r.clients.pending++
-		r.attempt(&batch{Span: event.NewSpan(s.name, seq, events), facts: facts, to: r.regions[region]}, nil)
+		r.attempt(&batch{Span: event.NewSpan(s.name, seq, events), facts: facts, to: r.regions[region], routed: s.routed}, nil)
 	}
 }
 
@@ -150,7 +151,11 @@ func (r *run) attempt(b *batch, n *server) {
 		})
 	}
 	if n == nil && b.to.plan != nil {
-		n = b.to.find(world.Pick(r.World, b.to.plan.LogNodes(shardID)...))
+		nodes := b.to.plan.LogNodes(shardID)
+		n = b.to.find(world.Pick(r.World, nodes...))
+		for i := 0; b.routed && !n.Running() && i < len(nodes); i++ {
+			n = b.to.find(nodes[i])
+		}
 	} else if n == nil {
 		n = b.to.anyNode()
 	}
@@ -186,7 +191,7 @@ func (r *run) retry(b *batch, n *server) {
 		r.finish(b)
 		return
 	}
-	if n == nil && r.Chance(0.3) && !r.clients.pinned {
+	if n == nil && r.Chance(0.3) {
 		b.to = b.to.twin()
 	}
 	r.attempt(b, n)

@@ -257,8 +257,6 @@ func (n *server) pauseAndLeadOn() {
 // expectNoEarlyDate has a crowd come, and wants its price not to be dated before clients last had 1.0. That price is owed once the clocks are mended.
 func (r *run) expectNoEarlyDate(g *region, cell event.Cell, mend func()) {
 	atPar := r.Now()
-	r.clients.pinned = true // or the crowd may end up across a cut
-	defer func() { r.clients.pinned = false }()
 	r.crowdAt(g, cell, event.RideRequest, atPar-10_000)
 	for range 50 {
 		if got, given := g.priceNow(cell); given && got.Published == 0 {

@@ -33,7 +33,7 @@ func (r *run) crowdAt(g *region, cell event.Cell, kind event.Kind, at event.Mill
 }
 
 func (r *run) crowdOf(people uint64, g *region, cell event.Cell, kind event.Kind, at event.Millis) []*audit.Fact {
-	s := &source{name: fmt.Sprint("crowd-", kind, "-", at)}
+	s := &source{name: fmt.Sprint("crowd-", kind, "-", at), routed: true}
 	for actor := range people {
 		s.facts = append(s.facts, r.ledger.Add(event.Event{Time: at, Cell: cell, Kind: kind, Actor: actor}))
 	}
