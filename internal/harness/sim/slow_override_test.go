@@ -30,6 +30,7 @@ func TestASurvivorWithASlowClockChangesNoWholeHistory(t *testing.T) {
 			view, marks := w.read()
 			whole := marks[w.home.id] - lease.CommitWithin(r.shape.cluster.Lease)
 			before, _ := view.Between(w.cell, 0, whole, math.MaxInt)
+			r.await(w.home.leaderless) // the operator tries one node after another, and two are dead
 			for range 7 {
 				w.home.order(resumeOrder, func(error) {})
 				w.surge(5)
