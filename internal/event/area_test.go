@@ -11,9 +11,10 @@ import (
 
 func TestAnAreaIsTheDescendantsOfItsParts(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for round := range 200 {
+	for round := range 600 {
 		resolution, product := 1+round%5, Product(random.IntN(3))
 		base := []h3.Cell{h3.Pentagons(0)[0], h3.Res0Cells()[20]}[round%2]
+		partitioner := Partitioner{Ranges: 64, Resolution: round / 10 % (resolution + 1)}
 		all := base.Children(resolution)
 		var parts, cells, want []Cell
 		for range 1 + random.IntN(6) {
@@ -28,7 +29,7 @@ func TestAnAreaIsTheDescendantsOfItsParts(t *testing.T) {
 			} else if within {
 				want = append(want, cell)
 				zones[cell.Zone()] = true
-				ranges[Partitioner{Ranges: 64}.Range(cell)] = true
+				ranges[partitioner.Range(cell)] = true
 			}
 		}
 		var got []Cell
@@ -43,10 +44,13 @@ func TestAnAreaIsTheDescendantsOfItsParts(t *testing.T) {
 				t.Fatalf("%v at resolution %d touching %v is not %v", parts, resolution, zone, zones[Cell(zone)])
 			}
 		}
-		touched := area.Ranges(product, Partitioner{Ranges: 64})
+		touched := area.Ranges(product, partitioner)
 		if exact := slices.Sorted(maps.Keys(ranges)); !slices.Equal(touched, exact) && (len(want) <= 64 || len(touched) != 64) {
 			t.Fatalf("%v touches the ranges %v, want %v", parts, touched, exact)
 		}
+	}
+	if touched := NewArea([]Cell{0x862a100d7ffffff}, 9).Ranges(1, Partitioner{Ranges: 128, Resolution: 7}); len(touched) > 7 {
+		t.Errorf("343 cells with seven parents touch %d ranges", len(touched))
 	}
 	if everywhere := NewArea(nil, 9); len(slices.Collect(everywhere.Zones)) != 41_162 || !everywhere.Contains(0x892a100d2c3ffff) {
 		t.Error("no parts are not everywhere")

@@ -7,6 +7,7 @@ package migrate
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -81,6 +82,27 @@ func Raise(disk vfs.FS, dir string, v format.Version) (err error) {
 // that name, which is the only record of those two settings until the cluster has fixed them all.
 func OwnerOfVersion1(owner string, c *settings.Cluster) string {
 	return fmt.Sprintf("%s.%d-shards.%d-ranges", owner, c.Shards, c.Ranges)
+}
+
+var layoutOfVersion1 = regexp.MustCompile(`^owner\..*\.(\d+)-shards\.(\d+)-ranges$`)
+
+// ImpliedSettings returns the settings by which a directory of version 1 is laid out, or nil for any other directory.
+func ImpliedSettings(disk vfs.FS, dir string) settings.Values {
+	names, _ := disk.List(dir)
+	for _, name := range names {
+		if match := layoutOfVersion1.FindStringSubmatch(name); match != nil {
+			return settings.Values{"shards": match[1], "ranges": match[2], "range-resolution": ""}
+		}
+	}
+	return nil
+}
+
+// EarlierDefaults returns the default settings of versions 1 to 3. A stored file that lacks a setting means the value here.
+func EarlierDefaults() settings.Cluster {
+	c := settings.Default()
+	c.Shards = 4
+	c.RangeResolution = 0
+	return c
 }
 
 // ImpliedName returns the cluster's name for a directory of version 1 or 2, which stores none, or zero without

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinsurge/twinsurge/internal/migrate"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
@@ -28,6 +29,13 @@ func (n *node) chooseSettings() (err error) {
 	n.Cluster, err = storedSettings(vfs.Default, n.Dir, n.Insisted)
 	if n.fixed = n.Cluster != nil; n.fixed || err != nil {
 		return err
+	}
+	if implied := migrate.ImpliedSettings(vfs.Default, n.Dir); implied != nil {
+		if conflicts := n.Insisted.Conflicts("in this node's flags", implied, "in "+n.Dir); conflicts != "" {
+			return fmt.Errorf("the cluster has other settings: %s. %s", conflicts, settings.Advice)
+		}
+		maps.Copy(implied, n.Insisted)
+		n.Insisted = implied
 	}
 	values := n.Insisted
 	if n.adopted != nil {
@@ -63,14 +71,16 @@ func storedSettings(disk vfs.FS, dir string, flags settings.Values) (*settings.C
 	}
 	path := disk.PathJoin(dir, names[i])
 	candidates := readSettings(disk, path)
-	if own, err := settings.Default().With(flags); err == nil {
-		candidates = append(candidates, own.Values())
+	for _, defaults := range []settings.Cluster{settings.Default(), migrate.EarlierDefaults()} {
+		if own, err := defaults.With(flags); err == nil {
+			candidates = append(candidates, own.Values())
+		}
 	}
 	found := slices.IndexFunc(candidates, func(v settings.Values) bool { return settingsName(v) == names[i] })
 	if found < 0 {
 		return nil, fmt.Errorf("%s is damaged: start the node once with a flag for each setting that `twinsurge status` shows", path)
 	}
-	stored, err := settings.Default().With(candidates[found])
+	stored, err := migrate.EarlierDefaults().With(candidates[found])
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

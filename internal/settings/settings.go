@@ -37,7 +37,7 @@ const Advice = "Settings are fixed when a cluster is made: leave the flag out, a
 
 // Default returns the settings of a cluster of up to about 12 one-core nodes a region; see docs/guides/sizing.md.
 func Default() Cluster {
-	return Cluster{Shards: 4, Ranges: 128, Resolution: 9, MaxAge: time.Hour, MaxAhead: time.Minute,
+	return Cluster{Shards: 4, Ranges: 128, RangeResolution: 7, Resolution: 9, MaxAge: time.Hour, MaxAhead: time.Minute,
 		History: 15 * time.Minute, PriceHistory: time.Hour, Lease: 2 * time.Second, Price: rule.Default()}
 }
 
@@ -80,6 +80,9 @@ func (c *Cluster) DataFingerprint() uint64 {
 	if c.PingLife != 0 {
 		fmt.Fprintln(h, "ping life", c.PingLife)
 	}
+	if c.RangeResolution != 0 {
+		fmt.Fprintln(h, "range resolution", c.RangeResolution)
+	}
 	return h.Sum64()
 }
 
@@ -91,6 +94,8 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("shards must be from 1 to %d", maxShards)
 	case c.Ranges < c.Shards || c.Ranges > maxRanges:
 		return fmt.Errorf("ranges must be from the number of shards to %d", maxRanges)
+	case c.RangeResolution < 0 || c.RangeResolution > 15:
+		return errors.New("the range resolution must be from 1 to 15, or 0 to hash each cell by itself")
 	case c.Resolution < 1 || c.Resolution > 15:
 		return errors.New("the resolution must be from 1 to 15")
 	case len(c.Products) > event.MaxProducts(c.Resolution):

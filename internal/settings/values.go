@@ -24,6 +24,7 @@ func (c *Cluster) Flags() *flag.FlagSet {
 	f := flag.NewFlagSet("", flag.ContinueOnError)
 	f.IntVar(&c.Shards, "shards", c.Shards, "replicated logs in each region")
 	f.IntVar(&c.Ranges, "ranges", c.Ranges, "parts that cells are hashed into; at least the most nodes a region will have")
+	f.Var((*optionalInt)(&c.RangeResolution), "range-resolution", "cells with one parent of this H3 `resolution` share a range; 0 hashes each by itself")
 	f.IntVar(&c.Resolution, "resolution", c.Resolution, "H3 resolution of the cells")
 	f.Var((*products)(&c.Products), "products", "`names` such as pool,xl: each has its own windows and multiplier in every cell")
 	f.DurationVar(&c.MaxAge, "max-age", c.MaxAge, "older events are refused")
@@ -98,6 +99,23 @@ func shown(text string) string {
 		return "empty"
 	}
 	return text
+}
+
+// optionalInt has no text while it is zero, and so stays out of the Fingerprint.
+type optionalInt int
+
+func (i *optionalInt) String() string {
+	if *i == 0 {
+		return ""
+	}
+	return strconv.Itoa(int(*i))
+}
+
+func (i *optionalInt) Set(text string) (err error) {
+	if *(*int)(i), err = strconv.Atoi(cmp.Or(text, "0")); err != nil {
+		return errors.New("give a whole number")
+	}
+	return nil
 }
 
 // optionalDuration has no text while it is zero, and so stays out of the Fingerprint.

@@ -25,6 +25,7 @@ const (
 	Steady      = "steady"
 	Rush        = "rush"
 	Concert     = "concert"
+	Stadium     = "stadium"
 	LongCut     = "long-cut"
 	PausedOwner = "paused-owner"
 	KillNode    = "kill-node"
@@ -35,7 +36,7 @@ const (
 )
 
 // Scenarios lists the scenarios.
-var Scenarios = []string{Steady, Rush, Concert, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion, Overload}
+var Scenarios = []string{Steady, Rush, Concert, Stadium, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion, Overload}
 
 // The ways in. ViaGRPC uses the schema's streams, and ViaUnary a call for each request.
 const (
@@ -149,6 +150,6 @@ func (c *Config) nodeFlags() []string {
 func (l *Load) rate() float64 { return traffic.StandardRate * l.Scale }
 
 func (l *Load) spec(from time.Time) traffic.Spec {
-	return traffic.Spec{Seed: l.Seed, Shape: l.Shape, Rate: l.rate(), Sources: l.Sources, Parts: l.Parts, Products: len(l.Products),
+	return traffic.Spec{Seed: l.Seed, Shape: l.Shape, Rate: l.rate(), Sources: l.Sources, Parts: l.Parts, Products: len(l.Products), Stadium: l.Scenario == Stadium,
 		Cells: cmp.Or(l.Cells, int(traffic.StandardCells*l.Scale)), From: traffic.Millis(from)}
 }

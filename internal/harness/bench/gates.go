@@ -54,7 +54,7 @@ func gatesOf(r *Report) []Gate {
 		return slices.Concat(gates, steadyGates(r.Figures), growthGates(r))
 	case Rush:
 		return slices.Concat(gates, rushGates(r.Figures), growthGates(r))
-	case Concert:
+	case Concert, Stadium:
 		return append(append(gates, ownerMoved, under("max_pause_ms", r.MaxPause, 1000),
 			under("add_s", r.AddS, 60), under("remove_s", r.RemoveS, 60)), steadyGates(r.Figures)...)
 	case LongCut:

@@ -33,7 +33,7 @@ const (
 	servedSample = 1000
 )
 
-func (l *Load) crowded() bool { return l.Crowd || l.Scenario == Concert }
+func (l *Load) crowded() bool { return l.Crowd || l.Scenario == Concert || l.Scenario == Stadium }
 
 // calm reports whether the scenario has no fault.
 func (l *Load) calm() bool { return l.Scenario == Steady || l.Scenario == Rush }
@@ -74,7 +74,7 @@ func (r *run) play(ctx context.Context) {
 	if !r.scripted() {
 		return
 	}
-	script := map[string]func(context.Context) error{Concert: r.playConcert, LongCut: r.playCut, KillDomain: r.playKillDomain, Overload: r.playOverload,
+	script := map[string]func(context.Context) error{Concert: r.playConcert, Stadium: r.playConcert, LongCut: r.playCut, KillDomain: r.playKillDomain, Overload: r.playOverload,
 		PausedOwner: r.playPausedOwner, KillNode: r.playKill, FreezeNode: r.playFreeze, KillRegion: r.playKillRegion}[r.Scenario]
 	if sleepUntil(ctx, r.start().Add(r.FaultAt)) {
 		if err := script(ctx); err != nil && ctx.Err() == nil {

@@ -46,6 +46,9 @@ type shape struct {
 	faults     []fault
 }
 
+// rangeResolutions are taken by the seed's number. Zero is that of a cluster made by an earlier release.
+var rangeResolutions = []int{0, 7, 0, 8}
+
 func drawShape(w *world.World) shape {
 	s := shape{
 		cluster: settings.Cluster{Shards: world.Pick(w, 1, 1, 1, 2, 2, 3), Ranges: world.Pick(w, 1, 2, 3, 4),

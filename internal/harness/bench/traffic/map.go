@@ -13,6 +13,8 @@ const (
 	cellsPerZone     = zonesPerBaseCell * zonesPerBaseCell // from resolution 3 down to 9
 	zonesPerArea     = 512
 	quietZones       = 32 // in each region, kept for the probes and the concert
+	stadiumCells     = 50
+	cellsPerMetro    = 15_000 // 1,600 km²
 
 	hottestChecked = 4
 	warmChecked    = 100
@@ -47,6 +49,10 @@ func newMap(seed uint64, cells int, shape Shape) *Map {
 		}
 		w := shape.popularity(rank + 1)
 		ranked[rank] = nthCell(m.busy[r], len(owned[r]), seed)
+		if shape.clustered {
+			metros := m.busy[r][:min(1+(cells-1)/(2*cellsPerMetro), len(m.busy[r]))]
+			ranked[rank] = descend(metros[len(owned[r])%len(metros)], 6, len(owned[r])/len(metros))
+		}
 		owned[r], weights[r], total[r] = append(owned[r], ranked[rank]), append(weights[r], w), total[r]+w
 	}
 	for r := range m.popular {
@@ -120,6 +126,15 @@ func (m *Map) MeetingCell() event.Cell { return descend(m.quiet[event.East][0], 
 
 // ConcertCell is quiet until the concert. The east owns it.
 func (m *Map) ConcertCell() event.Cell { return descend(m.quiet[event.East][0], 6, 1) }
+
+// venue returns the cells of the crowd, ConcertCell first. A stadium's have one parent of resolution 6, and all but two of them one of 7.
+func (t *Traffic) venue() []event.Cell {
+	cells := []event.Cell{t.ConcertCell()}
+	for t.Stadium && len(cells) < stadiumCells {
+		cells = append(cells, descend(t.quiet[event.East][0], 6, 1+len(cells)))
+	}
+	return cells
+}
 
 // quietCell numbers the cells of a region that get nothing but probes.
 func (m *Map) quietCell(owner event.Region, n int, seed uint64) event.Cell {

@@ -15,6 +15,7 @@ type Shape struct {
 	hotSpot       odds    // the share of events in one cell that keeps changing
 	dominant      float64 // the share of a region's events that its first source sends
 	sparseIDs     bool
+	clustered     bool          // the cells lie side by side in a few zones, and the most popular of each zone share a parent
 	stay          time.Duration // a driver keeps its cell and status for about this long
 
 	sourceEvents int // unless zero, every so many events are sent under a new source
@@ -25,6 +26,7 @@ const hotSpotStay = 10 * time.Second
 var shapes = map[string]Shape{
 	"standard":     standard(func(*Shape) {}),
 	"city":         standard(func(s *Shape) { s.skew, s.plateau = 0.8, 200 }),
+	"metro":        standard(func(s *Shape) { s.skew, s.plateau, s.clustered = 0.8, 200, true }),
 	"flat":         standard(func(s *Shape) { s.skew = 0 }),
 	"hot-spot":     standard(func(s *Shape) { s.hotSpot = chance(0.3) }),
 	"one-source":   standard(func(s *Shape) { s.dominant = 0.8 }),

@@ -194,9 +194,10 @@ func (s *Source) gather(events []event.Event) {
 // fillCrowd makes requests from people who are never seen again.
 func (s *Source) fillCrowd(events []event.Event, due event.Millis, d *dice) {
 	first := 1<<40 + uint64(s.Region)<<39 + uint64(due-s.t.From)*crowdRate/1000
+	venue := s.t.venue()
 	for i := range events {
 		at := due - event.Millis(below(d.roll(), uint64(Tick.Milliseconds())))
-		events[i] = event.Event{Time: at, Cell: s.t.ConcertCell(), Kind: event.RideRequest, Actor: first + uint64(i)}
+		events[i] = event.Event{Time: at, Cell: venue[i%len(venue)], Kind: event.RideRequest, Actor: first + uint64(i)}
 	}
 }
 

@@ -39,6 +39,7 @@ type Spec struct {
 	Sources  int
 	Products int          // besides the default one
 	Parts    int          // machines that share the sending
+	Stadium  bool         // the concert's crowd is spread over stadiumCells
 	From     event.Millis // the time of the first events; in the past, to fill the windows
 }
 
@@ -153,7 +154,7 @@ func (t *Traffic) Product(random uint64) event.Product {
 // Checked returns the cells to recount: the hottest, samples of the warm and
 // the cold, for each product; the concert's; and samples of the probes'.
 func (t *Traffic) Checked() []event.Cell {
-	cells := []event.Cell{t.ConcertCell()}
+	cells := t.venue()
 	for product := range event.Product(t.Products + 1) {
 		for _, cell := range t.sample {
 			cells = append(cells, cell.For(product))

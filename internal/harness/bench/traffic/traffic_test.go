@@ -71,6 +71,21 @@ func TestStandardLoadIsAsSpecified(t *testing.T) {
 	}
 }
 
+func TestAStadiumsCrowdFillsCellsOfOneParent(t *testing.T) {
+	tr := small(t, "standard", 0.0001)
+	tr.Stadium = true
+	cells := map[event.Cell]bool{}
+	for _, e := range tr.sources[tr.Sources].Append(nil, seconds*20-2) {
+		if cells[e.Cell] = true; e.Cell.Parent(6) != tr.ConcertCell().Parent(6) || e.Cell == tr.MeetingCell() {
+			t.Fatalf("%v is not in the stadium", e.Cell)
+		}
+	}
+	recounted := slices.DeleteFunc(tr.Checked(), func(c event.Cell) bool { return !cells[c] })
+	if len(cells) != stadiumCells || len(recounted) != stadiumCells {
+		t.Errorf("the crowd is in %d cells, of which %d are recounted", len(cells), len(recounted))
+	}
+}
+
 // The recount adds distinct counts over groups, which is right only if this holds.
 func TestGroupsShareNoActorInACell(t *testing.T) {
 	type presence struct {
