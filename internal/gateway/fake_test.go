@@ -101,6 +101,7 @@ func newWorld(t testing.TB, options ...func(*Config)) *world {
 		stored: map[identity]event.Event{}, refusing: map[event.Shard]error{}, quotes: map[event.Cell]board.Publication{}}
 	w.browser = &http.Client{Transport: &http.Transport{DialContext: w.dial}}
 	w.cluster.Ranges = 8
+	w.cluster.RangeResolution = 0 // so that a few neighbours lie in every range
 	w.giveAllTo(event.East)
 	for region := range event.Region(2) {
 		p := &plan.Plan{Version: 1}

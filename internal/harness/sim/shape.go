@@ -46,9 +46,6 @@ type shape struct {
 	faults     []fault
 }
 
-// rangeResolutions are taken by the seed's number. Zero is that of a cluster made by an earlier release.
-var rangeResolutions = []int{0, 7, 0, 8}
-
 func drawShape(w *world.World) shape {
 	s := shape{
 		cluster: settings.Cluster{Shards: world.Pick(w, 1, 1, 1, 2, 2, 3), Ranges: world.Pick(w, 1, 2, 3, 4),
@@ -92,6 +89,11 @@ func drawShape(w *world.World) shape {
 		s.tuning.HotPart = 2
 	}
 	return s
+}
+
+// hashParents has about half of all seeds keep neighbours in one range. The others hash each cell, as an earlier release's cluster does.
+func (s *shape) hashParents(seed uint64) {
+	s.cluster.RangeResolution = [...]int{0, 7, 0, 8}[seed%13%4]
 }
 
 // addWitness gives the faults of the witness about as much weight as the seed's others.

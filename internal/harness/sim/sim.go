@@ -83,7 +83,7 @@ func Run(seed uint64, transcript io.Writer) Result {
 			s.addLives()
 		}
 		s.adrift = seed%2 == 1
-		s.cluster.RangeResolution = rangeResolutions[seed%13%uint64(len(rangeResolutions))]
+		s.hashParents(seed)
 	}, (*run).rage)
 }
 

@@ -390,7 +390,7 @@ func TestANeighboursTargetOutlastsItsSilence(t *testing.T) {
 func TestSmoothedPricesComeRightAfterAStorm(t *testing.T) {
 	for seed := range *smoothingSeeds {
 		cryptotest.SetGlobalRandom(t, seed)
-		result := play(seed, transcript(), asDrawn, func(r *run) {
+		result := play(seed, transcript(), func(s *shape) { s.hashParents(seed) }, func(r *run) {
 			r.await(r.unhealthy)
 			centre, _ := r.border()
 			r.regions[event.East].smooth()
