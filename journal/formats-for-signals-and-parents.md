@@ -61,8 +61,10 @@ The cluster gets one more stored setting, the **range resolution** `p`.
 | `p` | the range is the hash of |
 |---|---|
 | Not stored, as in every cluster so far | The whole value, product included, as today |
-| 0 to the cluster's resolution | `cell.Parent(p)`, which has no product |
+| 1 to the cluster's resolution | `cell.Parent(p)`, which has no product |
 
 The hash, and its scaling to the number of ranges, stay as they are. Either case is `mix(cell&keep | set)` for two masks that are fixed for the cluster's life, so vector code needs no second path.
 Blocks, logs and pieces hold whole cells and don't change. Shards are chosen by identity, so senders aren't affected. A released Go client that picks a node by the old hash
-is forwarded, as any caller is, and only loses a hop.
+is forwarded, as any caller is, and loses a hop.
+
+This is now [built](neighbours.md), which showed that such a client can lose more.

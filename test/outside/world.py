@@ -8,6 +8,7 @@ WINDOWS = (60, 300, 900)
 PRODUCTS = ("pool", "xl")
 PING_LIFE_MS = 5000
 NODE_FLAGS = ["--zone-home", ",".join("%s=%s" % home for home in HOMES.items()), "--products", ",".join(PRODUCTS), "--ping-life", "%dms" % PING_LIFE_MS]
+NODE_FLAGS += ["--range-resolution", "9"]  # by default the few cells below would lie in eight ranges
 
 
 def place(cell):

@@ -156,7 +156,8 @@ func (r *run) attack(ctx context.Context) error {
 			r.MaxAge = shortMaxAge
 		}
 	}
-	flags := []string{"--max-age", r.MaxAge.String()}
+	// The run's cells are six small patches, which by default would lie in about a dozen ranges.
+	flags := []string{"--max-age", r.MaxAge.String(), "--range-resolution", "9"}
 	if r.Seed%2 == 1 { // the other half of all runs keep to the default
 		r.products, r.pingLife = true, shortPingLife
 		flags = append(flags, "--products", strings.Join(record.Products, ","), "--ping-life", r.pingLife.String())
