@@ -237,8 +237,8 @@ func TestConsoleShowsOneProductAtATime(t *testing.T) {
 	long(t)
 	t.Parallel()
 	p, c := openBrowser(t), startCluster(t, "--products", "pool,xl", "--ping-life", "1m")
-	for _, cell := range cells { // the page finds a place by a sample
-		c.hail(east, cell, "xl", 20)
+	for i := range 49 { // the page finds a place by a sample, and all of these are in one range
+		c.hail(east, fmt.Sprintf("%x", 0x892a100d203ffff|i/7<<21|i%7<<18), "xl", 20)
 	}
 	c.run("cap", "set", "3", "--product", "xl")
 	must(t, chromedp.Do(p.ctx, chromedp.Navigate(c.any(east))))

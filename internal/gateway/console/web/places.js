@@ -5,9 +5,11 @@ import { ask, eventsIn } from "./api.js";
 const sampledRanges = 16;
 const zoneResolution = 3;
 
-// busiestPlaces returns a central cell for each of the busiest zones in a sample.
+// busiestPlaces returns a central cell for each of the busiest zones in the fullest ranges. A small town may lie in only one.
 export async function busiestPlaces(region, ranges) {
-  const pages = await Promise.all(ranges.slice(0, sampledRanges).map(({ range }) => ask(region, `/v1/ranges/${range}/cells?limit=500`)));
+  const most = (range, measure) => Math.max(0, ...range.copies.map((copy) => Number(copy[measure])));
+  const fullest = [...ranges].sort((a, b) => most(b, "events_per_s") - most(a, "events_per_s") || most(b, "memory_bytes") - most(a, "memory_bytes"));
+  const pages = await Promise.all(fullest.slice(0, sampledRanges).map(({ range }) => ask(region, `/v1/ranges/${range}/cells?limit=500`)));
   const zones = new Map();
   for (const { cell: decimal, shards } of pages.flatMap((page) => page.rows)) {
     const cell = withoutProduct(BigInt(decimal)).toString(16);
