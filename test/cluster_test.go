@@ -23,11 +23,16 @@ var regions = []string{east, west}
 // Cells of New York, which the tests' clusters price in east.
 const zone = "832a10fffffffff"
 
-// No two have the same parent of resolution 7, so that they lie in many ranges.
+// The first eight are neighbours, and are those of the earlier releases' data. Each of the others has a parent
+// of resolution 7 to itself, so that they lie in many ranges.
 var cells = func() (cells []string) {
-	const centre, digit6, digit7 = 0x892a100c003ffff, 27, 24 // the digits' places in an H3 index
+	const centre, digit6, digit7, digit8, digit9 = 0x892a100d203ffff, 27, 24, 21, 18 // the digits' places in an H3 index
 	for i := range 49 {
-		cells = append(cells, fmt.Sprintf("%x", centre|(2+i/7)%7<<digit6|(2+i)%7<<digit7))
+		cell := centre | i/7<<digit8 | i%7<<digit9
+		if i >= 8 {
+			cell = centre&^(0o77<<digit7) | (2+i/7)%7<<digit6 | (2+i)%7<<digit7
+		}
+		cells = append(cells, fmt.Sprintf("%x", cell))
 	}
 	return cells
 }()
