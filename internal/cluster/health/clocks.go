@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -52,15 +53,24 @@ func (a *assessment) checkNodeClocks() {
 		}
 	}
 	var behind, ahead []string
+	var leads []int64 // of the logs over each node's clock
 	for _, n := range a.status.Nodes {
 		// Its own copies were read with its clock, however old the report is. They may lag, which the logs don't.
-		switch read := a.readBy(n.Name); {
-		case n.SampledMs == 0 || read == 0:
+		read := a.readBy(n.Name)
+		if n.SampledMs == 0 || read == 0 {
+			continue
+		}
+		leads = append(leads, read-n.SampledMs)
+		switch {
 		case event.Millis(read-n.SampledMs) > timing.Ahead:
 			behind = append(behind, n.Name)
 		case logs != 0 && n.SampledMs-max(read, logs) > timing.Stuck.Milliseconds():
 			ahead = append(ahead, n.Name)
 		}
+	}
+	// Within timing.Ahead a log serves again, but commit time stands still until most clocks reach it, and so no price's date comes.
+	if slices.Sort(leads); len(leads) > 0 && event.Millis(leads[(len(leads)-1)/2]) > timing.Overloaded {
+		a.add(degraded, "the logs are waiting for the clocks to catch up, so multipliers stand still and may be partial", "wait a few seconds; "+runbook)
 	}
 	const nextStep = "put it right, and restart a node that doesn't follow; " + runbook
 	if behind != nil {

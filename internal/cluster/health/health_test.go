@@ -127,6 +127,12 @@ func TestProblems(t *testing.T) {
 		{"degraded", "range 0 on a is 30s behind", "add nodes", lag},
 		{"degraded", "commits have stalled", "clock of a", func(f *Facts) { leader(f).ClosedMs -= 5000 }},
 		{"degraded", "the clock of b is behind the logs", "Wrong clocks", func(f *Facts) { f.Reports["b"].Node.SampledMs -= 8000 }},
+		{"degraded", "waiting for the clocks to catch up", "wait", func(f *Facts) {
+			for _, r := range f.Reports {
+				r.Shards[0].ClosedMs += 2500
+				r.Ranges[0].Watermarks.East += 2500
+			}
+		}},
 		{"degraded", "the clock of b is ahead of the logs", "Wrong clocks", func(f *Facts) { f.Reports["b"].Node.SampledMs += 8000 }},
 		{"degraded", "range 0: no node holds the lease", "wait", func(f *Facts) {
 			f.Reports["a"].Ranges[0].OnStandby, f.Reports["b"].Ranges[0].OnStandby = true, true
