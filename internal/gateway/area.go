@@ -45,6 +45,7 @@ func (g *Gateway) readArea(ctx context.Context, req *apiv1.ReadAreaRequest) (*ap
 		waiting, cancel = context.WithTimeout(ctx, patience)
 		defer cancel()
 	}
+	start := time.Now()
 	a := g.newAreaRead(query, transport.ClientIn(ctx))
 	defer a.release()
 	quotes, next, err := a.page(waiting, int(cmp.Or(req.Top, maxAreaCells)))
@@ -61,6 +62,9 @@ func (g *Gateway) readArea(ctx context.Context, req *apiv1.ReadAreaRequest) (*ap
 	for i, q := range quotes {
 		res.Multipliers[i] = g.present(q, now)
 		watermark = min(watermark, q.Watermark)
+	}
+	if g.spoiledByOverload(watermark, now, time.Since(start)) {
+		return nil, errAgedInQueue
 	}
 	if len(res.Refused) == 0 {
 		res.WatermarkMs = int64(g.presentWatermark(watermark))

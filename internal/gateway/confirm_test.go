@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -244,6 +245,40 @@ func TestACellThatUsesUpTheRequestsPatienceMakesNoOtherPartial(t *testing.T) {
 			got := n.multipliers(t, append(cells[:3:3], cellsAround(101)[100]), patienceMs)
 			if len(got.Multipliers) < 2 || slices.ContainsFunc(got.Multipliers, (*apiv1.Multiplier).GetPartial) {
 				t.Errorf("a patience of %d ms gave %v", patienceMs, got)
+			}
+		})
+	}
+}
+
+// Nobody prices the last cell. By the end of the wait for it, the first cell's price can't be had again.
+func TestAPriceThatAnOverloadHasAgedIsRefusedAndNotPartial(t *testing.T) {
+	for name, c := range map[string]struct {
+		renewal    *refusal.Error
+		starved    bool
+		overloaded bool
+	}{
+		"the owner is overloaded": {refusal.Exhausted("CPU", "busy"), false, true},
+		"this node is overloaded": {errUnconfirmed, true, true},
+		"the lease is moving":     {errUnconfirmed, false, false},
+	} {
+		inMadeUpTime(t, func(t *testing.T) {
+			w := newWorld(t, pricingBy(func(cell event.Cell, now event.Millis) (board.Publication, error) {
+				if cell != testCell {
+					return board.Publication{}, errElsewhere
+				} else if now > testNow+timing.Late {
+					return board.Publication{}, c.renewal
+				}
+				p := publication(cell, 1, 7, 34)
+				p.Watermark = now
+				return p, nil
+			}))
+			n := w.nodes[0][0]
+			for i := 0; c.starved && i < 2; i++ {
+				n.Admission.Observe(admission.Sample{Delay: time.Second})
+			}
+			got := n.multipliers(t, []event.Cell{testCell, cellsAround(101)[100]}, 2000)
+			if refused := len(got.Multipliers) == 0 && got.Refused[0].Reason == string(refusal.Overloaded); refused != c.overloaded {
+				t.Errorf("%s, and the answer is %v", name, got)
 			}
 		})
 	}

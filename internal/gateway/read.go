@@ -64,12 +64,16 @@ func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, mi
 	if minWatermarkMs < 0 {
 		return nil, schema.Invalid("min_watermark_ms", "give a time in Unix milliseconds, such as an ack's commit_ms")
 	}
+	start := time.Now()
 	readings, err := g.read(ctx, cells, end, event.Millis(minWatermarkMs))
 	if err != nil {
 		return nil, err
 	}
 	transport.VisitOf(ctx).Resume(len(cells))
-	now := g.Latest()
+	now, waited := g.Latest(), time.Since(start)
+	if slices.ContainsFunc(readings, func(r *replica.Reading) bool { return g.spoiledByOverload(r.Watermarks.Least(), now, waited) }) {
+		return nil, errAgedInQueue
+	}
 	messages, answers := make([]cellMessage, len(cells)), make([]*apiv1.Cell, len(cells))
 	for i, r := range readings {
 		answers[i] = messages[i].fill(cells[i], end, r, now)
