@@ -64,6 +64,20 @@ func (r *round) measureReplicas() (least time.Duration) {
 	return least
 }
 
+// logTrail returns how far the worst of a node's voters is behind its log's leader. A node with a log may have no range to show a lag by.
+func (r *round) logTrail(n *node) (worst time.Duration) {
+	for _, other := range r.open {
+		for _, led := range other.report.Shards {
+			for _, own := range n.report.Shards {
+				if leading(led) && led.GetShard() == own.GetShard() && own.GetRole() != joining && min(led.GetClosedMs(), own.GetClosedMs()) != 0 {
+					worst = max(worst, other.report.lead(led.GetClosedMs())-n.report.lead(own.GetClosedMs()))
+				}
+			}
+		}
+	}
+	return worst
+}
+
 // allowing adds to a lag what the region's size explains: the more nodes, the less often each reads the logs.
 func (r *round) allowing(lag event.Millis) time.Duration {
 	return duration(lag) + time.Duration(min(len(r.nodes)/12, 4))*timing.Poll

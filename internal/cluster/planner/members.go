@@ -203,32 +203,58 @@ func holders(p *plan.Plan) map[string]bool {
 	return names
 }
 
-// chooseCoordinators keeps the coordinators that still serve, and makes up the number.
+// chooseCoordinators keeps the coordinators that still serve, makes up the number, and spreads them evenly over the failure domains.
 // All but the planner gather streams, which no number of subscribers may then starve.
 func (r *round) chooseCoordinators() {
 	want := 3
 	if len(r.nodes) >= LargeRegion {
 		want = 5
 	}
-	domains := map[string]bool{}
+	var chosen []*node
 	for _, n := range r.nodes {
 		if n.Coordinator = n.Coordinator && !n.evicted; n.Coordinator {
-			want--
-			domains[n.Domain] = true
+			chosen = append(chosen, n)
 		}
 	}
-	for _, suits := range []func(*node) bool{
-		func(n *node) bool { return n.Name == r.cfg.Self },
-		func(n *node) bool { return !domains[n.Domain] },
-		func(*node) bool { return true },
-	} {
-		for _, n := range r.open {
-			if want > 0 && !n.Coordinator && suits(n) {
-				n.Coordinator, domains[n.Domain] = true, true
-				want--
+	inDomain := func(n *node) (coordinators int) {
+		for _, c := range chosen {
+			if c.Domain == n.Domain {
+				coordinators++
 			}
 		}
+		return coordinators
 	}
+	// The planner's own node is the first to be chosen, and the last to be dropped.
+	byCrowding := func(m, n *node) int {
+		return cmp.Compare(r.crowding(m, inDomain(m)), r.crowding(n, inDomain(n)))
+	}
+	for {
+		spare := slices.DeleteFunc(slices.Clone(r.open), func(n *node) bool { return n.Coordinator })
+		if len(spare) == 0 {
+			return
+		}
+		next := slices.MinFunc(spare, byCrowding)
+		if len(chosen) < want {
+			next.Coordinator = true
+			chosen = append(chosen, next)
+			continue
+		}
+		// The loss of a domain with most of etcd's votes would leave the region without a planner for many seconds.
+		crowded := slices.MaxFunc(chosen, byCrowding)
+		allOpen := !slices.ContainsFunc(chosen, func(n *node) bool { return !n.open })
+		if allOpen && !r.lagging && next.Slow == "" && inDomain(crowded) > inDomain(next)+1 {
+			crowded.Coordinator = false
+			next.Coordinator = true
+		}
+		return
+	}
+}
+
+func (r *round) crowding(n *node, coordinatorsInDomain int) int {
+	if n.Name == r.cfg.Self {
+		return -1
+	}
+	return coordinatorsInDomain
 }
 
 // dismissDrained removes the draining nodes on which nothing depends any more.

@@ -82,7 +82,7 @@ func (r *round) judgeSlowness() {
 			r.demote(n, plan.Stalls)
 		case h.trailing:
 			r.demote(n, plan.Lags)
-		case n.returned && h.trail != 0: // from a pause or a partition, with all of that to catch up on
+		case n.returned && (h.trail != 0 || r.logTrail(n) > duration(timing.Backlog)): // from a pause or a partition, with all of that to catch up on
 			r.demote(n, plan.Probation)
 		}
 		if well := r.now - h.ailedAt; n.Ailing() && well > lagFor {

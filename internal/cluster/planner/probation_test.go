@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -167,5 +168,19 @@ func TestBriefSymptomsGetNoNodeReplaced(t *testing.T) {
 	}
 	if w.slowness(name(1)) != plan.Probation || w.copied > 0 {
 		t.Fatalf("%d copies; %+v", w.copied, w.plan.Members)
+	}
+}
+
+func TestANodeThatReturnsWithOnlyItsLogBehindIsOnProbation(t *testing.T) {
+	w := newRegion(t, 9, 1, 8, racks(3))
+	m := w.machines[w.plan.Shards[0].Nodes[1]]
+	m.dead = true
+	w.run(20 * time.Second)
+	report := w.report(m)
+	report.Shards = []*apiv1.ShardStatus{{Role: "follower", ClosedMs: w.commitTime() - 20_000}}
+	w.planner.Observe(report, w.now)
+	next, _ := w.planner.Next(w.plan, w.now)
+	if member, _ := next.Member(m.Name); member.Slow != plan.Probation {
+		t.Errorf("it is to feed the ranges again at once: %+v", member)
 	}
 }

@@ -168,3 +168,32 @@ func TestLogsGrowAndShrinkWithTheRegion(t *testing.T) {
 	}
 	wantVoters(3)
 }
+
+func TestNoDomainHasMostOfTheCoordinators(t *testing.T) {
+	inBlocks := func(size int) func(*region) {
+		return func(w *region) {
+			w.label = func(m *machine, number int) { m.Domain = fmt.Sprint("zone", (number-1)/size) }
+		}
+	}
+	large := newRegion(t, 60, 4, 64, inBlocks(20))
+	grown := newRegion(t, 3, 1, 8, inBlocks(3))
+	grown.add(6)
+	grown.settle(time.Minute)
+	replaced := newRegion(t, 9, 1, 8, inBlocks(3))
+	replaced.setDomain("zone1", true)
+	replaced.run(2 * DefaultReplaceAfter)
+	replaced.setDomain("zone1", false)
+	replaced.run(time.Minute)
+	for name, w := range map[string]*region{"large": large, "grown": grown, "replaced": replaced} {
+		all, byDomain := 0, map[string]int{}
+		for _, m := range w.plan.Members {
+			if m.Coordinator {
+				all++
+				byDomain[m.Domain]++
+			}
+		}
+		if 2*slices.Max(slices.Collect(maps.Values(byDomain))) > all {
+			t.Errorf("a %s region has the coordinators %v", name, byDomain)
+		}
+	}
+}
