@@ -227,6 +227,30 @@ func TestAReplayRestsOnlyIfItCanWaitAndEitherEndIsBusy(t *testing.T) {
 	}
 }
 
+// Each answer takes 100 ms and holds 500 ms of the log, so at an eighth of the time the replay would lose ground.
+func TestAReplayOnABusyNodeStillGainsOnTheLog(t *testing.T) {
+	s := newStage(1)
+	s.Run(10 * time.Second)
+	s.Lose = func(from, _ actor.Addr, msg proto.Message) bool {
+		pull, ok := msg.(*feedpb.Pull)
+		if ok {
+			s.stopped = min(max(positionOf(pull.Cursors[0].At).Closed, actortest.Epoch)+500, s.Extent().Head.Closed)
+			answer := s.server.answer(pull, false).marshal(HotPart)
+			s.stopped = 0
+			s.After(100*time.Millisecond, func() {
+				answer.Head = int64(s.Extent().Head.Closed)
+				s.follower.Receive(from.Sibling(actor.Feed, 0), answer)
+			})
+		}
+		return ok
+	}
+	s.canWait[1], s.busy, s.at[1] = true, 1, Position{}
+	s.follower.Follow(1, []Position{{}})
+	if s.Run(15 * time.Second); s.Now()-s.at[1].Closed > timing.Partial {
+		t.Errorf("a replay that began 10 s behind is %d ms behind", s.Now()-s.at[1].Closed)
+	}
+}
+
 func TestARangeThatHasYetToServeKeepsTheLogButHoldsUpNoSender(t *testing.T) {
 	const behind = 3000
 	for _, serving := range []bool{true, false} {

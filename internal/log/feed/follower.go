@@ -18,7 +18,8 @@ import (
 )
 
 // A replay that can wait rests for restFactor times as long as it has worked, while either end is busy.
-const restFactor = 7
+// Rests never slow it below leastReplaySpeed times the log's own speed, or a busy node would never regain its standbys.
+const restFactor, leastReplaySpeed = 7, 2
 
 // Follower keeps a node's ranges level with every shard, and tells the shards'
 // leaders how far they have come. It lives inside the state actor, which
@@ -321,5 +322,11 @@ func (f *Follower) restAfter(asked lane, answer *response) time.Duration {
 	if slices.ContainsFunc(answer.parts, urgent) || max(float64(answer.busy), f.sink.Busy()) < actor.BusyEnough {
 		return 0
 	}
-	return min(restFactor*(f.env.Uptime()-asked.sent), timing.Report)
+	from := answer.through.Closed
+	for _, cursor := range asked.pull.Cursors {
+		from = min(from, positionOf(cursor.At).Closed)
+	}
+	replayed := time.Duration(min(answer.through.Closed-from, waitForLaggard)) * time.Millisecond
+	worked := f.env.Uptime() - asked.sent
+	return min(restFactor*worked, replayed/leastReplaySpeed-worked, timing.Report)
 }

@@ -14,6 +14,7 @@ const (
 	calmDelay, overloadDelay = time.Duration(timing.Lagging) * time.Millisecond, time.Duration(timing.Overloaded) * time.Millisecond
 	easeFrom, easeTo         = overloadDelay * 2 / 5, overloadDelay * 6 / 5
 	boldGain, waryGain       = 3, 1.5
+	backlogGain                = 1.1
 	// For this long after an overload, a calm is taken for a lull in it.
 	warySpan = 10 * time.Second
 
@@ -174,6 +175,10 @@ func (t *throttle) gain(p pressure) float64 {
 	}
 	if t.strict > 0 || t.wary > 0 && t.twinWaits > 0 {
 		gain = min(gain, strict(p.worstLag-t.leastLag))
+	}
+	// A backlog always has events waiting, as a flood does. A busy region's slight lag must not hold it below the twin's live rate.
+	if t.twinWaits > 0 && t.strict == 0 && !p.queued && max(p.worstLag, p.commitWait) < easeFrom {
+		gain = max(gain, backlogGain)
 	}
 	return gain
 }

@@ -18,10 +18,10 @@ const (
 	// is reported seconds later, as ranges put off part of it. A rate that grew faster would swing, and fill the cores at each peak.
 	growthSpan, retreatSpan = 2 * time.Second, time.Second
 
-	// Unless the ranges lag, a backlog gets at least leastShare of the log's own rate, and
+	// Short of an overload, a backlog gets at least leastShare of both regions' live rate, and
 	// its shard's share of leastDrain bytes a second. Or a machine that something else
 	// keeps busy would leave the region's answers partial for eight times as long as the cut.
-	leastShare, leastDrain = 0.6, 2 << 20
+	leastShare, leastDrain = 0.3, 2 << 20
 
 	speedMemory = 3 * time.Second
 )
@@ -31,7 +31,8 @@ const (
 // the rate grows in proportion to the room that the region reports, and shrinks likewise.
 //
 // It must give way before throttle does, which knows a lag but not its cause, and
-// would hold the senders back. So from timing.Lagging on, a backlog gets nothing.
+// would hold the senders back. So from timing.Lagging on, a backlog gets only its guaranteed share.
+// It gets nothing once the commits or many ranges are timing.Late, or any range is timing.Overloaded.
 type backlog struct {
 	draining bool    // from when events older than timing.Backlog come, until the inbox is empty and none are
 	rate     float64 // bytes a second, as weigh counts them
@@ -50,6 +51,7 @@ type backlog struct {
 type strain struct {
 	busy            float64
 	lag, commitWait time.Duration
+	broadLag        time.Duration // see feed.Lag
 	least           float64       // bytes a second
 	behind          time.Duration // the age of what has been merged
 	queued          bool
@@ -71,9 +73,13 @@ func (b *backlog) beat(period time.Duration, s strain) {
 		b.rate *= math.Exp(room * period.Seconds() / growthSpan.Seconds())
 	}
 	b.rate = max(b.rate, s.least)
-	b.credit = ledger.Earn(b.credit, b.rate, period)
-	if ledger.Millis(max(s.lag, s.commitWait)) > timing.Lagging {
+	switch {
+	case ledger.Millis(max(s.broadLag, s.commitWait)) > timing.Late || ledger.Millis(s.lag) > timing.Overloaded:
 		b.credit = min(b.credit, 0)
+	case ledger.Millis(max(s.lag, s.commitWait)) > timing.Lagging:
+		b.credit = ledger.Earn(b.credit, s.least, period)
+	default:
+		b.credit = ledger.Earn(b.credit, b.rate, period)
 	}
 	fade := 1 - period.Seconds()/speedMemory.Seconds()
 	b.gained = b.gained*fade + (b.behind - s.behind).Seconds()
@@ -100,8 +106,10 @@ func (b *backlog) timeLeft() time.Duration {
 
 // PaceBacklog sets the rate of a backlog for one beat.
 func (m *Merger) PaceBacklog(delay ledger.Delay) {
-	usual := float64(m.UsualBytes()) / ledger.UsualSpan.Seconds()
-	s := strain{lag: time.Duration(delay.WorstLag) * time.Millisecond, commitWait: delay.CommitWait, least: max(leastShare*usual, leastDrain/float64(m.Cluster.Shards)),
+	m.liveWeight -= m.liveWeight * timing.Beat.Seconds() / ledger.UsualSpan.Seconds()
+	usual := (float64(m.UsualBytes()) + m.liveWeight) / ledger.UsualSpan.Seconds()
+	s := strain{lag: time.Duration(delay.WorstLag) * time.Millisecond, broadLag: time.Duration(delay.Lag) * time.Millisecond,
+		commitWait: delay.CommitWait, least: max(leastShare*usual, leastDrain/float64(m.Cluster.Shards)),
 		behind: time.Duration(m.Tip.Closed()-m.Tip.TwinClosed()) * time.Millisecond, queued: len(m.queue) > 0}
 	if m.backlog.draining {
 		s.busy = max(m.Readers.Busy(), m.config.Busy.Share())

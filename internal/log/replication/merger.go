@@ -56,6 +56,8 @@ type inbox struct {
 	backlog backlog
 	merged  int // weight, in the present entry
 
+	liveWeight float64 // of the live entries merged, fading over ledger.UsualSpan
+
 	sender     actor.Addr // the twin's leader, as its shipments show
 	shipmentAt time.Duration
 	repliedAt  time.Duration
@@ -174,7 +176,9 @@ func (m *Merger) HoldBack(e *shardpb.Entry) { m.pace = event.Millis(e.TwinClosed
 func (m *Merger) Spend(weight int) {
 	size := weight + ledger.WeighSteps(m.queue[0].Steps)
 	m.merged += size
-	if !m.live() {
+	if m.live() {
+		m.liveWeight += float64(size)
+	} else {
 		m.backlog.spend(size)
 	}
 }

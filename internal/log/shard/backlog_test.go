@@ -65,7 +65,7 @@ func TestABacklogWaitsForRangesThatLagAndThenGoesOn(t *testing.T) {
 	w := healed(t, 2*time.Minute)
 	idle := func(float64) (float64, event.Millis) { return 0, 0 }
 	w.drainBeside(5*time.Second, idle)
-	if speed := w.drainBeside(2600*time.Millisecond, func(float64) (float64, event.Millis) { return 0, 300 }); speed > 1.3 {
+	if speed := w.drainBeside(2600*time.Millisecond, func(float64) (float64, event.Millis) { return 0, 600 }); speed > 1.3 {
 		t.Errorf("while a range lags, it drains at %.2f", speed)
 	}
 	if w.drainBeside(30*time.Second, idle); w.leader(west).Status().DrainLeftMs != 0 || w.leader(west).merger.Draining() {
@@ -85,6 +85,15 @@ func TestABacklogDrainsOnMachinesThatOthersKeepBusy(t *testing.T) {
 		}
 	}
 	if speed < 1.25 || speed > 2 {
+		t.Errorf("it drains at %.2f", speed)
+	}
+}
+
+func TestABacklogKeepsItsShareBesideRangesThatLagALittle(t *testing.T) {
+	w := healed(t, time.Minute)
+	lagging := func(float64) (float64, event.Millis) { return 1, 300 }
+	w.drainBeside(18*time.Second, lagging) // the throttle starts from none of the twin's rate
+	if speed := w.drainBeside(2*time.Second, lagging); speed < 1.25 || speed > 2 {
 		t.Errorf("it drains at %.2f", speed)
 	}
 }
