@@ -154,6 +154,8 @@ type quota struct {
 	limit   [budget.Stores]int64
 	refused error // why some events were left out
 	cuts    int   // spans that were made for that
+	// unchecked is the part of used.cells that is of ranges whose sets are missing.
+	unchecked int64
 }
 
 func (a *accountant) openQuota(client admission.Client) quota {
@@ -245,6 +247,9 @@ func (a *accountant) closeQuota(t *quota, at event.Millis) {
 	if t.used == (usage{}) {
 		return
 	}
+	// A new leader lacks the sets for seconds. Each request is held to the worst case, but the next only
+	// to what the survey has found since, or a steady client would soon be refused for cells that exist.
+	t.used.cells -= max(t.unchecked-t.used.charged[budget.Cells], 0)
 	u := a.recent.usage[t.client]
 	u.add(t.used)
 	a.recent.usage[t.client] = u

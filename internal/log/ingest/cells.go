@@ -66,16 +66,25 @@ func (a *accountant) tendCells() {
 	// A set has room for its part of what this leader could let in before the ranges report again.
 	const leastRoom = 256
 	room := min(max(a.cells.Free/a.leaders()/ranges, leastRoom), maxCellsAsked)
+	each := room + a.cells.Used/ranges
 	var cellsAsked int64
+	for i := range k.ranges {
+		if r := &k.ranges[i]; r.asked > 0 && now < r.due { // the sets share a connection with heartbeats, and must not queue there
+			cellsAsked += each
+		}
+	}
 	for n := min(len(k.ranges), len(a.Plan.Local.Ranges)); n > 0 && cellsAsked < maxCellsAsked; n-- {
 		id := k.next
 		k.next = (id + 1) % len(a.Plan.Local.Ranges)
 		if r, replicas := &k.ranges[id], a.Plan.Local.Ranges[id].Replicas; now >= r.due && len(replicas) > 0 {
+			if m, _ := a.Plan.Local.Member(replicas[r.asked%len(replicas)]); m.Down {
+				r.asked++
+			}
 			a.send(a.Self().Sibling(actor.State, 0).At(replicas[r.asked%len(replicas)]),
 				&feedpb.ListCells{Range: uint32(id), Room: uint32(room), Salt: a.Rand().Uint64()})
 			r.asked++
 			r.due = now + askAgainAfter
-			cellsAsked = cellsAsked + room + a.cells.Used/ranges
+			cellsAsked += each
 		}
 	}
 }
@@ -87,7 +96,7 @@ func (k *knownCells) take(answer *feedpb.KnownCells, now time.Duration) {
 	}
 }
 
-// admit reports whether an event for a cell may be stored, and puts a new cell on the q. While the
+// admit reports whether an event for a cell may be stored, and charges the quota for a new cell. While the
 // range's set is missing or full, each event that it doesn't know is taken for a new cell.
 func (k *knownCells) admit(t *quota, cell event.Cell) bool {
 	r := &k.ranges[cell.Range(len(k.ranges))]
@@ -101,6 +110,9 @@ func (k *knownCells) admit(t *quota, cell event.Cell) bool {
 		return false
 	}
 	t.used.cells++
+	if len(r.Slots) == 0 {
+		t.unchecked++
+	}
 	if r.room > 0 {
 		r.Add(cell)
 		r.room--

@@ -240,6 +240,28 @@ func TestAtTheLimitOnCellsEveryOtherEventIsStoredAndAResendGetsFurther(t *testin
 	w.wantEachOnce(events)
 }
 
+// No range answers the leader's question for its cells, as when their nodes have just been lost.
+func TestALeaderThatLacksTheSetsRefusesOnlyAClientWhoseCellsAreNew(t *testing.T) {
+	w := newTwins(t, 1)
+	w.Run(10 * time.Second)
+	w.reportRoom(east, &feedpb.Room{Cells: 30_000, FreeCells: 30_000, FreeBytes: 1 << 30})
+	for i := range 30 {
+		w.wantTaken(east, "steady", span(fmt.Sprint(i), 0, 2000))
+	}
+	flooded := 0
+	w.fill(east, "mapper", "cells", func(i int) []event.Span {
+		batch, _ := event.DecodeBlock(nil, span("m", 0, 2000).Block)
+		for j := range batch {
+			flooded++
+			batch[j].Cell = 0x892000000003ffff + event.Cell(flooded)<<18
+		}
+		return []event.Span{event.NewSpan(fmt.Sprint("m", i), 0, batch)}
+	})
+	if flooded > 15_000 {
+		t.Errorf("a flood was refused only after %d cells", flooded)
+	}
+}
+
 // smallDisk is as large as size, and holds only the log.
 type smallDisk struct {
 	vfs.FS
