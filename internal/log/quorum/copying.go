@@ -15,9 +15,22 @@ const restFactor = 3
 // copying paces a learner that is more than a window behind, while the log has all its voters
 // without it. The leader reads those entries between its commits, and at full speed they would fill the
 // cores at both ends. The pace is the learner's own, and so slower the busier its machine and ours are.
+//
+// A voter that returns from a pause or a partition is paced too, while a majority is level without it.
+// Such voters come back a failure domain at a time, and so to every leader at once.
 type copying struct {
+	returned       bool // from a silence of over timing.Stuck, at began
 	began, resumed time.Duration
 	resting        bool
+}
+
+// hear notes any message of a peer's.
+func (p *peer) hear(now time.Duration) {
+	if p.acked != 0 && now-p.heard > timing.Stuck {
+		p.returned = true
+		p.began = now
+	}
+	p.heard = now
 }
 
 // takeAck passes an acknowledgement on to Raft, to which one that is late or left out is the network's doing.
@@ -41,9 +54,13 @@ func (g *Group) takeAck(p *peer, m *raftpb.Message) {
 
 // canWait is false again after a while, as a learner that rests may never gain on a busy log.
 func (g *Group) canWait(p *peer, id uint64) bool {
-	if g.roster.votes(id) || p.began != 0 && g.env.Uptime()-p.began > timing.Restart {
+	votes, enough := g.roster.votes(id), g.size()
+	if votes && !p.returned || p.began != 0 && g.env.Uptime()-p.began > timing.Restart {
 		return false
 	}
+	if votes {
+		enough = len(g.roster.nodes(true))/2 + 1
+	}
 	pr := g.progress(id)
-	return pr.State == tracker.StateReplicate && pr.IsPaused() && g.levelVoters(id) >= g.size()
+	return pr.State == tracker.StateReplicate && pr.IsPaused() && g.levelVoters(id) >= enough
 }

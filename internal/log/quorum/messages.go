@@ -52,7 +52,7 @@ func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 	}
 	now := g.env.Uptime()
 	p := g.peer(m.GetFrom(), from)
-	p.heard = now
+	p.hear(now)
 	p.takeReadings(e, now)
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:

@@ -556,6 +556,35 @@ func TestARetiredReplicaLeavesNoSegments(t *testing.T) {
 	}
 }
 
+func TestAVoterThatWasCutOffCatchesUpWithRestsUnlessTheLogNeedsIt(t *testing.T) {
+	catchUpTime := func(needed bool) time.Duration {
+		w := newTrio(t, 1)
+		w.write("first")
+		w.Run(time.Second)
+		apart := w.c
+		w.Lose = func(from, to actor.Addr, _ proto.Message) bool {
+			return (from.Node == apart.name) != (to.Node == apart.name)
+		}
+		for i := range 24 {
+			w.write(fmt.Sprint(i, strings.Repeat("x", maxMessageBytes)))
+		}
+		w.Run(2 * timing.Stuck)
+		if apart = new(diary); needed {
+			apart = w.b
+			w.leader().peers[w.b.id].heard = 0
+		}
+		w.RunUntil(time.Minute, func() bool { return len(w.c.entries) > 2 })
+		began := w.Uptime()
+		if !w.RunUntil(timing.Stuck, func() bool { return len(w.c.entries) == len(w.a.entries) }) {
+			t.Fatalf("it has only %d entries", len(w.c.entries))
+		}
+		return w.Uptime() - began
+	}
+	if spare, needed := catchUpTime(false), catchUpTime(true); spare < needed*3/2 {
+		t.Errorf("it took %v, and %v when the log had no majority without it", spare, needed)
+	}
+}
+
 func TestAMoveCopiesTheLogWithRestsAndARepairWithout(t *testing.T) {
 	copyTime := func(lose bool) time.Duration {
 		w := newTrio(t, 1)
