@@ -44,6 +44,29 @@ func TestAddingNodesHoldsUpNoPrice(t *testing.T) {
 	})
 }
 
+func TestLeasesGoStraightToThePreferredReplicasOfARegionThatStarts(t *testing.T) {
+	scenario(t, 3, func(s *shape) {
+		calmRegions(3, 12)(s)
+		s.cluster.Shards, s.tuning = 2, shard.DefaultTuning()
+	}, func(r *run, east, _ *region) {
+		wantPreferred := func(when string) {
+			r.await(r.unpriced)
+			for id, placed := range east.plan.Ranges {
+				if holders := east.holders(event.Range(id)); !slices.Equal(holders, placed.Replicas[:1]) {
+					r.fail(fmt.Errorf("%s, %v hold the lease of range %d, whose replicas are %v", when, holders, id, placed.Replicas))
+				}
+			}
+		}
+		wantPreferred("in a new region")
+		for _, n := range east.nodes {
+			n.Kill()
+			n.start()
+		}
+		r.await(r.unhealthy)
+		wantPreferred("after a restart")
+	})
+}
+
 // expectPricesOnTime wants none of the cells partial, or without a price for a second.
 func (g *region) expectPricesOnTime(cells []event.Cell, d time.Duration) {
 	r, given := g.run, slices.Repeat([]event.Millis{g.run.Now()}, len(cells))

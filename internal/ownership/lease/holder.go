@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Candidacy tells the lease actor which ranges this node could publish. The
@@ -55,6 +56,9 @@ const (
 	candidacyLeases  = 2  // a publisher that is silent this long is taken to be stuck
 )
 
+// headStart covers a round of the feed and a repeated renewal, by which two replicas that start together can differ.
+const headStart = timing.Silence * 3 / 4
+
 // Holder is the actor that gets and renews this node's leases, one in each
 // shard where it has ranges. It counts a lease from before it asked for it, and
 // stops using a range or a zone before it says so.
@@ -68,6 +72,7 @@ type Holder struct {
 
 	candidacy   Candidacy
 	candidacyAt time.Duration
+	loadedAt    []time.Duration // by range: when its Candidate's Load was first seen
 }
 
 // tenancy is the dealings with one shard.
@@ -79,6 +84,7 @@ type tenancy struct {
 	asked    [checksPerLease]moment // when each recent seq was sent
 	answered uint64                 // the seq of the last grant
 	heard    int64                  // the stamp of the last that came, used or not
+	openedAt time.Duration          // when the first came
 	bids     map[event.Range]bid
 	// yield is left out of every renewal until one is answered. A bid that shared an
 	// entry with the release would hide it, and the range would never change hands.
@@ -92,7 +98,7 @@ type bid struct {
 
 // NewHolder starts with no leases. wall reads the machine's own time of day, with all its jumps.
 func NewHolder(env actor.Env, wall func() event.Millis, cluster *settings.Cluster) *Holder {
-	h := &Holder{env: env, wall: wall, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards)}
+	h := &Holder{env: env, wall: wall, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards), loadedAt: make([]time.Duration, cluster.Ranges)}
 	for s := range h.shards {
 		h.shards[s].granted.Store(new(granted))
 	}
@@ -128,12 +134,36 @@ func (h *Holder) Receive(from actor.Addr, msg any) {
 	case *plan.View:
 		h.view = msg
 	case Candidacy:
+		h.noteLoads(msg)
 		h.candidacy, h.candidacyAt = msg, h.env.Uptime()
 	case *leasepb.Grant:
 		if int(from.Shard) < len(h.shards) && from.Region == h.env.Self().Region {
 			h.granted(from, msg)
 		}
 	}
+}
+
+func (h *Holder) noteLoads(next Candidacy) {
+	for r, c := range next {
+		if last, ok := h.candidacy[r]; !ok || last.Load != c.Load {
+			h.loadedAt[r] = h.env.Uptime()
+		}
+	}
+}
+
+// defers reports whether a standby leaves the first bid for a range to the preferred replica. A free lease goes to the first bidder,
+// so when both start together, or the log opens, the standby would as often win, and have to hand the lease over later.
+func (h *Holder) defers(t *tenancy, r event.Range) bool {
+	_, bidding := t.bids[r]
+	if bidding || t.openedAt != 0 && h.env.Uptime()-max(t.openedAt, h.loadedAt[r]) >= headStart {
+		return false
+	}
+	replicas := h.view.Local.Ranges[r].Replicas
+	if len(replicas) == 0 || replicas[0] == h.env.Self().Node {
+		return false
+	}
+	preferred, known := h.view.Local.Member(replicas[0])
+	return known && !preferred.Down && preferred.Slow == ""
 }
 
 func (h *Holder) check() {
@@ -153,6 +183,7 @@ func (h *Holder) check() {
 		if len(ranges) == 0 && len(t.bids) == 0 && (t.answered == t.seq || h.env.Uptime() > held.until.uptime) {
 			continue
 		}
+		ranges = slices.DeleteFunc(ranges, func(r event.Range) bool { return h.defers(t, r) })
 		age := h.env.Uptime() - t.asked[t.seq%checksPerLease].uptime
 		overdue := t.answered != t.seq && age >= h.cluster.Lease/checksPerLease*3/2
 		changed := len(ranges) != len(t.bids) || len(t.yield) > 0 ||
@@ -220,6 +251,9 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	last, stamp := t.granted.Load(), event.Millis(g.Stamp)
 	if g.Session != h.session {
 		return
+	}
+	if t.openedAt == 0 {
+		t.openedAt = h.env.Uptime()
 	}
 	if t.heard = g.Stamp; g.Seq == 0 || g.Seq > t.seq || t.seq-g.Seq >= checksPerLease || g.Seq < t.answered ||
 		g.Seq == t.answered && stamp <= last.Stamp {
