@@ -8,9 +8,11 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // receiptLinger lets the receipts of one commit leave together.
@@ -72,8 +74,50 @@ func (r relay) append(ctx context.Context, req *relaypb.AppendRequest, done func
 		refuse(refused)
 		return
 	}
-	r.g.appendHere(parts, func(receipts []forward.Receipt) {
+	finish := func(receipts []forward.Receipt) {
 		r.g.Admission.Memory.Give(client, size)
 		done(receipts)
+	}
+	r.g.appendHere(parts, func(receipts []forward.Receipt) {
+		if slices.ContainsFunc(parts, func(p forward.Part) bool { return p.ForwardTo != "" }) {
+			go func() { finish(r.forwardToLeaders(ctx, parts, receipts)) }()
+			return
+		}
+		finish(receipts)
 	})
+}
+
+// forwardToLeaders takes parts round a broken link between their sender and a leader, and returns their receipts, amended.
+// A leader that is silent here too is probably lost, and is not waited for: this node may be its successor.
+func (r relay) forwardToLeaders(ctx context.Context, parts []forward.Part, receipts []forward.Receipt) []forward.Receipt {
+	if !r.g.peers.HasView() {
+		return receipts
+	}
+	var forwarded []forward.Part
+	var into []*forward.Receipt
+	members, leaders := r.g.peers.Placement(r.g.Region).Members, map[event.Shard]*forward.Peer{}
+	for i, part := range parts {
+		refused, leader := receipts[i].Refused, members[part.ForwardTo]
+		if refused != nil && refused.Reason == refusal.Elsewhere && refused.TryNode == part.ForwardTo && leader != nil && !leader.Suspect() {
+			part.ForwardTo = ""
+			leaders[part.Shard] = leader
+			receipts[i].Refused = errNoLeader
+			forwarded = append(forwarded, part)
+			into = append(into, &receipts[i])
+		}
+	}
+	pace := r.g.peers.Writers.Enter(true, time.Now())
+	defer r.g.peers.Writers.Leave()
+	s := search[forward.Part, forward.Receipt]{Questions: forwarded, Hedge: appendHedge, Patience: timing.Stuck, Once: true,
+		Nodes: func(part forward.Part) []*forward.Peer { return []*forward.Peer{leaders[part.Shard]} },
+		Ask: func(to *forward.Peer, parts []forward.Part, done func([]forward.Receipt, error)) {
+			r.g.peers.AskAppend(to, parts, pace, done)
+		},
+		Settle: func(i int, _ *forward.Peer, receipt *forward.Receipt) bool {
+			*into[i] = *receipt
+			return true
+		},
+		Enough: func(i int) bool { return leaders[forwarded[i].Shard].Suspect() }}
+	s.Run(ctx)
+	return receipts
 }

@@ -69,6 +69,7 @@ func (g *Gateway) store(ctx context.Context, parts []forward.Part, batches int) 
 	receipts := make([]forward.Receipt, len(parts))
 	for i := range receipts {
 		receipts[i].Refused = errNoLeader
+		parts[i].ForwardTo = g.peers.Placement(g.Region).Shards[parts[i].Shard].UnreachableLeader()
 	}
 	v := transport.VisitIn(ctx)
 	p := g.peers.Writers.Enter(v != nil && v.Gathered, time.Now())
@@ -85,11 +86,14 @@ func (g *Gateway) store(ctx context.Context, parts []forward.Part, batches int) 
 		Settle: func(i int, from *forward.Peer, r *forward.Receipt) bool {
 			here := g.peers.Placement(g.Region)
 			replicas := &here.Shards[parts[i].Shard]
-			here.Learn(replicas, from, r.Refused)
+			if r.Refused != nil || parts[i].ForwardTo == "" { // a forwarded ack may come from a follower
+				here.Learn(replicas, from, r.Refused)
+			}
 			if r.Refused != nil && r.Refused.NoRoom && full.leaveNoQuorum(parts[i].Shard, from, replicas.Planned) {
 				r.Refused = errNoRoom
 			}
 			if r.Refused != nil && r.Refused.Reason == refusal.Elsewhere {
+				parts[i].ForwardTo = replicas.UnreachableLeader()
 				return false
 			}
 			receipts[i] = *r

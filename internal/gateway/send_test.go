@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 var someCells = cellsAround(1000)
@@ -113,6 +115,52 @@ func TestSendOutlastsTheLossOfALeader(t *testing.T) {
 				t.Errorf("%s: got %v, %v", fault, ack, err)
 			}
 		}
+	})
+}
+
+// followerOf names a leader in a replica's refusals.
+type followerOf struct {
+	Log
+	leader string
+}
+
+func (f followerOf) Append(s event.Shard, from admission.Client, spans []event.Span, done func(shard.Ack, error)) {
+	f.Log.Append(s, from, spans, func(ack shard.Ack, err error) {
+		if refusal.ReasonOf(err) == refusal.Elsewhere {
+			err = &refusal.Error{Reason: refusal.Elsewhere, Message: "not the leader", TryNode: f.leader}
+		}
+		done(ack, err)
+	})
+}
+
+func TestASendGoesRoundABrokenLinkToTheLeader(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t, func(c *Config) {
+			node, dial := c.Node, c.PeerDial
+			c.Log = followerOf{c.Log, "east-1"}
+			c.PeerDial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+				if node == "east-0" && addr == "east-1"+peerPort {
+					sleep(ctx, timing.Stuck)
+					return nil, context.DeadlineExceeded
+				}
+				return dial(ctx, network, addr)
+			}
+		})
+		wantAck := func(source string, within time.Duration) {
+			start := time.Now()
+			if ack, err := w.nodes[0][0].send(packed(source, 0, someEvents(10))); err != nil || ack.Accepted != 10 || time.Since(start) > within {
+				t.Errorf("%s got %v, %v after %v", source, ack, err, time.Since(start))
+			}
+		}
+		wantAck("first", timing.Fresh)
+		wantAck("next", timing.Poll)
+
+		// The leader is lost, and the follower that was forwarding to it takes over.
+		w.nodes[0][1].frozen.Store(true)
+		w.set(func() { w.leader[0] = -1 })
+		time.AfterFunc(timing.Silence/2, func() { w.set(func() { w.leader[0] = 2 }) })
+		wantAck("last", timing.Silence)
+		time.Sleep(2 * timing.Stuck) // for the calls that nobody waits for
 	})
 }
 

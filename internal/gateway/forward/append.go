@@ -47,6 +47,14 @@ func (p parcel) events() (n int) {
 	return n
 }
 
+// UnreachableLeader names the last known leader if it fails this node's probes, and otherwise returns "".
+func (c *Choice) UnreachableLeader() string {
+	if leader := c.leader.Load(); leader != nil && !leader.Reachable() {
+		return leader.name
+	}
+	return ""
+}
+
 // deliverHere is deliver for this node's own logs.
 func (ps *Peers) deliverHere(parcels []parcel) {
 	for _, one := range parcels {

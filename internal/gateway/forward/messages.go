@@ -15,6 +15,8 @@ type Part struct {
 	Shard   event.Shard
 	Spans   []event.Span
 	Batches []int // for each span, the index of its batch; only at the node that took the request
+
+	ForwardTo string // a leader which that node can't reach
 }
 
 // Receipt is a shard's answer to a part.

@@ -23,8 +23,16 @@ const RefusalTTL = timing.Beat
 // can't take a shard's events is sent one request's in each RefusalTTL.
 type refusalCache struct {
 	mu      sync.Mutex
-	byShard map[event.Shard]cachedRefusal
+	byShard map[refusalKey]cachedRefusal
 }
+
+// refusalKey keeps apart the parts that a follower is asked to forward, which it may take though it refuses others.
+type refusalKey struct {
+	shard     event.Shard
+	forwarded bool
+}
+
+func keyOf(p *Part) refusalKey { return refusalKey{p.Shard, p.ForwardTo != ""} }
 
 type cachedRefusal struct {
 	refused *refusal.Error
@@ -38,14 +46,14 @@ var errNotAnswering = refusal.New(refusal.Elsewhere, "the node is not answering"
 func (r *refusalCache) recall(p *Part, now time.Time) *refusal.Error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	last, ok := r.byShard[p.Shard]
+	last, ok := r.byShard[keyOf(p)]
 	switch throttled := ok && last.refused.Resource == ingest.Intake; {
 	case !ok || throttled && last.client != p.Client:
 	case now.Before(last.until):
 		return last.refused
 	case !throttled: // this request is the probe; a leader's queue must be refilled by more than one
 		last.until = now.Add(RefusalTTL)
-		r.byShard[p.Shard] = last
+		r.byShard[keyOf(p)] = last
 	}
 	return nil
 }
@@ -56,13 +64,13 @@ func (r *refusalCache) note(p *Part, refused *refusal.Error, now time.Time) {
 	defer r.mu.Unlock()
 	if refused != nil && (refused.Reason == refusal.Elsewhere || refused.Reason == refusal.Unavailable || refused.Resource == ingest.Intake) {
 		if r.byShard == nil {
-			r.byShard = map[event.Shard]cachedRefusal{}
+			r.byShard = map[refusalKey]cachedRefusal{}
 		}
 		repeated := *refused
 		repeated.TryNode = "" // which would be stale by then
-		r.byShard[p.Shard] = cachedRefusal{&repeated, now.Add(RefusalTTL), p.Client}
-	} else if last, ok := r.byShard[p.Shard]; ok && last.refused.Resource != ingest.Intake { // acks of earlier requests don't disprove that
-		delete(r.byShard, p.Shard)
+		r.byShard[keyOf(p)] = cachedRefusal{&repeated, now.Add(RefusalTTL), p.Client}
+	} else if last, ok := r.byShard[keyOf(p)]; ok && last.refused.Resource != ingest.Intake { // acks of earlier requests don't disprove that
+		delete(r.byShard, keyOf(p))
 	}
 }
 

@@ -25,7 +25,7 @@ import (
 func encodeParts(parts []Part) *relaypb.AppendRequest {
 	req := &relaypb.AppendRequest{Client: string(parts[0].Client)}
 	for _, from := range parts {
-		to := &relaypb.AppendRequest_Part{}
+		to := &relaypb.AppendRequest_Part{ForwardTo: from.ForwardTo}
 		for _, span := range from.Spans {
 			to.Spans = append(to.Spans, &relaypb.AppendRequest_Span{Source: span.Source, FirstSeq: span.FirstSeq, Block: span.Block, Reserved: span.Reserved})
 		}

@@ -1505,8 +1505,10 @@ func (x *AppendRequest_Span) GetReserved() bool {
 
 // Spans of one shard.
 type AppendRequest_Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spans         []*AppendRequest_Span  `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spans []*AppendRequest_Span  `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// A leader that the sender can't reach. A replica that follows this leader forwards the part.
+	ForwardTo     string `protobuf:"bytes,2,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1546,6 +1548,13 @@ func (x *AppendRequest_Part) GetSpans() []*AppendRequest_Span {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *AppendRequest_Part) GetForwardTo() string {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return ""
 }
 
 type AppendResponse_Receipt struct {
@@ -1869,7 +1878,7 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\aAppends\x12:\n" +
 	"\brequests\x18\x01 \x03(\v2\x1e.twinsurge.relay.AppendRequestR\brequests\"I\n" +
 	"\bReceipts\x12=\n" +
-	"\tresponses\x18\x01 \x03(\v2\x1f.twinsurge.relay.AppendResponseR\tresponses\"\x94\x02\n" +
+	"\tresponses\x18\x01 \x03(\v2\x1f.twinsurge.relay.AppendResponseR\tresponses\"\xb3\x02\n" +
 	"\rAppendRequest\x129\n" +
 	"\x05parts\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.PartR\x05parts\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x1am\n" +
@@ -1877,9 +1886,11 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05block\x18\x03 \x01(\fR\x05block\x12\x1a\n" +
-	"\breserved\x18\x04 \x01(\bR\breserved\x1aA\n" +
+	"\breserved\x18\x04 \x01(\bR\breserved\x1a`\n" +
 	"\x04Part\x129\n" +
-	"\x05spans\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.SpanR\x05spans\"\xb2\x02\n" +
+	"\x05spans\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.SpanR\x05spans\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18\x02 \x01(\tR\tforwardTo\"\xb2\x02\n" +
 	"\x0eAppendResponse\x12C\n" +
 	"\breceipts\x18\x01 \x03(\v2'.twinsurge.relay.AppendResponse.ReceiptR\breceipts\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x1a\xc4\x01\n" +
