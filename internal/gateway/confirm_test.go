@@ -269,7 +269,7 @@ func TestAPriceThatAnOverloadHasAgedIsRefusedAndNotPartial(t *testing.T) {
 					return board.Publication{}, c.renewal
 				}
 				p := publication(cell, 1, 7, 34)
-				p.Watermark = now
+				p.Watermark = now - timing.Overloaded
 				return p, nil
 			}))
 			n := w.nodes[0][0]
@@ -279,6 +279,9 @@ func TestAPriceThatAnOverloadHasAgedIsRefusedAndNotPartial(t *testing.T) {
 			got := n.multipliers(t, []event.Cell{testCell, cellsAround(101)[100]}, 2000)
 			if refused := len(got.Multipliers) == 0 && got.Refused[0].Reason == string(refusal.Overloaded); refused != c.overloaded {
 				t.Errorf("%s, and the answer is %v", name, got)
+			}
+			if last := got.Refused[len(got.Refused)-1]; (last.Reason == string(refusal.Overloaded)) != c.starved {
+				t.Errorf("%s, and the cell that was waited for is %s", name, last.Reason)
 			}
 		})
 	}
