@@ -133,7 +133,10 @@ func (p *Publisher) vet(d *draft, send func()) {
 	judge = func(caps *lease.Confirmed) {
 		if p.env.Uptime() >= deadline {
 			p.inquiry.late = caps
-		} else if caps.KnownTo(d.heard.Closed, d.heard.Digest) {
+			return
+		}
+		p.inquiry.late = nil // the log is not slow, so the next draft can have an answer of its own
+		if caps.KnownTo(d.heard.Closed, d.heard.Digest) {
 			send()
 		} else if b := p.latestBooks(); !caps.KnownTo(b.heard.Closed, b.heard.Digest) {
 			p.env.After(timing.Beat/5, func() { judge(caps) })
