@@ -156,6 +156,8 @@ type quota struct {
 	cuts    int   // spans that were made for that
 	// unchecked is the part of used.cells that is of ranges whose sets are missing.
 	unchecked int64
+
+	refusedCells []event.Cell // those that refused lists
 }
 
 func (a *accountant) openQuota(client admission.Client) quota {

@@ -14,7 +14,7 @@ const (
 	calmDelay, overloadDelay = time.Duration(timing.Lagging) * time.Millisecond, time.Duration(timing.Overloaded) * time.Millisecond
 	easeFrom, easeTo         = overloadDelay * 2 / 5, overloadDelay * 6 / 5
 	boldGain, waryGain       = 3, 1.5
-	backlogGain                = 1.1
+	backlogGain              = 1.1
 	// For this long after an overload, a calm is taken for a lull in it.
 	warySpan = 10 * time.Second
 
