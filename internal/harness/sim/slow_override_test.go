@@ -229,9 +229,6 @@ func (w *historyWatch) overrideSlowly(lostRiders uint64) (end func()) {
 	survivor.Kill()
 	w.pass(17 * time.Second)
 	w.crowdOf(lostRiders, w.home, w.cell, event.RideRequest, w.Now())
-	for w.clients.pending > 0 { // the first attempts may go to the dead survivor
-		w.pass(10 * ms)
-	}
 	w.pass(3 * time.Second)
 	end = survivor.goOnInCut(15 * time.Second)
 	survivor.start()

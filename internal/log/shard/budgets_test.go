@@ -229,7 +229,7 @@ func TestAtTheLimitOnCellsEveryOtherEventIsStoredAndAResendGetsFurther(t *testin
 	}
 	for _, want := range []int{ingest.MaxCuts, 2 * ingest.MaxCuts, events / 2} {
 		_, err := w.try(east, "mapper", event.NewSpan("s", 0, batch))
-		w.wantRefused(err, `seq 1 of source "s" for 892a100d2c7ffff`)
+		w.wantRefused(err, `seq 1 of source "s"; its other events are still taken; cells refused: 892a100d2c7ffff`)
 		if stored := len(w.recount(east, 0)); stored != want {
 			t.Fatalf("%d events are stored, want %d", stored, want)
 		}
