@@ -84,6 +84,7 @@ func Run(seed uint64, transcript io.Writer) Result {
 		}
 		s.signals = seed%7 == 6 // never with a restore, which may take declarations back
 		s.adrift = seed%2 == 1
+		s.hashParents(seed)
 	}, (*run).rage)
 }
 

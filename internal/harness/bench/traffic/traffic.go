@@ -40,6 +40,7 @@ type Spec struct {
 	Products int          // besides the default one
 	Signals  float64      // the share of the ordinary events that are turned into signals'
 	Parts    int          // machines that share the sending
+	Stadium  bool         // the concert's crowd is spread over stadiumCells
 	From     event.Millis // the time of the first events; in the past, to fill the windows
 }
 
@@ -156,7 +157,7 @@ func (t *Traffic) Product(random uint64) event.Product {
 // Checked returns the cells to recount: the hottest, samples of the warm and
 // the cold, for each product; the concert's; and samples of the probes'.
 func (t *Traffic) Checked() []event.Cell {
-	cells := []event.Cell{t.ConcertCell()}
+	cells := t.venue()
 	for product := range event.Product(t.Products + 1) {
 		for _, cell := range t.sample {
 			cells = append(cells, cell.For(product))
