@@ -37,11 +37,7 @@ func LimitUnsent(c net.Conn, bytes int) {
 	if secured, ok := c.(*tls.Conn); ok {
 		c = secured.NetConn()
 	}
-	if tcp, ok := c.(syscall.Conn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
-		}
-	}
+	control(c, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
 func (c *conn) Close() error {
@@ -102,4 +98,27 @@ func (c *conn) failure(op string, err error, errno syscall.Errno) error {
 		return nil
 	}
 	return &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
+}
+
+// SetBacklog bounds the connections that wait to be accepted. The kernel ignores any more, and their clients try again.
+func SetBacklog(l net.Listener, connections int) {
+	control(l, func(fd int) { unix.Listen(fd, connections) })
+}
+
+// HungUp reports whether the other end of a TCP connection has closed it, even with bytes still unread.
+func HungUp(c net.Conn) (closed bool) {
+	control(c, func(fd int) {
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		closed = ready > 0
+	})
+	return closed
+}
+
+// control calls use with a socket's descriptor, if it has one.
+func control(socket any, use func(fd int)) {
+	if s, ok := socket.(syscall.Conn); ok {
+		if raw, err := s.SyscallConn(); err == nil {
+			raw.Control(func(fd uintptr) { use(int(fd)) })
+		}
+	}
 }

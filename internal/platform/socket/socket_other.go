@@ -14,3 +14,9 @@ func Wrap(c net.Conn, _ *Meter) net.Conn { return c }
 func LimitUnsent(net.Conn, int) {}
 
 func countSegments(syscall.RawConn) (segments, bool) { return segments{}, false }
+
+// SetBacklog does nothing.
+func SetBacklog(net.Listener, int) {}
+
+// HungUp can't tell, and reports false.
+func HungUp(net.Conn) bool { return false }
