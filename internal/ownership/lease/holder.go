@@ -6,6 +6,7 @@
 package lease
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -70,9 +71,9 @@ type Holder struct {
 	view    *plan.View
 	shards  []tenancy
 
-	candidacy   Candidacy
-	candidacyAt time.Duration
-	loadedAt    []time.Duration // by range: when its Candidate's Load was first seen
+	candidacy    Candidacy
+	candidacyAt  time.Duration
+	firstGrantAt time.Duration // from any shard
 }
 
 // tenancy is the dealings with one shard.
@@ -84,11 +85,12 @@ type tenancy struct {
 	asked    [checksPerLease]moment // when each recent seq was sent
 	answered uint64                 // the seq of the last grant
 	heard    int64                  // the stamp of the last that came, used or not
-	openedAt time.Duration          // when the first came
 	bids     map[event.Range]bid
 	// yield is left out of every renewal until one is answered. A bid that shared an
 	// entry with the release would hide it, and the range would never change hands.
 	yield []uint32
+
+	firstGrantAt time.Duration
 }
 
 type bid struct {
@@ -98,7 +100,7 @@ type bid struct {
 
 // NewHolder starts with no leases. wall reads the machine's own time of day, with all its jumps.
 func NewHolder(env actor.Env, wall func() event.Millis, cluster *settings.Cluster) *Holder {
-	h := &Holder{env: env, wall: wall, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards), loadedAt: make([]time.Duration, cluster.Ranges)}
+	h := &Holder{env: env, wall: wall, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards)}
 	for s := range h.shards {
 		h.shards[s].granted.Store(new(granted))
 	}
@@ -134,7 +136,6 @@ func (h *Holder) Receive(from actor.Addr, msg any) {
 	case *plan.View:
 		h.view = msg
 	case Candidacy:
-		h.noteLoads(msg)
 		h.candidacy, h.candidacyAt = msg, h.env.Uptime()
 	case *leasepb.Grant:
 		if int(from.Shard) < len(h.shards) && from.Region == h.env.Self().Region {
@@ -143,19 +144,13 @@ func (h *Holder) Receive(from actor.Addr, msg any) {
 	}
 }
 
-func (h *Holder) noteLoads(next Candidacy) {
-	for r, c := range next {
-		if last, ok := h.candidacy[r]; !ok || last.Load != c.Load {
-			h.loadedAt[r] = h.env.Uptime()
-		}
-	}
-}
-
 // defers reports whether a standby leaves the first bid for a range to the preferred replica. A free lease goes to the first bidder,
-// so when both start together, or the log opens, the standby would as often win, and have to hand the lease over later.
+// so when a region starts the standby would as often win, and have to hand the lease over later.
+// A node that has been running for a while never defers, or a failover would wait.
 func (h *Holder) defers(t *tenancy, r event.Range) bool {
 	_, bidding := t.bids[r]
-	if bidding || t.openedAt != 0 && h.env.Uptime()-max(t.openedAt, h.loadedAt[r]) >= headStart {
+	older := func(at, age time.Duration) bool { return at != 0 && h.env.Uptime()-at >= age }
+	if bidding || older(t.firstGrantAt, headStart) || older(h.firstGrantAt, timing.Stuck) {
 		return false
 	}
 	replicas := h.view.Local.Ranges[r].Replicas
@@ -252,9 +247,8 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	if g.Session != h.session {
 		return
 	}
-	if t.openedAt == 0 {
-		t.openedAt = h.env.Uptime()
-	}
+	t.firstGrantAt = cmp.Or(t.firstGrantAt, h.env.Uptime())
+	h.firstGrantAt = cmp.Or(h.firstGrantAt, h.env.Uptime())
 	if t.heard = g.Stamp; g.Seq == 0 || g.Seq > t.seq || t.seq-g.Seq >= checksPerLease || g.Seq < t.answered ||
 		g.Seq == t.answered && stamp <= last.Stamp {
 		return
