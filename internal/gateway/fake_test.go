@@ -72,7 +72,8 @@ type world struct {
 	commitTime event.Millis
 
 	steps           []*leasepb.Step
-	closed, trimmed event.Millis // of the logs that hold them
+	closed, trimmed event.Millis          // of the logs that hold them
+	signals         window.SignalReadings // of every cell
 }
 
 type identity struct {
@@ -275,6 +276,7 @@ func (n *node) Read(cell event.Cell, end event.Second, into *replica.Reading) er
 		return refusal.New(refusal.Unsound, "it has strayed")
 	}
 	*into = replica.Reading{Reading: madeUp(cell, end), Watermarks: n.watermarks, Lacking: n.lacking, Scope: testScope}
+	into.Signals = n.world.signals
 	return nil
 }
 

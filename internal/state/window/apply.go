@@ -38,8 +38,8 @@ type round struct {
 	claims         roster.Claims
 	again          []sighting // of drivers who may become regulars
 
-	keyed []event.Event // see signalTable.keyed
-	lasts []uint16
+	keyed            []event.Event // see signalTable.keyed
+	lasts, distincts []uint16
 }
 
 var rounds = sync.Pool{New: func() any { return new(round) }}
@@ -127,6 +127,7 @@ func (r *Range) count(all []event.Event) {
 			l.noteRideEvents(b.slots[:], events)
 		}
 		l.takeSamples(b, events)
+		b.sightDistincts(events)
 		if l.fleet != nil {
 			l.logPings(b.slots[:], events)
 			l.fleet.queueEvents(b.slots[:], events)

@@ -29,6 +29,7 @@ var (
 	reads       = flag.Float64("reads", 0, "cells read a second at scale 1; a copy's share of the standard load is 25000")
 	benchRanges = flag.Int("ranges", 128, "with 128 times the scale, each is as busy as at the full load")
 	pingLife    = flag.Int("ping-life", 0, "seconds; 0 counts no free drivers")
+	keep        = flag.Uint("keep", 0, "makes every event one of a signal with this event.Keep; 0 for none")
 	fill        = flag.Int("fill", 960, "seconds of traffic before measuring")
 )
 
@@ -111,6 +112,7 @@ func newStateCopy(b *testing.B, s shape) *stateCopy {
 		h.pieces = map[window.PieceID][]byte{}
 		h.Range, _ = window.Load(nil, h, window.Spans{History: 900, PingLife: event.Second(*pingLife)}, func() {})
 		h.WatchFreeDrivers(true)
+		h.SetSignals(event.Signals{{Keep: event.Keep(*keep)}})
 		b.Cleanup(h.Close)
 	}
 	for range *fill {
@@ -124,6 +126,10 @@ func (c *stateCopy) deliver(n int, sent event.Millis) {
 	c.timed("generate", func() {
 		for i := range n {
 			e := c.next(sent)
+			if *keep != 0 {
+				e.Kind = event.Signal(1).Kind()
+				e.SetValue(int32(i*37%1024) - 100)
+			}
 			inbox := &c.inbox[i%benchShards][e.Cell.Bucket(*benchRanges)]
 			*inbox = append(*inbox, e)
 		}

@@ -503,6 +503,7 @@ func (m *model) pingSteadily() {
 				batch = append(batch, event.Event{Time: (m.present - age).Millis(), Cell: cell, Actor: uint64(actor) << (actor % 2 * 40)})
 			}
 		}
+		m.makeSomeSignals(batch)
 		m.r.Apply(batch)
 		m.events = append(m.events, batch...)
 		m.reached["regular"] += m.r.live.regulars.used

@@ -8,15 +8,12 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// A signal in a cell is counted as one more cell, under its event.KeyOf. Its events stand for requests, if its distinct
-// actors are kept, and else for trips; its values stand for fares. So a signal's count, sum and distinct actors need no
-// windows, pieces or recounts of their own. Only its last value does: see last.go.
+// A signal in a cell is counted as one more cell, under its event.KeyOf. Its events stand for trips, its values for fares,
+// and its actors for drivers. So a signal's count, sum and distinct actors need no windows, pieces or recounts
+// of their own. Only its last value does: see last.go.
 
-// The kinds under which signals' events are counted. Modulo event.Kinds each is a built-in one, and its Amount is still signed.
-const (
-	distinctKind = event.Kinds + event.RideRequest
-	countedKind  = event.Kinds + event.TripCompleted
-)
+// keyedKind is the kind under which signals' events are counted. Modulo event.Kinds it is a trip, and its Amount is still signed.
+const keyedKind = event.Kinds + event.TripCompleted
 
 // signalTable is what a range knows of signals beyond their keys.
 type signalTable struct {
@@ -42,20 +39,29 @@ func (t *signalTable) noteKey(key event.Cell) {
 // SetSignals spares the range what the signals don't keep.
 func (r *Range) SetSignals(declared event.Signals) { r.live.signals.declared = declared }
 
-// keyed returns a round's events as they are counted: those of signals under their keys and kinds.
-// It lists in the round's lasts the events whose last value is kept.
+// keyed returns a round's events as they are counted: those of signals under their keys and keyedKind.
+// It lists in the round's lasts and distincts the events whose signals keep those.
 func (t *signalTable) keyed(b *round, events []event.Event) []event.Event {
 	var kinds event.Kind
 	for i := range events {
 		kinds |= events[i].Kind
 	}
-	if b.lasts = b.lasts[:0]; kinds < event.Kinds {
+	b.lasts = b.lasts[:0]
+	b.distincts = b.distincts[:0]
+	if kinds < event.Kinds {
 		return events
 	}
 	b.keyed = append(b.keyed[:0], events...)
 	for i := range b.keyed {
-		if e := &b.keyed[i]; t.rekey(e).Has(event.KeepLast) && !e.Origin.Echo() {
+		keep := t.rekey(&b.keyed[i])
+		if events[i].Origin.Echo() {
+			continue
+		}
+		if keep.Has(event.KeepLast) {
 			b.lasts = append(b.lasts, uint16(i))
+		}
+		if keep.Has(event.KeepDistinct) {
+			b.distincts = append(b.distincts, uint16(i))
 		}
 	}
 	return b.keyed
@@ -67,12 +73,18 @@ func (t *signalTable) rekey(e *event.Event) event.Keep {
 	if signal == 0 {
 		return 0
 	}
-	keep := t.keep(signal)
 	e.Cell = event.KeyOf(e.Cell, signal)
-	if e.Kind = countedKind; keep.Has(event.KeepDistinct) {
-		e.Kind = distinctKind
+	e.Kind = keyedKind
+	return t.keep(signal)
+}
+
+// sightDistincts adds to the drivers' sightings the actors that a round lists in distincts, once their events have been counted.
+func (b *round) sightDistincts(events []event.Event) {
+	list, n := &b.sightings[event.DriverAvailable], &b.sighted[event.DriverAvailable]
+	for _, i := range b.distincts {
+		list[*n] = sighting{Actor: events[i].Actor, Slot: b.slots[i], At: storedSecond(events[i].Time.Second())}
+		*n++
 	}
-	return keep
 }
 
 // SignalWindow is what a signal keeps of one window. The rest is zero.
@@ -99,7 +111,7 @@ func (s *Shards) OfSignal() SignalShards {
 }
 
 func (c Counts) ofSignal() SignalTotal {
-	return SignalTotal{Count: int64(c.ByKind[distinctKind%event.Kinds] + c.ByKind[countedKind%event.Kinds]), Sum: int64(c.FareCents)}
+	return SignalTotal{Count: int64(c.ByKind[event.TripCompleted]), Sum: int64(c.FareCents)}
 }
 
 // ofSignal reads a window of a signal's key. last is the value of the latest event before the window's end.
@@ -107,7 +119,7 @@ func (w *Window) ofSignal(keep event.Keep, last int32) SignalWindow {
 	total := w.Counts.ofSignal()
 	kept := func(what event.Keep, value int64) int64 { return value * int64(oneIf[int](keep.Has(what))) }
 	return SignalWindow{Count: kept(event.KeepCount, total.Count), Sum: kept(event.KeepSum, total.Sum),
-		Distinct: kept(event.KeepDistinct, int64(w.Riders)), Last: kept(event.KeepLast, int64(last)*min(total.Count, 1))}
+		Distinct: kept(event.KeepDistinct, int64(w.Drivers)), Last: kept(event.KeepLast, int64(last)*min(total.Count, 1))}
 }
 
 // SignalReading is all that is known of one signal in a cell at one window end.

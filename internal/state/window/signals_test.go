@@ -143,6 +143,9 @@ func TestSignalsEqualBruteForce(t *testing.T) {
 	reached := map[string]int{}
 	for seed := range uint64(*modelSeeds) {
 		actions := append(slices.Repeat([]func(*model){(*model).checkSignals}, 1+int(seed%2)*15), (*model).repeat, (*model).repeat)
+		if seed%4 == 3 {
+			actions = append(actions, (*model).pingSteadily)
+		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runModel(t, seed, reached, actions...) })
 	}
 	for _, what := range []string{"disk read", "eviction", "returning cell", "signal's row"} {

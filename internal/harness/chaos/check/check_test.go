@@ -102,6 +102,13 @@ var doctorings = []struct {
 		cellOf(s.read).Windows[2].Riders--
 	}},
 	{"regions are said to differ with no override", FalseAlarm, func(s *story) { s.alarm = &record.Alarm{At: s.read.End} }},
+	{"a signal is exact", kept, func(s *story) { s.measured() }},
+	{"a signal's event is missing", Lost, func(s *story) { s.measured().Windows[1].Signals.ETA.Count-- }},
+	{"a negative value is dropped", Invented, func(s *story) { s.measured().Windows[0].Signals.ETA.Sum = 8 }},
+	{"a signal's actor counts twice", Invented, func(s *story) { s.measured().Windows[2].Signals.ETA.Distinct++ }},
+	{"the last value to arrive wins a tie", Lost, func(s *story) { s.measured().Windows[0].Signals.ETA.Last = 3 }},
+	{"a value shows under another signal", Invented, func(s *story) { s.measured().Windows[0].Signals.Model.Last = 5 }},
+	{"a signal's totals are missing", Lost, func(s *story) { s.measured().SignalTotals.ETA = record.SignalTotals{} }},
 	{"a rider is missing", Lost, func(s *story) { cellOf(s.read).Windows[2].Riders-- }},
 	{"a watermark runs ahead of the shards", Lost, func(s *story) { setWatermark(s.lagging, 305, false) }},
 	{"the ack comes after the read that lacks it", Lost, func(s *story) {
