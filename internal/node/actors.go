@@ -37,6 +37,7 @@ type Core struct {
 	Log             shard.Tuning
 	CheckpointEvery time.Duration
 	ReplaceAfter    time.Duration
+	PassiveFrom     int64   // events a second on this node from which its ranges' standbys are passive; negative for never
 	HistoryShare    float64 // of the disk; zero for no limit
 	Loaders         int     // ranges loaded at once
 	Cores           int
@@ -105,9 +106,14 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 			Position: func(s event.Shard) *leasepb.Position { return a.Shards[s].Position() }})
 	})
 	spawn(c.Addr(actor.Checkpoints, 0), func(env actor.Env) actor.Actor {
-		a.Checkpoints = checkpoint.NewManager(env, checkpoint.Config{Cluster: c.Cluster, FS: c.FS,
+		cfg := checkpoint.Config{Cluster: c.Cluster, FS: c.FS,
 			Dir: c.FS.PathJoin(c.Dir, checkpointDir), Interval: c.CheckpointEvery, Background: c.Background,
-			DiskReserve: c.Log.DiskReserve, LogBytes: a.logBytes, ThirdCopyLag: c.thirdCopyLag()})
+			DiskReserve: c.Log.DiskReserve, LogBytes: a.logBytes, ThirdCopyLag: c.thirdCopyLag()}
+		if c.PassiveFrom >= 0 {
+			cfg.Publishes = leases.Keeps
+			cfg.Busy = func() bool { return a.State.EventRate() >= c.PassiveFrom }
+		}
+		a.Checkpoints = checkpoint.NewManager(env, cfg)
 		return a.Checkpoints
 	})
 	rules, share := new(rule.Source), new(history.Share)

@@ -17,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -49,7 +50,8 @@ type Config struct {
 func DefaultConfig() *Config {
 	return &Config{
 		Core: Core{Cluster: new(settings.Default()), Log: shard.DefaultTuning(), CheckpointEvery: timing.Checkpoint, HistoryShare: 0.1,
-			Loaders: min(runtime.GOMAXPROCS(0), 9), Cores: runtime.GOMAXPROCS(0), ReplaceAfter: planner.DefaultReplaceAfter},
+			Loaders: min(runtime.GOMAXPROCS(0), 9), Cores: runtime.GOMAXPROCS(0), ReplaceAfter: planner.DefaultReplaceAfter,
+			PassiveFrom: checkpoint.DefaultPassiveFrom},
 		Expect: plan.Copies,
 		RunDir: DefaultRunDir,
 		Listen: "127.0.0.1:7600", PeerListen: "127.0.0.1:7601", EtcdListen: "127.0.0.1:7602",

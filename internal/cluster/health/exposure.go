@@ -92,7 +92,7 @@ func (a *assessment) checkExposure() {
 	for _, r := range a.status.Ranges {
 		var serving []string
 		for _, c := range r.Copies {
-			if c.State == "serving" {
+			if c.State == "serving" || c.State == "passive" {
 				serving = append(serving, c.Node)
 			}
 		}

@@ -230,10 +230,10 @@ func (a *assessment) checkRanges() {
 				serving++
 			}
 		}
-		switch serving {
-		case 0:
+		switch {
+		case serving == 0:
 			unserved = append(unserved, r.Range)
-		case 1:
+		case serving == 1 && !slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.State == "passive" }):
 			single = append(single, r.Range)
 		}
 		if slices.ContainsFunc(r.Copies, a.staleCheckpoint) {
@@ -265,7 +265,7 @@ func (a *assessment) checkPublishers() {
 }
 
 func (a *assessment) staleCheckpoint(c *apiv1.RangeCopy) bool {
-	return (c.State == "serving" || c.State == "keeping") && c.CheckpointMs != 0 && a.age(c.Node, c.CheckpointMs) > staleCheckpointMs
+	return (c.State == "serving" || c.State == "passive" || c.State == "keeping") && c.CheckpointMs != 0 && a.age(c.Node, c.CheckpointMs) > staleCheckpointMs
 }
 
 func (a *assessment) checkNodes() {

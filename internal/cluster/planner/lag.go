@@ -34,6 +34,8 @@ func (r *round) measureReplicas() (least time.Duration) {
 	}
 	var running []replica
 	behind := make([][]time.Duration, len(r.nodes))
+	var alone []replica // those whose standbys are passive, and so are held against the foremost replica of any range
+	foremost := unknownLead
 	least = math.MaxInt64
 	for i, g := range r.current.Ranges {
 		running = running[:0]
@@ -49,12 +51,21 @@ func (r *round) measureReplicas() (least time.Duration) {
 				best = max(best, lead)
 			}
 		}
+		foremost = max(foremost, best)
+		hasPassive := slices.ContainsFunc(g.Replicas, func(name string) bool { return r.copyOn(name, i).GetState() == passive })
 		for _, each := range running {
-			behind[each.node.index] = append(behind[each.node.index], best-each.lead)
+			if hasPassive {
+				alone = append(alone, each)
+			} else {
+				behind[each.node.index] = append(behind[each.node.index], best-each.lead)
+			}
 			if each.node.Slow == "" {
 				least = min(least, each.lead)
 			}
 		}
+	}
+	for _, each := range alone {
+		behind[each.node.index] = append(behind[each.node.index], foremost-each.lead)
 	}
 	for i, each := range behind {
 		if slices.Sort(each); len(each) > 0 {

@@ -147,17 +147,17 @@ func (h *heard) rebuilding() bool {
 }
 
 // warming reports whether a node has come back without most of the ranges that
-// it should be serving, and has yet to load the last of them.
+// it should be serving, and has yet to load the last of them. One that is only waking its passive standbys has not.
 func (r *round) warming(n *node) bool {
 	var absent, all int
 	for _, c := range n.report.Ranges {
-		if id := int(c.GetRange()); id < len(r.current.Ranges) && r.current.Ranges[id].Goal == nil && slices.Contains(r.current.Ranges[id].Replicas, n.Name) {
+		if id := int(c.GetRange()); id < len(r.current.Ranges) && r.current.Ranges[id].Goal == nil && slices.Contains(r.current.Ranges[id].Replicas, n.Name) && c.GetState() != passive {
 			if all++; c.GetState() != serving && c.GetCheckpointBytes() > 0 {
 				absent++
 			}
 		}
 	}
-	return 2*absent > all || n.Warming && absent > 0
+	return 2*absent > all && (absent == all || r.lacksPreferred(n)) || n.Warming && absent > 0
 }
 
 func (r *round) lacksPreferred(n *node) bool {
@@ -276,7 +276,7 @@ func (r *round) settled() bool {
 // a replica's range or shard is not balanced, so moves may still be due.
 func (h *heard) arriving() bool {
 	for _, c := range h.Ranges {
-		if s := c.GetState(); s != serving && s != keeping && s != leaving {
+		if s := c.GetState(); s != serving && s != passive && s != keeping && s != leaving {
 			return true
 		}
 	}

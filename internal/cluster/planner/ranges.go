@@ -11,6 +11,7 @@ import (
 // The states of a RangeCopy that the planner acts on.
 const (
 	serving = "serving"
+	passive = "passive"
 	keeping = "keeping"
 	leaving = "leaving"
 )
@@ -74,12 +75,17 @@ func (r *round) unready(i int) []string {
 	var names []string
 	for slot, name := range g.Goal {
 		c := r.copyOn(name, i)
-		ready := c.GetCheckpointMs() != 0 && c.GetState() != leaving && (slot >= replicas || c.GetState() == serving)
+		ready := c.GetCheckpointMs() != 0 && c.GetState() != leaving && (slot >= replicas || inPlace(c, slot))
 		if !ready || !r.reliable(r.byName[name].report, g.Asked) {
 			names = append(names, name)
 		}
 	}
 	return names
+}
+
+// inPlace reports whether a replica is ready to be the publisher, in slot 0, or else a standby.
+func inPlace(c *apiv1.RangeCopy, slot int) bool {
+	return c.GetState() == serving || slot > 0 && c.GetState() == passive
 }
 
 // reliable reports whether a copy may be dropped on the word of this report. A
@@ -150,7 +156,7 @@ func (r *round) rangeGroups() []*group {
 			gr.repairs = plan.Copies
 		}
 		gr.idle = g.Goal == nil && gr.allOpen() &&
-			!slices.ContainsFunc(g.Replicas, func(name string) bool { return r.copyOn(name, i).GetState() != serving })
+			!slices.ContainsFunc(g.Replicas, func(name string) bool { return !inPlace(r.copyOn(name, i), slices.Index(g.Replicas, name)) })
 		gr.underWay = g.Goal != nil && gr.allHeard() && !slices.ContainsFunc(gr.slots, (*node).lost)
 		groups[i] = gr
 	}

@@ -129,6 +129,7 @@ func (g *region) exchange(n *server) {
 	report := planner.Report{Member: plan.Member{Name: n.Name, Domain: n.domain}, Cores: 1, Shards: n.shards(), Ranges: n.RangeStatus(),
 		RunDelay: n.runDelay, SlowSync: n.Disk.Latency,
 		ReserveUsed: max(0, 1-float64(n.Disk.Free())/float64(g.run.shape.tuning.DiskReserve))}
+	n.notePassive(report.Ranges)
 	view := &plan.View{Local: g.plan}
 	if n.told != nil {
 		report.Version, view.Twin = n.told.Local.Version, n.told.Twin
@@ -199,7 +200,7 @@ func (g *region) unhealthy() error {
 }
 
 func (g *region) lackingCopies() error {
-	serving, saved := make([]int, len(g.plan.Ranges)), make([]int, len(g.plan.Ranges))
+	serving, passive, saved := make([]int, len(g.plan.Ranges)), make([]int, len(g.plan.Ranges)), make([]int, len(g.plan.Ranges))
 	for _, n := range g.present() {
 		if !n.Running() {
 			return fmt.Errorf("%s is down", n.Name)
@@ -208,13 +209,16 @@ func (g *region) lackingCopies() error {
 			if c.State == "serving" {
 				serving[c.Range]++
 			}
+			if c.State == "passive" {
+				passive[c.Range]++
+			}
 			if c.CheckpointMs != 0 && c.State != "leaving" {
 				saved[c.Range]++
 			}
 		}
 	}
 	for i := range serving {
-		if serving[i] < 2 || saved[i] < plan.Copies {
+		if serving[i] == 0 || serving[i]+passive[i] < 2 || saved[i] < plan.Copies {
 			return fmt.Errorf("%v has range %d serving on %d nodes and saved on %d", g.id, i, serving[i], saved[i])
 		}
 	}

@@ -39,6 +39,7 @@ type server struct {
 
 // life is one process.
 type life struct {
+	passive uint64 // a bit for each range that has been, since it last published
 	*world.Process
 	*node.Actors
 	id      string
@@ -73,6 +74,9 @@ func (n *server) boot() {
 	n.life = l
 	core := &node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Loaders: 4, Wall: l.Now,
 		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery, ReplaceAfter: r.shape.replaceAfter}
+	if !r.shape.passive {
+		core.PassiveFrom = -1
+	}
 	core.Marks = node.Marks{Memory: n.Memory(int(core.Cluster.Shards) * quorum.MarkBytes), BootedFor: l.BootedFor()}
 	core.Synchronised = func() bool { return !r.shape.adrift }
 	if r.shape.witness {
@@ -83,6 +87,21 @@ func (n *server) boot() {
 	l.Actors = node.Assemble(core, l.Spawn)
 	l.OnExit = l.Close
 	n.tell(n.view)
+}
+
+// notePassive counts the standbys that have turned passive, and those that have then taken a lease.
+func (n *server) notePassive(copies []*apiv1.RangeCopy) {
+	for _, c := range copies {
+		switch was := n.passive>>c.Range&1 != 0; {
+		case c.State == "passive" && !was:
+			n.region.run.Reached["a standby turned passive"]++
+		case c.PublisherTerm != 0 && was:
+			n.region.run.Reached["a passive standby took over"]++
+		default:
+			continue
+		}
+		n.passive ^= 1 << c.Range
+	}
 }
 
 // hold keeps a node down, once something has ended its process, until release.

@@ -24,6 +24,7 @@ type shape struct {
 	domains         int // none are named if zero
 	logReplicas     int
 	witness         bool
+	passive         bool // standbys are, however few the events; otherwise none is
 	checkpointEvery time.Duration
 	replaceAfter    time.Duration
 

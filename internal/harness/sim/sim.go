@@ -59,6 +59,9 @@ type run struct {
 	err            error
 }
 
+// From FirstPassiveSeed on, standbys are passive. Earlier seeds replay as they always have.
+const FirstPassiveSeed = 1_000_000_000
+
 // Run plays one seed, and describes it to transcript unless that is nil.
 // Raft draws its timeouts from crypto/rand, so the seed replays only if the
 // caller has pinned that too.
@@ -83,6 +86,7 @@ func Run(seed uint64, transcript io.Writer) Result {
 			s.addLives()
 		}
 		s.adrift = seed%2 == 1
+		s.passive = seed >= FirstPassiveSeed
 	}, (*run).rage)
 }
 

@@ -68,6 +68,7 @@ type Holder struct {
 
 	candidacy   Candidacy
 	candidacyAt time.Duration
+	standing    atomic.Pointer[standing]
 }
 
 // tenancy is the dealings with one shard.
@@ -129,6 +130,7 @@ func (h *Holder) Receive(from actor.Addr, msg any) {
 		h.view = msg
 	case Candidacy:
 		h.candidacy, h.candidacyAt = msg, h.env.Uptime()
+		h.standing.Store(&standing{msg, h.candidacyAt})
 	case *leasepb.Grant:
 		if int(from.Shard) < len(h.shards) && from.Region == h.env.Self().Region {
 			h.granted(from, msg)

@@ -16,9 +16,12 @@ type holding struct {
 	id   event.Range
 	role Role
 
-	saved    *Manifest // in the store's catalog
-	savedAt  event.Millis
-	added    int64
+	saved   *Manifest // in the store's catalog
+	savedAt event.Millis
+	added   int64
+	// advancedAt is when saved last changed, or the range began to run here.
+	advancedAt time.Duration
+
 	damaged  bool  // the store lacks some of saved's pieces
 	noRoom   bool  // the last one made here didn't fit on the disk
 	awaits   int64 // the size of a copy that restores this one, once it has had to wait for room
@@ -29,6 +32,7 @@ type holding struct {
 	live    Live
 	hurry   bool // somebody is waiting for its next checkpoint
 	stuck   stuck
+	standby standby
 	bereft  bool // see Report
 
 	askAt       time.Duration // when next to ask peers, if there is reason to
@@ -77,7 +81,16 @@ func (h *holding) setBackBy(o offer) bool {
 
 // needsPeers reports whether there is anything to ask other nodes.
 func (h *holding) needsPeers() bool {
-	return h.role == Leaving || h.role == Keeper || h.role == Replica && (h.attempt == 0 || h.damaged || h.noRoom)
+	return h.role == Leaving || h.follows() || h.role == Replica && (h.attempt == 0 || h.damaged || h.noRoom)
+}
+
+// follows reports whether this node copies another's checkpoints of the range.
+func (h *holding) follows() bool { return h.role == Keeper || h.role == Passive }
+
+// assume changes the role.
+func (h *holding) assume(role Role) {
+	h.role, h.askAt, h.inquiry, h.bereft = role, 0, nil, false
+	h.standby.preloaded = false
 }
 
 func (h *holding) idle() bool { return h.inquiry == nil && h.transfer == nil && !h.inCommit }

@@ -101,7 +101,7 @@ func (c *Manager) strangers() (names []string) {
 
 // peers returns whom to ask about h.
 func (c *Manager) peers(h *holding, strangers []string) (peers []actor.Addr) {
-	following := h.role == Keeper && h.sound() && h.source.Node != ""
+	following := h.follows() && h.sound() && h.source.Node != ""
 	if following && c.env.Uptime()-h.adoptedAt < 2*c.cfg.Interval {
 		return []actor.Addr{h.source}
 	}
@@ -159,7 +159,7 @@ func (c *Manager) hurryPast(m *Manifest) {
 
 func (c *Manager) sourceAdvanced(from actor.Addr) {
 	for _, h := range c.holdings {
-		if h.role == Keeper && (h.source == from || h.source.Node == "") {
+		if h.follows() && (h.source == from || h.source.Node == "") {
 			h.askAt = 0
 		}
 	}

@@ -32,6 +32,11 @@ type Config struct {
 	ThirdCopyLag time.Duration // that of the logs' feed.Tracker; zero is no limit
 
 	Background actor.Background // for commits between rounds
+
+	// Publishes reports whether this node holds a range's lease, and is fit to keep it. If it is nil, no standby is passive.
+	Publishes func(event.Range) bool
+	// Busy reports whether the node counts enough events for its standbys to be passive.
+	Busy func() bool
 }
 
 // Manager is the actor.Checkpoints actor. It saves the ranges that run on this
@@ -52,8 +57,9 @@ type Config struct {
 type Manager struct {
 	env      actor.Env
 	cfg      Config
-	patience time.Duration // how long a peer is waited for
-	view     *plan.View    // nil until there is a plan
+	patience time.Duration   // how long a peer is waited for
+	view     *plan.View      // nil until there is a plan
+	unfit    map[string]bool // its members that should publish nothing
 
 	store    *store        // nil until opened
 	verifyBy time.Duration // when verifying starts at the latest; never, once it has
@@ -62,13 +68,14 @@ type Manager struct {
 	attempts uint64
 	wakeAt   time.Duration
 
-	stranger int // where the search among unplanned members goes on
-	writer   writer
-	fetcher  fetcher
-	server   server
-	loan     loan
-	ballast  ballast
-	awaited  atomic.Int64
+	stranger  int // where the search among unplanned members goes on
+	writer    writer
+	fetcher   fetcher
+	server    server
+	loan      loan
+	ballast   ballast
+	heartbeat heartbeat
+	awaited   atomic.Int64
 }
 
 const never = time.Duration(math.MaxInt64)
@@ -106,6 +113,12 @@ func (c *Manager) Receive(from actor.Addr, msg any) {
 		if h := c.holding(m.Range); h != nil && h.attempt == m.Attempt {
 			h.attempt, h.live, h.askAt = 0, nil, 0
 		}
+	case Preloaded:
+		h := c.holding(m.Range)
+		if h == nil || h.standby.preloaded {
+			return
+		}
+		h.standby.preloaded = true
 	case Hurry:
 		for _, h := range c.holdings {
 			h.hurry = true
@@ -118,6 +131,8 @@ func (c *Manager) Receive(from actor.Addr, msg any) {
 		c.answer(from, m)
 	case *pb.Offers:
 		c.takeOffers(from, m)
+	case *pb.Publishing:
+		c.hearPublisher(from, m)
 	case *pb.Advanced:
 		c.sourceAdvanced(from)
 	case *pb.Fetch:
@@ -221,15 +236,20 @@ func (c *Manager) replan(view *plan.View) {
 	if view == nil || view.Local == nil || len(view.Local.Ranges) != c.cfg.Cluster.Ranges {
 		return
 	}
-	c.view = view
+	c.view, c.unfit = view, map[string]bool{}
+	for _, m := range view.Local.Members {
+		if m.Down || m.Slow != "" {
+			c.unfit[m.Name] = true
+		}
+	}
 	for r, placed := range view.Local.Ranges {
 		role := roleIn(placed, c.env.Self().Node)
 		if role == Leaving && c.holding(event.Range(r)) == nil {
 			continue
 		}
 		h := c.hold(event.Range(r))
-		if h.role != role {
-			h.role, h.askAt, h.inquiry, h.bereft = role, 0, nil, false
+		if h.role != role && (h.role != Passive || role != Replica) {
+			h.assume(role)
 		}
 		if h.source.Node != "" && !slices.Contains(placed.Replicas, h.source.Node) {
 			h.source, h.askAt = actor.Addr{}, 0
@@ -254,6 +274,8 @@ func (c *Manager) reconcile() {
 	}
 	c.expireInquiries()
 	c.expireRequests()
+	c.beat()
+	c.chooseStandbys()
 	for _, h := range c.holdings {
 		c.direct(h)
 	}
@@ -291,7 +313,7 @@ func (c *Manager) direct(h *holding) {
 	switch {
 	case h.role == Replica && h.attempt == 0 && h.sound():
 		c.load(h, h.saved)
-	case h.role == Keeper:
+	case h.role == Keeper, h.role == Passive && h.live == nil: // one that runs goes on until it has the publisher's checkpoint
 		c.unload(h)
 	case h.role == Leaving && h.saved == nil && h.attempt == 0:
 		h.role = Gone
@@ -319,6 +341,7 @@ func (c *Manager) unload(h *holding) {
 func (c *Manager) loaded(m Loaded) {
 	if h := c.holding(m.Range); h != nil && h.attempt == m.Attempt {
 		h.live, h.hurry, h.bereft = m.Live, !h.sound(), false
+		h.advancedAt = c.env.Uptime()
 		if h.sound() {
 			h.stuck = stuck{}
 		}
@@ -345,7 +368,7 @@ func (c *Manager) lost(m Lost) {
 func (c *Manager) report() {
 	var changed []Report
 	for _, h := range c.holdings {
-		report := Report{Range: h.id, Role: h.role, Bereft: h.bereft}
+		report := Report{Range: h.id, Role: h.role, Disk: c.store, Bereft: h.bereft}
 		if c.verified && h.sound() {
 			report.Saved = h.saved
 		}

@@ -40,6 +40,9 @@ type Dropped struct {
 	Attempt uint64
 }
 
+// Preloaded says that the state actor has done what it will with a passive range's checkpoint.
+type Preloaded struct{ Range event.Range }
+
 // Hurry asks for the next checkpoints early, to free memory.
 type Hurry struct{}
 
@@ -71,6 +74,7 @@ const (
 	Gone    Role = iota // nothing, and nothing is held
 	Leaving             // nothing, but the copy here isn't yet known to be spare
 	Keeper
+	Passive // a replica that only copies the publisher's checkpoints for now: see standby.go
 	Replica
 )
 
@@ -81,6 +85,7 @@ type Report struct {
 	Role  Role
 	// Saved is the checkpoint on this disk, if it is whole, verified and of use.
 	Saved      *Manifest
+	Disk       window.Disk // has its pieces
 	SavedAt    event.Millis
 	Bytes      int64 // known before Saved is, while the checkpoint is being verified
 	AddedBytes int64 // what Saved has that the one before it hadn't

@@ -99,7 +99,7 @@ func (c *Manager) fetch() {
 
 // readyTransfers puts first those that a range is waiting to run on.
 func (c *Manager) readyTransfers() (ready []*transfer) {
-	for _, role := range [...]Role{Replica, Keeper} {
+	for _, role := range [...]Role{Replica, Passive, Keeper} {
 		for _, h := range c.holdings {
 			if t := h.transfer; h.role == role && t != nil && !t.asking && !t.done() {
 				ready = append(ready, t)

@@ -189,7 +189,7 @@ func (e *entry) encode(b *batch) {
 }
 
 func (c *Manager) finish(j *job) {
-	var keepers []string
+	var holders []string
 	for _, e := range j.entries {
 		h := e.holding
 		h.inCommit = false
@@ -203,16 +203,22 @@ func (c *Manager) finish(j *job) {
 			c.adopt(h, e.manifest)
 		default:
 			h.install(e.manifest, c.env.Now())
+			h.advancedAt = c.env.Uptime()
 			if h.live == e.live {
 				h.stuck = stuck{}
 			}
-			keepers = append(keepers, c.view.Local.Ranges[h.id].Keepers...)
+			holders = append(holders, c.view.Local.Ranges[h.id].Keepers...)
+			if c.env.Uptime() < c.heartbeat.busyUntil {
+				holders = append(holders, c.view.Local.Ranges[h.id].Replicas...)
+			}
 		}
 	}
 	c.assess()
-	slices.Sort(keepers)
-	for _, keeper := range slices.Compact(keepers) {
-		c.env.Send(c.env.Self().At(keeper), &pb.Advanced{})
+	slices.Sort(holders)
+	for _, node := range slices.Compact(holders) {
+		if node != c.env.Self().Node {
+			c.env.Send(c.env.Self().At(node), &pb.Advanced{})
+		}
 	}
 	if j.err != nil {
 		c.writeFailed(j.err)

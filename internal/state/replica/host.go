@@ -91,6 +91,10 @@ type Host struct {
 	parked   []parked
 	retrying bool // a timer will call loadNext
 
+	preloads   map[event.Range]*preload
+	preloading bool
+	eventRate  atomic.Int64
+
 	servedElsewhere []atomic.Bool // by range
 	superseded      []atomic.Bool // by range: a log that is being refilled has turned its last load away
 	starting        atomic.Bool
@@ -114,6 +118,7 @@ func New(env actor.Env, cfg Config) *Host {
 		servedElsewhere: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
 		superseded: make([]atomic.Bool, cfg.Cluster.Ranges),
 		paces:      make([]pace, cfg.Cluster.Shards), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
+	h.preloads = map[event.Range]*preload{}
 	h.recounts = newRecountSpace(&cfg)
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h), cfg.Rules)
 	return h
@@ -128,7 +133,10 @@ func (h *Host) Close() {
 	for _, p := range h.parked {
 		p.windows.Close()
 	}
-	h.running, h.parked = nil, nil
+	for _, p := range h.preloads {
+		p.close()
+	}
+	h.running, h.parked, h.preloads = nil, nil, nil
 }
 
 // Receive implements actor.Actor.
@@ -140,6 +148,7 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 		h.retire(m.Range)
 	case []checkpoint.Report:
 		h.record(m)
+		h.preloadNext()
 	case *feedpb.ListCells:
 		h.listCells(from, m)
 	case *plan.View:

@@ -74,7 +74,7 @@ func (h *Host) loadNext() {
 	for len(h.queued) > 0 {
 		next, priority := h.firstQueued()
 		m := h.queued[next]
-		if h.higherPriorityBusy(priority) || h.underWay() >= h.loaders(m.Range) {
+		if priority == priorities || h.higherPriorityBusy(priority) || h.underWay() >= h.loaders(m.Range) {
 			break
 		}
 		if h.queued = slices.Delete(h.queued, next, next+1); h.wanted[m.Range] == m.Attempt {
@@ -82,6 +82,7 @@ func (h *Host) loadNext() {
 		}
 	}
 	h.unpark()
+	h.preloadNext()
 	h.noteStarting()
 	if len(h.queued) > 0 && h.underWay() == 0 && !h.retrying {
 		h.retrying = true
@@ -93,10 +94,11 @@ func (h *Host) loadNext() {
 }
 
 // firstQueued returns the first load of the highest priority. Priorities change with the plan.
+// If every load waits for its preload, the priority is none of them.
 func (h *Host) firstQueued() (index, priority int) {
 	priority = priorities
 	for i, m := range h.queued {
-		if t := h.priority(m.Range); t < priority {
+		if t := h.priority(m.Range); !h.preloadBusy(m.Range) && t < priority {
 			index, priority = i, t
 		}
 	}
@@ -105,16 +107,22 @@ func (h *Host) firstQueued() (index, priority int) {
 
 func (h *Host) underWay() int { return h.loading[preferred] + h.loading[standIn] + h.loading[standby] }
 
+func (h *Host) spans() window.Spans {
+	return window.Spans{History: event.Second(h.cfg.Cluster.History / time.Second), PingLife: event.Second(h.cfg.Cluster.PingLife / time.Second)}
+}
+
 func (h *Host) startLoad(m checkpoint.Load, priority int) {
-	spans := window.Spans{History: event.Second(h.cfg.Cluster.History / time.Second), PingLife: event.Second(h.cfg.Cluster.PingLife / time.Second)}
+	preloaded := h.takePreload(m.Range)
 	p, giveWay := parked{Load: m}, h.cfg.Background.While(h.canWait(m.Range))
 	h.loading[priority]++
 	h.env.Go(func() {
 		windows, prices := splitPieces(m.Pieces)
-		if p.prices, p.err = h.cfg.Prices(prices, m.Disk); p.err == nil {
-			p.windows, p.err = window.Load(windows, m.Disk, spans, giveWay)
+		if p.windows, p.err = h.restoreWindows(preloaded, windows, m.Disk, giveWay); p.err != nil {
+			return
 		}
-		if p.err == nil && h.recounts != nil {
+		if p.prices, p.err = h.cfg.Prices(prices, m.Disk); p.err != nil {
+			p.windows.Close()
+		} else if h.recounts != nil {
 			p.windows.LimitRecounts(h.recounts)
 		}
 	}, func() {
@@ -143,7 +151,7 @@ func (h *Host) loaded(p parked) {
 	m, err := p.Load, p.err
 	if h.wanted[m.Range] != m.Attempt {
 		if err == nil {
-			p.windows.Close()
+			h.shelve(m.Range, p.windows)
 		}
 		return
 	}

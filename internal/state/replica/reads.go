@@ -156,7 +156,7 @@ func (h *Host) Ready() bool {
 		return false
 	}
 	for id, placed := range plan.Ranges {
-		if slices.Contains(placed.Replicas, h.node) {
+		if slices.Contains(placed.Replicas, h.node) && !h.passive(event.Range(id)) {
 			r := h.lockServing(event.Range(id))
 			if r == nil {
 				return false
@@ -168,6 +168,13 @@ func (h *Host) Ready() bool {
 		}
 	}
 	return true
+}
+
+// passive reports whether the range has a passive standby here, with a checkpoint to take over from.
+func (h *Host) passive(id event.Range) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.reports[id].Role == checkpoint.Passive && h.reports[id].Saved != nil
 }
 
 // Status describes this node's copies, in order of range.
@@ -206,7 +213,7 @@ func stateName(report checkpoint.Report, loaded, level bool) string {
 	switch replica := report.Role == checkpoint.Replica; {
 	case report.Role == checkpoint.Leaving:
 		return "leaving"
-	case replica && level:
+	case report.Role >= checkpoint.Passive && level:
 		return "serving"
 	case replica && loaded:
 		return "catching_up"
@@ -214,6 +221,8 @@ func stateName(report checkpoint.Report, loaded, level bool) string {
 		return "fetching"
 	case replica:
 		return "loading"
+	case report.Role == checkpoint.Passive:
+		return "passive"
 	}
 	return "keeping"
 }

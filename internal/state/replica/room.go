@@ -17,8 +17,12 @@ func (s *sink) Room() *feedpb.Room {
 		cells, bytes = cells+int64(r.windows.CellCount()), bytes+r.memoryBytes()
 		r.mu.Unlock()
 	}
+	held := int64(len(s.running))
+	for _, p := range s.preloads {
+		cells, bytes, held = cells+p.cells, bytes+p.bytes, held+1
+	}
 	scaled := func(room budget.Room) (used, free int64) {
-		return room.Used * int64(len(s.slots)) / int64(len(s.running)), room.Free * int64(len(s.slots)) / int64(len(s.running))
+		return room.Used * int64(len(s.slots)) / held, room.Free * int64(len(s.slots)) / held
 	}
 	room, memory := new(feedpb.Room), s.cfg.Memory()
 	room.Cells, room.FreeCells = scaled(memory.ForCells(cells))

@@ -44,6 +44,7 @@ func (h *Host) tick() {
 		}
 	}
 	h.noteStarting()
+	h.noteEventRate()
 	h.boundUnsaved()
 	h.warnIfBehind(now, uptime)
 }

@@ -41,6 +41,7 @@ const (
 // hosted is one range, and a disk of its own in memory.
 type hosted struct {
 	*window.Range
+	standby    *window.Range // a passive one
 	checkpoint []window.Piece
 	pieces     map[window.PieceID][]byte
 	puts       uint64
@@ -180,6 +181,11 @@ func (c *stateCopy) second(behind event.Second) {
 				c.save(&c.ranges[i])
 			}
 		})
+		c.timed("standby", func() {
+			for i := range c.ranges {
+				c.preload(&c.ranges[i])
+			}
+		})
 	}
 }
 
@@ -196,6 +202,21 @@ func (c *stateCopy) save(h *hosted) {
 	h.checkpoint, h.pieces = checkpoint, kept
 }
 
+func (c *stateCopy) preload(h *hosted) {
+	if h.standby != nil {
+		c.must(h.standby.Extend(h.checkpoint, func() {}))
+	} else if len(h.checkpoint) > 0 {
+		h.standby = c.load(h)
+	}
+}
+
+func (c *stateCopy) load(h *hosted) *window.Range {
+	r, err := window.Load(h.checkpoint, h, window.Spans{History: 900, PingLife: event.Second(*pingLife)}, func() {})
+	c.must(err)
+	c.Cleanup(r.Close)
+	return r
+}
+
 // measure reports the cost of the seconds that step runs.
 func (c *stateCopy) measure(step func()) {
 	clear(c.spent)
@@ -209,7 +230,7 @@ func (c *stateCopy) measure(step func()) {
 			step()
 		}
 	})
-	c.spent["all"] = cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - start - c.spent["generate"]
+	c.spent["all"] = cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - start - c.spent["generate"] - c.spent["standby"]
 	delete(c.spent, "generate")
 	for stage, spent := range c.spent {
 		c.ReportMetric(float64(spent)/float64(c.events), stage+"-ns/event")
@@ -248,9 +269,7 @@ func (c *stateCopy) measureLoad() {
 	spent := c.timed("load", func() {
 		for h := range slices.Values(c.ranges) {
 			h.Close()
-			r, err := window.Load(h.checkpoint, &h, window.Spans{History: 900, PingLife: event.Second(*pingLife)}, func() {})
-			c.must(err)
-			c.Cleanup(r.Close)
+			c.load(&h)
 		}
 	})
 	c.ReportMetric(spent.Seconds(), "load-s")

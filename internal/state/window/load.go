@@ -34,8 +34,8 @@ func (r *Range) restore(checkpoint []Piece, giveWay func()) (err error) {
 	if r.pieces, err = parseCheckpoint(checkpoint); err != nil || len(r.pieces) == 0 {
 		return err
 	}
-	if r.live.fleet != nil && slices.ContainsFunc(r.pieces, func(p stored) bool { return !p.meta.Pings && p.meta.Overlaps(0, math.MaxInt64) }) {
-		return errors.New("it was made without a life for pings, so its free drivers can't be counted")
+	if err := r.checkPings(r.pieces); err != nil {
+		return err
 	}
 	// The present starts at the closed time, so no other node's clock is inherited.
 	last := r.pieces[len(r.pieces)-1].meta
@@ -43,9 +43,8 @@ func (r *Range) restore(checkpoint []Piece, giveWay func()) (err error) {
 	r.Advance(last.Closed, last.Closed)
 	r.catchUp()
 
-	l := loaders.Get().(*loader)
+	l := newLoader(r, giveWay)
 	defer l.release()
-	l.live, l.disk, l.giveWay = r.live, r.disk, giveWay
 	uncovered := afterBase(r.pieces)
 	var needed []int
 	var bytes uint64
@@ -72,14 +71,17 @@ func (r *Range) restore(checkpoint []Piece, giveWay func()) (err error) {
 	l.widen()
 	r.live.tidy()
 	l.sightRecent()
-	if uncovered > 0 {
-		r.base.stored = &r.pieces[uncovered-1]
-		r.base.cells, err = l.loadBase(r.base.stored.cursor(r.disk), &r.loaded)
+	if uncovered == 0 {
+		return nil
 	}
-	for i, cell := range l.cells {
-		addToDigest(&r.loaded, cell, &r.live.cells.wide.At(uint32(i+1)).Totals)
+	return l.loadBase(&r.pieces[uncovered-1])
+}
+
+func (r *Range) checkPings(pieces []stored) error {
+	if r.live.fleet != nil && slices.ContainsFunc(pieces, func(p stored) bool { return !p.meta.Pings && p.meta.Overlaps(0, math.MaxInt64) }) {
+		return errors.New("it was made without a life for pings, so its free drivers can't be counted")
 	}
-	return err
+	return nil
 }
 
 func parseCheckpoint(checkpoint []Piece) ([]stored, error) {
@@ -101,17 +103,21 @@ func parseCheckpoint(checkpoint []Piece) ([]stored, error) {
 // A loader gathers a list for each family, and one for the counts of piece.Singles. Each is then in order, and so needs no sorting.
 const singlesList, lists = families, families + 1
 
-// loader puts pieces back into memory. The cells get their slots first, in the pieces' order, so a piece's
-// layers are in order of slot as they stand.
+// loader puts pieces back into memory. In an empty Range the cells get their slots first, in the pieces' order, so a piece's
+// layers are in order of slot as they stand. One that is being extended has no such short cuts.
 type loader struct {
-	live    *live
-	disk    Disk
-	giveWay func()
-	reader  piece.Reader
+	into      *Range
+	extending bool
+	live      *live
+	giveWay   func()
+	reader    piece.Reader
 
 	cells  []event.Cell // in order; the slots count from one
 	latest []uint32     // by slot
+
+	// Of the group that is being read.
 	slots  [piece.GroupCells + 1]Slot
+	totals [piece.GroupCells]piece.Totals
 
 	// gathered has each second's tallies of the piece that is being read, in the order of seconds. It keeps its memory for the next.
 	gathered [][lists][]layer.Tally
@@ -126,9 +132,15 @@ type loader struct {
 
 var loaders = sync.Pool{New: func() any { return new(loader) }}
 
+func newLoader(into *Range, giveWay func()) *loader {
+	l := loaders.Get().(*loader)
+	l.into, l.live, l.giveWay, l.extending = into, into.live, giveWay, false
+	return l
+}
+
 func (l *loader) release() {
 	l.latest = l.latest[:0]
-	l.live, l.disk, l.giveWay, l.reader = nil, nil, nil, piece.Reader{}
+	l.live, l.into, l.giveWay, l.reader = nil, nil, nil, piece.Reader{}
 	l.cells, l.seconds, l.listed, l.recent = l.cells[:0], l.seconds[:0], [wheelSeconds]uint16{}, [piece.Roles][]sighting{}
 	loaders.Put(l)
 }
@@ -150,7 +162,7 @@ func (l *loader) locate(cells []event.Cell, from int) (next, found int) {
 
 // survey adds a piece's cells to those that are to be in memory.
 func (l *loader) survey(p *stored) error {
-	reader, from := p.open(&l.reader, l.disk), 0
+	reader, from := p.open(&l.reader, l.into.disk), 0
 	var fresh []event.Cell
 	for group := range reader.Groups() {
 		cells := reader.Cells(group)
@@ -199,30 +211,36 @@ func (l *loader) admit(actors [piece.Roles][2]uint64) {
 
 // load counts a piece in the windows, and if the base lacks it, in the totals.
 func (l *loader) load(p *stored, withTotals bool) error {
-	reader, from := p.open(&l.reader, l.disk), 0
+	reader, from := p.open(&l.reader, l.into.disk), 0
 	latest := storedSecond(min(p.meta.Latest, l.live.present+near))
 	for group := range reader.Groups() {
 		cells := reader.Cells(group)
-		var found int
-		if from, found = l.locate(cells, from); !reader.Read(group) {
+		if !reader.Read(group) {
 			break
-		} else if found < len(cells) {
+		}
+		var found int
+		if l.extending {
+			l.enter(cells, latest)
+		} else if from, found = l.locate(cells, from); found < len(cells) {
 			return fmt.Errorf("piece %d has changed while it was read: %w", p.meta.Sequence, piece.ErrMalformed)
 		}
-		for _, slot := range l.slots[:len(cells)] {
+		for _, slot := range l.slots[:found] {
 			l.latest[slot] = max(l.latest[slot], latest)
 		}
 		if withTotals {
 			for _, slot := range l.slots[:len(cells)] {
 				arena.PrefetchLines(unsafe.Pointer(l.live.cells.wide.At(uint32(slot))), 2)
 			}
-			l.addTotals(reader.Totals())
+			clear(l.totals[:len(cells)])
 		}
 		for set := piece.Sums; set < piece.Sets; set++ {
 			amounts := reader.Items(set)
 			if l.gather(amounts, set); withTotals {
 				l.addAmounts(amounts)
 			}
+		}
+		if withTotals {
+			l.addTotals(cells, reader.Totals())
 		}
 		for role := range piece.Roles {
 			l.sight(role, reader.Items(role))
@@ -236,25 +254,26 @@ func (l *loader) load(p *stored, withTotals bool) error {
 	return reader.Err()
 }
 
-func (l *loader) addTotals(tallies []layer.Tally) {
-	cells := &l.live.cells
-	for _, t := range tallies {
-		slot := l.slots[piece.CellOf(t.Place)]
-		*cells.wide.At(uint32(slot)).At(t.Place) += uint64(t.Amount)
-		cells.touched.add(slot)
-	}
-}
-
 func (l *loader) addAmounts(amounts *piece.Items) {
-	cells := &l.live.cells
 	for i, cell := range amounts.Cells {
-		slot, label := l.slots[cell], piece.Label(amounts.Tags[i])
-		if cells.touched.add(slot); label&piece.Untotalled == 0 {
-			totals := &cells.wide.At(uint32(slot)).Totals
+		if label := piece.Label(amounts.Tags[i]); label&piece.Untotalled == 0 {
+			totals := &l.totals[cell]
 			if totals[label.Origin().Region()][label.Field()] += amounts.Values[i]; label.Origin().Echo() {
 				totals[piece.Both][label.Field()] += amounts.Values[i]
 			}
 		}
+	}
+}
+
+// addTotals gives a group's cells its tallies and the amounts that have been added up.
+func (l *loader) addTotals(cells []event.Cell, tallies []layer.Tally) {
+	for _, t := range tallies {
+		*l.totals[piece.CellOf(t.Place)].At(t.Place) += uint64(t.Amount)
+	}
+	for i, cell := range cells {
+		l.live.cells.wide.At(uint32(l.slots[i])).Add(&l.totals[i])
+		l.live.cells.touched.add(l.slots[i])
+		addToDigest(&l.into.loaded, cell, &l.totals[i])
 	}
 }
 
@@ -273,7 +292,7 @@ func (l *loader) gather(amounts *piece.Items, set int) {
 		}
 		var list *[]layer.Tally
 		if at > present+near {
-			l.latest[slot] = max(l.latest[slot], uint32(at))
+			l.noteEarly(slot, at)
 		}
 		if at > present+maxAhead {
 			list = &l.live.waitingFor(at).layers[f%families]
@@ -282,6 +301,12 @@ func (l *loader) gather(amounts *piece.Items, set int) {
 		}
 		*list = append(*list, layer.Tally{Place: place, Amount: int64(values[i])})
 	}
+}
+
+// noteEarly records that a cell has something beyond the seconds that are near.
+func (l *loader) noteEarly(slot Slot, at event.Second) {
+	entry := l.live.cells.entry(slot)
+	entry.latest = max(entry.latest, uint32(at))
 }
 
 func (l *loader) listFor(at event.Second, f family) *[]layer.Tally {
@@ -303,17 +328,18 @@ func (l *loader) list(at event.Second) {
 	l.listed[uint64(at)%wheelSeconds] = uint16(len(l.seconds))
 }
 
-// seal puts what has been gathered on the sheets. It adds each second only to the shortest window that holds it: see widen.
+// seal puts what has been gathered on the sheets. A whole load adds each second only to the shortest window that holds it: see widen.
 func (l *loader) seal() {
 	for i, at := range l.seconds {
 		w := slices.IndexFunc(Lengths[:], func(length event.Second) bool { return uint64(l.live.present-at) < uint64(length) })
 		for list, tallies := range l.gathered[i] {
 			f := family(list % families)
 			if len(tallies) > 0 && (f == endsFamily || !rising(tallies)) {
-				tallies = l.sums.Sum(tallies, f.places(len(l.latest)))
+				tallies = l.sums.Sum(tallies, f.places(len(l.live.cells.ids)))
 			}
-			if l.live.write(at, f, tallies); w >= 0 {
-				l.live.addLayer(f, w, tallies, 1)
+			l.live.write(at, f, tallies)
+			for holding := w; w >= 0 && holding < len(Lengths) && (holding == w || l.extending); holding++ {
+				l.live.addLayer(f, holding, tallies, 1)
 			}
 		}
 		l.listed[uint64(at)%wheelSeconds] = 0
@@ -342,13 +368,19 @@ func (l *loader) sight(role int, runs *piece.Items) {
 			n += oneIf[int](last > present-kept)
 			continue
 		}
-		l.latest[s.Slot] = max(l.latest[s.Slot], s.At)
+		if last > present+near {
+			l.noteEarly(s.Slot, last)
+		}
 		l.recent[role] = append(l.recent[role], s)
 		if s.At -= uint32(runs.Tags[i]); runs.Tags[i] > 0 {
 			l.recent[role] = append(l.recent[role], s)
 		}
 	}
-	l.keys = keys
+	if l.keys = keys; l.extending { // any actor may be a regular, or have edges
+		l.recent[role] = append(l.recent[role], keys[:n]...)
+		l.sightRecent()
+		return
+	}
 	for keys := range slices.Chunk(keys[:n], roster.Batch) {
 		l.live.actors[role].Claim(keys, l.live.span(), &l.claims)
 		for i, s := range keys {
@@ -389,13 +421,14 @@ func (l *loader) widen() {
 			state.distinct[drivers][w] += state.distinct[drivers][w-1]
 			state.distinct[riders][w] += state.distinct[riders][w-1]
 		}
-		if live.cells.entry(slot).latest = l.latest[slot]; slot%roundEvents == 0 {
+		entry := live.cells.entry(slot)
+		if entry.latest = max(entry.latest, l.latest[slot]); slot%roundEvents == 0 {
 			l.giveWay()
 		}
 	}
 }
 
-// sightRecent comes last, when the windows are whole.
+// sightRecent needs the distinct counts whole, so in a whole load it comes last.
 func (l *loader) sightRecent() {
 	b := rounds.Get().(*round)
 	defer rounds.Put(b)
@@ -405,27 +438,26 @@ func (l *loader) sightRecent() {
 			l.live.tidy()
 			l.giveWay()
 		}
+		l.recent[role] = all[:0]
 	}
 }
 
-// loadBase adds the base's totals to the cells that are in memory, and those of the others to a digest.
-func (l *loader) loadBase(base *piece.Cursor, sum *digest.Sum) (cellFilter, error) {
+// loadBase adds the base's totals to the digest, and to the cells that are in memory.
+func (l *loader) loadBase(p *stored) error {
 	var all []event.Cell
-	for next := 0; base.Next(); {
-		cell, totals := base.Cell(), base.Totals()
-		for next < len(l.cells) && l.cells[next] < cell {
-			next++
-		}
-		if next < len(l.cells) && l.cells[next] == cell {
-			l.live.cells.wide.At(uint32(next + 1)).Add(&totals)
-		} else {
-			addToDigest(sum, cell, &totals)
+	cursor := p.cursor(l.into.disk)
+	for cursor.Next() {
+		cell, totals := cursor.Cell(), cursor.Totals()
+		addToDigest(&l.into.loaded, cell, &totals)
+		if slot := l.live.cells.find(cell); slot != 0 {
+			l.live.cells.wide.At(uint32(slot)).Add(&totals)
 		}
 		if all = append(all, cell); len(all)%roundEvents == 0 {
 			l.giveWay()
 		}
 	}
-	return newCellFilter(all), base.Err()
+	l.into.base = base{stored: p, cells: newCellFilter(all)}
+	return cursor.Err()
 }
 
 func addToDigest(sum *digest.Sum, cell event.Cell, totals *piece.Totals) {

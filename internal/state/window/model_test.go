@@ -169,6 +169,9 @@ type model struct {
 	reported        map[event.Cell]Distinct
 	rides           map[event.Cell][2][3]uint64 // as reported; nil unless they are watched
 
+	passive bool // a standby follows the checkpoints, and takes over at each restart
+	standby *Range
+
 	checkpoint []Piece
 	saved      int // events that it holds
 	cut        *Cut
@@ -371,12 +374,31 @@ func (m *model) checkpointStep() {
 	m.checkpoint, m.saved = checkpoint, m.atCut
 	m.finishReads()
 	m.disk.keepOnly(checkpoint)
+	if m.passive && m.random.IntN(4) > 0 {
+		m.preload()
+	}
+}
+
+// preload brings the standby up to the last checkpoint.
+func (m *model) preload() {
+	if m.standby == nil || len(m.standby.pieces) == 0 {
+		m.standby = mustLoadWith(m, m.checkpoint, m.disk, m.pingLife)
+		return
+	}
+	cells := m.standby.CellCount()
+	if err := m.standby.Extend(m.checkpoint, func() {}); err != nil {
+		m.Fatal(err)
+	}
+	m.reached["standby's eviction"] += max(cells-m.standby.CellCount(), 0)
+	m.reached["standby's returning cell"] += len(m.standby.partial)
+	m.reached["standby's regular"] += m.standby.live.regulars.used
 }
 
 // restart loads the last checkpoint, and replays the tail in another order.
 func (m *model) restart() {
 	m.r.Close()
-	m.r, m.cut = mustLoadWith(m, m.checkpoint, m.disk, m.pingLife), nil
+	m.preload()
+	m.r, m.standby, m.cut = m.standby, nil, nil
 	if got, want := m.r.Loaded(), digest.Of(m.events[:m.saved]); got != want {
 		m.Fatalf("the checkpoint has digest %x, and its events %x", got, want)
 	}

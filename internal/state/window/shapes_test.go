@@ -43,6 +43,8 @@ func TestEveryShapeOfTrafficEqualsBruteForce(t *testing.T) {
 				return r
 			}
 			r := load()
+			var standby *window.Range // passive from the first checkpoint until takeover, and from then on checked too
+			const takeover = start + seconds - 50
 			for now := start; now < start+seconds; now++ {
 				if now%237 == 0 {
 					r = load()
@@ -56,25 +58,43 @@ func TestEveryShapeOfTrafficEqualsBruteForce(t *testing.T) {
 				for part := range slices.Chunk(unsaved[from:], 300) {
 					r.Apply(part)
 				}
+				copies := []*window.Range{r}
+				if now == takeover {
+					standby.Apply(unsaved[:from])
+				}
+				if now >= takeover {
+					standby.Advance(now, now)
+					standby.Apply(unsaved[from:])
+					copies = append(copies, standby)
+				}
 				if now%15 == 0 {
 					cut := r.Cut()
 					checkpoint, _ = cut.Encode(store.put)
 					r.Saved(cut)
-					unsaved = unsaved[:0]
+					if unsaved = unsaved[:0]; standby == nil {
+						standby = load()
+					} else if now < takeover {
+						if err := standby.Extend(checkpoint, func() {}); err != nil {
+							t.Fatal(err)
+						}
+					}
 				}
 				if now%97 != 0 && now != start+seconds-1 {
 					continue
 				}
 				for _, n := range []uint32{3, 40, 41, 700, uint32(now) % 1000, uint32(traffic.cells)} {
 					for _, end := range []event.Second{now + 1, now, now + 3, now - 40} {
-						var got window.Reading
-						if finish := r.Read(cellID(n), end, &got); finish != nil {
-							if err := finish(); err != nil {
-								t.Fatal(err)
+						want := window.BruteForce(byCell[cellID(n)], cellID(n), end)
+						for i, r := range copies {
+							var got window.Reading
+							if finish := r.Read(cellID(n), end, &got); finish != nil {
+								if err := finish(); err != nil {
+									t.Fatal(err)
+								}
 							}
-						}
-						if want := window.BruteForce(byCell[cellID(n)], cellID(n), end); got != want {
-							t.Fatalf("after %d s, cell %d at present%+d:\n got %+v\nwant %+v", now-start, n, end-now, got, want)
+							if got != want {
+								t.Fatalf("after %d s, copy %d of cell %d at present%+d:\n got %+v\nwant %+v", now-start, i, n, end-now, got, want)
+							}
 						}
 					}
 				}

@@ -214,9 +214,11 @@ func (l *live) stir(at event.Second) {
 
 func (s *sheet) fragmented() bool { return s.used > 2*s.merged+minMerge }
 
+func (l *live) unsettled() bool { return len(l.stirred) > 0 && l.stirred[0].due <= l.present }
+
 // resettle packs a few of the stirred sheets that are due. Reads never call it.
 func (l *live) resettle() {
-	for work := 0; work < resettleWork && len(l.stirred) > 0 && l.stirred[0].due <= l.present; l.stirred = l.stirred[1:] {
+	for work := 0; work < resettleWork && l.unsettled(); l.stirred = l.stirred[1:] {
 		if at := l.stirred[0].at; l.onWheel(at) {
 			s := l.sheet(at)
 			s.stirred = false

@@ -1,0 +1,135 @@
+package checkpoint
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// An active standby counts every event, as the publisher does. A passive one copies the publisher's checkpoints,
+// and replays the log from the last when it is needed. The plan doesn't tell them apart: a standby is passive
+// only while the lease's holder keeps telling it that it may be, so a failover needs no planner.
+// No answer depends on this. A mistake either way costs time or CPU (journal/passive-standby.md).
+const (
+	// DefaultPassiveFrom is the rate of events on a node from which active standbys cost enough to matter.
+	DefaultPassiveFrom = 20_000
+
+	// A standby counts silence in its own beats, so a pause of its own wakes nothing.
+	silentBeats = int(timing.Silence/timing.Heartbeat) - 1
+	// A node counts as busy for this many intervals after it was, and a standby that was needed stays active for that many.
+	busyIntervals, neededIntervals = 20, 2
+	// turningAtOnce bounds the ranges that have stopped counting and have yet to preload. Each would need a whole load to take over.
+	turningAtOnce = 4
+)
+
+// heartbeat is the node's timer for both sides of this.
+type heartbeat struct {
+	at        time.Duration
+	quick     bool // it sends or expects a Publishing at every timing.Heartbeat
+	busyUntil time.Duration
+}
+
+// standby is what a replica knows of the node that publishes its range.
+type standby struct {
+	publisher   string
+	beatsLeft   int // until the publisher counts as silent
+	activeUntil time.Duration
+	preloaded   bool // the state actor has loaded a checkpoint since the range turned passive
+}
+
+// beat tells standbys that they may stay passive, and counts the silence of this node's publishers.
+func (c *Manager) beat() {
+	b, now := &c.heartbeat, c.env.Uptime()
+	if c.cfg.Publishes == nil || !c.due(b.at) {
+		return
+	}
+	if c.cfg.Busy() {
+		b.busyUntil = now + busyIntervals*c.cfg.Interval
+	}
+	b.quick = now < b.busyUntil
+	messages := map[string]*pb.Publishing{}
+	for _, h := range c.holdings {
+		h.standby.beatsLeft = max(h.standby.beatsLeft-1, 0)
+		b.quick = b.quick || h.standby.beatsLeft > 0
+		if h.role != Replica || !c.cfg.Publishes(h.id) {
+			continue
+		}
+		h.standby.activeUntil = now + neededIntervals*c.cfg.Interval
+		if now >= b.busyUntil || !c.savesFor(h) {
+			continue
+		}
+		for _, node := range c.view.Local.Ranges[h.id].Replicas {
+			if messages[node] == nil {
+				messages[node] = new(pb.Publishing)
+			}
+			messages[node].Ranges = append(messages[node].Ranges, uint32(h.id))
+		}
+	}
+	delete(messages, c.env.Self().Node)
+	for _, node := range slices.Sorted(maps.Keys(messages)) {
+		c.env.Send(c.env.Self().At(node), messages[node])
+	}
+	period := timing.Report
+	if b.quick {
+		period = timing.Heartbeat
+	}
+	b.at = now + actor.UntilBeat(c.env, period)
+	c.due(b.at)
+}
+
+// savesFor reports whether the range's other copies can rely on this node's checkpoints.
+func (c *Manager) savesFor(h *holding) bool {
+	return h.advancing() && !h.damaged && !h.noRoom && c.env.Uptime()-h.advancedAt < 2*c.cfg.Interval+c.patience
+}
+
+func (c *Manager) hearPublisher(from actor.Addr, m *pb.Publishing) {
+	if c.cfg.Publishes == nil || from.Region != c.env.Self().Region {
+		return
+	}
+	for _, r := range m.Ranges {
+		if h := c.holding(event.Range(r)); h != nil {
+			h.standby.publisher = from.Node
+			h.standby.beatsLeft = silentBeats
+		}
+	}
+	if b := &c.heartbeat; !b.quick {
+		b.quick = true
+		b.at = c.env.Uptime() + timing.Heartbeat
+	}
+}
+
+// mayBePassive reports whether a replica has a sound publisher, and is not meant to take its place.
+func (c *Manager) mayBePassive(h *holding) bool {
+	placed, self := c.view.Local.Ranges[h.id], c.env.Self().Node
+	if h.standby.beatsLeft == 0 || placed.Replicas[0] == self || placed.Goal != nil && placed.Goal[0] == self {
+		return false
+	}
+	return !c.unfit[h.standby.publisher] && !c.unfit[placed.Replicas[0]] && h.stuck.rebuiltFrom == 0
+}
+
+// chooseStandbys wakes the passive replicas that are needed, and turns passive those that aren't.
+func (c *Manager) chooseStandbys() {
+	now, turning := c.env.Uptime(), 0
+	for _, h := range c.holdings {
+		switch {
+		case h.role != Passive:
+		case !c.mayBePassive(h):
+			h.assume(Replica)
+			h.standby.activeUntil = now + neededIntervals*c.cfg.Interval
+		case !h.standby.preloaded:
+			turning++
+		}
+	}
+	for _, h := range c.holdings {
+		// A range that has yet to read the log has nothing to lose, so a false alarm that ends soon costs little.
+		if h.role == Replica && c.mayBePassive(h) && (h.live == nil || now >= h.standby.activeUntil && turning < turningAtOnce) {
+			h.assume(Passive)
+			turning++
+		}
+	}
+}
