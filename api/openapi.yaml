@@ -1457,7 +1457,9 @@ components:
                     type: string
                 state:
                     type: string
-                    description: '"fetching", "loading", "catching_up", "serving", "keeping" or "leaving".'
+                    description: |-
+                        "fetching", "loading", "catching_up", "serving", "passive", "keeping" or "leaving".
+                         A passive standby follows the publisher's checkpoints, and answers no reads until it takes over.
                 publisher_term:
                     type: string
                     description: Non-zero while this node holds the range's lease.

@@ -1597,7 +1597,8 @@ type RangeCopy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
 	Node  string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	// "fetching", "loading", "catching_up", "serving", "keeping" or "leaving".
+	// "fetching", "loading", "catching_up", "serving", "passive", "keeping" or "leaving".
+	// A passive standby follows the publisher's checkpoints, and answers no reads until it takes over.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// Non-zero while this node holds the range's lease.
 	PublisherTerm uint64      `protobuf:"varint,4,opt,name=publisher_term,json=publisherTerm,proto3" json:"publisher_term,omitempty"`

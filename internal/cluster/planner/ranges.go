@@ -102,7 +102,7 @@ func (r *round) relievePublisher(i int) {
 		return
 	}
 	for _, name := range g.Replicas[1:] {
-		if r.copyOn(name, i).GetState() == serving && !r.stopping(name) {
+		if inPlace(r.copyOn(name, i), 1) && !r.stopping(name) {
 			g.Replicas = union([]string{name}, g.Replicas)
 			return
 		}

@@ -63,7 +63,7 @@ func drawShape(w *world.World) shape {
 		skew: world.Pick(w, 0, 20*ms, 125*ms),
 
 		sources: 4, sendEvery: world.Pick(w, 40*ms, 150*ms, 600*ms), resend: world.Pick(w, 0.05, 0.5),
-		warm: w.Chance(0.9), again: w.Chance(0.25),
+		passive: allPassive, warm: w.Chance(0.9), again: w.Chance(0.25),
 		stormFor: w.Between(10*time.Second, 30*time.Second), faultEvery: world.Pick(w, 700*ms, 2*time.Second, 4*time.Second),
 	}
 	s.tuning.CommitEvery, s.tuning.TrimSlack = world.Pick(w, 25*ms, 50*ms), world.Pick(w, 0, time.Second, 4*time.Second)

@@ -62,6 +62,9 @@ type run struct {
 // From FirstPassiveSeed on, standbys are passive. Earlier seeds replay as they always have.
 const FirstPassiveSeed = 1_000_000_000
 
+// allPassive makes them so in every seed and script.
+var allPassive bool
+
 // Run plays one seed, and describes it to transcript unless that is nil.
 // Raft draws its timeouts from crypto/rand, so the seed replays only if the
 // caller has pinned that too.
@@ -86,7 +89,7 @@ func Run(seed uint64, transcript io.Writer) Result {
 			s.addLives()
 		}
 		s.adrift = seed%2 == 1
-		s.passive = seed >= FirstPassiveSeed
+		s.passive = s.passive || seed >= FirstPassiveSeed
 	}, (*run).rage)
 }
 

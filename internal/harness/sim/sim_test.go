@@ -26,6 +26,10 @@ var (
 	trace = flag.Bool("trace", false, "print each seed's digest of all messages and disk writes, for scripts/same-traces")
 )
 
+func init() {
+	flag.BoolVar(&allPassive, "passive", false, "make standbys passive in every seed and script")
+}
+
 func transcript() io.Writer {
 	if *tell {
 		return os.Stdout

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// replicas is how many copies of a range each region runs.
+	// replicas is how many copies of a range each region runs, unless its standby is passive.
 	replicas = 2
 	// keptMarks is how far one copy may trail another and still be compared with it.
 	keptMarks = 4
@@ -88,7 +88,7 @@ func (d *docket) decide(mark int64) {
 			equal = equal && a.Both == b.Both
 		}
 	}
-	if all := min(len(copies[event.East]), len(copies[event.West])) >= replicas; differ || all {
+	if differ || complete(copies[event.East]) && complete(copies[event.West]) {
 		// Being settled speaks of the mark before.
 		d.latest, d.compared, d.differs = mark, mark-int64(Period), differ || d.differs && !equal
 		d.strayed = strayed
@@ -98,6 +98,11 @@ func (d *docket) decide(mark int64) {
 			d.equal = 0
 		}
 	}
+}
+
+// complete reports whether these are the samples of all the copies that count in a region.
+func complete(copies []heard) bool {
+	return len(copies) >= replicas || len(copies) == 1 && copies[0].Alone
 }
 
 // Verdict returns nil unless samples have come since it was last asked.

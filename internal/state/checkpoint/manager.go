@@ -131,8 +131,8 @@ func (c *Manager) Receive(from actor.Addr, msg any) {
 		c.answer(from, m)
 	case *pb.Offers:
 		c.takeOffers(from, m)
-	case *pb.Publishing:
-		c.hearPublisher(from, m)
+	case *pb.Heartbeat:
+		c.hearHeartbeat(from, m)
 	case *pb.Advanced:
 		c.sourceAdvanced(from)
 	case *pb.Fetch:
@@ -368,11 +368,11 @@ func (c *Manager) lost(m Lost) {
 func (c *Manager) report() {
 	var changed []Report
 	for _, h := range c.holdings {
-		report := Report{Range: h.id, Role: h.role, Disk: c.store, Bereft: h.bereft}
+		report := Report{Range: h.id, Role: h.role, Disk: c.store, Bereft: h.bereft, Alone: h.standby.aloneBeats > 0}
 		if c.verified && h.sound() {
 			report.Saved = h.saved
 		}
-		if report.Role == h.reported.Role && report.Saved == h.reported.Saved && report.Bereft == h.reported.Bereft {
+		if report.Role == h.reported.Role && report.Saved == h.reported.Saved && report.Bereft == h.reported.Bereft && report.Alone == h.reported.Alone {
 			continue
 		}
 		if h.sound() {

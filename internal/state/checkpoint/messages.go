@@ -91,4 +91,6 @@ type Report struct {
 	AddedBytes int64 // what Saved has that the one before it hadn't
 	// Bereft says that this replica has asked the other nodes, and none has a checkpoint that the logs go on from.
 	Bereft bool
+	// Alone says that this replica's standby is passive, so no other copy in the region counts the range's events.
+	Alone bool
 }

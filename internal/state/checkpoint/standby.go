@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -30,16 +31,18 @@ const (
 // heartbeat is the node's timer for both sides of this.
 type heartbeat struct {
 	at        time.Duration
-	quick     bool // it sends or expects a Publishing at every timing.Heartbeat
+	quick     bool // it sends or expects a Heartbeat at every timing.Heartbeat
 	busyUntil time.Duration
 }
 
-// standby is what a replica knows of the node that publishes its range.
+// standby is what a replica knows of the other replica of its range.
 type standby struct {
 	publisher   string
 	beatsLeft   int // until the publisher counts as silent
 	activeUntil time.Duration
 	preloaded   bool // the state actor has loaded a checkpoint since the range turned passive
+
+	aloneBeats int // at the publisher: until the standby no longer counts as passive
 }
 
 // beat tells standbys that they may stay passive, and counts the silence of this node's publishers.
@@ -52,10 +55,19 @@ func (c *Manager) beat() {
 		b.busyUntil = now + busyIntervals*c.cfg.Interval
 	}
 	b.quick = now < b.busyUntil
-	messages := map[string]*pb.Publishing{}
+	messages := map[string]*pb.Heartbeat{}
+	to := func(node string) *pb.Heartbeat {
+		messages[node] = cmp.Or(messages[node], new(pb.Heartbeat))
+		return messages[node]
+	}
 	for _, h := range c.holdings {
 		h.standby.beatsLeft = max(h.standby.beatsLeft-1, 0)
-		b.quick = b.quick || h.standby.beatsLeft > 0
+		h.standby.aloneBeats = max(h.standby.aloneBeats-1, 0)
+		b.quick = b.quick || h.standby.beatsLeft+h.standby.aloneBeats > 0
+		if h.role == Passive && h.attempt == 0 && h.adoptedAt > h.advancedAt {
+			m := to(h.standby.publisher)
+			m.Following = append(m.Following, uint32(h.id))
+		}
 		if h.role != Replica || !c.cfg.Publishes(h.id) {
 			continue
 		}
@@ -64,10 +76,8 @@ func (c *Manager) beat() {
 			continue
 		}
 		for _, node := range c.view.Local.Ranges[h.id].Replicas {
-			if messages[node] == nil {
-				messages[node] = new(pb.Publishing)
-			}
-			messages[node].Ranges = append(messages[node].Ranges, uint32(h.id))
+			m := to(node)
+			m.Publishing = append(m.Publishing, uint32(h.id))
 		}
 	}
 	delete(messages, c.env.Self().Node)
@@ -87,14 +97,19 @@ func (c *Manager) savesFor(h *holding) bool {
 	return h.advancing() && !h.damaged && !h.noRoom && c.env.Uptime()-h.advancedAt < 2*c.cfg.Interval+c.patience
 }
 
-func (c *Manager) hearPublisher(from actor.Addr, m *pb.Publishing) {
+func (c *Manager) hearHeartbeat(from actor.Addr, m *pb.Heartbeat) {
 	if c.cfg.Publishes == nil || from.Region != c.env.Self().Region {
 		return
 	}
-	for _, r := range m.Ranges {
+	for _, r := range m.Publishing {
 		if h := c.holding(event.Range(r)); h != nil {
 			h.standby.publisher = from.Node
 			h.standby.beatsLeft = silentBeats
+		}
+	}
+	for _, r := range m.Following {
+		if h := c.holding(event.Range(r)); h != nil {
+			h.standby.aloneBeats = silentBeats
 		}
 	}
 	if b := &c.heartbeat; !b.quick {

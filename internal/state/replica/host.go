@@ -244,6 +244,7 @@ func (s *sink) Apply(frame feed.Frame) {
 		samples[i] = r.meter.Take(part.Step(h.region, frame.Shard, from, frame.Through))
 		if samples[i] != nil {
 			samples[i].Strayed = r.strayed()
+			samples[i].Alone = h.reports[r.id].Alone
 		}
 	})
 	h.sendSamples(samples)

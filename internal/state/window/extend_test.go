@@ -29,7 +29,10 @@ func TestOnlyALaterCheckpointOfTheSameReplicaExtendsARange(t *testing.T) {
 	save := func(r *Range) []Piece {
 		r.Advance(testStart, testStart)
 		r.Apply(crowdAt(random, testStart, 20, 5, 5))
-		return mustSave(t, r, disk)
+		cut := r.Cut()
+		checkpoint, _ := cut.Encode(disk.put)
+		r.Saved(cut)
+		return checkpoint
 	}
 	shared := save(mustLoad(t, nil, disk))
 	ours, other := mustLoad(t, shared, disk), mustLoad(t, shared, disk)

@@ -261,7 +261,52 @@ func (x *Offers) GetOffers() []*Offers_Offer {
 	return nil
 }
 
-// Advanced hints to keepers that the sender has newer checkpoints.
+// Publishing tells a standby that the sender holds these ranges' leases and saves their checkpoints, so the standby may be passive.
+type Publishing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Publishing) Reset() {
+	*x = Publishing{}
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Publishing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Publishing) ProtoMessage() {}
+
+func (x *Publishing) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Publishing.ProtoReflect.Descriptor instead.
+func (*Publishing) Descriptor() ([]byte, []int) {
+	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Publishing) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+// Advanced hints to keepers and passive standbys that the sender has newer checkpoints.
 type Advanced struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -270,7 +315,7 @@ type Advanced struct {
 
 func (x *Advanced) Reset() {
 	*x = Advanced{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[4]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +327,7 @@ func (x *Advanced) String() string {
 func (*Advanced) ProtoMessage() {}
 
 func (x *Advanced) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[4]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +340,7 @@ func (x *Advanced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advanced.ProtoReflect.Descriptor instead.
 func (*Advanced) Descriptor() ([]byte, []int) {
-	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{5}
 }
 
 // Fetch asks for stretches of pieces.
@@ -309,7 +354,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[5]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +366,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[5]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +379,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -363,7 +408,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[6]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +420,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[6]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +433,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -426,7 +471,7 @@ type Manifest_Position struct {
 
 func (x *Manifest_Position) Reset() {
 	*x = Manifest_Position{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[7]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +483,7 @@ func (x *Manifest_Position) String() string {
 func (*Manifest_Position) ProtoMessage() {}
 
 func (x *Manifest_Position) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[7]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +568,7 @@ type Manifest_Piece struct {
 
 func (x *Manifest_Piece) Reset() {
 	*x = Manifest_Piece{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[8]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +580,7 @@ func (x *Manifest_Piece) String() string {
 func (*Manifest_Piece) ProtoMessage() {}
 
 func (x *Manifest_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[8]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +637,7 @@ type Offers_Offer struct {
 
 func (x *Offers_Offer) Reset() {
 	*x = Offers_Offer{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[9]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +649,7 @@ func (x *Offers_Offer) String() string {
 func (*Offers_Offer) ProtoMessage() {}
 
 func (x *Offers_Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[9]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +697,7 @@ type Fetch_Part struct {
 
 func (x *Fetch_Part) Reset() {
 	*x = Fetch_Part{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[10]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +709,7 @@ func (x *Fetch_Part) String() string {
 func (*Fetch_Part) ProtoMessage() {}
 
 func (x *Fetch_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[10]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +722,7 @@ func (x *Fetch_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch_Part.ProtoReflect.Descriptor instead.
 func (*Fetch_Part) Descriptor() ([]byte, []int) {
-	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{5, 0}
+	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Fetch_Part) GetPiece() []byte {
@@ -740,7 +785,10 @@ const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\x05Offer\x12:\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1e.twinsurge.checkpoint.ManifestR\bmanifest\x12\x1a\n" +
 	"\bassigned\x18\x02 \x01(\bR\bassigned\x12\x1c\n" +
-	"\tadvancing\x18\x03 \x01(\bR\tadvancing\"\n" +
+	"\tadvancing\x18\x03 \x01(\bR\tadvancing\"$\n" +
+	"\n" +
+	"Publishing\x12\x16\n" +
+	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"\n" +
 	"\n" +
 	"\bAdvanced\"\xa7\x01\n" +
 	"\x05Fetch\x12\x18\n" +
@@ -766,27 +814,28 @@ func file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP() []byte {
 	return file_twinsurge_checkpoint_checkpoint_proto_rawDescData
 }
 
-var file_twinsurge_checkpoint_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_twinsurge_checkpoint_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_twinsurge_checkpoint_checkpoint_proto_goTypes = []any{
 	(*Manifest)(nil),          // 0: twinsurge.checkpoint.Manifest
 	(*Catalog)(nil),           // 1: twinsurge.checkpoint.Catalog
 	(*Ask)(nil),               // 2: twinsurge.checkpoint.Ask
 	(*Offers)(nil),            // 3: twinsurge.checkpoint.Offers
-	(*Advanced)(nil),          // 4: twinsurge.checkpoint.Advanced
-	(*Fetch)(nil),             // 5: twinsurge.checkpoint.Fetch
-	(*Fetched)(nil),           // 6: twinsurge.checkpoint.Fetched
-	(*Manifest_Position)(nil), // 7: twinsurge.checkpoint.Manifest.Position
-	(*Manifest_Piece)(nil),    // 8: twinsurge.checkpoint.Manifest.Piece
-	(*Offers_Offer)(nil),      // 9: twinsurge.checkpoint.Offers.Offer
-	(*Fetch_Part)(nil),        // 10: twinsurge.checkpoint.Fetch.Part
+	(*Publishing)(nil),        // 4: twinsurge.checkpoint.Publishing
+	(*Advanced)(nil),          // 5: twinsurge.checkpoint.Advanced
+	(*Fetch)(nil),             // 6: twinsurge.checkpoint.Fetch
+	(*Fetched)(nil),           // 7: twinsurge.checkpoint.Fetched
+	(*Manifest_Position)(nil), // 8: twinsurge.checkpoint.Manifest.Position
+	(*Manifest_Piece)(nil),    // 9: twinsurge.checkpoint.Manifest.Piece
+	(*Offers_Offer)(nil),      // 10: twinsurge.checkpoint.Offers.Offer
+	(*Fetch_Part)(nil),        // 11: twinsurge.checkpoint.Fetch.Part
 }
 var file_twinsurge_checkpoint_checkpoint_proto_depIdxs = []int32{
-	7,  // 0: twinsurge.checkpoint.Manifest.positions:type_name -> twinsurge.checkpoint.Manifest.Position
-	8,  // 1: twinsurge.checkpoint.Manifest.pieces:type_name -> twinsurge.checkpoint.Manifest.Piece
+	8,  // 0: twinsurge.checkpoint.Manifest.positions:type_name -> twinsurge.checkpoint.Manifest.Position
+	9,  // 1: twinsurge.checkpoint.Manifest.pieces:type_name -> twinsurge.checkpoint.Manifest.Piece
 	0,  // 2: twinsurge.checkpoint.Catalog.manifests:type_name -> twinsurge.checkpoint.Manifest
 	0,  // 3: twinsurge.checkpoint.Ask.leaving:type_name -> twinsurge.checkpoint.Manifest
-	9,  // 4: twinsurge.checkpoint.Offers.offers:type_name -> twinsurge.checkpoint.Offers.Offer
-	10, // 5: twinsurge.checkpoint.Fetch.parts:type_name -> twinsurge.checkpoint.Fetch.Part
+	10, // 4: twinsurge.checkpoint.Offers.offers:type_name -> twinsurge.checkpoint.Offers.Offer
+	11, // 5: twinsurge.checkpoint.Fetch.parts:type_name -> twinsurge.checkpoint.Fetch.Part
 	0,  // 6: twinsurge.checkpoint.Offers.Offer.manifest:type_name -> twinsurge.checkpoint.Manifest
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
@@ -806,7 +855,7 @@ func file_twinsurge_checkpoint_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_checkpoint_checkpoint_proto_rawDesc), len(file_twinsurge_checkpoint_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
