@@ -33,7 +33,9 @@ type Sample struct {
 	// See digest.Meter.
 	Settled bool `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
 	// The copy has read entries that its log has since lost.
-	Strayed       bool `protobuf:"varint,7,opt,name=strayed,proto3" json:"strayed,omitempty"`
+	Strayed bool `protobuf:"varint,7,opt,name=strayed,proto3" json:"strayed,omitempty"`
+	// The range's standby is passive, and has this copy's checkpoint. So the region has no other sample to wait for.
+	Alone         bool `protobuf:"varint,8,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (x *Sample) GetSettled() bool {
 func (x *Sample) GetStrayed() bool {
 	if x != nil {
 		return x.Strayed
+	}
+	return false
+}
+
+func (x *Sample) GetAlone() bool {
+	if x != nil {
+		return x.Alone
 	}
 	return false
 }
@@ -272,7 +281,7 @@ var File_twinsurge_digest_digest_proto protoreflect.FileDescriptor
 
 const file_twinsurge_digest_digest_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/digest/digest.proto\x12\x10twinsurge.digest\"\xa7\x01\n" +
+	"\x1dtwinsurge/digest/digest.proto\x12\x10twinsurge.digest\"\xbd\x01\n" +
 	"\x06Sample\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x17\n" +
 	"\amark_ms\x18\x02 \x01(\x03R\x06markMs\x12\x12\n" +
@@ -280,7 +289,8 @@ const file_twinsurge_digest_digest_proto_rawDesc = "" +
 	"\x04west\x18\x04 \x01(\x06R\x04west\x12\x12\n" +
 	"\x04both\x18\x05 \x01(\x06R\x04both\x12\x18\n" +
 	"\asettled\x18\x06 \x01(\bR\asettled\x12\x18\n" +
-	"\astrayed\x18\a \x01(\bR\astrayed\"Q\n" +
+	"\astrayed\x18\a \x01(\bR\astrayed\x12\x14\n" +
+	"\x05alone\x18\b \x01(\bR\x05alone\"Q\n" +
 	"\aSamples\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x122\n" +
 	"\asamples\x18\x02 \x03(\v2\x18.twinsurge.digest.SampleR\asamples\"\xdb\x01\n" +

@@ -261,28 +261,31 @@ func (x *Offers) GetOffers() []*Offers_Offer {
 	return nil
 }
 
-// Publishing tells a standby that the sender holds these ranges' leases and saves their checkpoints, so the standby may be passive.
-type Publishing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ranges        []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+// Heartbeat passes between the publishers of busy ranges and their standbys.
+type Heartbeat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender holds these ranges' leases and saves their checkpoints, so the receiver may be passive.
+	Publishing []uint32 `protobuf:"varint,1,rep,packed,name=publishing,proto3" json:"publishing,omitempty"`
+	// The sender is a passive standby of these, and has nothing of them that it counted itself.
+	Following     []uint32 `protobuf:"varint,2,rep,packed,name=following,proto3" json:"following,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Publishing) Reset() {
-	*x = Publishing{}
+func (x *Heartbeat) Reset() {
+	*x = Heartbeat{}
 	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Publishing) String() string {
+func (x *Heartbeat) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Publishing) ProtoMessage() {}
+func (*Heartbeat) ProtoMessage() {}
 
-func (x *Publishing) ProtoReflect() protoreflect.Message {
+func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -294,14 +297,21 @@ func (x *Publishing) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Publishing.ProtoReflect.Descriptor instead.
-func (*Publishing) Descriptor() ([]byte, []int) {
+// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
+func (*Heartbeat) Descriptor() ([]byte, []int) {
 	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Publishing) GetRanges() []uint32 {
+func (x *Heartbeat) GetPublishing() []uint32 {
 	if x != nil {
-		return x.Ranges
+		return x.Publishing
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetFollowing() []uint32 {
+	if x != nil {
+		return x.Following
 	}
 	return nil
 }
@@ -785,10 +795,12 @@ const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\x05Offer\x12:\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1e.twinsurge.checkpoint.ManifestR\bmanifest\x12\x1a\n" +
 	"\bassigned\x18\x02 \x01(\bR\bassigned\x12\x1c\n" +
-	"\tadvancing\x18\x03 \x01(\bR\tadvancing\"$\n" +
+	"\tadvancing\x18\x03 \x01(\bR\tadvancing\"I\n" +
+	"\tHeartbeat\x12\x1e\n" +
 	"\n" +
-	"Publishing\x12\x16\n" +
-	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"\n" +
+	"publishing\x18\x01 \x03(\rR\n" +
+	"publishing\x12\x1c\n" +
+	"\tfollowing\x18\x02 \x03(\rR\tfollowing\"\n" +
 	"\n" +
 	"\bAdvanced\"\xa7\x01\n" +
 	"\x05Fetch\x12\x18\n" +
@@ -820,7 +832,7 @@ var file_twinsurge_checkpoint_checkpoint_proto_goTypes = []any{
 	(*Catalog)(nil),           // 1: twinsurge.checkpoint.Catalog
 	(*Ask)(nil),               // 2: twinsurge.checkpoint.Ask
 	(*Offers)(nil),            // 3: twinsurge.checkpoint.Offers
-	(*Publishing)(nil),        // 4: twinsurge.checkpoint.Publishing
+	(*Heartbeat)(nil),         // 4: twinsurge.checkpoint.Heartbeat
 	(*Advanced)(nil),          // 5: twinsurge.checkpoint.Advanced
 	(*Fetch)(nil),             // 6: twinsurge.checkpoint.Fetch
 	(*Fetched)(nil),           // 7: twinsurge.checkpoint.Fetched
