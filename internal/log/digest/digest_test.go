@@ -112,6 +112,17 @@ func TestOnlyEveryCopyClearsARange(t *testing.T) {
 	}
 }
 
+func TestACopyWithAPassiveStandbySpeaksForItsRegionAlone(t *testing.T) {
+	j := NewJudge(0, 1, 1, &digestpb.Verdict{Differing: []uint32{0}})
+	for i, region := range []event.Region{event.East, event.West, event.West} {
+		sample := &digestpb.Sample{MarkMs: int64(2 * Period), Alone: region == event.East}
+		j.Hear(region, &digestpb.Samples{Node: string(rune('a' + i)), Samples: []*digestpb.Sample{sample}}, 0)
+		if v := j.Verdict(); (len(v.Differing) == 0) != (i == 2) {
+			t.Fatalf("after %d samples: %v", i+1, v)
+		}
+	}
+}
+
 func BenchmarkOf(b *testing.B) {
 	events := make([]event.Event, 1024)
 	for i := range events {

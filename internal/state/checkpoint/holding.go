@@ -89,6 +89,7 @@ func (h *holding) follows() bool { return h.role == Keeper || h.role == Passive 
 
 // assume changes the role.
 func (h *holding) assume(role Role) {
+	h.standby.woken = h.role == Passive
 	h.role, h.askAt, h.inquiry, h.bereft = role, 0, nil, false
 	h.standby.preloaded = false
 }

@@ -328,13 +328,14 @@ func (c *Manager) tellState(msg any) { c.env.Send(c.env.Self().Sibling(actor.Sta
 func (c *Manager) load(h *holding, m *Manifest) {
 	c.attempts++
 	h.attempt, h.live, h.inquiry, h.noRoom = c.attempts, nil, nil, false
-	c.tellState(Load{Manifest: m, Attempt: h.attempt, Disk: c.store})
+	c.tellState(Load{Manifest: m, Attempt: h.attempt, Disk: c.store, Woken: h.standby.woken})
+	h.standby.woken = false
 }
 
 func (c *Manager) unload(h *holding) {
 	if h.attempt != 0 {
 		h.attempt, h.live = 0, nil
-		c.tellState(Unload{h.id})
+		c.tellState(Unload{Range: h.id, Moved: h.role != Passive})
 	}
 }
 

@@ -13,10 +13,14 @@ type Load struct {
 	*Manifest
 	Attempt uint64 // named in the replies
 	Disk    window.Disk
+	Woken   bool // the replica was a passive standby until now
 }
 
 // Unload says that a range no longer needs to be served here.
-type Unload struct{ Range event.Range }
+type Unload struct {
+	Range event.Range
+	Moved bool // readers may have yet to learn where it is served now
+}
 
 // Loaded says that every shard's log has carried on from a Load, so the range
 // is worth checkpointing.

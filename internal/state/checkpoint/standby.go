@@ -41,6 +41,7 @@ type standby struct {
 	beatsLeft   int // until the publisher counts as silent
 	activeUntil time.Duration
 	preloaded   bool // the state actor has loaded a checkpoint since the range turned passive
+	woken       bool // it has been passive, and has not been loaded since
 
 	aloneBeats int // at the publisher: until the standby no longer counts as passive
 }
@@ -129,16 +130,21 @@ func (c *Manager) mayBePassive(h *holding) bool {
 
 // chooseStandbys wakes the passive replicas that are needed, and turns passive those that aren't.
 func (c *Manager) chooseStandbys() {
-	now, turning := c.env.Uptime(), 0
+	now := c.env.Uptime()
+	var turning, woken int
 	for _, h := range c.holdings {
 		switch {
 		case h.role != Passive:
 		case !c.mayBePassive(h):
+			woken++
 			h.assume(Replica)
 			h.standby.activeUntil = now + neededIntervals*c.cfg.Interval
 		case !h.standby.preloaded:
 			turning++
 		}
+	}
+	if woken > 0 {
+		c.env.Logger().Info("waking passive standbys", "ranges", woken)
 	}
 	for _, h := range c.holdings {
 		// A range that has yet to read the log has nothing to lose, so a false alarm that ends soon costs little.

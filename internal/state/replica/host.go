@@ -145,7 +145,9 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 	case checkpoint.Load:
 		h.load(m)
 	case checkpoint.Unload:
-		h.retire(m.Range)
+		if h.retire(m.Range); !m.Moved {
+			h.drop(h.slots[m.Range].Load())
+		}
 	case []checkpoint.Report:
 		h.record(m)
 		h.preloadNext()

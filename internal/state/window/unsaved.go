@@ -172,7 +172,8 @@ func (l *eventLog) excerpt() excerpt {
 	for _, v := range e.volumes {
 		v.users.Add(1)
 		for list, chunks := range v.chunks {
-			e.chunks[list] = append(e.chunks[list], chunks...)
+			all := &e.chunks[list]
+			*all = append(*all, chunks...)
 		}
 	}
 	return e
