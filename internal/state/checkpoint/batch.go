@@ -112,7 +112,9 @@ func (b *batch) commit() error {
 		s.add(p)
 	}
 	if withCatalog {
-		s.catalogs = append(s.catalogs, b.number)
+		for s.catalogs = append(s.catalogs, b.number); len(s.catalogs) > catalogsKept; s.catalogs = s.catalogs[1:] {
+			s.remove(s.catalogs[0], catalogSuffix)
+		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		maps.Copy(s.manifests, b.manifests)

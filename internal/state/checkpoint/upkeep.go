@@ -42,9 +42,6 @@ func (s *store) needed(others []*Manifest) map[*pack]map[window.PieceID]bool {
 // for. That delay lets reads and copies of a replaced manifest finish. Pieces
 // of the pinned manifests, which are being fetched, count as used.
 func (s *store) sweep(pinned []*Manifest) {
-	for ; len(s.catalogs) > catalogsKept; s.catalogs = s.catalogs[1:] {
-		s.remove(s.catalogs[0], catalogSuffix)
-	}
 	for _, p := range s.unlistUnused(pinned) {
 		p.close()
 		s.remove(p.number, packSuffix)
