@@ -92,6 +92,11 @@ func drawShape(w *world.World) shape {
 	return s
 }
 
+// hashParents has about half of all seeds keep neighbours in one range. The others hash each cell, as an earlier release's cluster does.
+func (s *shape) hashParents(seed uint64) {
+	s.cluster.RangeResolution = [...]int{0, 7, 0, 8}[seed%13%4]
+}
+
 // addWitness gives the faults of the witness about as much weight as the seed's others.
 func (s *shape) addWitness() {
 	s.witness = true

@@ -19,7 +19,7 @@ const (
 )
 
 func (p *Publisher) candidate(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure) lease.Candidate {
-	c := lease.Candidate{Load: r.load, Fitness: p.fitness(id, r, locked, tenure)}
+	c := lease.Candidate{Load: r.load, Fitness: p.fitness(id, r, locked, tenure), Woken: locked.Woken()}
 	if p.Cluster.Shards == 1 { // a lone log's receipts say as much
 		return c
 	}

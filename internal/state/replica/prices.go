@@ -84,5 +84,8 @@ func (l Locked) Watermark() event.Millis {
 	return l.r.watermark()
 }
 
+// Woken reports whether the range was a passive standby until this load.
+func (l Locked) Woken() bool { return l.r.origin.Woken }
+
 // Retired reports whether the range has moved away, and is served only until routes catch up.
 func (l Locked) Retired() bool { return l.r.retired }
