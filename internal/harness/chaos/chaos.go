@@ -58,6 +58,7 @@ type Config struct {
 	Calm bool
 	// Witness gives the cluster one, and adds the faults that need it. Naming one of those does too.
 	Witness bool
+	Passive bool // standbys are, however few the events
 	// Dir takes the cluster, its logs and the record, and is kept. If it is empty,
 	// a temporary directory does, and is kept only if the run fails.
 	Dir    string
@@ -161,6 +162,9 @@ func (r *run) attack(ctx context.Context) error {
 	if r.Seed%2 == 1 { // the other half of all runs keep to the default
 		r.products, r.pingLife = true, shortPingLife
 		flags = append(flags, "--products", strings.Join(record.Products, ","), "--ping-life", r.pingLife.String())
+	}
+	if r.Passive {
+		flags = append(flags, "--passive-standby-from", "0")
 	}
 	starting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -89,11 +89,8 @@ func Run(seed uint64, transcript io.Writer) Result {
 			s.addLives()
 		}
 		s.adrift = seed%2 == 1
-<<<<<<< HEAD
 		s.passive = s.passive || seed >= FirstPassiveSeed
-=======
 		s.hashParents(seed)
->>>>>>> main
 	}, (*run).rage)
 }
 
