@@ -20,6 +20,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | **State and prices** | |
 | [state-layout](state-layout.md) | How exact windows are laid out in memory, and what that costs |
 | [packing](packing.md) | How the state was halved |
+| [passive-standby](passive-standby.md) | Why a busy range's standby follows checkpoints, and neither counts nor is cold |
 | [layers](layers.md) | How the windows became lists, layers and open intervals, and why the checkpoint is not the state |
 | [formats-for-signals-and-parents](formats-for-signals-and-parents.md) | Where signals, live products and parent cells will go in the stored bytes |
 | [cost-of-an-event](cost-of-an-event.md) | What was taken off the CPU for each event, and why the target is still missed |

@@ -13,12 +13,14 @@ type standing struct {
 }
 
 // Keeps reports whether this node holds a range's lease, and is fit enough that no recovering replica would outbid it.
+// The lease is measured in its log's commit time, which is known to have reached head: while a log stands still, no other node can do better.
 // It may be called from any goroutine.
-func (h *Holder) Keeps(r event.Range) bool {
+func (h *Holder) Keeps(r event.Range, head event.Millis) bool {
 	s := h.standing.Load()
 	if s == nil || h.env.Uptime()-s.at > h.cluster.Lease {
 		return false
 	}
 	c, stands := s.Candidacy[r]
-	return stands && c.Fitness != Lagging && h.Tenure(r, c.Load).Term != 0
+	last := h.shards[r.LeaseShard(len(h.shards))].granted.Load()
+	return stands && c.Fitness != Lagging && last.holdings[r].load == c.Load && head-last.Stamp < event.Millis(h.cluster.Lease.Milliseconds())
 }

@@ -100,7 +100,8 @@ type Host struct {
 	starting        atomic.Bool
 	lagging         atomic.Bool
 
-	lastHead, lastHeadAt atomic.Int64 // see LogTime
+	lastHead, lastHeadAt atomic.Int64   // see LogTime
+	sharedHeads          []atomic.Int64 // heads, for other goroutines
 
 	ticking  bool
 	warnedAt time.Duration // of being behind
@@ -118,6 +119,7 @@ func New(env actor.Env, cfg Config) *Host {
 		servedElsewhere: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
 		superseded: make([]atomic.Bool, cfg.Cluster.Ranges),
 		paces:      make([]pace, cfg.Cluster.Shards), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
+	h.sharedHeads = make([]atomic.Int64, cfg.Cluster.Shards)
 	h.preloads = map[event.Range]*preload{}
 	h.recounts = newRecountSpace(&cfg)
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h), cfg.Rules)
@@ -230,6 +232,7 @@ func (s *sink) Apply(frame feed.Frame) {
 	frame.Parts = slices.DeleteFunc(frame.Parts, func(p feed.Part) bool { return p.Astray && h.takeBack(p.Range, frame.Shard) })
 	h.heads[frame.Shard] = max(h.heads[frame.Shard], frame.Head)
 	h.lastHead.Store(int64(h.heads[frame.Shard]))
+	h.sharedHeads[frame.Shard].Store(int64(h.heads[frame.Shard]))
 	h.lastHeadAt.Store(int64(h.env.Uptime()))
 	for _, part := range frame.Parts {
 		events += count(part.Events)

@@ -140,6 +140,9 @@ func (h *Host) Await(ctx context.Context, id event.Range, min event.Millis) {
 	}
 }
 
+// Head returns the latest commit time that this node has heard of in a log.
+func (h *Host) Head(s event.Shard) event.Millis { return event.Millis(h.sharedHeads[s].Load()) }
+
 // LogTime returns the commit time that a log was last heard to have reached, if that was lately.
 func (h *Host) LogTime() (head event.Millis, known bool) {
 	head = event.Millis(h.lastHead.Load())
