@@ -6,6 +6,7 @@
 package lease
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -28,8 +29,6 @@ type Candidate struct {
 	// Load is new each time that the range is loaded, so that a term never spans two copies of its prices.
 	Load    uint64
 	Fitness Fitness
-	// Woken says that the replica was a passive standby, and has loaded because the range needs it.
-	Woken bool
 	// OwnThrough and TwinThrough are as in a leasepb.Bid, or zero.
 	OwnThrough, TwinThrough event.Millis
 }
@@ -72,10 +71,10 @@ type Holder struct {
 	view    *plan.View
 	shards  []tenancy
 
-	candidacy   Candidacy
-	candidacyAt time.Duration
-	standing    atomic.Pointer[standing]
-	loadedAt    []time.Duration // by range: when its Candidate's Load was first seen
+	candidacy    Candidacy
+	candidacyAt  time.Duration
+	standing     atomic.Pointer[standing]
+	firstGrantAt time.Duration // from any shard
 }
 
 // tenancy is the dealings with one shard.
@@ -87,11 +86,12 @@ type tenancy struct {
 	asked    [checksPerLease]moment // when each recent seq was sent
 	answered uint64                 // the seq of the last grant
 	heard    int64                  // the stamp of the last that came, used or not
-	openedAt time.Duration          // when the first came
 	bids     map[event.Range]bid
 	// yield is left out of every renewal until one is answered. A bid that shared an
 	// entry with the release would hide it, and the range would never change hands.
 	yield []uint32
+
+	firstGrantAt time.Duration
 }
 
 type bid struct {
@@ -101,7 +101,7 @@ type bid struct {
 
 // NewHolder starts with no leases. wall reads the machine's own time of day, with all its jumps.
 func NewHolder(env actor.Env, wall func() event.Millis, cluster *settings.Cluster) *Holder {
-	h := &Holder{env: env, wall: wall, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards), loadedAt: make([]time.Duration, cluster.Ranges)}
+	h := &Holder{env: env, wall: wall, cluster: cluster, session: env.Rand().Uint64(), shards: make([]tenancy, cluster.Shards)}
 	for s := range h.shards {
 		h.shards[s].granted.Store(new(granted))
 	}
@@ -137,7 +137,6 @@ func (h *Holder) Receive(from actor.Addr, msg any) {
 	case *plan.View:
 		h.view = msg
 	case Candidacy:
-		h.noteLoads(msg)
 		h.candidacy, h.candidacyAt = msg, h.env.Uptime()
 		h.standing.Store(&standing{msg, h.candidacyAt})
 	case *leasepb.Grant:
@@ -147,19 +146,13 @@ func (h *Holder) Receive(from actor.Addr, msg any) {
 	}
 }
 
-func (h *Holder) noteLoads(next Candidacy) {
-	for r, c := range next {
-		if last, ok := h.candidacy[r]; !ok || last.Load != c.Load {
-			h.loadedAt[r] = h.env.Uptime()
-		}
-	}
-}
-
 // defers reports whether a standby leaves the first bid for a range to the preferred replica. A free lease goes to the first bidder,
-// so when both start together, or the log opens, the standby would as often win, and have to hand the lease over later.
+// so when a region starts the standby would as often win, and have to hand the lease over later.
+// A node that has been running for a while never defers, or a failover would wait.
 func (h *Holder) defers(t *tenancy, r event.Range) bool {
 	_, bidding := t.bids[r]
-	if bidding || h.candidacy[r].Woken || t.openedAt != 0 && h.env.Uptime()-max(t.openedAt, h.loadedAt[r]) >= headStart {
+	older := func(at, age time.Duration) bool { return at != 0 && h.env.Uptime()-at >= age }
+	if bidding || older(t.firstGrantAt, headStart) || older(h.firstGrantAt, timing.Stuck) {
 		return false
 	}
 	replicas := h.view.Local.Ranges[r].Replicas
@@ -256,9 +249,8 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	if g.Session != h.session {
 		return
 	}
-	if t.openedAt == 0 {
-		t.openedAt = h.env.Uptime()
-	}
+	t.firstGrantAt = cmp.Or(t.firstGrantAt, h.env.Uptime())
+	h.firstGrantAt = cmp.Or(h.firstGrantAt, h.env.Uptime())
 	if t.heard = g.Stamp; g.Seq == 0 || g.Seq > t.seq || t.seq-g.Seq >= checksPerLease || g.Seq < t.answered ||
 		g.Seq == t.answered && stamp <= last.Stamp {
 		return

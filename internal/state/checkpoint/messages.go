@@ -13,7 +13,6 @@ type Load struct {
 	*Manifest
 	Attempt uint64 // named in the replies
 	Disk    window.Disk
-	Woken   bool // the replica was a passive standby until now
 }
 
 // Unload says that a range no longer needs to be served here.

@@ -41,7 +41,6 @@ type standby struct {
 	beatsLeft   int // until the publisher counts as silent
 	activeUntil time.Duration
 	preloaded   bool // the state actor has loaded a checkpoint since the range turned passive
-	woken       bool // it has been passive, and has not been loaded since
 
 	aloneBeats int // at the publisher: until the standby no longer counts as passive
 }
