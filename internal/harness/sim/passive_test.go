@@ -4,7 +4,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -41,9 +40,9 @@ func (g *region) activeStandby() error {
 }
 
 // withPassiveStandbys plays a script once the east's are, and one of its cells' prices is climbing.
-func withPassiveStandbys(t *testing.T, nodes int, script func(r *run, east *region, cells []event.Cell)) {
+func withPassiveStandbys(t *testing.T, script func(r *run, east *region, cells []event.Cell)) {
 	scenario(t, 1, func(s *shape) {
-		calmRegions(nodes, 4)(s)
+		calmRegions(3, 4)(s)
 		s.tuning, s.checkpointEvery, s.passive = shard.DefaultTuning(), 5*time.Second, true
 	}, func(r *run, east, _ *region) {
 		cells, release := east.holdStill()
@@ -64,7 +63,7 @@ func (g *region) withoutFreshPrice(cells []event.Cell) error {
 }
 
 func TestAPassiveStandbyTakesOverInTimeWithoutAPlanner(t *testing.T) {
-	withPassiveStandbys(t, 3, func(r *run, east *region, cells []event.Cell) {
+	withPassiveStandbys(t, func(r *run, east *region, cells []event.Cell) {
 		for _, n := range east.nodes {
 			if n == east.leader() { // a new leader waits out a whole lease, whatever the standbys do
 				continue
@@ -84,7 +83,7 @@ func TestAPassiveStandbyTakesOverInTimeWithoutAPlanner(t *testing.T) {
 }
 
 func TestAPassiveStandbyRelievesAPublisherWhoseRangesAreStarved(t *testing.T) {
-	withPassiveStandbys(t, 3, func(r *run, east *region, cells []event.Cell) {
+	withPassiveStandbys(t, func(r *run, east *region, cells []event.Cell) {
 		slow, until := east.holderOf(cells[0]), r.Elapsed()+3*timing.Stuck
 		r.every(500*ms, func() {
 			if r.Elapsed() < until {
@@ -98,7 +97,7 @@ func TestAPassiveStandbyRelievesAPublisherWhoseRangesAreStarved(t *testing.T) {
 }
 
 func TestAPassiveStandbySavesForAPublisherThatCannot(t *testing.T) {
-	withPassiveStandbys(t, 3, func(r *run, east *region, cells []event.Cell) {
+	withPassiveStandbys(t, func(r *run, east *region, cells []event.Cell) {
 		id := east.rangeOf(cells[0])
 		keeper := east.find(east.plan.Ranges[id].Keepers[0])
 		east.holderOf(cells[0]).Stall(actor.Checkpoints, 30*time.Second)
@@ -112,8 +111,8 @@ func TestAPassiveStandbySavesForAPublisherThatCannot(t *testing.T) {
 }
 
 func TestAStandbyStaysPassiveThroughAShortSilenceAndAPauseOfTheWholeRegion(t *testing.T) {
-	withPassiveStandbys(t, 3, func(r *run, east *region, cells []event.Cell) {
-		for pause, nodes := range slices.All([][]*server{{east.holderOf(cells[0])}, east.nodes}) {
+	withPassiveStandbys(t, func(r *run, east *region, cells []event.Cell) {
+		for pause, nodes := range [][]*server{{east.holderOf(cells[0])}, east.nodes} {
 			for _, n := range nodes {
 				n.Freeze(time.Duration(1+2*pause) * 500 * ms)
 			}
@@ -125,8 +124,18 @@ func TestAStandbyStaysPassiveThroughAShortSilenceAndAPauseOfTheWholeRegion(t *te
 	})
 }
 
+func TestAStandbyStaysPassiveWhileItsLogStandsStill(t *testing.T) {
+	withPassiveStandbys(t, func(r *run, east *region, _ []event.Cell) {
+		for _, n := range east.nodes {
+			n.Stall(actor.Log, 6*time.Second)
+		}
+		r.pass(5 * time.Second)
+		r.fail(east.activeStandby())
+	})
+}
+
 func TestRangesWithPassiveStandbysMoveWithoutHoldingUpAPrice(t *testing.T) {
-	withPassiveStandbys(t, 3, func(r *run, east *region, cells []event.Cell) {
+	withPassiveStandbys(t, func(r *run, east *region, cells []event.Cell) {
 		leaving := east.holderOf(cells[0])
 		east.addNode()
 		east.expectPricesOnTime(cells, 10*time.Second)

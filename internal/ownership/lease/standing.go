@@ -22,5 +22,6 @@ func (h *Holder) Keeps(r event.Range, head event.Millis) bool {
 	}
 	c, stands := s.Candidacy[r]
 	last := h.shards[r.LeaseShard(len(h.shards))].granted.Load()
-	return stands && c.Fitness != Lagging && last.holdings[r].load == c.Load && head-last.Stamp < event.Millis(h.cluster.Lease.Milliseconds())
+	_, given := last.steps[r] // unlike holdings, this outlasts a lapse
+	return stands && c.Fitness != Lagging && given && head-last.Stamp < event.Millis(h.cluster.Lease.Milliseconds())
 }
