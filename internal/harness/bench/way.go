@@ -42,7 +42,7 @@ func (r *run) newWay(ctx context.Context, region event.Region, c *client.Client,
 		return library{c}
 	}
 	return plain.New(ctx, plain.Config{Protocol: protocol, URLs: r.URLs[region], First: int(r.dialled[region].Add(1)), Token: r.Token, TLS: r.TLS,
-		Products: r.products(), Once: once, Retrying: r.noteRefusal(region)})
+		Products: r.products(), Signals: r.signals(), Once: once, Retrying: r.noteRefusal(region)})
 }
 
 // library is the way through the Go client.

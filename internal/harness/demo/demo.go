@@ -50,6 +50,15 @@ func Open(ctx context.Context, config local.Config) (*Demo, error) {
 			return nil, err
 		}
 	}
+	for _, c := range t.clients { // the second changes nothing, and has that client learn of it
+		if _, err = c.DeclareSignal(ctx, etaSignal, "count", "sum"); err == nil {
+			t.eta, err = c.Signal(etaSignal)
+		}
+		if err != nil {
+			d.Close()
+			return nil, err
+		}
+	}
 	sending, cancel := context.WithCancel(context.Background())
 	var sender sync.WaitGroup
 	sender.Go(func() { t.run(sending) })
@@ -136,6 +145,7 @@ type Sight struct {
 	Partial  bool
 	Price    *apiv1.Multiplier // of the stadium; nil if refused
 	Refusal  client.Reason
+	ETA      time.Duration // the mean at the stadium in the last minute
 }
 
 // Look asks both regions, and gives up on one that stays silent.
@@ -152,6 +162,9 @@ func (d *Demo) Look(ctx context.Context) Scene {
 			for _, reading := range readings {
 				sight.Counted += eventsIn(reading)
 				sight.Partial = sight.Partial || reading.Partial
+				if eta := reading.Windows[0].Signals[etaSignal]; reading.Cell == d.Stadium().String() && eta.GetCount() > 0 {
+					sight.ETA = time.Duration(eta.GetSum()/int64(eta.GetCount())) * time.Second
+				}
 			}
 		})
 		reads.Go(func() {
@@ -166,5 +179,5 @@ func (d *Demo) Look(ctx context.Context) Scene {
 
 func eventsIn(cell *apiv1.Cell) uint64 {
 	t := cell.Totals
-	return t.GetDriverAvailable() + t.GetDriverBusy() + t.GetRideRequest() + t.GetTripCompleted()
+	return t.GetDriverAvailable() + t.GetDriverBusy() + t.GetRideRequest() + t.GetTripCompleted() + cell.SignalTotals[etaSignal].GetTotals().GetCount()
 }

@@ -35,7 +35,8 @@ func (d *Demo) acts(length time.Duration) []act {
 		words: "New York's traffic goes to east and San Francisco's to west. One batch in ten is sent to both.",
 		share: 0.1, begin: surely(func() {}), shown: whole,
 	}, {
-		words: "A concert ends in New York. East prices the stadium, and west answers by asking east.",
+		words: "A concert ends in New York. East prices the stadium, and west answers by asking east.\n" +
+			"Its mean eta comes from a signal that the demo has declared, and rises with the crowd.",
 		share: 0.2, begin: surely(func() { d.Concert(length*2/3 + actPatience/4) }),
 		shown: func(s Scene) bool { return s.Regions[event.West].Price.GetMultiplier() >= 2 },
 	}, {
@@ -109,6 +110,7 @@ The traffic goes on until Ctrl-C. Your turn, at %[5]s or from another terminal:
 
   curl %[3]s/v1/cells/%[4]s
   %[1]s status --dir %[2]s
+  %[1]s policy set --target 'eta_mean_60 / 180.0' --dir %[2]s
   %[1]s cluster kill --dir %[2]s east-1
   %[1]s cluster add --dir %[2]s --region west
   %[1]s compare --dir %[2]s
@@ -118,12 +120,12 @@ The traffic goes on until Ctrl-C. Your turn, at %[5]s or from another terminal:
 	}
 }
 
-const columns = "  %-9v%-6v%11v   %-22v%-22v%-19v%v\n"
+const columns = "  %-9v%-6v%11v   %-22v%-22v%-19v%-21v%v\n"
 
 // scenes prints and yields a scene at each interval.
 func (d *Demo) scenes(ctx context.Context, out io.Writer, interval time.Duration) iter.Seq[Scene] {
 	return func(yield func(Scene) bool) {
-		fmt.Fprintf(out, columns, "time", "link", "sent", "counted in east", "counted in west", "stadium, in east", "in west")
+		fmt.Fprintf(out, columns, "time", "link", "sent", "counted in east", "counted in west", "stadium, in east", "in west", "mean eta")
 		for ticks := time.Tick(interval); ; {
 			select {
 			case <-ticks:
@@ -137,7 +139,7 @@ func (d *Demo) scenes(ctx context.Context, out io.Writer, interval time.Duration
 				link = "CUT"
 			}
 			east, west := s.Regions[event.East], s.Regions[event.West]
-			fmt.Fprintf(out, columns, time.Now().Format(time.TimeOnly), link, count(s.Sent), east.counted(), west.counted(), east.price(), west.price())
+			fmt.Fprintf(out, columns, time.Now().Format(time.TimeOnly), link, count(s.Sent), east.counted(), west.counted(), east.price(), west.price(), east.ETA)
 			if !yield(s) {
 				return
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/node"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 // server is a machine, and the process on it if there is one.
@@ -42,9 +43,10 @@ type life struct {
 	passive uint64 // a bit for each range that has been, since it last published
 	*world.Process
 	*node.Actors
-	id      string
-	told    *plan.View
-	restart int // the region's count of disk losses when it started
+	settings *settings.Cluster
+	id       string
+	told     *plan.View
+	restart  int // the region's count of disk losses when it started
 }
 
 type diskCopy struct {
@@ -85,6 +87,7 @@ func (n *server) boot() {
 	// Its cores are full for two seconds in six, so that whatever gives way to live work has to.
 	core.Busy = func() float64 { return float64(l.Now() / 2000 % 3 / 2) }
 	l.Actors = node.Assemble(core, l.Spawn)
+	l.settings = core.Cluster
 	l.OnExit = l.Close
 	n.tell(n.view)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -107,8 +108,9 @@ func (h *Host) firstQueued() (index, priority int) {
 
 func (h *Host) underWay() int { return h.loading[preferred] + h.loading[standIn] + h.loading[standby] }
 
+// spans has the longest history. The node may have yet to hear that it has been lengthened, so a range forgets nothing until it has heard the logs.
 func (h *Host) spans() window.Spans {
-	return window.Spans{History: event.Second(h.cfg.Cluster.History / time.Second), PingLife: event.Second(h.cfg.Cluster.PingLife / time.Second)}
+	return window.Spans{History: event.Second(settings.MaxHistory / time.Second), PingLife: event.Second(h.cfg.Cluster.PingLife / time.Second)}
 }
 
 func (h *Host) startLoad(m checkpoint.Load, priority int) {
@@ -162,7 +164,7 @@ func (h *Host) loaded(p parked) {
 		return
 	}
 	h.drop(h.slots[m.Range].Load())
-	r := &running{id: m.Range, origin: m, windows: p.windows, prices: p.prices, loadedAt: h.env.Uptime(),
+	r := &running{id: m.Range, cluster: h.cfg.Cluster, origin: m, windows: p.windows, prices: p.prices, loadedAt: h.env.Uptime(),
 		at: slices.Clone(m.At), integrity: make([]feed.Integrity, len(m.At)), unheard: slices.Repeat([]bool{true}, len(m.At)),
 		tentative: make([]bool, len(m.At))}
 	r.meter = digest.NewMeter(r.id, h.region, len(r.at), p.windows.Loaded())

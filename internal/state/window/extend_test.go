@@ -14,7 +14,7 @@ func TestAnExtendedRangeEqualsBruteForce(t *testing.T) {
 		}
 	}
 	for seed := range uint64(*modelSeeds / 4) {
-		runModel(t, seed, reached, takeOver, (*model).repeat)
+		runModel(t, seed, reached, takeOver, (*model).repeat, (*model).checkSignals)
 		runModel(t, seed, reached, takeOver, (*model).pingSteadily)
 	}
 	for _, what := range []string{"eviction", "returning cell", "regular"} {

@@ -56,6 +56,16 @@ func (v vantage) must(e *event) bool {
 	return e.ackMS[0] <= v.watermarks[0] || e.ackMS[1] <= v.watermarks[1]
 }
 
+// regions says in whose shards an answer may and must have an event.
+func (v vantage) regions(e *event) (may, must [2]bool) {
+	for r := range 2 {
+		may[r] = e.sent[r] <= v.by
+		// A region took the event if it said so, or if the other never saw it.
+		must[r] = e.tookMS[r] <= v.watermarks[r] || v.must(e) && e.sent[1-r] > v.by
+	}
+	return may, must
+}
+
 // allTime is the totals, and then the shards: east, west and both.
 type allTime [4]tally
 
@@ -119,12 +129,7 @@ func latest[T ~int64](sofar, next T) T {
 func (m *minute) totals(v vantage) (sum bounds[allTime]) {
 	for i := range m.events {
 		e := &m.events[i]
-		var may, must [2]bool
-		for r := range 2 {
-			may[r] = e.sent[r] <= v.by
-			// A region took the event if it said so, or if the other never saw it.
-			must[r] = e.tookMS[r] <= v.watermarks[r] || v.must(e) && e.sent[1-r] > v.by
-		}
+		may, must := v.regions(e)
 		sum.least.count(e, v.must(e), must)
 		sum.most.count(e, v.may(e), may)
 	}
