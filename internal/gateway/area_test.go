@@ -21,6 +21,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // fakeAreas answers from a world's quotes and steps. The east has every zone but those that the test moves.
@@ -297,6 +298,22 @@ func TestAStreamsWatermarkWaitsForEveryRangesHolder(t *testing.T) {
 		w.set(func() { a.stuck[5] = false })
 		if after := inASecond(); before != int64(testNow-300) || held != before || after != int64(testNow) {
 			t.Errorf("its watermarks were %d, %d and %d", before, held, after)
+		}
+	})
+}
+
+// One holder's first report comes after the snapshot has been taken.
+func TestAStreamOfAQuietAreaDoesNotBeginPartial(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w, a := newAreaWorld(t)
+		id := w.cluster.RangeOf(testCell)
+		w.set(func() { a.stuck[id] = true })
+		time.AfterFunc(snapshotWait+timing.Heartbeat, func() { w.set(func() { a.stuck[id] = false }) })
+		ctx, hangUp := context.WithCancel(t.Context())
+		defer hangUp()
+		next := w.nodes[0][0].followed(ctx, t, testCell.Zone().String())
+		if done, first := next(), next(); !done.GetSnapshotDone() || first.Partial {
+			t.Errorf("it begins with %v and %v", done, first)
 		}
 	})
 }

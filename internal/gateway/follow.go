@@ -43,10 +43,17 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 	if err := g.sendSnapshot(ctx, f, area, product, send); err != nil {
 		return err
 	}
+	steps, err := g.awaitFirstWatermark(ctx, f)
+	if err == nil && len(steps) > 0 {
+		err = send(update{snapshotDone: true})
+	}
+	if err != nil {
+		return err
+	}
 	silence := time.NewTimer(longestUntold)
 	defer silence.Stop()
 	var told event.Millis
-	for u := (update{snapshotDone: true, tells: true}); ; {
+	for u := (update{steps: steps, snapshotDone: len(steps) == 0, tells: true}); ; {
 		if watermark := f.Watermark(millis(timing.Poll)); u.tells || watermark > told {
 			told = watermark
 			u.tells = true
@@ -76,6 +83,27 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 			return err
 		}
 	}
+}
+
+// awaitFirstWatermark gives the holders time to report, and returns the steps that came meanwhile.
+// A quiet range's snapshot is vouched for only by its last step, so a healthy region's stream would otherwise begin partial.
+func (g *Gateway) awaitFirstWatermark(ctx context.Context, f *watch.Follower) (steps []watch.Step, _ error) {
+	const longest = timing.Silence / 2
+	ctx, cancel := context.WithTimeout(ctx, longest)
+	defer cancel()
+	for partial(f.Watermark(0), g.Latest()+millis(longest)) {
+		select {
+		case <-f.Ready():
+		case <-ctx.Done():
+			return steps, nil
+		}
+		more, err := f.Take()
+		if err != nil {
+			return nil, err
+		}
+		steps = append(steps, more...)
+	}
+	return steps, nil
 }
 
 func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *event.Area, product event.Product, send func(update) error) error {

@@ -315,6 +315,9 @@ func (g *Gateway) askSurveys(ctx context.Context, to *forward.Peer, client admis
 	for i, m := range res.Surveys {
 		surveys[i] = survey{refused: forward.DecodeRefusal(m.Refusal), Survey: board.Survey{Term: m.Term, Zones: decodeZones(m.Zones),
 			Watermark: event.Millis(m.WatermarkMs), Last: board.Price{Cell: event.Cell(m.LastCell), Value: rule.Tenths(m.LastTenths)}}}
+		if i == 0 && surveys[i].reason() == refusal.Overloaded {
+			g.shedAt.Store(new(time.Now()))
+		}
 		if m.Quotes != nil {
 			if surveys[i].quotes, err = forward.DecodeQuotes(m.Quotes, to.Region); err != nil {
 				return nil, err
