@@ -20,13 +20,14 @@ type jsonNode struct {
 	url, token string
 	transport  *http.Transport
 	products   event.Products
+	signals    event.Signals
 }
 
 func dialJSON(life context.Context, url string, cfg Config) node {
 	transport := &http.Transport{Protocols: new(http.Protocols), TLSClientConfig: cfg.TLS.Clone(), MaxIdleConnsPerHost: maxUnanswered}
 	transport.Protocols.SetHTTP1(true)
 	context.AfterFunc(life, transport.CloseIdleConnections)
-	return jsonNode{url, cfg.Token, transport, cfg.Products}
+	return jsonNode{url, cfg.Token, transport, cfg.Products, cfg.Signals}
 }
 
 // send writes its JSON by hand, since a library would need more cores than the whole cluster does.
@@ -43,9 +44,16 @@ func (n jsonNode) send(ctx context.Context, b client.Batch) (client.Ack, error) 
 		if product := e.Cell.Product(); product != 0 {
 			body = append(append(body, `","product":"`...), n.products.Name(product)...)
 		}
-		body = append(append(body, `","kind":"`...), apiv1.Kind_name[int32(kindOf(e))]...)
+		signal := e.Kind.Signal()
+		if signal != 0 {
+			body = append(append(body, `","signal":"`...), n.signals.Name(signal)...)
+		} else {
+			body = append(append(body, `","kind":"`...), apiv1.Kind_name[int32(kindOf(e))]...)
+		}
 		body = strconv.AppendUint(append(body, `","actor":`...), e.Actor, 10)
-		if e.FareCents != 0 {
+		if signal != 0 {
+			body = strconv.AppendInt(append(body, `,"value":`...), int64(e.Value()), 10)
+		} else if e.FareCents != 0 {
 			body = strconv.AppendUint(append(body, `,"fare_cents":`...), uint64(e.FareCents), 10)
 		}
 		body = append(body, '}')

@@ -21,7 +21,7 @@ func (t terms) blend(own, neighbours int64) int64 {
 // targetOf works a publication's target out again, and reports whether its inputs are those that its terms call for.
 func (t terms) targetOf(got record.Multiplier, tally excuses.Tally) (target int64, consistent bool) {
 	in, want := got.Inputs, record.Inputs{}
-	own := t.own(got.Demand, got.Supply, in.Requests60+in.Trips60, in.FreeDrivers)
+	own := t.own(got.Demand, got.Supply, in.Requests60+in.Trips60, in.FreeDrivers, in.ETADistinct60)
 	switch t.formula {
 	case record.GapTarget:
 		want.Riders60, want.Riders300, want.Riders900 = in.Riders60, in.Riders300, got.Demand-3*in.Riders60-2*in.Riders300
@@ -30,6 +30,8 @@ func (t terms) targetOf(got record.Multiplier, tally excuses.Tally) (target int6
 		want.Requests60, want.Trips60 = in.Requests60, in.Trips60
 	case record.FreeTarget:
 		want.FreeDrivers = in.FreeDrivers
+	case record.SignalTarget:
+		want.ETADistinct60 = in.ETADistinct60
 	}
 	if t.formula != "" || t.smoothing != 0 {
 		want.OwnTarget = float64(own) / 10

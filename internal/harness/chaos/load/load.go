@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,7 +40,7 @@ type Config struct {
 	Seed            uint64
 	EventsPerSecond int
 	MaxAge          time.Duration
-	// Steer sets caps and changes the policy, which would harm a cluster that others use.
+	// Steer sets caps, changes the policy and declares signals, which would harm a cluster that others use.
 	Steer bool
 	// Products and FreeDrivers say that the cluster has record.Products, and a life for pings.
 	Products, FreeDrivers bool
@@ -56,6 +57,8 @@ type Load struct {
 	sources sources
 	past    past
 	fares   fares
+
+	declared [len(record.DeclaredSignals)]atomic.Bool
 
 	sends, reads, rereads slots
 	work                  sync.WaitGroup
@@ -91,6 +94,9 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 		l.work.Go(func() { l.steer(ctx, streaming, region, rand.New(rand.NewPCG(l.Seed, 200+uint64(region)))) })
 	}
 	l.startAreas(ctx, streaming)
+	if l.Steer {
+		l.startSignals(ctx, streaming)
+	}
 	random := rand.New(rand.NewPCG(l.Seed, 2))
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
