@@ -254,12 +254,13 @@ func TestACellThatUsesUpTheRequestsPatienceMakesNoOtherPartial(t *testing.T) {
 func TestAPriceThatAnOverloadHasAgedIsRefusedAndNotPartial(t *testing.T) {
 	for name, c := range map[string]struct {
 		renewal    *refusal.Error
-		starved    bool
+		starved    int // the node that is, or -1
 		overloaded bool
 	}{
-		"the owner is overloaded": {refusal.Exhausted("CPU", "busy"), false, true},
-		"this node is overloaded": {errUnconfirmed, true, true},
-		"the lease is moving":     {errUnconfirmed, false, false},
+		"the owner sheds the read": {refusal.Exhausted("CPU", "busy"), -1, true},
+		"this node is overloaded":  {errUnconfirmed, 0, true},
+		"the owner is overloaded":  {errUnconfirmed, 1, true},
+		"the lease is moving":      {errUnconfirmed, -1, false},
 	} {
 		inMadeUpTime(t, func(t *testing.T) {
 			w := newWorld(t, pricingBy(func(cell event.Cell, now event.Millis) (board.Publication, error) {
@@ -273,14 +274,14 @@ func TestAPriceThatAnOverloadHasAgedIsRefusedAndNotPartial(t *testing.T) {
 				return p, nil
 			}))
 			n := w.nodes[0][0]
-			for i := 0; c.starved && i < 2; i++ {
-				n.Admission.Observe(admission.Sample{Delay: time.Second})
+			for i := 0; c.starved >= 0 && i < 2; i++ {
+				w.nodes[0][c.starved].Admission.Observe(admission.Sample{Delay: time.Second})
 			}
 			got := n.multipliers(t, []event.Cell{testCell, cellsAround(101)[100]}, 2000)
 			if refused := len(got.Multipliers) == 0 && got.Refused[0].Reason == string(refusal.Overloaded); refused != c.overloaded {
 				t.Errorf("%s, and the answer is %v", name, got)
 			}
-			if last := got.Refused[len(got.Refused)-1]; (last.Reason == string(refusal.Overloaded)) != c.starved {
+			if last := got.Refused[len(got.Refused)-1]; (last.Reason == string(refusal.Overloaded)) != (c.starved >= 0) {
 				t.Errorf("%s, and the cell that was waited for is %s", name, last.Reason)
 			}
 		})

@@ -311,13 +311,13 @@ func (g *Gateway) askSurveys(ctx context.Context, to *forward.Peer, client admis
 	if err != nil || len(res.Surveys) != len(ids) {
 		return nil, cmp.Or(err, forward.ErrBadAnswer)
 	}
+	if res.Overloaded {
+		g.peers.Overload.Note()
+	}
 	surveys := make([]survey, len(ids))
 	for i, m := range res.Surveys {
 		surveys[i] = survey{refused: forward.DecodeRefusal(m.Refusal), Survey: board.Survey{Term: m.Term, Zones: decodeZones(m.Zones),
 			Watermark: event.Millis(m.WatermarkMs), Last: board.Price{Cell: event.Cell(m.LastCell), Value: rule.Tenths(m.LastTenths)}}}
-		if i == 0 && surveys[i].reason() == refusal.Overloaded {
-			g.shedAt.Store(new(time.Now()))
-		}
 		if m.Quotes != nil {
 			if surveys[i].quotes, err = forward.DecodeQuotes(m.Quotes, to.Region); err != nil {
 				return nil, err
@@ -334,7 +334,7 @@ func (r relay) Survey(ctx context.Context, req *connect.Request[relaypb.SurveyRe
 		return nil, errMalformed
 	}
 	q := &board.Query{Area: area, Product: event.Product(m.Product), Above: rule.Tenths(m.AboveTenths), After: event.Cell(m.After), Highest: m.Highest, Limit: int(m.Limit)}
-	client, res := admission.Client(m.Client), new(relaypb.Surveys)
+	client, res := admission.Client(m.Client), &relaypb.Surveys{Overloaded: r.g.Admission.Overloaded()}
 	if refused := r.admit(ctx, client, 0, len(ids)*rangeWorthBytes); refused != nil {
 		res.Surveys = slices.Repeat([]*relaypb.Surveys_Survey{{Refusal: forward.EncodeRefusal(refused)}}, len(ids))
 		return connect.NewResponse(res), nil

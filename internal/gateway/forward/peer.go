@@ -59,11 +59,12 @@ type Peer struct {
 
 	Calls    *admission.Budget // those that one client has to itself
 	refusals refusalCache
+	overload *overloadNews
 	answers  atomic.Uint64 // calls that it has answered
 }
 
 func (ps *Peers) newPeer(region event.Region, name, addr string) *Peer {
-	p := &Peer{name: name, Region: region, addr: addr, Calls: admission.NewBudget("calls to other nodes", MaxCalls)}
+	p := &Peer{name: name, Region: region, addr: addr, overload: &ps.Overload, Calls: admission.NewBudget("calls to other nodes", MaxCalls)}
 	p.Health = route.Health{Life: ps.Life, Ping: p.ping, Overdue: timing.Beat, Limit: timing.LinkSilence}
 	p.transport = &http.Transport{DialContext: ps.Dial, TLSClientConfig: ps.Credentials.ForPeers()}
 	url := ps.Credentials.Scheme() + "://" + addr + RelayPrefix(region)

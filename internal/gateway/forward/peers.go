@@ -39,6 +39,8 @@ type Peers struct {
 	Self *Peer
 	// Writers counts the requests that this node is storing.
 	Writers writers
+	// Overload is what other nodes have said of theirs, when asked for prices.
+	Overload overloadNews
 
 	routing atomic.Pointer[routing] // nil until the first view
 	viewing sync.Mutex              // orders calls to SetView

@@ -137,6 +137,9 @@ func (p *Peer) Quote(cells []event.Cell) ([]Quote, error) {
 	if err != nil {
 		return nil, err
 	}
+	if res.Overloaded {
+		p.overload.Note()
+	}
 	quotes, err := DecodeQuotes(res, p.Region)
 	if err != nil || len(quotes) != len(cells) {
 		return nil, ErrBadAnswer

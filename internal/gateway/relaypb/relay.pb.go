@@ -579,7 +579,9 @@ type Quotes struct {
 	// The quotes' receipts, end to end. Each one's length is among its numbers.
 	Receipts []byte `protobuf:"bytes,4,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	// The node that published them.
-	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// That node is overloaded, though it may have refused nothing.
+	Overloaded    bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +642,13 @@ func (x *Quotes) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *Quotes) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 // See board.Query.
@@ -746,8 +755,10 @@ func (x *SurveyRequest) GetClient() string {
 
 // See board.Survey.
 type Surveys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Surveys       []*Surveys_Survey      `protobuf:"bytes,1,rep,name=surveys,proto3" json:"surveys,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Surveys []*Surveys_Survey      `protobuf:"bytes,1,rep,name=surveys,proto3" json:"surveys,omitempty"`
+	// As in Quotes.
+	Overloaded    bool `protobuf:"varint,2,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +798,13 @@ func (x *Surveys) GetSurveys() []*Surveys_Survey {
 		return x.Surveys
 	}
 	return nil
+}
+
+func (x *Surveys) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 type SnapshotRequest struct {
@@ -1930,12 +1948,15 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"$\n" +
 	"\fQuoteRequest\x12\x14\n" +
-	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\xec\x01\n" +
+	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\x8c\x02\n" +
 	"\x06Quotes\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12A\n" +
 	"\brefusals\x18\x03 \x03(\v2%.twinsurge.relay.Quotes.RefusalsEntryR\brefusals\x12\x1a\n" +
 	"\breceipts\x18\x04 \x01(\fR\breceipts\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\x1aU\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x05 \x01(\bR\n" +
+	"overloaded\x1aU\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"\xd6\x01\n" +
@@ -1947,9 +1968,12 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x05after\x18\x05 \x01(\x06R\x05after\x12\x18\n" +
 	"\ahighest\x18\x06 \x01(\bR\ahighest\x12\x14\n" +
 	"\x05limit\x18\a \x01(\rR\x05limit\x12\x16\n" +
-	"\x06client\x18\b \x01(\tR\x06client\"\xd7\x02\n" +
+	"\x06client\x18\b \x01(\tR\x06client\"\xf7\x02\n" +
 	"\aSurveys\x129\n" +
-	"\asurveys\x18\x01 \x03(\v2\x1f.twinsurge.relay.Surveys.SurveyR\asurveys\x1a\x90\x02\n" +
+	"\asurveys\x18\x01 \x03(\v2\x1f.twinsurge.relay.Surveys.SurveyR\asurveys\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x02 \x01(\bR\n" +
+	"overloaded\x1a\x90\x02\n" +
 	"\x06Survey\x122\n" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
