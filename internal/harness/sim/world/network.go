@@ -17,6 +17,8 @@ type Network struct {
 	Lose func(msg any) bool
 	// Tap, if it is set, is shown every message as it is sent.
 	Tap func(msg any)
+	// Count, if it is set, is shown every message that Machine.Messages counts.
+	Count func(from, to *Machine, kind string)
 
 	cuts []*Cut
 	last map[route]time.Duration // when the latest message arrives
@@ -71,6 +73,9 @@ func (w *World) send(source *Machine, from, to actor.Addr, msg any) {
 	w.record(data)
 	source.meter(len(data))
 	target.Messages++
+	if n.Count != nil {
+		n.Count(source, target, string(kind.Descriptor().Name()))
+	}
 	arrive := func() {
 		if target.process == nil || target.process.find(to) == nil {
 			return
