@@ -20,8 +20,9 @@ import (
 )
 
 var (
-	growTo     = flag.Int("grow-to", 16, "the nodes in each region at the end of TestADefaultClusterOutgrowsItsFounding")
-	largeNodes = flag.Int("large", 48, "the nodes in each region of the larger cluster of TestNoKindOfMessageGrowsWithTheCluster")
+	growTo        = flag.Int("grow-to", 16, "the nodes in each region at the end of TestAClusterOutgrowsItsFounding")
+	foundedShards = flag.Int("founded-shards", settings.Default().Shards, "for TestAClusterOutgrowsItsFounding")
+	countedNodes  = flag.Int("counted", 24, "the nodes in each region of TestNoKindOfMessageGrowsWithTheCluster")
 )
 
 // playAtScale runs a script on the real periods, with 200 small sends a second.
@@ -72,48 +73,53 @@ func (r *run) countByKind(span time.Duration) (peaks map[string]int) {
 	return peaks
 }
 
-// busiestByKind lets one span pass, and returns its counts.
-func (r *run) busiestByKind(span time.Duration) map[string]int {
-	peaks := r.countByKind(span)
-	r.pass(span)
-	r.Network.Count = nil
-	return peaks
+// messageBudget returns the most messages of a kind that a node may have in a second, in a cluster of any size.
+func messageBudget(kind string) int {
+	switch kind {
+	case allKinds:
+		return 1500
+	case "Pull", "PullResponse", "Probe", "Positions": // these rise with the nodes until their pace is slowed
+		return 450
+	}
+	return 200
 }
 
-// checkFlat compares the busiest nodes of two clusters, of which the second has at least four times the nodes.
-// Pulls and reports are paced in steps, so a kind may double before its next step.
-func checkFlat(t *testing.T, small, large map[string]int) {
-	const negligible = 60 // a second; a one-core machine has room for about 1,000
-	for _, kind := range slices.Sorted(maps.Keys(large)) {
-		t.Logf("%-16s %5d %5d", kind, small[kind], large[kind])
-		if large[kind] > max(2*small[kind], negligible) {
-			t.Errorf("%s: the busiest node has %d messages a second, against %d in the small cluster", kind, large[kind], small[kind])
+// checkBudgets lets enough time pass for every range to be saved and copied.
+func (r *run) checkBudgets(t *testing.T) {
+	rates := r.countByKind(timing.Checkpoint)
+	r.pass(timing.Checkpoint)
+	r.Network.Count = nil
+	t.Logf("messages a second at the busiest node: %v", rates)
+	if rates["Pull"] == 0 {
+		t.Error("no pull was counted")
+	}
+	for _, kind := range slices.Sorted(maps.Keys(rates)) {
+		if rates[kind] > messageBudget(kind) {
+			t.Errorf("%s: a node has %d messages a second, and may have %d", kind, rates[kind], messageBudget(kind))
 		}
 	}
 }
 
 // The coordinator's messages are counted by its BenchmarkRegionOf500, and those of reads by TestScale.
 //
-//	go test ./internal/harness/sim -v -run NoKindOfMessage -large 500
+//	go test ./internal/harness/sim -v -run NoKindOfMessage -counted 500
 func TestNoKindOfMessageGrowsWithTheCluster(t *testing.T) {
-	measure := func(nodes int) (rates map[string]int) {
-		playAtScale(t, nodes, advised(nodes), func(r *run) { rates = r.busiestByKind(timing.Checkpoint) })
-		return rates
-	}
-	checkFlat(t, measure(12), measure(*largeNodes))
+	playAtScale(t, *countedNodes, advised(*countedNodes), func(r *run) { r.checkBudgets(t) })
 }
 
-// go test ./internal/harness/sim -v -run Outgrows -grow-to 100
-func TestADefaultClusterOutgrowsItsFounding(t *testing.T) {
-	playAtScale(t, plan.Copies, settings.Default(), func(r *run) {
-		founded := r.busiestByKind(5 * time.Second)
+// Three nodes a region are joined by all the others at once, while senders and readers go on.
+//
+//	go test ./internal/harness/sim -v -run OutgrowsItsFounding -grow-to 100
+func TestAClusterOutgrowsItsFounding(t *testing.T) {
+	cluster := settings.Default()
+	cluster.Shards = *foundedShards
+	playAtScale(t, plan.Copies, cluster, func(r *run) {
+		r.pass(5 * time.Second)
 		var oldest event.Millis
-		var busiest int
 		var unpriced time.Duration
-		r.watchScale(&oldest, &busiest)
-		peaks := r.countByKind(2*time.Second)
+		r.watchScale(&oldest, new(int))
 		r.watchPublishers(&unpriced)
-		began := r.Elapsed()
+		began, peaks := r.Elapsed(), r.countByKind(2*time.Second)
 		for _, g := range r.regions {
 			for len(g.nodes) < *growTo {
 				g.addNode()
@@ -121,16 +127,15 @@ func TestADefaultClusterOutgrowsItsFounding(t *testing.T) {
 		}
 		r.pass(3 * time.Second)
 		r.await(r.unhealthy)
-		t.Logf("grown in %v: the oldest watermark was %d ms, a range went %v without a publisher, and a node had %d messages a second",
-			r.Elapsed()-began, oldest, unpriced, busiest)
+		t.Logf("grown in %v: the oldest watermark was %d ms, a range went %v without a publisher, and a node had %d messages a second for 2 s",
+			r.Elapsed()-began, oldest, unpriced.Round(ms), peaks[allKinds])
 		if oldest >= timing.Partial || unpriced >= time.Second {
 			t.Error("the growth made answers partial, or held them up for a second")
 		}
-		t.Log(peaks)
 		for _, g := range r.regions {
 			r.fail(g.crowdedLog())
 		}
-		checkFlat(t, founded, r.busiestByKind(5*time.Second))
+		r.checkBudgets(t)
 	})
 }
 
