@@ -108,6 +108,6 @@ The question: with the standard reads, does a cluster that grew from the default
     scripts/fleet load grow --scale 0.1 --fill 10s --duration 180s --seed 1 --start-at $T    # each sender
     scripts/fleet grow                                   # each server, 20 s after $T
     scripts/fleet grown
-    GROW=0 scripts/fleet load steps --scale 1 --cells 300000 --fill 5s --steps 1,2,4,6,8 --duration 100s --seed 2 --start-at $T2
+    GROW=0 scripts/fleet load s$S --scale $S --cells 300000 --fill 5s --duration 30s --seed 1$S --start-at $T2   # for S = 1, 2, 4, 6, 8
 
-Then run the last line on a new cluster with `GROW=0` and `serve --shards 20`.
+`--steps` would raise only the events. Then run the last line on a new cluster with `GROW=0` and `serve --shards 20`.
