@@ -75,7 +75,7 @@ func (h *Host) loadNext() {
 	for len(h.queued) > 0 {
 		next, priority := h.firstQueued()
 		m := h.queued[next]
-		if h.higherPriorityBusy(priority) || h.underWay() >= h.loaders(m.Range) {
+		if priority == priorities || h.higherPriorityBusy(priority) || h.underWay() >= h.loaders(m.Range) {
 			break
 		}
 		if h.queued = slices.Delete(h.queued, next, next+1); h.wanted[m.Range] == m.Attempt {
@@ -83,6 +83,7 @@ func (h *Host) loadNext() {
 		}
 	}
 	h.unpark()
+	h.preloadNext()
 	h.noteStarting()
 	if len(h.queued) > 0 && h.underWay() == 0 && !h.retrying {
 		h.retrying = true
@@ -94,10 +95,11 @@ func (h *Host) loadNext() {
 }
 
 // firstQueued returns the first load of the highest priority. Priorities change with the plan.
+// If every load waits for its preload, the priority is none of them.
 func (h *Host) firstQueued() (index, priority int) {
 	priority = priorities
 	for i, m := range h.queued {
-		if t := h.priority(m.Range); t < priority {
+		if t := h.priority(m.Range); !h.preloadBusy(m.Range) && t < priority {
 			index, priority = i, t
 		}
 	}
@@ -106,17 +108,23 @@ func (h *Host) firstQueued() (index, priority int) {
 
 func (h *Host) underWay() int { return h.loading[preferred] + h.loading[standIn] + h.loading[standby] }
 
+// spans has the longest history. The node may have yet to hear that it has been lengthened, so a range forgets nothing until it has heard the logs.
+func (h *Host) spans() window.Spans {
+	return window.Spans{History: event.Second(settings.MaxHistory / time.Second), PingLife: event.Second(h.cfg.Cluster.PingLife / time.Second)}
+}
+
 func (h *Host) startLoad(m checkpoint.Load, priority int) {
-	// The node may have yet to hear that the history has been lengthened, so the range forgets nothing until it has heard the logs.
-	spans := window.Spans{History: event.Second(settings.MaxHistory / time.Second), PingLife: event.Second(h.cfg.Cluster.PingLife / time.Second)}
+	preloaded := h.takePreload(m.Range)
 	p, giveWay := parked{Load: m}, h.cfg.Background.While(h.canWait(m.Range))
 	h.loading[priority]++
 	h.env.Go(func() {
 		windows, prices := splitPieces(m.Pieces)
-		if p.prices, p.err = h.cfg.Prices(prices, m.Disk); p.err == nil {
-			p.windows, p.err = window.Load(windows, m.Disk, spans, giveWay)
+		if p.windows, p.err = h.restoreWindows(preloaded, windows, m.Disk, giveWay); p.err != nil {
+			return
 		}
-		if p.err == nil && h.recounts != nil {
+		if p.prices, p.err = h.cfg.Prices(prices, m.Disk); p.err != nil {
+			p.windows.Close()
+		} else if h.recounts != nil {
 			p.windows.LimitRecounts(h.recounts)
 		}
 	}, func() {
@@ -145,7 +153,7 @@ func (h *Host) loaded(p parked) {
 	m, err := p.Load, p.err
 	if h.wanted[m.Range] != m.Attempt {
 		if err == nil {
-			p.windows.Close()
+			h.shelve(m.Range, p.windows)
 		}
 		return
 	}

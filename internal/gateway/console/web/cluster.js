@@ -87,8 +87,10 @@ function nodeTable(status) {
 }
 
 function rangeTile(status, range) {
-  const moving = range.copies.some((copy) => copy.state !== "serving" && copy.state !== "keeping");
-  const tile = el(`i.${["bad", "warn"][serving(range).length] ?? (moving ? "moving" : "good")}`);
+  const moving = range.copies.some((copy) => !["serving", "passive", "keeping"].includes(copy.state));
+  const passive = range.copies.filter((copy) => copy.state === "passive").length;
+  const replicas = serving(range).length && serving(range).length + passive;
+  const tile = el(`i.${["bad", "warn"][replicas] ?? (moving ? "moving" : "good")}`);
   tile.title = [`range ${range.range}`, ...range.copies.map((c) =>
     `${c.node}: ${c.state}; checkpoint ${age(status.now_ms, c.checkpoint_ms)} old, ${bytes(+c.checkpoint_bytes)}`)].join("\n");
   return tile;
