@@ -83,7 +83,7 @@ func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, now event.Mill
 			return nil, schema.Invalid("packed", "give either events or packed, not both")
 		}
 		var err *refusal.Error
-		if dst, err = g.unpack(dst, batch.Packed); err != nil {
+		if dst, err = unpack(dst, batch.Packed, g.grid()); err != nil {
 			return nil, err
 		}
 	}
@@ -109,12 +109,11 @@ func checkSource(source string) *refusal.Error {
 }
 
 // unpack appends a block's events to dst, and checks what the format can't.
-func (g *Gateway) unpack(dst []event.Event, block []byte) ([]event.Event, *refusal.Error) {
+func unpack(dst []event.Event, block []byte, grid event.Grid) ([]event.Event, *refusal.Error) {
 	dst, err := event.DecodeBlock(dst, block)
 	if err != nil {
 		return nil, schema.Invalid("packed", "%v", err)
 	}
-	grid := g.grid()
 	for i := range dst {
 		if err := dst[i].Check(grid); err != nil {
 			return nil, schema.Within(&refusal.Error{Reason: refusal.Invalid, Message: err.Error(), Cause: err}, "events[%d]", i)

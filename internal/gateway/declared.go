@@ -15,6 +15,17 @@ import (
 
 func (g *Gateway) grid() event.Grid { return g.Cluster.Current().Grid() }
 
+// widestGrid has every number that can be declared. It is for events that another node has checked, since that node may have heard more.
+func (g *Gateway) widestGrid() event.Grid {
+	resolution := g.Cluster.Resolution
+	return event.Grid{Resolution: resolution, Products: anyProducts[:event.MaxProducts(resolution)], Signals: anySignals}
+}
+
+var (
+	anyProducts = make(event.Products, event.MaxProducts(1))
+	anySignals  = make(event.Signals, event.MaxSignals)
+)
+
 // refresh returns once the node's settings have every change that had returned when it was called.
 func (g *Gateway) refresh(ctx context.Context) error {
 	if g.Refresh == nil {

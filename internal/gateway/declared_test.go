@@ -15,6 +15,7 @@ import (
 
 func TestANodeThatIsBehindAsksTheLogAboutANameOrANumber(t *testing.T) {
 	const cell = "892a100d2c3ffff"
+	changes := settings.Changes{At: 1, Products: event.Products{"moto"}, Signals: event.Signals{{Name: "eta", Keep: event.KeepSum}}}
 	send := func(fields string) string {
 		return fmt.Sprintf(`{"batches": [{"source": "a", "events": [{"time_ms": %d, "cell": %q, "actor": 1, %s}]}]}`, testNow, cell, fields)
 	}
@@ -35,12 +36,13 @@ func TestANodeThatIsBehindAsksTheLogAboutANameOrANumber(t *testing.T) {
 				if !logIsUp.Load() {
 					return errors.New("no leader")
 				}
-				amended, err := cluster.Amended(settings.Changes{At: 1, Products: event.Products{"moto"}, Signals: event.Signals{{Name: "eta", Keep: event.KeepSum}}})
+				amended, err := cluster.Amended(changes)
 				cluster.Hear(amended)
 				return err
 			}
 		})
 		w.set(func() {
+			w.declared = changes
 			w.signals = w.signals.With(&window.SignalReading{Signal: 1, Windows: [3]window.SignalWindow{{Sum: -4}}})
 		})
 		if response, answer := w.nodes[0][0].curl(t, c.path, c.body); response.StatusCode != 503 {

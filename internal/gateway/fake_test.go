@@ -74,6 +74,7 @@ type world struct {
 	steps           []*leasepb.Step
 	closed, trimmed event.Millis          // of the logs that hold them
 	signals         window.SignalReadings // of every cell
+	declared        settings.Changes      // which the logs take, whatever a gateway has heard
 }
 
 type identity struct {
@@ -127,6 +128,10 @@ func newWorld(t testing.TB, options ...func(*Config)) *world {
 		})
 	})
 	return w
+}
+
+func (w *world) grid() event.Grid {
+	return event.Grid{Resolution: w.cluster.Resolution, Products: slices.Concat(w.cluster.Products, w.declared.Products), Signals: w.declared.Signals}
 }
 
 func (w *world) each(fn func(*node)) {
@@ -239,7 +244,7 @@ func (n *node) commit(s event.Shard, spans []event.Span) (shard.Ack, error) {
 		}
 		w.blocks = append(w.blocks, span.Block)
 		for i, e := range events {
-			if !e.Cell.Valid() || e.Origin != 0 {
+			if !w.grid().Holds(e.Cell) || e.Origin != 0 {
 				panic(fmt.Sprintf("the log was given a bad event: %+v", e))
 			}
 			id := identity{span.Source, span.FirstSeq + uint64(i)}

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/gateway"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
@@ -95,7 +96,7 @@ func (c catalog) declare(ctx context.Context, d *registerpb.Declaration) (regist
 	return c.read(ctx)
 }
 
-// follow keeps the settings current while no feed does, as on a node with no ranges, and warns of flags that they have outdated.
+// follow keeps the settings current on a node that has no feed to do so, and warns of flags that they have outdated.
 func (c catalog) follow(ctx context.Context) {
 	n := c.node
 	var checked *settings.Cluster
@@ -107,7 +108,7 @@ func (c catalog) follow(ctx context.Context) {
 			return
 		case <-time.After(timing.Report):
 		}
-		if n.view.Load() != nil && n.actors.Rules.Heard() == heard {
+		if n.actors.Rules.Heard() == heard && n.mayLackFeed() {
 			_ = c.refresh(ctx) // there is a next time
 		}
 		if !n.Cluster.Heard() || n.Cluster.Current() == checked {
@@ -119,4 +120,10 @@ func (c catalog) follow(ctx context.Context) {
 			n.logger.Warn("this node follows its cluster's settings, and not its flags: " + outdated + ". Leave such a flag out, and see 'twinsurge settings'")
 		}
 	}
+}
+
+// mayLackFeed reports whether the node is to publish no range. A publisher whose feed has stalled would only add to the log's troubles by asking.
+func (n *node) mayLackFeed() bool {
+	view := n.view.Load()
+	return view != nil && !slices.ContainsFunc(view.Local.Ranges, func(r plan.Range) bool { return slices.Index(r.Replicas, n.Name) == 0 })
 }
