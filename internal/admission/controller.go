@@ -77,7 +77,7 @@ func New(cores int, bytes int64) *Controller {
 	// The spare slot keeps one permit that waits for a lock from stopping a small node.
 	return &Controller{Memory: NewBudget("request memory", bytes), CPU: NewQueue("CPU", cores+1),
 		Background: NewQueue("CPU for past windows", max(cores/2, 1)), backgroundSlots: max(cores/2, 1),
-		cores: cores, readLimit: readLimit{rates: rates{cores: float64(cores), yields: true}}, writeLimit: writeLimit{rates{cores: float64(cores)}},
+		cores: cores, reads: pacer{yields: true}, readLimit: readLimit{rates: rates{cores: float64(cores), yields: true}}, writeLimit: writeLimit{rates{cores: float64(cores)}},
 		observedAt: time.Now(), debts: map[Flow]debt{}}
 }
 

@@ -151,3 +151,17 @@ func TestWritesThatTheLogsWouldRefuseAreRefusedUndecoded(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsEarnLittleWhileTheirTimerIsLate(t *testing.T) {
+	credit := func(p *pacer) time.Duration {
+		p.rate = 1
+		p.earnedAt = time.Now()
+		p.due = p.earnedAt.Add(time.Millisecond)
+		p.earn(p.earnedAt.Add(20 * time.Millisecond))
+		return p.credit
+	}
+	c := New(1, 1<<20)
+	if reads, writes := credit(&c.reads), credit(&c.writes); reads < 2*time.Millisecond || reads > 5*time.Millisecond || writes != 20*time.Millisecond {
+		t.Errorf("in 20 ms, reads earned %v and writes %v", reads, writes)
+	}
+}

@@ -17,6 +17,8 @@ const (
 	pacedPatience = timing.Fresh / 4
 	// So much of the rate may be saved up, and so much of it counts as lately when clients are compared.
 	pacedBurst, pacedMemory = timing.Beat / 2, time.Second
+	// A timer may be timerSlack late on an idle machine. Any more time counts for one part in lateDiscount.
+	timerSlack, lateDiscount = time.Millisecond, 10
 )
 
 // pacer limits the CPU that one kind of request may start, as a token bucket. It has
@@ -25,6 +27,7 @@ const (
 // Cost is estimated, and is charged as a request's size becomes known, so the bucket may go into debt.
 // Only the ratios of costs matter, since the Controller finds the rate by trial.
 type pacer struct {
+	yields  bool // it earns less while its timer is late
 	limited atomic.Bool
 	// Since the last call of drain, in nanoseconds: what was charged, and the part of that which ended in a refusal.
 	spent, wasted atomic.Int64
@@ -34,8 +37,8 @@ type pacer struct {
 	credit   time.Duration
 	earnedAt time.Time
 	clients  Fair[backlog]
-	timed    bool // a timer will call release
-	heldBack bool // some request was turned away since the last call of drain
+	due      time.Time // when a timer should call release, unless zero
+	heldBack bool      // some request was turned away since the last call of drain
 }
 
 // usage is what a pacer has seen in one period.
@@ -123,21 +126,30 @@ func (p *pacer) debit(f Flow, cost time.Duration) {
 }
 
 // earn forgives a debt that would keep every waiter beyond its patience.
+//
+// A checkpoint or a collection fills the cores for less time than the Controller needs to notice.
+// The pacer's own timer is late at once, so one that yields leaves such a burst the cores.
 func (p *pacer) earn(now time.Time) {
 	worth := func(d time.Duration) time.Duration { return time.Duration(p.rate * float64(d)) }
-	p.credit = min(max(p.credit, -worth(pacedPatience/2))+worth(min(now.Sub(p.earnedAt), time.Second)), worth(pacedBurst))
+	elapsed := min(now.Sub(p.earnedAt), time.Second)
+	if p.yields && !p.due.IsZero() {
+		late := min(max(now.Sub(p.due)-timerSlack, 0), elapsed)
+		elapsed -= late - late/lateDiscount
+	}
+	p.credit = min(max(p.credit, -worth(pacedPatience/2))+worth(elapsed), worth(pacedBurst))
 	p.earnedAt = now
 }
 
 func (p *pacer) releaseLater() {
-	if p.timed || p.clients.Next() == nil {
+	if !p.due.IsZero() || p.clients.Next() == nil {
 		return
 	}
-	p.timed = true
-	time.AfterFunc(min(max(time.Duration(float64(-p.credit)/p.rate), time.Millisecond), timing.Beat), func() {
+	wait := min(max(time.Duration(float64(-p.credit)/p.rate), time.Millisecond), timing.Beat)
+	p.due = time.Now().Add(wait)
+	time.AfterFunc(wait, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.timed = false
+		p.due = time.Time{}
 		p.release()
 	})
 }
