@@ -79,6 +79,7 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.Float64SliceVar(&f.Steps, "steps", nil, "multiples of the rate to go through, such as 1,2,4, each for an equal share of the duration")
 	flags.IntVar(&f.Streams, "streams", 0, "streams of one zone's multipliers to keep open, each for up to a minute at any node")
 	flags.StringSliceVar(&f.Products, "products", nil, "the cluster's products, such as pool,xl: half of all people keep to one of them")
+	flags.Float64Var(&f.Signals, "signals", 0, "declare four signals, for good, and turn this `share` of the events, from 0 to 1, into theirs")
 	flags.DurationVar(&f.PingLife, "ping-life", 0, "the cluster's life of a ping, with which free drivers are recounted too")
 	flags.StringVar(&f.policy, "policy", "", "a file with a policy to put first, in place of the cluster's")
 	flags.BoolVar(&f.Crowd, "crowd", false, "add the concert's crowd to another scenario")

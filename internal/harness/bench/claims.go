@@ -126,6 +126,9 @@ func (r *run) readChecked(ctx context.Context, region event.Region, level event.
 			if r.PingLife != 0 {
 				answer.FreeDrivers = a.GetFreeDrivers()
 			}
+			for s, signal := range r.signals() {
+				answer.Signals[s] = signalFrom(a, signal.Name)
+			}
 			into.Answers = append(into.Answers, answer)
 		}
 	}
@@ -165,12 +168,16 @@ func (r *run) sumAll(ctx context.Context, region event.Region, level event.Milli
 	}
 	var mu sync.Mutex
 	add := func(row *apiv1.ScanRangeResponse_Row) {
-		if cell, shards := event.Cell(row.Cell), shardsFrom(row.Shards); cell != r.traffic.MeetingCell() && (r.cluster != nil || r.traffic.Contains(cell)) {
+		key, shards := event.Cell(row.Cell), shardsFrom(row.Shards)
+		if cell, _ := event.SplitKey(key); cell != r.traffic.MeetingCell() && (r.cluster != nil || r.traffic.Contains(cell)) {
 			mu.Lock()
 			defer mu.Unlock()
 			into.All.Add(cell, shards.Totals())
 			into.East.Add(cell, shards.East)
 			into.West.Add(cell, shards.West)
+			into.All.AddSignal(key, row.Signal.GetTotals().GetCount(), row.Signal.GetTotals().GetSum())
+			into.East.AddSignal(key, row.Signal.GetEast().GetCount(), row.Signal.GetEast().GetSum())
+			into.West.AddSignal(key, row.Signal.GetWest().GetCount(), row.Signal.GetWest().GetSum())
 		}
 	}
 	scans, ctx := errgroup.WithContext(ctx)
@@ -182,7 +189,7 @@ func (r *run) sumAll(ctx context.Context, region event.Region, level event.Milli
 }
 
 func (r *run) scan(ctx context.Context, nodes []*apiv1.NodeStatus, keyRange uint32, level event.Millis, add func(*apiv1.ScanRangeResponse_Row)) error {
-	req, turn := &apiv1.ScanRangeRequest{Range: keyRange, Limit: scanPage}, int(keyRange)
+	req, turn := &apiv1.ScanRangeRequest{Range: keyRange, Limit: scanPage, Signals: true}, int(keyRange)
 	return operator.Poll(ctx, nil, func() (string, error) {
 		turn++
 		admin := apiv1connect.NewAdminClient(r.HTTP, nodes[turn%len(nodes)].Url)

@@ -69,6 +69,7 @@ type Load struct {
 
 	// The cluster's settings of these names. The load is spread over the products, and free drivers are recounted.
 	Products []string      `json:"products,omitempty"`
+	Signals  float64       `json:"signals,omitempty"` // their share of the events
 	PingLife time.Duration `json:"ping_life_ns,omitempty"`
 
 	// FaultAt is when, after the start, the fault or the crowd comes; FaultFor is how long a fault lasts.
@@ -150,6 +151,6 @@ func (c *Config) nodeFlags() []string {
 func (l *Load) rate() float64 { return traffic.StandardRate * l.Scale }
 
 func (l *Load) spec(from time.Time) traffic.Spec {
-	return traffic.Spec{Seed: l.Seed, Shape: l.Shape, Rate: l.rate(), Sources: l.Sources, Parts: l.Parts, Products: len(l.Products), Stadium: l.Scenario == Stadium,
+	return traffic.Spec{Seed: l.Seed, Shape: l.Shape, Rate: l.rate(), Sources: l.Sources, Parts: l.Parts, Products: len(l.Products), Signals: l.Signals, Stadium: l.Scenario == Stadium,
 		Cells: cmp.Or(l.Cells, int(traffic.StandardCells*l.Scale)), From: traffic.Millis(from)}
 }

@@ -96,3 +96,20 @@ func (c *city) ping(now event.Millis) event.Event {
 func (c *city) request(now event.Millis, cell event.Cell) event.Event {
 	return event.Event{Time: now, Cell: cell, Kind: event.RideRequest, Actor: c.firstID + cityDrivers + rand.Uint64N(cityRiders)}
 }
+
+// etaSignal is the wait that each rider is quoted, in seconds.
+const etaSignal = "eta"
+
+// quotes returns an event of that signal for each request. A rider waits longer behind others who ask in the same cell at the same moment.
+func quotes(events []event.Event, eta event.Kind) (quoted []event.Event) {
+	ahead := map[event.Cell]int32{}
+	for _, e := range events {
+		if e.Kind == event.RideRequest {
+			e.Kind = eta
+			e.SetValue(120 + rand.Int32N(120) + 90*ahead[e.Cell])
+			quoted = append(quoted, e)
+			ahead[e.Cell]++
+		}
+	}
+	return quoted
+}

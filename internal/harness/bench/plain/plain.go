@@ -44,8 +44,9 @@ type Config struct {
 	Token    string
 	TLS      *tls.Config
 	Products event.Products // the cluster's
-	Retrying func(error)    // as in client.Config
-	Once     bool           // it makes one attempt at each request
+	Signals  event.Signals
+	Retrying func(error) // as in client.Config
+	Once     bool        // it makes one attempt at each request
 }
 
 // node makes one attempt at each request. A refusal is a *client.Error.

@@ -23,14 +23,15 @@ func vantageOf(by record.Time, watermarkMS int64) vantage {
 }
 
 // findings bounds what a target is made from.
-type findings struct{ demand, supply, rides, free bounds[int64] }
+type findings struct{ demand, supply, rides, free, signal bounds[int64] }
 
 func inBounds(b bounds[int64], v int64) bool { return b.least <= v && v <= b.most }
 
 // explain reports whether they allow what a formula has read. A publication that names no policy is blamed elsewhere.
 func (f findings) explain(in record.Inputs, named []terms) bool {
 	return len(named) == 0 || slices.ContainsFunc(named, func(t terms) bool {
-		return (t.formula != record.RidesTarget || inBounds(f.rides, in.Requests60+in.Trips60)) && (t.formula != record.FreeTarget || inBounds(f.free, in.FreeDrivers))
+		return (t.formula != record.RidesTarget || inBounds(f.rides, in.Requests60+in.Trips60)) && (t.formula != record.FreeTarget || inBounds(f.free, in.FreeDrivers)) &&
+			(t.formula != record.SignalTarget || inBounds(f.signal, in.ETADistinct60))
 	})
 }
 
@@ -40,14 +41,15 @@ func (c *Checker) inputs(got record.Multiplier, v vantage, from, to record.Time)
 	from, to, v.by = from.Add(-c.setup.ClockSlack), to.Add(c.setup.ClockSlack), v.by.Add(c.setup.ClockSlack)
 	// The windows end at one edge or the other of the second that was open.
 	cell, firstEnd, lastEnd := c.ledger.cell(got.Cell), from.MS()/1000*1000, to.MS()/1000*1000+1000
-	var free bounds[int64]
+	var free, signal bounds[int64]
 	if c.steering.steered[got.Cell] {
 		free = cell.freeDrivers(v, firstEnd, lastEnd, c.setup.PingLife)
+		signal = cell.signals[0].measureWindow(v, windowSeconds[0], firstEnd, lastEnd).distinct()
 	}
 	w := cell.windows(v, firstEnd, lastEnd)
 	least, most := w.least[0].counts, w.most[0].counts
 	return findings{bounds[int64]{weigh(w.least, riderKind), weigh(w.most, riderKind)}, bounds[int64]{weigh(w.least, driverKind), weigh(w.most, driverKind)},
-		bounds[int64]{least[riderKind] + least[tripKind], most[riderKind] + most[tripKind]}, free}
+		bounds[int64]{least[riderKind] + least[tripKind], most[riderKind] + most[tripKind]}, free, signal}
 }
 
 // checkPublished holds a publication to the time that it names. A holder notices that its clock is wrong

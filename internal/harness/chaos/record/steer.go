@@ -56,6 +56,8 @@ const (
 	RidesTarget = "1.0 + (requests_60 + trips_60) / 40.0"
 	// FreeTarget also moves when a driver turns busy, or a ping expires.
 	FreeTarget = "1.0 + free_drivers / 10.0"
+	// SignalTarget moves with a signal alone.
+	SignalTarget = "1.0 + eta_distinct_60 / 10.0"
 )
 
 // A Listing has the caps or the policies that a region keeps, with the policy in force first.
