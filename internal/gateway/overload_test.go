@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -241,6 +242,37 @@ func TestAReadThatIsShedUnparsedIsRefusedLikeAnyOther(t *testing.T) {
 		}
 		if asking.Wait(); unparsed.Load() < 500 {
 			t.Errorf("%d reads were refused unparsed", unparsed.Load())
+		}
+	})
+}
+
+func TestEveryReadThatAStreamShedsIsRefusedOnceAndInCompany(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		const reads = 1000
+		n := newWorld(t).nodes[0][1]
+		starve(t, n)
+		time.Sleep(time.Second / 2)
+		stream := n.client.ReadStream(t.Context())
+		go func() {
+			for id := range uint64(reads) {
+				stream.Send(&apiv1.ReadStreamRequest{Id: id, Read: &apiv1.ReadStreamRequest_Cell{Cell: &apiv1.GetCellRequest{Cell: testCell.String()}}})
+				time.Sleep(time.Millisecond)
+			}
+			stream.CloseRequest()
+		}()
+		ended, moments, refused := map[uint64]bool{}, map[time.Time]bool{}, 0
+		for res, err := stream.Receive(); err == nil; res, err = stream.Receive() {
+			if ended[res.Id] {
+				t.Fatalf("read %d ended twice", res.Id)
+			}
+			if ended[res.Id] = true; res.GetRefusal().GetReason() == "overloaded" && res.GetRefusal().RetryAfterSeconds == 1 {
+				refused++
+				moments[time.Now()] = true
+			}
+		}
+		stream.CloseResponse()
+		if time.Sleep(time.Second); len(ended) != reads || refused < reads/2 || len(moments) > refused/10 || n.Admission.Memory.Used() != 0 {
+			t.Errorf("%d reads ended; %d were refused, at %d moments; %d bytes are held", len(ended), refused, len(moments), n.Admission.Memory.Used())
 		}
 	})
 }

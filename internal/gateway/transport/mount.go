@@ -164,7 +164,7 @@ func (p *Port) mount(method protoreflect.MethodDescriptor, restDoor *door, overC
 			err = overREST(w, hr, path)
 		}
 		if err != nil {
-			v.discardBody()
+			v.discardBody(hr)
 			WriteRefusal(w, v.refuse(err))
 		}
 	}

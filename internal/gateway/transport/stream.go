@@ -43,6 +43,7 @@ var (
 type streamed struct {
 	serve       framedHandler
 	answerField protowire.Number
+	countShed   func() // nil unless the method reads one cell
 }
 
 // ServeStream mounts a method whose messages each wrap a request of a unary method that is
@@ -51,7 +52,11 @@ func (p *Port) ServeStream(method protoreflect.MethodDescriptor, need security.S
 	carried := map[protowire.Number]streamed{}
 	for unary, serve := range p.framed {
 		if in := fieldOfType(method.Input(), unary.Input()); in != nil {
-			carried[in.Number()] = streamed{serve, fieldOfType(method.Output(), unary.Output()).Number()}
+			one := streamed{serve: serve, answerField: fieldOfType(method.Output(), unary.Output()).Number()}
+			if unary.Input().Fields().ByName("cell") != nil {
+				one.countShed = p.meters.shed(string(unary.Name()))
+			}
+			carried[in.Number()] = one
 		}
 	}
 	handler := connect.NewBidiStreamHandler(Procedure(method), func(ctx context.Context, bidi *connect.BidiStream[envelope, encoded]) error {
@@ -189,6 +194,9 @@ func (s *stream) receive() error {
 		call := &streamCall{stream: s, id: in.id, method: method, held: len(in.request) + BytesPerVisit/2}
 		call.Reset(in.request)
 		s.visit.nextMessage(call.held)
+		if s.sheds(call) {
+			continue
+		}
 		select {
 		case s.next <- call:
 		default:
@@ -273,12 +281,16 @@ func (*streamCall) Close() error { return nil }
 func (c *streamCall) Answer(m proto.Message) { c.stream.send(encoded{c.id, c.method.answerField, m}) }
 
 func (c *streamCall) Refuse(r *refusal.Error) {
-	why := &apiv1.Refusal{Reason: string(r.Reason), Message: r.Message, RetryAfterSeconds: uint32(r.Wait / time.Second)}
+	why := refusalMessage(r, r.Wait)
 	if c.handedOver = r.Reason == refusal.Overloaded; c.handedOver {
 		c.stream.refuseSoon(shedCall{c, why})
 	} else {
 		c.stream.send(encoded{c.id, refusalField, why})
 	}
+}
+
+func refusalMessage(r *refusal.Error, retryAfter time.Duration) *apiv1.Refusal {
+	return &apiv1.Refusal{Reason: string(r.Reason), Message: r.Message, RetryAfterSeconds: uint32(retryAfter / time.Second)}
 }
 
 // send writes messages together. It ignores a failure, which ends the receiving too.

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // shedGap is how long a stream gathers the refusals of an overload. Writing one by itself costs about as much as an
 // answer does. Those that leave together share a packet, and so do the retries that come straight back.
-const shedGap = timing.Poll
+const shedGap = 2 * timing.Poll
 
 // shedCalls are a stream's calls that wait to be told of an overload.
 type shedCalls struct {
@@ -24,7 +25,23 @@ type shedCall struct {
 	why *apiv1.Refusal
 }
 
-// refuseSoon takes a call over from its worker. The call keeps its slot and its memory until the refusal is written.
+var tooManyReads = refusalMessage(admission.ErrTooManyReads, retryAfter(admission.ErrTooManyReads))
+
+// sheds refuses the excess of single reads as their door would, but with no worker and no visit.
+func (s *stream) sheds(call *streamCall) bool {
+	if call.method.countShed == nil {
+		return false
+	}
+	hold, shed := s.visit.port.Admission.Shed(admission.Flow{Client: s.visit.Client, Priority: admission.SmallRead})
+	if shed {
+		call.method.countShed()
+		s.refuseSoon(shedCall{call, tooManyReads})
+		time.Sleep(hold)
+	}
+	return shed
+}
+
+// refuseSoon takes a call over. The call keeps its slot and its memory until the refusal is written.
 func (s *stream) refuseSoon(call shedCall) {
 	s.shed.mu.Lock()
 	defer s.shed.mu.Unlock()

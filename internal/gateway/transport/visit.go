@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -363,7 +364,22 @@ func (v *Visit) release() {
 
 // discardBody reads what is left of a refused request, within reason. Simple
 // clients write all of it before they read, and would see only a broken pipe.
-func (v *Visit) discardBody() {
+// HTTP/2 has the bytes in memory already, and too many streams for each to hold a large buffer.
+func (v *Visit) discardBody(r *http.Request) {
 	v.release()
-	io.CopyN(io.Discard, v.ReadCloser, maxDiscardBytes)
+	rest := io.LimitReader(v.ReadCloser, maxDiscardBytes)
+	if r.ProtoMajor > 1 || r.ContentLength < BytesPerVisit {
+		io.Copy(io.Discard, rest)
+		return
+	}
+	buffer := discardBuffers.Get().(*[discardStep]byte)
+	defer discardBuffers.Put(buffer)
+	for err := error(nil); err == nil; {
+		_, err = rest.Read(buffer[:])
+	}
 }
+
+// discardStep is how much of a large body is dropped in one system call. io.Discard takes 8 KiB.
+const discardStep = 128 << 10
+
+var discardBuffers = sync.Pool{New: func() any { return new([discardStep]byte) }}
