@@ -21,6 +21,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -306,9 +307,10 @@ func TestAStreamsWatermarkWaitsForEveryRangesHolder(t *testing.T) {
 func TestAStreamOfAQuietAreaDoesNotBeginPartial(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w, a := newAreaWorld(t)
+		w.each(func(n *node) { n.watermarks = replica.Watermarks{testNow, testNow} })
 		id := w.cluster.RangeOf(testCell)
 		w.set(func() { a.stuck[id] = true })
-		time.AfterFunc(snapshotWait+timing.Heartbeat, func() { w.set(func() { a.stuck[id] = false }) })
+		time.AfterFunc(timing.Heartbeat, func() { w.set(func() { a.stuck[id] = false }) })
 		ctx, hangUp := context.WithCancel(t.Context())
 		defer hangUp()
 		next := w.nodes[0][0].followed(ctx, t, testCell.Zone().String())

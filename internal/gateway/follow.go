@@ -40,20 +40,14 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 	transport.LimitUnsent(ctx)
 	f := g.watches.Follow(area, product)
 	defer f.Close()
+	awaitReports(ctx, f)
 	if err := g.sendSnapshot(ctx, f, area, product, send); err != nil {
-		return err
-	}
-	steps, err := g.awaitFirstWatermark(ctx, f)
-	if err == nil && len(steps) > 0 {
-		err = send(update{snapshotDone: true})
-	}
-	if err != nil {
 		return err
 	}
 	silence := time.NewTimer(longestUntold)
 	defer silence.Stop()
 	var told event.Millis
-	for u := (update{steps: steps, snapshotDone: len(steps) == 0, tells: true}); ; {
+	for u := (update{snapshotDone: true, tells: true}); ; {
 		if watermark := f.Watermark(millis(timing.Poll)); u.tells || watermark > told {
 			told = watermark
 			u.tells = true
@@ -85,25 +79,17 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 	}
 }
 
-// awaitFirstWatermark gives the holders time to report, and returns the steps that came meanwhile.
-// A quiet range's snapshot is vouched for only by its last step, so a healthy region's stream would otherwise begin partial.
-func (g *Gateway) awaitFirstWatermark(ctx context.Context, f *watch.Follower) (steps []watch.Step, _ error) {
-	const longest = timing.Silence / 2
-	ctx, cancel := context.WithTimeout(ctx, longest)
+// awaitReports gives the holders time to report before a snapshot is taken, which then has every step that the reports need.
+// A quiet range is otherwise vouched for only by its last step, and a healthy region's stream would begin partial.
+func awaitReports(ctx context.Context, f *watch.Follower) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Silence/2)
 	defer cancel()
-	for partial(f.Watermark(0), g.Latest()+millis(longest)) {
+	for !f.Reported() && ctx.Err() == nil {
 		select {
 		case <-f.Ready():
 		case <-ctx.Done():
-			return steps, nil
 		}
-		more, err := f.Take()
-		if err != nil {
-			return nil, err
-		}
-		steps = append(steps, more...)
 	}
-	return steps, nil
 }
 
 func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *event.Area, product event.Product, send func(update) error) error {

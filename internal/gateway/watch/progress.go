@@ -34,12 +34,14 @@ type progress struct {
 
 	mu      sync.RWMutex
 	reports [][2][]board.Progress // by range and region, the latest last
+	heard   [][2]time.Time        // likewise: when that one came
 }
 
 // pollProgress asks for reports on the followers' ranges until it is stopped.
 func (h *Hub) pollProgress() *progress {
 	life, stop := context.WithCancel(context.Background())
-	p := &progress{stop: stop, stepped: make([][2]time.Time, h.cluster.Ranges), reports: make([][2][]board.Progress, h.cluster.Ranges)}
+	p := &progress{stop: stop, stepped: make([][2]time.Time, h.cluster.Ranges), reports: make([][2][]board.Progress, h.cluster.Ranges),
+		heard: make([][2]time.Time, h.cluster.Ranges)}
 	go func() {
 		for life.Err() == nil {
 			ranges, quiet := h.followedRanges(p)
@@ -94,6 +96,24 @@ func (p *progress) note(r event.Range, region event.Region, report board.Progres
 		kept = slices.Delete(kept, 0, 1)
 	}
 	p.reports[r][region] = append(kept, report)
+	p.heard[r][region] = time.Now()
+}
+
+// Reported reports whether both regions have lately spoken for each of the follower's ranges, by a report or a step.
+func (f *Follower) Reported() bool {
+	f.hub.mu.Lock()
+	defer f.hub.mu.Unlock()
+	p := f.progress
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, r := range f.ranges {
+		for region, heard := range p.heard[r] {
+			if min(time.Since(heard), time.Since(p.stepped[r][region])) > steppingFor {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // within returns the freshest report that needs no step past a commit time. With none, its Watermark is zero.
