@@ -162,3 +162,10 @@ Scale 0.3 on four cores, at a9f6a08: all six nodes for 15 s in the middle of the
 | | | | The rest | 16% |
 
 Only 5% of the drain, combining old sheets, is peculiar to a backlog. Neither profile has one thing that could be taken out cheaply.
+
+## A minute's cut at the full load, before the drain was reworked
+
+    scripts/on-cores 12 DIR --scenario long-cut --scale 1 --fill 20s --settle 5s --cut 60s --duration 100s
+
+Three runs each, in turn, on a machine that ran nothing else. 8fddc4a9 drained in 55, 45 and 47 s, with single reads at a p99 of 21 to 24 ms. 49e901c7 drained in 83 s once, and its other two runs were stopped after 220 s in all.
+No finished recount was wrong. So the backlog shrinks by about 1.3 s a second, and ten minutes in one need 10.
