@@ -40,6 +40,7 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 	transport.LimitUnsent(ctx)
 	f := g.watches.Follow(area, product)
 	defer f.Close()
+	awaitReports(ctx, f)
 	if err := g.sendSnapshot(ctx, f, area, product, send); err != nil {
 		return err
 	}
@@ -74,6 +75,19 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 		var err error
 		if u.steps, err = f.Take(); err != nil {
 			return err
+		}
+	}
+}
+
+// awaitReports gives the holders time to report before a snapshot is taken, which then has every step that the reports need.
+// A quiet range is otherwise vouched for only by its last step, and a healthy region's stream would begin partial.
+func awaitReports(ctx context.Context, f *watch.Follower) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Silence/2)
+	defer cancel()
+	for !f.Reported() && ctx.Err() == nil {
+		select {
+		case <-f.Ready():
+		case <-ctx.Done():
 		}
 	}
 }

@@ -16,7 +16,10 @@ type Load struct {
 }
 
 // Unload says that a range no longer needs to be served here.
-type Unload struct{ Range event.Range }
+type Unload struct {
+	Range event.Range
+	Moved bool // readers may have yet to learn where it is served now
+}
 
 // Loaded says that every shard's log has carried on from a Load, so the range
 // is worth checkpointing.
@@ -39,6 +42,9 @@ type Dropped struct {
 	Range   event.Range
 	Attempt uint64
 }
+
+// Preloaded says that the state actor has done what it will with a passive range's checkpoint.
+type Preloaded struct{ Range event.Range }
 
 // Hurry asks for the next checkpoints early, to free memory.
 type Hurry struct{}
@@ -71,6 +77,7 @@ const (
 	Gone    Role = iota // nothing, and nothing is held
 	Leaving             // nothing, but the copy here isn't yet known to be spare
 	Keeper
+	Passive // a replica that only copies the publisher's checkpoints for now: see standby.go
 	Replica
 )
 
@@ -81,9 +88,12 @@ type Report struct {
 	Role  Role
 	// Saved is the checkpoint on this disk, if it is whole, verified and of use.
 	Saved      *Manifest
+	Disk       window.Disk // has its pieces
 	SavedAt    event.Millis
 	Bytes      int64 // known before Saved is, while the checkpoint is being verified
 	AddedBytes int64 // what Saved has that the one before it hadn't
 	// Bereft says that this replica has asked the other nodes, and none has a checkpoint that the logs go on from.
 	Bereft bool
+	// Alone says that this replica's standby is passive, so no other copy in the region counts the range's events.
+	Alone bool
 }

@@ -91,12 +91,17 @@ type Host struct {
 	parked   []parked
 	retrying bool // a timer will call loadNext
 
+	preloads   map[event.Range]*preload
+	preloading bool
+	eventRate  atomic.Int64
+
 	servedElsewhere []atomic.Bool // by range
 	superseded      []atomic.Bool // by range: a log that is being refilled has turned its last load away
 	starting        atomic.Bool
 	lagging         atomic.Bool
 
-	lastHead, lastHeadAt atomic.Int64 // see LogTime
+	lastHead, lastHeadAt atomic.Int64   // see LogTime
+	sharedHeads          []atomic.Int64 // heads, for other goroutines
 
 	ticking  bool
 	warnedAt time.Duration // of being behind
@@ -114,6 +119,8 @@ func New(env actor.Env, cfg Config) *Host {
 		servedElsewhere: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
 		superseded: make([]atomic.Bool, cfg.Cluster.Ranges),
 		paces:      make([]pace, cfg.Cluster.Shards), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
+	h.sharedHeads = make([]atomic.Int64, cfg.Cluster.Shards)
+	h.preloads = map[event.Range]*preload{}
 	h.recounts = newRecountSpace(&cfg)
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h), cfg.Rules)
 	return h
@@ -128,7 +135,10 @@ func (h *Host) Close() {
 	for _, p := range h.parked {
 		p.windows.Close()
 	}
-	h.running, h.parked = nil, nil
+	for _, p := range h.preloads {
+		p.close()
+	}
+	h.running, h.parked, h.preloads = nil, nil, nil
 }
 
 // Receive implements actor.Actor.
@@ -137,9 +147,12 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 	case checkpoint.Load:
 		h.load(m)
 	case checkpoint.Unload:
-		h.retire(m.Range)
+		if h.retire(m.Range); !m.Moved {
+			h.drop(h.slots[m.Range].Load())
+		}
 	case []checkpoint.Report:
 		h.record(m)
+		h.preloadNext()
 	case *feedpb.ListCells:
 		h.listCells(from, m)
 	case *plan.View:
@@ -219,6 +232,7 @@ func (s *sink) Apply(frame feed.Frame) {
 	frame.Parts = slices.DeleteFunc(frame.Parts, func(p feed.Part) bool { return p.Astray && h.takeBack(p.Range, frame.Shard) })
 	h.heads[frame.Shard] = max(h.heads[frame.Shard], frame.Head)
 	h.lastHead.Store(int64(h.heads[frame.Shard]))
+	h.sharedHeads[frame.Shard].Store(int64(h.heads[frame.Shard]))
 	h.lastHeadAt.Store(int64(h.env.Uptime()))
 	for _, part := range frame.Parts {
 		events += count(part.Events)
@@ -235,6 +249,7 @@ func (s *sink) Apply(frame feed.Frame) {
 		samples[i] = r.meter.Take(part.Step(h.region, frame.Shard, from, frame.Through))
 		if samples[i] != nil {
 			samples[i].Strayed = r.strayed()
+			samples[i].Alone = h.reports[r.id].Alone
 		}
 	})
 	h.sendSamples(samples)
