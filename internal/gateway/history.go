@@ -182,9 +182,8 @@ func (g *Gateway) parseScan(req *apiv1.ScanHistoryRequest, q *recollection) *ref
 	}
 	q.id, q.From, q.To = event.Range(req.GetRange()), event.Millis(req.GetFromMs()), event.Millis(req.GetToMs())
 	q.Limit = int(min(cmp.Or(req.GetLimit(), maxScanned), maxScanned))
-	var ok bool
-	if q.After, q.Trail, ok = history.ParseCursor(req.GetCursor()); !ok {
-		return schema.Invalid("cursor", "give that of an earlier page, or none")
+	if refused := parseCursor(req.GetCursor(), q); refused != nil {
+		return refused
 	}
 	zone, err := g.parseZone(req.GetZone())
 	q.Zone = zone
@@ -317,7 +316,7 @@ func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Mi
 		return nil, schema.Invalid("cursor", "it was given before a rebuild or a restore that took its time back, and would pass over later publications: "+
 			"start again without one; see Wrong clocks in docs/guides/runbook.md")
 	}
-	res := &apiv1.ScanHistoryResponse{Cursor: history.FormatCursor(page.Next, page.Trail), More: page.More, Skipped: page.Skipped,
+	res := &apiv1.ScanHistoryResponse{Cursor: g.formatCursor(q.id, &page), More: page.More, Skipped: page.Skipped,
 		WatermarkMs: int64(watermark), FinalMs: int64(watermark - lease.CommitWithin(g.Cluster.Lease)), FromMs: int64(view.Start())}
 	res.Lives = fillLives(new(apiv1.Lives), view.Scope.Lives)
 	res.Gaps = view.Scope.Gaps

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -69,6 +70,31 @@ func TestACursorFromTheFutureIsRefused(t *testing.T) {
 	inACut := replica.Watermarks{testNow, testNow - 60_000}
 	if refused := n.checkCursor(t.Context(), history.Cursor{testNow, testNow + 600_000}, inACut); refused.Reason != refusal.Unavailable {
 		t.Errorf("a region that may itself be behind answers %v", refused)
+	}
+}
+
+// An earlier release's Kafka sink files its cursors by the hash of each cell, and so under the wrong ranges.
+func TestACursorIsRefusedInAnotherRange(t *testing.T) {
+	w := newWorld(t)
+	w.cluster.RangeResolution = 7
+	n := w.nodes[0][1]
+	_, body := n.curl(t, "/v1/ranges/3/multipliers", "")
+	var page struct{ Cursor string }
+	if err := json.Unmarshal([]byte(body), &page); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		id     int
+		cursor string
+		want   string
+	}{
+		{3, page.Cursor, `"records"`},
+		{4, page.Cursor, "it is of range 3"},
+		{3, page.Cursor + "x", "give that of an earlier page"},
+	} {
+		if res, body := n.curl(t, fmt.Sprintf("/v1/ranges/%d/multipliers?cursor=%s", c.id, c.cursor), ""); !strings.Contains(body, c.want) {
+			t.Errorf("in range %d, the cursor %s gets %s %s", c.id, c.cursor, res.Status, body)
+		}
 	}
 }
 

@@ -104,13 +104,16 @@ func (a *assessment) lacksCheckpoint(r *apiv1.RangeStatus) bool {
 	return a.everyReplica(r, func(c *apiv1.RangeCopy) bool { return c.State == "fetching" })
 }
 
-func (a *assessment) everyReplica(r *apiv1.RangeStatus, says func(*apiv1.RangeCopy) bool) bool {
+// everyReplica reports whether some replica says so, and every other that is not being removed.
+func (a *assessment) everyReplica(r *apiv1.RangeStatus, says func(*apiv1.RangeCopy) bool) (said bool) {
 	for _, node := range a.Plan.Ranges[r.Range].Replicas {
-		if !slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.Node == node && says(c) }) {
+		if slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.Node == node && says(c) }) {
+			said = true
+		} else if member, _ := a.Plan.Member(node); !member.Draining {
 			return false
 		}
 	}
-	return true
+	return said
 }
 
 // checkAgreement says what the logs and the digests have shown, and which region to rebuild if the two differ.

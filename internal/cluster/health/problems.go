@@ -241,12 +241,14 @@ func (a *assessment) checkRanges() {
 		}
 	}
 	if unserved != nil {
-		a.add(unavailable, counted("range", unserved)+": no replica is serving", "replicas serve once they have loaded and caught up; start any nodes that are down")
+		a.add(unavailable, counted("range", unserved)+": no replica is serving",
+			"replicas serve once they have loaded and caught up; start any nodes that are down, or `twinsurge node remove` those that are gone for good")
 	}
 	if single != nil {
 		a.add(degraded, counted("range", single)+": no standby", "a standby serves once it has loaded and caught up; start any nodes that are down")
 	}
-	if stale != nil {
+	dormant := slices.ContainsFunc(a.status.Shards, func(s *apiv1.ShardStatus) bool { return s.Dormant != "" })
+	if stale != nil && !dormant { // ranges make no routine checkpoints of a dormant log
 		a.add(degraded, counted("range", stale)+": a checkpoint is over a minute old, so logs can't be trimmed unless two others are recent", "look for a slow or full disk on its nodes")
 	}
 }

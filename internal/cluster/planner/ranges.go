@@ -154,7 +154,9 @@ func (r *round) rangeGroups() []*group {
 		gr.reads = reads[i]
 		gr.weight = weights[i] + gr.reads
 		gr.cost = 1 / float64(len(groups))
-		if slices.ContainsFunc(gr.sources, func(n *node) bool { return n.report != nil }) {
+		// If an operator has given up every holder, only new replicas can find the range elsewhere, or report it lost.
+		givenUp := !slices.ContainsFunc(gr.sources, func(n *node) bool { return !n.Draining })
+		if givenUp || slices.ContainsFunc(gr.sources, func(n *node) bool { return n.report != nil }) {
 			gr.repairs = plan.Copies
 		}
 		gr.idle = g.Goal == nil && gr.allOpen() &&

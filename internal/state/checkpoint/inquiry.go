@@ -243,7 +243,7 @@ func (c *Manager) takeBest(h *holding, q *inquiry) {
 		others := slices.DeleteFunc(q.answered, func(peer actor.Addr) bool { return peer == best.from })
 		c.startTransfer(h, best.Manifest, slices.Insert(others, 0, best.from), q.offers)
 	case h.role == Replica:
-		c.makeDo(h, len(q.pending) == 0)
+		c.makeDo(h, !slices.ContainsFunc(q.pending, c.awaits))
 	case !best.advancing:
 		h.repairTried = false
 		h.askBy(c.env.Uptime() + 3*c.patience)
@@ -274,6 +274,13 @@ func (c *Manager) best(h *holding, offers []offer) (best offer, found bool) {
 		cost = func(offer) int64 { return 0 }
 	}
 	return slices.MinFunc(offers, func(a, b offer) int { return cmp.Or(cmp.Compare(cost(a), cost(b)), byAge(b, a)) }), true
+}
+
+// awaits reports whether a silent peer may yet offer a checkpoint. A node that an operator has removed is not waited for:
+// the plan lists it until its ranges have moved, and a range without a checkpoint never moves.
+func (c *Manager) awaits(peer actor.Addr) bool {
+	member, _ := c.view.Local.Member(peer.Node)
+	return !member.Draining
 }
 
 // makeDo is for a replica to which nobody offered anything of use.

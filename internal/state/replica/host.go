@@ -272,11 +272,11 @@ func (h *Host) heard(r *running, shard event.Shard) {
 	}
 }
 
-// takeBack starts a range over if it has read that log tentatively, and reports whether it did.
+// takeBack starts a range over if it has read that log tentatively or in a dormant life, and reports whether it did.
 // It is for a log that doesn't go on from the range, which then says nothing against the checkpoint.
 func (h *Host) takeBack(id event.Range, shard event.Shard) bool {
 	r := h.slots[id].Load()
-	if r == nil || !r.tentative[shard] {
+	if r == nil || !r.tentative[shard] && !r.integrity[shard].Unconfirmed {
 		return false
 	}
 	h.startOver(r)

@@ -45,6 +45,7 @@ type running struct {
 	at        checkpoint.Positions
 	integrity []feed.Integrity // by shard
 	tentative []bool           // by shard: where it stands rests on Dated frames alone
+	mustSave  bool             // the node needs the memory of its unsaved events
 	serving   bool             // from when it is first level
 	retired   bool             // it has moved away, and serves only a little longer
 	applied   uint64           // events since ratedAt
@@ -73,6 +74,12 @@ func (r *running) marks() (own, twin event.Millis) {
 }
 
 func (r *running) isTentative() bool { return slices.Contains(r.tentative, true) }
+
+// followsDormant reports whether the range has last read some log in a life that is dormant or refused. Other disks may yet be
+// admitted in that life's place, and their log would not go on from the range. A checkpoint would replace the only ones that it does go on from.
+func (r *running) followsDormant() bool {
+	return slices.ContainsFunc(r.integrity, func(log feed.Integrity) bool { return log.Unconfirmed })
+}
 
 func (r *running) leastMark() event.Millis { return min(r.marks()) }
 
@@ -175,7 +182,7 @@ func (r *running) Cut() checkpoint.Cut {
 	defer r.feeding.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.stopped || r.isTentative() {
+	if r.stopped || r.isTentative() || r.followsDormant() && !r.mustSave {
 		return nil
 	}
 	at := slices.Clone(r.at)

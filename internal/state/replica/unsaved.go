@@ -39,7 +39,11 @@ func (h *Host) boundUnsaved() {
 	if total > limit/3 {
 		limit = min(h.cfg.MaxUnsaved, max(limit, h.memoryBytes()*unsavedPercent/100))
 	}
-	if total > limit/3 {
+	short := total > limit/3
+	for _, r := range h.running {
+		r.setMustSave(short)
+	}
+	if short {
 		h.tellManager(checkpoint.Hurry{})
 	}
 	h.follower.Strained(total > limit/2)
@@ -70,6 +74,14 @@ func (h *Host) boundUnsaved() {
 		if !r.retired {
 			h.load(r.origin)
 		}
+	}
+}
+
+func (r *running) setMustSave(must bool) {
+	if r.mustSave != must {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.mustSave = must
 	}
 }
 

@@ -1,0 +1,108 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
+// trimmedLogs has logs that go on only from recent checkpoints.
+func trimmedLogs(nodes int) func(*shape) {
+	return func(s *shape) {
+		calmRegions(nodes, 1)(s)
+		s.sendEvery = 150 * ms
+		s.checkpointEvery = time.Second
+		s.replaceAfter = time.Minute
+		s.cluster.Ranges = 6
+		s.tuning.TrimSlack = 0
+		s.tuning.Log.SegmentBytes = 512
+	}
+}
+
+// The survivor's life stays dormant, and ends with its disk. The abandoned replicas then go on from before it.
+func TestALifeThatWasNeverAdmittedCostsNoRangeItsCheckpoints(t *testing.T) {
+	for name, missed := range map[string]time.Duration{"dormant": 0, "refused": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 2, trimmedLogs(7), func(r *run, east, _ *region) {
+				r.pass(5 * time.Second)
+				east.spared = true
+				survivor := east.leader()
+				if missed > 0 {
+					survivor.Kill()
+					r.pass(missed)
+				}
+				startOthers := survivor.goOnAlone()
+				survivor.start()
+				r.pass(2 * time.Second)
+				r.await(east.leaderless)
+				r.pass(6 * time.Second)
+				survivor.gone = true
+				survivor.Kill()
+				startOthers()
+				r.await(r.unhealthy)
+			})
+		})
+	}
+}
+
+// advises says so unless status has a problem whose advice includes the text.
+func (g *region) advises(text string) error {
+	problems := g.status().GetProblems()
+	if !slices.ContainsFunc(problems, func(p *apiv1.Problem) bool { return strings.HasPrefix(p.What, "range") && strings.Contains(p.NextStep, text) }) {
+		return fmt.Errorf("status doesn't advise %q for any range: %v", text, problems)
+	}
+	return nil
+}
+
+// A holder that is gone stays in the plan until the range has moved, which a lost range never does.
+func TestStatusAsksForARebuildOfALostRangeOnceItsDeadHoldersAreRemoved(t *testing.T) {
+	for name, slots := range map[string][]int{"the publisher": {0}, "the keeper": {2}, "both replicas": {0, 1}, "all three": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 1, trimmedLogs(7), func(r *run, east, _ *region) {
+				r.pass(5 * time.Second)
+				holders := east.holdersApartFromTheLog()
+				east.unattended = true
+				east.forfeit()
+				for slot, n := range holders {
+					r.fail(n.FS().Remove("/checkpoints"))
+					n.Kill()
+					if n.gone = slices.Contains(slots, slot); !n.gone {
+						n.start()
+					}
+				}
+				if r.pass(10 * time.Second); east.status().NeedsRebuild {
+					r.fail(errors.New("status asks for a rebuild, though a node that is down may have a checkpoint"))
+				}
+				unadvised := east.advises("node remove")
+				east.unattended = false
+				r.await(r.unhealthy)
+				r.fail(unadvised)
+			})
+		})
+	}
+}
+
+// holdersApartFromTheLog returns the holders of a range, of which at most one has a replica of the first log.
+func (g *region) holdersApartFromTheLog() []*server {
+	for _, placed := range g.plan.Ranges {
+		var holders []*server
+		shared := 0
+		for _, name := range slices.Concat(placed.Replicas, placed.Keepers) {
+			holders = append(holders, g.find(name))
+			if slices.Contains(g.plan.LogNodes(0), name) {
+				shared++
+			}
+		}
+		if shared <= 1 {
+			return holders
+		}
+	}
+	panic("every range shares two nodes with the log")
+}
