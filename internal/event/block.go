@@ -107,7 +107,6 @@ type unpacker struct {
 	times, cells, tags, actors column.Column
 	rest                       column.Reader // from the fares on
 	chunk                      struct{ times, cells, tags, actors [chunkEvents]uint64 }
-	wanted                     [chunkEvents]uint16
 	fared                      []uint32 // for each event that has a fare, its place; as long as the block
 	copied                     []byte
 }
@@ -122,10 +121,14 @@ func (u *unpacker) open(block []byte) bool {
 	return !u.rest.Bad
 }
 
-// release lets go of the block too, which may be part of something large.
 func (u *unpacker) release() {
-	u.times, u.cells, u.tags, u.actors, u.rest = column.Column{}, column.Column{}, column.Column{}, column.Column{}, column.Reader{}
+	u.forget()
 	unpackers.Put(u)
+}
+
+// forget lets go of the block, which may be part of something large.
+func (u *unpacker) forget() {
+	u.times, u.cells, u.tags, u.actors, u.rest = column.Column{}, column.Column{}, column.Column{}, column.Column{}, column.Reader{}
 }
 
 // load fills the chunk with the events from one on, and returns how many those are.
@@ -187,58 +190,6 @@ func DecodeBlock(dst []Event, block []byte) ([]Event, error) {
 	}
 	return dst[:len(dst)+u.n], nil
 }
-
-// AppendRanges appends the range of each of a block's events. The block must have been checked.
-func AppendRanges(dst []Range, block []byte, p Partitioner) ([]Range, error) {
-	u := unpackers.Get().(*unpacker)
-	defer u.release()
-	if !u.open(block) {
-		return dst, ErrBadBlock
-	}
-	dst = slices.Grow(dst, u.n)
-	for from := 0; from < u.n; from += chunkEvents {
-		cells := u.chunk.cells[:min(u.n-from, chunkEvents)]
-		u.cells.Unpack(cells, from)
-		p.rangesOf(dst[len(dst)+from:len(dst)+from+len(cells)], cells)
-	}
-	return dst[:len(dst)+u.n], nil
-}
-
-// ScatterBlock unpacks each event of a checked block, with origin added to its own, into the next place of its range: event i
-// goes to dst[next[ranges[i]]], and that entry of next moves on. It passes over the ranges whose next place is Unwanted. It returns the rest of ranges.
-func ScatterBlock(dst []Event, next []uint32, ranges []Range, block []byte, origin Origin) ([]Range, error) {
-	u := unpackers.Get().(*unpacker)
-	defer u.release()
-	if !u.open(block) {
-		return ranges, ErrBadBlock
-	}
-	var places [chunkEvents]uint32
-	var withFare uint64
-	fared := u.fared
-	for from := 0; from < u.n; from += chunkEvents {
-		// This loop has no branch, which the processor would guess wrong for every third event.
-		var wanted uint32
-		for i, r := range ranges[from:][:u.load(from)] {
-			place := next[r]
-			isWanted := ^place >> 31
-			next[r] = place + isWanted
-			places[wanted%chunkEvents], u.wanted[wanted%chunkEvents] = place, uint16(i)
-			wanted += isWanted
-			fared[withFare] = place
-			withFare += u.chunk.tags[i%chunkEvents] / tagHasFare & 1
-		}
-		for j, place := range places[:wanted] {
-			u.get(&dst[place], int(u.wanted[j]), origin)
-		}
-	}
-	if !u.setFares(dst, int(withFare)) {
-		return ranges, ErrBadBlock
-	}
-	return ranges[u.n:], nil
-}
-
-// Unwanted is the next place of a range that ScatterBlock is to pass over.
-const Unwanted = 1 << 31
 
 // openBlock returns a block's length and its columns. Every value is read as a whole
 // word, so unless there is room after the block, it reads them from a copy in buf.

@@ -1,6 +1,7 @@
 package event
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -73,28 +74,23 @@ func TestBlocksRoundTripAtEveryWidth(t *testing.T) {
 
 func checkScatter(t *testing.T, block []byte, all []Event) {
 	t.Helper()
-	ranges, err := AppendRanges([]Range{7}, block, Partitioner{Ranges: 5})
-	if err != nil || len(ranges) != 1+len(all) {
-		t.Fatalf("%d events gave %d ranges: error %v", len(all), len(ranges)-1, err)
-	}
-	next := []uint32{Unwanted, 0, 0, 0, 0}
+	p := Partitioner{Ranges: 5}
 	var want []Event
-	for r := Range(4); r > 0; r-- { // backwards, and without range 0
-		next[r] = uint32(len(want))
-		for _, e := range all {
-			if e.Origin |= 1; (Partitioner{Ranges: 5}).Range(e.Cell) == r {
+	wantStarts := []uint32{0, 0}
+	for r := Range(1); r < 5; r++ { // the block twice, without range 0
+		for _, e := range slices.Concat(all, all) {
+			if e.Origin |= 1; p.Range(e.Cell) == r {
 				want = append(want, e)
 			}
 		}
+		wantStarts = append(wantStarts, uint32(len(want)))
 	}
-	for i, e := range all {
-		if ranges[1+i] != (Partitioner{Ranges: 5}).Range(e.Cell) {
-			t.Fatalf("%v is not in range %d", e.Cell, ranges[1+i])
-		}
-	}
-	got := slices.Repeat([]Event{{FareCents: 9}}, len(want))
-	if rest, err := ScatterBlock(got, next, append(ranges[1:], 0), block, 1); err != nil || len(rest) != 1 || !slices.Equal(got, want) {
-		t.Fatalf("scattering gave %v, not %v: error %v", got, want, err)
+	var s Splitter
+	s.Begin(p, []bool{false, true, true, true, true})
+	err := errors.Join(s.Add(block, 1), s.Add(block, 1))
+	got, starts, skipped := s.Sort(slices.Repeat([]Event{{FareCents: 9}}, len(want)), []uint32{7})
+	if err != nil || !slices.Equal(got, want) || !slices.Equal(starts, wantStarts) || skipped != 2*len(all)-len(want) {
+		t.Fatalf("splitting gave %v at %v and skipped %d, not %v at %v: error %v", got, starts, skipped, want, wantStarts, err)
 	}
 }
 
@@ -116,8 +112,9 @@ func FuzzDecodeBlock(f *testing.F) {
 			t.Fatalf("CheckBlock says %v, and DecodeBlock %v", checked, err)
 		}
 		if err != nil {
-			_, _ = AppendRanges(nil, block, Partitioner{Ranges: 1})
-			_, _ = ScatterBlock(nil, []uint32{Unwanted}, make([]Range, MaxBlockEvents), block, 0)
+			var s Splitter
+			s.Begin(Partitioner{Ranges: 1}, nil)
+			_ = s.Add(block, 0)
 			return
 		}
 		checkScatter(t, block, events)

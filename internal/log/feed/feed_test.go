@@ -498,8 +498,9 @@ func BenchmarkSplit(b *testing.B) {
 				}
 				entries[i] = s.split(new(split), batches, nil)
 			}
+			spare, third := new(split), slices.Repeat([]bool{true, false, false}, 43)[:128]
 			for i := 0; b.Loop(); i = (i + 1) % len(entries) {
-				entries[i] = s.split(entries[i], entries[i].batches, nil)
+				s.split(spare, entries[i].batches, third)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size*spans), "ns/event")
 		})

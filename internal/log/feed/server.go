@@ -94,14 +94,8 @@ type split struct {
 // spareSplits holds the splits that no cache has, and that their readers have finished with.
 var spareSplits spares[split]
 
-// sorting is the range of each of an entry's events, and each range's next place in a split.
-type sorting struct {
-	ranges []event.Range
-	next   []uint32
-}
-
-// spareSortings is shared by a node's Servers, which run one after another and so find it in the cache.
-var spareSortings spares[sorting]
+// spareSplitters is shared by a node's Servers, which run one after another and so find it in the cache.
+var spareSplitters spares[event.Splitter]
 
 // Server is the actor that answers Pulls from one log replica. It is apart from
 // the replica's own actor so that reading old entries delays no heartbeat.
@@ -335,35 +329,15 @@ func (s *Server) read(closed event.Millis, keep bool, only []bool) (*split, erro
 // split unpacks batches and sorts their events by range, by counting. It fills and returns entry.
 // Unless only is nil, it leaves out the ranges that are not marked there.
 func (s *Server) split(entry *split, batches []Batch, only []bool) *split {
-	*entry = split{batches: batches, events: entry.events, starts: append(entry.starts[:0], make([]uint32, s.cluster.Ranges+1)...)}
-	loan := spareSortings.take()
-	defer spareSortings.give(loan)
-	var err error
-	ranges, starts := loan.ranges[:0], entry.starts
+	*entry = split{batches: batches, events: entry.events, starts: entry.starts}
+	splitter := spareSplitters.take()
+	defer spareSplitters.give(splitter)
+	splitter.Begin(s.cluster.Partitioner(), only)
 	for _, b := range batches {
-		ranges, err = event.AppendRanges(ranges, b.Block, s.cluster.Partitioner())
-		mustBeSound(err)
+		mustBeSound(splitter.Add(b.Block, b.Origin))
 		entry.firstTwin, entry.lastTwin = cmp.Or(entry.firstTwin, b.TwinClosed), max(entry.lastTwin, b.TwinClosed)
 	}
-	next := append(loan.next[:0], make([]uint32, s.cluster.Ranges)...)
-	for _, r := range ranges {
-		next[r]++
-	}
-	for r, n := range next {
-		if only == nil || only[r] {
-			next[r], starts[r+1] = starts[r], starts[r]+n
-		} else {
-			next[r], starts[r+1] = event.Unwanted, starts[r]
-		}
-	}
-	*loan = sorting{ranges, next}
-	wanted := int(starts[len(next)])
-	entry.events, entry.skipped = slices.Grow(entry.events[:0], wanted)[:wanted], len(ranges)-wanted
-	clear(entry.events) // brings them into the cache in order, for less than the scattered writes would
-	for _, b := range batches {
-		ranges, err = event.ScatterBlock(entry.events, next, ranges, b.Block, b.Origin)
-		mustBeSound(err)
-	}
+	entry.events, entry.starts, entry.skipped = splitter.Sort(entry.events, entry.starts)
 	return entry
 }
 
