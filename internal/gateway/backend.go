@@ -33,6 +33,8 @@ type Log interface {
 type State interface {
 	// Read returns the cell's windows ending at end.
 	Read(cell event.Cell, end event.Second, into *replica.Reading) error
+	// Runs reports whether this node counts a range's events. A passive standby doesn't.
+	Runs(r event.Range) bool
 	// Await returns once the range's least watermark has reached min, or ctx ends.
 	Await(ctx context.Context, r event.Range, min event.Millis)
 	// Scan returns the totals of up to limit cells of r greater than after.

@@ -278,6 +278,8 @@ func (n *node) Read(cell event.Cell, end event.Second, into *replica.Reading) er
 	return nil
 }
 
+func (n *node) Runs(event.Range) bool { return true }
+
 func (n *node) Await(ctx context.Context, _ event.Range, min event.Millis) {
 	var r replica.Reading
 	for n.Read(testCell, 0, &r) == nil && r.Watermarks.Least() < min && sleep(ctx, time.Millisecond) {

@@ -79,7 +79,7 @@ func (g *Gateway) recallIn(ctx context.Context, region event.Region, id event.Ra
 	var refused *refusal.Error
 	s := search[event.Range, answer]{Questions: []event.Range{id}, Hedge: timing.Silence, Patience: timing.Failover,
 		Nodes: func(id event.Range) []*forward.Peer {
-			return g.peers.SelfFirst(g.peers.Placement(region).Ranges[id].Planned)
+			return g.replicas(region, id)
 		},
 		Ask: func(to *forward.Peer, _ []event.Range, done func([]answer, error)) {
 			go func(ctx context.Context) {

@@ -166,9 +166,7 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 	}
 	var refused *refusal.Error
 	s := search[forward.Query, forward.Reading]{Questions: queries, Hedge: readHedge, Patience: timing.Stuck,
-		Nodes: func(q forward.Query) []*forward.Peer {
-			return g.peers.SelfFirst(g.peers.Placement(region).RangeOf(q.Cell).Planned)
-		},
+		Nodes: func(q forward.Query) []*forward.Peer { return g.replicas(region, g.Cluster.RangeOf(q.Cell)) },
 		Ask: func(to *forward.Peer, queries []forward.Query, done func([]forward.Reading, error)) {
 			g.askRead(ctx, to, queries, live, minWatermark, done)
 		},
@@ -219,6 +217,15 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		}
 	}
 	return best, nil
+}
+
+// replicas returns whom to ask about a range, best first. A passive standby's refusal would cost the search a wave.
+func (g *Gateway) replicas(region event.Region, id event.Range) []*forward.Peer {
+	planned := g.peers.Placement(region).Ranges[id].Planned
+	if !g.State.Runs(id) {
+		return planned
+	}
+	return g.peers.SelfFirst(planned)
 }
 
 // readAtOnce spares a small read the search, if this node has a good reading of every cell.

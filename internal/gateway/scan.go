@@ -31,7 +31,7 @@ func (g *Gateway) scanRange(ctx context.Context, req *apiv1.ScanRangeRequest) (*
 	var found page
 	s := search[*apiv1.ScanRangeRequest, page]{Questions: []*apiv1.ScanRangeRequest{req}, Hedge: timing.Silence, Patience: timing.SlowCall,
 		Nodes: func(*apiv1.ScanRangeRequest) []*forward.Peer {
-			return g.peers.SelfFirst(g.peers.Placement(g.Region).Ranges[req.Range].Planned)
+			return g.replicas(g.Region, event.Range(req.Range))
 		},
 		Ask: func(to *forward.Peer, _ []*apiv1.ScanRangeRequest, done func([]page, error)) {
 			go func() {

@@ -52,7 +52,7 @@ func (g *Gateway) snapshot(ctx context.Context, f *watch.Follower, area *event.A
 		var overloaded *refusal.Error
 		s := search[event.Range, *rangeSnapshot]{Questions: ids, Hedge: wanHedge, Restraint: snapshotWait + wanHedge, Patience: timing.Failover,
 			Nodes: func(id event.Range) []*forward.Peer {
-				return g.peers.SelfFirst(g.peers.Placement(g.Region).Ranges[id].Planned)
+				return g.replicas(g.Region, id)
 			},
 			Ask: func(to *forward.Peer, ids []event.Range, done func([]*rangeSnapshot, error)) {
 				req := &relaypb.SnapshotRequest{Ranges: convert[uint32](ids), Area: convert[uint64](area.Parts()), Product: uint32(product), FromMs: convert[int64](from),

@@ -83,7 +83,7 @@ func (h *Host) shelve(id event.Range, windows *window.Range) {
 // preloadNext drops the preloads that are of no more use, and brings one up to date if no load needs the cores.
 func (h *Host) preloadNext() {
 	for id, p := range h.preloads {
-		if !p.busy && (h.reports[id].Role < checkpoint.Passive || h.runs(id)) {
+		if !p.busy && (h.reports[id].Role < checkpoint.Passive || h.active(id)) {
 			p.close()
 			delete(h.preloads, id)
 		}
@@ -94,7 +94,7 @@ func (h *Host) preloadNext() {
 	var due []checkpoint.Report
 	for _, id := range slices.Sorted(maps.Keys(h.reports)) {
 		report, p := h.reports[id], h.preloads[id]
-		if report.Role == checkpoint.Passive && report.Saved != nil && !h.runs(id) && (p == nil || p.tried != report.Saved) {
+		if report.Role == checkpoint.Passive && report.Saved != nil && !h.active(id) && (p == nil || p.tried != report.Saved) {
 			due = append(due, report)
 		}
 	}
@@ -103,7 +103,7 @@ func (h *Host) preloadNext() {
 	}
 }
 
-func (h *Host) runs(id event.Range) bool {
+func (h *Host) active(id event.Range) bool {
 	r := h.slots[id].Load()
 	return r != nil && !r.retired
 }

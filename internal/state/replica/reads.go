@@ -118,6 +118,9 @@ func (h *Host) Scan(id event.Range, after event.Cell, limit int) (Page, error) {
 	return Page{rows, marks, read}, diskRefusal(id, err)
 }
 
+// Runs implements gateway.State.
+func (h *Host) Runs(id event.Range) bool { return h.slots[id].Load() != nil }
+
 // Await implements gateway.State. It returns at once if the range isn't served here.
 func (h *Host) Await(ctx context.Context, id event.Range, min event.Millis) {
 	r := h.lockServing(id)
