@@ -32,7 +32,7 @@ type batch struct {
 
 func (s *store) begin() *batch {
 	s.last++
-	return &batch{store: s, number: s.last,
+	return &batch{store: s, number: s.last, out: s.buffer,
 		manifests: map[event.Range]*Manifest{}, written: map[window.PieceID]bool{}}
 }
 
@@ -92,6 +92,7 @@ func (b *batch) set(m *Manifest) bool {
 func (b *batch) commit() error {
 	s := b.store
 	p, err := b.finishPack()
+	s.buffer = b.out[:0]
 	var withCatalog bool
 	if err == nil {
 		withCatalog, err = b.writeCatalog()

@@ -45,6 +45,7 @@ type store struct {
 	// Used only by batches and sweeps.
 	last     uint64   // the highest file number used
 	catalogs []uint64 // on disk; the one in force is last
+	buffer   []byte   // for batch.out
 
 	scrubbed uint64 // the pack that was scrubbed last; scrubs too run one at a time
 

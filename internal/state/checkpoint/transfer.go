@@ -154,7 +154,11 @@ func (c *Manager) settle(i int, parts [][]byte) {
 }
 
 func (f *fetcher) take(t *transfer, data []byte) {
-	t.partial, t.misses = append(t.partial, data...), 0
+	if t.misses = 0; t.partial == nil { // most pieces come whole
+		t.partial = slices.Clip(data)
+	} else {
+		t.partial = append(t.partial, data...)
+	}
 	if size := t.missing[0].Size; int64(len(t.partial)) == size {
 		f.staged, f.size = append(f.staged, t.partial), f.size+size
 		t.partial, t.missing = nil, t.missing[1:]

@@ -80,7 +80,7 @@ func (r *Range) Apply(events ...[]event.Event) {
 // catchUp does the work that Advance and Apply have put off.
 func (r *Range) catchUp() {
 	if r.live.present < r.due {
-		r.live.advance(r.due)
+		r.live.advance(r.due, func() {})
 	}
 	if len(r.pending) > 0 {
 		r.count(r.pending)
@@ -293,18 +293,17 @@ func (l *live) countApart(set int, all []logEntry) []logEntry {
 	for entries := range slices.Chunk(all, runRows) {
 		for i := range entries {
 			e := &entries[i]
-			lines[2*i] = unsafe.Pointer(&l.cells.wide.At(uint32(e.slot())).Totals[e.origin().Region()][e.field()])
+			lines[2*i] = unsafe.Pointer(l.cells.rests.At(uint32(e.slot())))
 			lines[2*i+1] = unsafe.Pointer(l.cells.aside(e.slot()))
 		}
 		arena.Prefetch(lines[:2*len(entries)])
 		l.unsaved.add(set, entries)
 		for i := range entries {
 			e := &entries[i]
-			totals := &l.cells.wide.At(uint32(e.slot())).Totals
 			l.cells.touched.add(e.slot())
-			totals[e.origin().Region()][e.field()] += e.value
+			l.cells.addTotal(e.slot(), int(e.origin().Region()), int(e.field()), e.value)
 			if e.origin().Echo() {
-				totals[piece.Both][e.field()] += e.value
+				l.cells.addTotal(e.slot(), piece.Both, int(e.field()), e.value)
 			} else {
 				l.count(event.Second(e.at), makeTally(e.slot(), e.field(), int64(e.value)))
 			}

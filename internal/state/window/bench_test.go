@@ -240,6 +240,7 @@ func (c *stateCopy) measure(step func()) {
 		memory, written = memory+c.ranges[i].MemoryBytes(), written+int64(c.ranges[i].written)
 	}
 	c.ReportMetric(0, "ns/op")
+	c.ReportMetric(float64(c.ranges[0].standby.MemoryBytes())/float64(c.ranges[0].MemoryBytes()), "standby-memory-share")
 	c.ReportMetric(float64(memory)/float64(900*(c.rate+c.crowd)), "memory-B/event")
 	c.ReportMetric(float64(written)/float64(c.events), "disk-B/event")
 	c.ReportMetric(float64(c.changes)/float64(c.events), "changes/event")

@@ -37,12 +37,6 @@ type aside struct {
 	partial bool                 // its totals lack those in the base piece
 }
 
-// wideTotals is the rest of a cell's totals.
-type wideTotals struct {
-	piece.Totals
-	_ [8]byte
-}
-
 // indexEntry is all of a cell that a usual event touches. A cache line holds two.
 type indexEntry struct {
 	cell   event.Cell
@@ -57,7 +51,8 @@ type cellTable struct {
 	states  arena.Array[cellState]
 	offsets [len(Lengths)]arena.Array[int32] // by place: see sums.go
 	asides  arena.Array[aside]
-	wide    arena.Array[wideTotals]
+	rests   arena.Array[restOfTotals]
+	excess  map[Slot]*piece.Totals // what the rests have no room for
 	// ids is on the heap because a Cut reads it without the lock. That is safe,
 	// as a slot is not freed while an unsaved event names it.
 	ids     []event.Cell
@@ -88,8 +83,8 @@ func (t *cellTable) aside(s Slot) *aside { return t.asides.At(uint32(s)) }
 
 // fetch starts loading all of a cell.
 func (t *cellTable) fetch(s Slot) {
-	wide, place := unsafe.Pointer(t.wide.At(uint32(s))), uint32(s)*event.Kinds
-	lines := [...]unsafe.Pointer{wide, unsafe.Add(wide, 64), unsafe.Pointer(t.state(s)), unsafe.Pointer(t.aside(s)),
+	place := uint32(s) * event.Kinds
+	lines := [...]unsafe.Pointer{unsafe.Pointer(t.rests.At(uint32(s))), unsafe.Pointer(t.state(s)), unsafe.Pointer(t.aside(s)),
 		unsafe.Pointer(t.offsets[0].At(place)), unsafe.Pointer(t.offsets[1].At(place)), unsafe.Pointer(t.offsets[2].At(place))}
 	arena.Prefetch(lines[:])
 }
@@ -171,7 +166,7 @@ func (t *cellTable) extend() {
 	}
 	t.free, t.ids = append(t.free, Slot(len(t.ids))), append(t.ids, 0)
 	t.states.Grow(uint32(len(t.ids)))
-	t.wide.Grow(uint32(len(t.ids)))
+	t.rests.Grow(uint32(len(t.ids)))
 	t.asides.Grow(uint32(len(t.ids)))
 	for w := range t.offsets {
 		t.offsets[w].Grow(uint32(len(t.ids)) * event.Kinds)
@@ -201,7 +196,8 @@ func (t *cellTable) evict(test func(Slot) bool) {
 	before := len(t.free)
 	t.used.each(func(s Slot) {
 		if test(s) {
-			*t.state(s), *t.aside(s), *t.wide.At(uint32(s)) = cellState{}, aside{}, wideTotals{}
+			*t.state(s), *t.aside(s) = cellState{}, aside{}
+			t.clearTotals(s)
 			for w := range t.offsets {
 				clear(t.offsets[w].Run(uint32(s) * event.Kinds)[:event.Kinds])
 			}
@@ -215,25 +211,15 @@ func (t *cellTable) evict(test func(Slot) bool) {
 	}
 }
 
-// totals returns the part of a cell's totals that is in memory.
-func (t *cellTable) totals(s Slot) piece.Totals {
-	totals := t.wide.At(uint32(s)).Totals
-	for region, counts := range t.entry(s).taken {
-		for kind, n := range counts {
-			totals[region][kind] += uint64(n)
-		}
-	}
-	return totals
-}
-
 func (t *cellTable) bytes() int64 {
-	return t.index.Bytes() + t.asides.Bytes() + int64(len(t.offsets))*t.offsets[0].Bytes() + t.states.Bytes() + t.wide.Bytes() + int64(8*cap(t.ids)+4*cap(t.free))
+	return t.index.Bytes() + t.asides.Bytes() + int64(len(t.offsets))*t.offsets[0].Bytes() + t.states.Bytes() + t.rests.Bytes() +
+		int64(len(t.excess))*int64(unsafe.Sizeof(flatTotals{})) + int64(8*cap(t.ids)+4*cap(t.free))
 }
 
 func (t *cellTable) close() {
 	t.index.Free()
 	t.states.Free()
-	t.wide.Free()
+	t.rests.Free()
 	t.asides.Free()
 	for w := range t.offsets {
 		t.offsets[w].Free()

@@ -267,7 +267,7 @@ func (r *Range) Saved(c *Cut) {
 	c.encoded, r.pieces = false, c.pieces
 	r.live.unsaved.drop(len(c.log.volumes))
 	for i, slot := range c.partial {
-		r.live.cells.wide.At(uint32(slot)).Add(&c.fetched[i])
+		r.live.cells.addTotals(slot, &c.fetched[i])
 		r.live.cells.aside(slot).partial = false
 	}
 	r.partial = slices.Clone(r.partial[len(c.partial):])

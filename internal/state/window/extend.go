@@ -44,10 +44,10 @@ func (r *Range) extend(pieces []stored, giveWay func()) error {
 	r.pieces = pieces
 	r.floor = last.Floor
 	r.Advance(last.Closed, last.Closed)
-	for stop := min(r.due, r.live.present+kept); r.live.present < stop; giveWay() {
-		r.live.advance(r.live.present + 1)
+	r.live.advance(r.due, giveWay)
+	if r.live.regulars.used > 0 { // of sightings that came early
+		r.live.sweepRegulars(r.live.present+near+1, r.live.present)
 	}
-	r.catchUp()
 
 	l := newLoader(r, giveWay)
 	defer l.release()
@@ -105,7 +105,7 @@ func continues(earlier, later []stored) bool {
 func (r *Range) forgetTotals() {
 	cells := &r.live.cells
 	cells.used.each(func(s Slot) {
-		*cells.wide.At(uint32(s)) = wideTotals{}
+		cells.clearTotals(s)
 		cells.aside(s).partial = false
 	})
 	clear(cells.touched)

@@ -17,7 +17,7 @@ func TestAnExtendedRangeEqualsBruteForce(t *testing.T) {
 		runModel(t, seed, reached, takeOver, (*model).repeat, (*model).checkSignals)
 		runModel(t, seed, reached, takeOver, (*model).pingSteadily)
 	}
-	for _, what := range []string{"eviction", "returning cell", "regular"} {
+	for _, what := range []string{"eviction", "returning cell"} {
 		if reached["standby's "+what] == 0 {
 			t.Errorf("no standby had a %s", what)
 		}

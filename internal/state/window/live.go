@@ -114,13 +114,13 @@ func (l *live) waitingFor(at event.Second) *waiting {
 	return l.early[at]
 }
 
-// advance moves the present forward.
-func (l *live) advance(to event.Second) {
+// advance moves the present forward, and calls giveWay between short steps of the work.
+func (l *live) advance(to event.Second, giveWay func()) {
 	if to-l.regulars.floor >= maxFloorAge {
 		l.sweepRegulars(to-regularGap, to)
 	}
 	for end := min(to, l.present+kept+maxAhead); l.wheel != nil && l.present < end; {
-		l.step()
+		l.stride(min(end, l.present+maxStride), giveWay)
 	}
 	if l.present < to { // everything has expired, so the remaining steps would find nothing
 		l.present = to
@@ -177,7 +177,28 @@ func (l *live) releaseLayer(at event.Second, f family, tallies []layer.Tally) {
 	}
 }
 
-// step moves the present by a second. shift does the same to a copy of one cell.
+// maxStride is the most seconds that expire together.
+const maxStride = 32
+
+// stride moves the present by some seconds, and takes them off one window at a time, whose sums then stay in the cache.
+// shift does the same to a copy of one cell.
+func (l *live) stride(to event.Second, giveWay func()) {
+	from := l.present + 1
+	for l.present < to {
+		l.step()
+	}
+	for w, length := range Lengths {
+		for at := from; at <= to; at++ {
+			l.expire(w, at-length, at == from)
+			giveWay()
+		}
+	}
+	for at := from; at <= to; at++ {
+		l.discard(at - kept)
+	}
+}
+
+// step begins the next second.
 func (l *live) step() {
 	l.present++
 	for _, age := range [...]event.Second{0, sealAge, settle + 1, Lengths[0], Lengths[1], Lengths[2], kept} {
@@ -188,10 +209,6 @@ func (l *live) step() {
 	for _, e := range *l.edgesAt(l.present) {
 		l.cross(e)
 	}
-	for w, length := range Lengths {
-		l.expire(w, l.present-length)
-	}
-	l.discard(l.present - kept)
 	*l.edgesAt(l.present + near) = emptied(*l.edgesAt(l.present + near))
 	l.tickActors()
 }
@@ -215,8 +232,8 @@ func (l *live) enter(at event.Second) {
 	})
 }
 
-// expire takes a second off one window.
-func (l *live) expire(w int, at event.Second) {
+// expire takes a second off one window. Unless cold, it has just taken off another.
+func (l *live) expire(w int, at event.Second, cold bool) {
 	if n := l.unsealed(at); n >= lateEvents || l.ridesWatched {
 		l.seal(at)
 	} else if n > 0 {
@@ -227,7 +244,7 @@ func (l *live) expire(w int, at event.Second) {
 		}
 	}
 	s := l.sheet(at)
-	if int(s.used) > (len(l.cells.ids)+arena.PageBytes/8)/8 { // reading all in order costs less than missing on so many
+	if cold && int(s.used) > (len(l.cells.ids)+arena.PageBytes/8)/8 { // reading all in order costs less than missing on so many
 		l.cells.offsets[w].Fetch()
 	}
 	for tallies := range s.loose.All {

@@ -70,7 +70,6 @@ func (r *Range) restore(checkpoint []Piece, giveWay func()) (err error) {
 	}
 	l.widen()
 	r.live.tidy()
-	l.sightRecent()
 	if uncovered == 0 {
 		return nil
 	}
@@ -100,11 +99,8 @@ func parseCheckpoint(checkpoint []Piece) ([]stored, error) {
 	return pieces, nil
 }
 
-// A loader gathers a list for each family, and one for the counts of piece.Singles. Each is then in order, and so needs no sorting.
-const singlesList, lists = families, families + 1
-
-// loader puts pieces back into memory. In an empty Range the cells get their slots first, in the pieces' order, so a piece's
-// layers are in order of slot as they stand. One that is being extended has no such short cuts.
+// loader puts pieces back into memory. In an empty Range the cells get their slots first, in the pieces' order, so that every
+// array is gone through in order. One that is being extended has no such short cut.
 type loader struct {
 	into      *Range
 	extending bool
@@ -117,17 +113,13 @@ type loader struct {
 
 	// Of the group that is being read.
 	slots  [piece.GroupCells + 1]Slot
-	totals [piece.GroupCells]piece.Totals
+	totals [piece.GroupCells]flatTotals
 
-	// gathered has each second's tallies of the piece that is being read, in the order of seconds. It keeps its memory for the next.
-	gathered [][lists][]layer.Tally
-	seconds  []event.Second
-	listed   [wheelSeconds]uint16 // one more than a second's place among those
-	sums     layer.Adder
-
-	keys   []sighting
-	claims roster.Claims
-	recent [piece.Roles][]sighting // those that may have edges, and so take the usual way
+	gathering
+	keys    []sighting
+	lengths []event.Second // of the runs that those end
+	claims  roster.Claims
+	recent  []sighting // those that may have edges
 }
 
 var loaders = sync.Pool{New: func() any { return new(loader) }}
@@ -141,7 +133,7 @@ func newLoader(into *Range, giveWay func()) *loader {
 func (l *loader) release() {
 	l.latest = l.latest[:0]
 	l.live, l.into, l.giveWay, l.reader = nil, nil, nil, piece.Reader{}
-	l.cells, l.seconds, l.listed, l.recent = l.cells[:0], l.seconds[:0], [wheelSeconds]uint16{}, [piece.Roles][]sighting{}
+	l.cells = l.cells[:0]
 	loaders.Put(l)
 }
 
@@ -212,6 +204,7 @@ func (l *loader) admit(actors [piece.Roles][2]uint64) {
 // load counts a piece in the windows, and if the base lacks it, in the totals.
 func (l *loader) load(p *stored, withTotals bool) error {
 	reader, from := p.open(&l.reader, l.into.disk), 0
+	defer l.seal() // also after an error, so that the next load finds nothing gathered
 	latest := storedSecond(min(p.meta.Latest, l.live.present+near))
 	for group := range reader.Groups() {
 		cells := reader.Cells(group)
@@ -227,40 +220,56 @@ func (l *loader) load(p *stored, withTotals bool) error {
 		for _, slot := range l.slots[:found] {
 			l.latest[slot] = max(l.latest[slot], latest)
 		}
-		if withTotals {
-			for _, slot := range l.slots[:len(cells)] {
-				arena.PrefetchLines(unsafe.Pointer(l.live.cells.wide.At(uint32(slot))), 2)
-			}
-			clear(l.totals[:len(cells)])
-		}
-		for set := piece.Sums; set < piece.Sets; set++ {
-			amounts := reader.Items(set)
-			if l.gather(amounts, set); withTotals {
-				l.addAmounts(amounts)
-			}
-		}
-		if withTotals {
-			l.addTotals(cells, reader.Totals())
-		}
-		for role := range piece.Roles {
-			l.sight(role, reader.Items(role))
-		}
-		if l.live.fleet != nil || l.live.signals.highest > 0 {
-			l.ping(reader.Items(piece.Pings))
-		}
+		l.loadGroup(cells, withTotals)
+		l.live.finishRecords()
 		l.giveWay()
 	}
-	l.seal()
 	return reader.Err()
 }
 
+// loadGroup is load for the group that has just been read.
+func (l *loader) loadGroup(cells []event.Cell, withTotals bool) {
+	reader := &l.reader
+	var lines [2 * piece.GroupCells]unsafe.Pointer
+	for i, slot := range l.slots[:len(cells)] {
+		lines[i] = unsafe.Pointer(l.live.cells.state(slot))
+		lines[len(cells)+i] = unsafe.Pointer(l.live.cells.rests.At(uint32(slot)))
+	}
+	arena.Prefetch(lines[:len(cells)<<oneIf[int](withTotals)])
+	l.maxSmall = layer.MaxSmall * oneIf[uint64](len(cells) > 1)
+	for set := piece.Sums; set < piece.Sets; set++ {
+		amounts := reader.Items(set)
+		if l.gather(amounts); withTotals {
+			l.addAmounts(amounts)
+		}
+	}
+	if withTotals {
+		l.addTotals(cells, reader.Totals())
+	}
+	for role := range piece.Roles {
+		l.sight(role, reader.Items(role))
+	}
+	if l.live.fleet != nil || l.live.signals.highest > 0 {
+		l.ping(reader.Items(piece.Pings))
+	}
+}
+
+// totalsPlaces has, for each label, the place that it adds to among a cell's totals, or else the one that is spare.
+var totalsPlaces = func() (places [2 * piece.Untotalled]uint8) {
+	for label := range 2 * piece.Untotalled {
+		if places[label] = uint8(len(flatTotals{}) - 1); label < piece.Untotalled {
+			places[label] = uint8(piece.TotalsPlace(0, int(label.Origin().Region()), label.Field()))
+		}
+	}
+	return places
+}()
+
 func (l *loader) addAmounts(amounts *piece.Items) {
+	values, tags := amounts.Values[:len(amounts.Cells)], amounts.Tags[:len(amounts.Cells)]
 	for i, cell := range amounts.Cells {
-		if label := piece.Label(amounts.Tags[i]); label&piece.Untotalled == 0 {
-			totals := &l.totals[cell]
-			if totals[label.Origin().Region()][label.Field()] += amounts.Values[i]; label.Origin().Echo() {
-				totals[piece.Both][label.Field()] += amounts.Values[i]
-			}
+		totals, label := &l.totals[cell%piece.GroupCells], piece.Label(tags[i])%(2*piece.Untotalled)
+		if totals[totalsPlaces[label]] += values[i]; label&(piece.Echo|piece.Untotalled) == piece.Echo {
+			totals[piece.TotalsPlace(0, piece.Both, label.Field())] += values[i]
 		}
 	}
 }
@@ -268,136 +277,13 @@ func (l *loader) addAmounts(amounts *piece.Items) {
 // addTotals gives a group's cells its tallies and the amounts that have been added up.
 func (l *loader) addTotals(cells []event.Cell, tallies []layer.Tally) {
 	for _, t := range tallies {
-		*l.totals[piece.CellOf(t.Place)].At(t.Place) += uint64(t.Amount)
+		*l.totals[piece.CellOf(t.Place)].shaped().At(t.Place) += uint64(t.Amount)
 	}
 	for i, cell := range cells {
-		l.live.cells.wide.At(uint32(l.slots[i])).Add(&l.totals[i])
+		l.live.cells.addTotals(l.slots[i], l.totals[i].shaped())
 		l.live.cells.touched.add(l.slots[i])
-		addToDigest(&l.into.loaded, cell, &l.totals[i])
-	}
-}
-
-// gather sorts a group's amounts by second.
-func (l *loader) gather(amounts *piece.Items, set int) {
-	counts, present := family(singlesList*oneIf[int](set == piece.Singles)), l.live.present
-	values, times, tags := amounts.Values[:len(amounts.Cells)], amounts.Times[:len(amounts.Cells)], amounts.Tags[:len(amounts.Cells)]
-	for i, cell := range amounts.Cells {
-		slot, at, label := l.slots[cell], event.Second(times[i]), piece.Label(tags[i])
-		if at <= present-kept || label.Origin().Echo() {
-			continue
-		}
-		f, place := counts, uint32(slot)*event.Kinds+uint32(label.Field())
-		if label.Field() == piece.Fare {
-			f, place = faresFamily, uint32(slot)
-		}
-		var list *[]layer.Tally
-		if at > present+near {
-			l.noteEarly(slot, at)
-		}
-		if at > present+maxAhead {
-			list = &l.live.waitingFor(at).layers[f%families]
-		} else {
-			list = l.listFor(at, f)
-		}
-		*list = append(*list, layer.Tally{Place: place, Amount: int64(values[i])})
-	}
-}
-
-// noteEarly records that a cell has something beyond the seconds that are near.
-func (l *loader) noteEarly(slot Slot, at event.Second) {
-	entry := l.live.cells.entry(slot)
-	entry.latest = max(entry.latest, uint32(at))
-}
-
-func (l *loader) listFor(at event.Second, f family) *[]layer.Tally {
-	listed := &l.listed[uint64(at)%wheelSeconds]
-	if *listed == 0 {
-		l.list(at)
-	}
-	return &l.gathered[*listed-1][f]
-}
-
-func (l *loader) list(at event.Second) {
-	if len(l.gathered) == len(l.seconds) {
-		l.gathered = append(l.gathered, [lists][]layer.Tally{})
-	}
-	for f, tallies := range l.gathered[len(l.seconds)] { // a load that failed may have left some
-		l.gathered[len(l.seconds)][f] = tallies[:0]
-	}
-	l.seconds = append(l.seconds, at)
-	l.listed[uint64(at)%wheelSeconds] = uint16(len(l.seconds))
-}
-
-// seal puts what has been gathered on the sheets. A whole load adds each second only to the shortest window that holds it: see widen.
-func (l *loader) seal() {
-	for i, at := range l.seconds {
-		w := slices.IndexFunc(Lengths[:], func(length event.Second) bool { return uint64(l.live.present-at) < uint64(length) })
-		for list, tallies := range l.gathered[i] {
-			f := family(list % families)
-			if len(tallies) > 0 && (f == endsFamily || !rising(tallies)) {
-				tallies = l.sums.Sum(tallies, f.places(len(l.live.cells.ids)))
-			}
-			l.live.write(at, f, tallies)
-			for holding := w; w >= 0 && holding < len(Lengths) && (holding == w || l.extending); holding++ {
-				l.live.addLayer(f, holding, tallies, 1)
-			}
-		}
-		l.listed[uint64(at)%wheelSeconds] = 0
-		l.giveWay()
-	}
-	l.seconds = l.seconds[:0]
-}
-
-// rising reports whether tallies are in order of place, as most are.
-func rising(tallies []layer.Tally) bool {
-	var last, fell int64
-	for _, t := range tallies {
-		fell |= int64(t.Place) - last
-		last = int64(t.Place)
-	}
-	return fell >= 0
-}
-
-// sight takes in a group's runs. All but the most recent need only a stamp and a tally.
-func (l *loader) sight(role int, runs *piece.Items) {
-	present, keys := l.live.present, resized(l.keys, len(runs.Cells)+1)
-	n := 0
-	for i, cell := range runs.Cells {
-		s, last := sighting{Actor: runs.Values[i], Slot: l.slots[cell], At: uint32(runs.Times[i])}, event.Second(runs.Times[i])
-		if keys[n] = s; last <= present-near {
-			n += oneIf[int](last > present-kept)
-			continue
-		}
-		if last > present+near {
-			l.noteEarly(s.Slot, last)
-		}
-		l.recent[role] = append(l.recent[role], s)
-		if s.At -= uint32(runs.Tags[i]); runs.Tags[i] > 0 {
-			l.recent[role] = append(l.recent[role], s)
-		}
-	}
-	if l.keys = keys; l.extending { // any actor may be a regular, or have edges
-		l.recent[role] = append(l.recent[role], keys[:n]...)
-		l.sightRecent()
-		return
-	}
-	for keys := range slices.Chunk(keys[:n], roster.Batch) {
-		l.live.actors[role].Claim(keys, l.live.span(), &l.claims)
-		for i, s := range keys {
-			seen, at := l.claims.Stamps[i], event.Second(s.At)
-			place := (actorsField + field(role)).place(s.Slot)
-			if !seen.New() {
-				last := lastOf(*seen, present)
-				if at <= last {
-					continue
-				}
-				list := l.listFor(last, endsFamily)
-				*list = append(*list, layer.Tally{Place: place, Amount: -1})
-			}
-			*seen = makeStamp(at, 0)
-			list := l.listFor(at, endsFamily)
-			*list = append(*list, layer.Tally{Place: place, Amount: 1})
-		}
+		addToDigest(&l.into.loaded, cell, l.totals[i].shaped())
+		l.totals[i] = flatTotals{}
 	}
 }
 
@@ -419,33 +305,17 @@ func (l *loader) ping(pings *piece.Items) {
 func (l *loader) widen() {
 	live := l.live
 	for slot := Slot(1); int(slot) < len(l.latest); slot++ {
-		state, aside := live.cells.state(slot), live.cells.aside(slot)
+		aside := live.cells.aside(slot)
 		for w := 1; w < len(Lengths); w++ {
 			for f := range field(event.Kinds) {
 				live.add(slot, w, f, live.offsetOf(w-1, f.place(slot)))
 			}
 			aside.fares[w] += aside.fares[w-1]
-			state.distinct[drivers][w] += state.distinct[drivers][w-1]
-			state.distinct[riders][w] += state.distinct[riders][w-1]
 		}
 		entry := live.cells.entry(slot)
 		if entry.latest = max(entry.latest, l.latest[slot]); slot%roundEvents == 0 {
 			l.giveWay()
 		}
-	}
-}
-
-// sightRecent needs the distinct counts whole, so in a whole load it comes last.
-func (l *loader) sightRecent() {
-	b := rounds.Get().(*round)
-	defer rounds.Put(b)
-	for role, all := range l.recent {
-		for sightings := range slices.Chunk(all, roundEvents) {
-			l.live.sightAll(b, role, sightings, false)
-			l.live.tidy()
-			l.giveWay()
-		}
-		l.recent[role] = all[:0]
 	}
 }
 
@@ -458,7 +328,7 @@ func (l *loader) loadBase(p *stored) error {
 		l.live.signals.noteKey(cell)
 		addToDigest(&l.into.loaded, cell, &totals)
 		if slot := l.live.cells.find(cell); slot != 0 {
-			l.live.cells.wide.At(uint32(slot)).Add(&totals)
+			l.live.cells.addTotals(slot, &totals)
 		}
 		if all = append(all, cell); len(all)%roundEvents == 0 {
 			l.giveWay()

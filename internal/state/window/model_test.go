@@ -397,7 +397,6 @@ func (m *model) preload() {
 	}
 	m.reached["standby's eviction"] += max(cells-m.standby.CellCount(), 0)
 	m.reached["standby's returning cell"] += len(m.standby.partial)
-	m.reached["standby's regular"] += m.standby.live.regulars.used
 }
 
 // restart loads the last checkpoint, and replays the tail in another order.

@@ -14,8 +14,8 @@ import (
 )
 
 func TestLayouts(t *testing.T) {
-	got := []uintptr{unsafe.Sizeof(cellState{}), unsafe.Sizeof(wideTotals{}), unsafe.Sizeof(indexEntry{}), unsafe.Sizeof(regularLine{}), unsafe.Sizeof(logEntry{})}
-	if want := []uintptr{32, 128, 32, 64, 16}; !reflect.DeepEqual(got, want) {
+	got := []uintptr{unsafe.Sizeof(cellState{}), unsafe.Sizeof(restOfTotals{}), unsafe.Sizeof(indexEntry{}), unsafe.Sizeof(regularLine{}), unsafe.Sizeof(logEntry{})}
+	if want := []uintptr{32, 64, 32, 64, 16}; !reflect.DeepEqual(got, want) {
 		t.Errorf("sizes are %v, want %v", got, want)
 	}
 	if maxRun < 2*near || kept+maxAhead > wheelSeconds || maxFloorAge+near > piece.MaxRun || piece.MaxRun >= 1<<tagBits {
@@ -75,7 +75,7 @@ func TestCrowd(t *testing.T) {
 		mustSave(t, r, disk)
 		checkCells(t, r, events, 2, now+1)
 	}
-	if r.live.actors[drivers].Held()[1] < 25_000 || r.live.cells.wide.At(uint32(r.Slot(testCell(0)))).Totals[0][0] == 0 {
+	if r.live.actors[drivers].Held()[1] < 25_000 || r.live.cells.rests.At(uint32(r.Slot(testCell(0)))).low[0][0] == 0 {
 		t.Error("the crowd was too small to split a table and carry a total")
 	}
 	checkCells(t, r, events, 2, now, now+2, now-600)

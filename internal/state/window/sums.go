@@ -92,7 +92,7 @@ func (l *live) addLayer(f family, w int, tallies []layer.Tally, sign int64) {
 // carryTaken makes up for a count in an indexEntry that has wrapped to zero.
 func (l *live) carryTaken(slot Slot, region event.Region, kind event.Kind) {
 	const wrapped = math.MaxUint16 + 1
-	l.cells.wide.At(uint32(slot)).Totals[region][kind] += wrapped
+	l.cells.addTotal(slot, int(region), int(kind), wrapped)
 	for w := range Lengths {
 		l.add(slot, w, field(kind), wrapped)
 	}

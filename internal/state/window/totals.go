@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"runtime"
+	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
@@ -48,6 +49,74 @@ func (f cellFilter) mayHold(cell event.Cell) bool {
 	}
 	word, mask := f.locate(cell)
 	return *word&mask == mask
+}
+
+// restOfTotals is a cell's totals less indexEntry.taken, as far as each fits in 32 bits. It fills a cache line.
+type restOfTotals struct {
+	low [len(piece.Totals{})][len(piece.Counts{})]int32
+	_   [4]byte
+}
+
+// flatTotals is a piece.Totals by piece.TotalsPlace, and a spare number.
+type flatTotals [16]uint64
+
+func (t *flatTotals) shaped() *piece.Totals { return (*piece.Totals)(unsafe.Pointer(t)) }
+
+// addTotal adds to one of a cell's totals, which wrap at 64 bits.
+func (t *cellTable) addTotal(s Slot, shard, field int, amount uint64) {
+	low := &t.rests.At(uint32(s)).low[shard][field]
+	sum := int64(*low) + int64(amount)
+	if *low = int32(sum); sum != int64(*low) {
+		t.excessOf(s)[shard][field] += uint64(sum - int64(*low))
+	}
+}
+
+func (t *cellTable) addTotals(s Slot, totals *piece.Totals) {
+	rest := t.rests.At(uint32(s))
+	for shard := range totals {
+		for field, amount := range &totals[shard] {
+			low := &rest.low[shard][field]
+			if sum := int64(*low) + int64(amount); sum == int64(int32(sum)) {
+				*low = int32(sum)
+			} else {
+				t.addTotal(s, shard, field, amount)
+			}
+		}
+	}
+}
+
+func (t *cellTable) excessOf(s Slot) *piece.Totals {
+	if t.excess == nil {
+		t.excess = map[Slot]*piece.Totals{}
+	}
+	if t.excess[s] == nil {
+		t.excess[s] = new(piece.Totals)
+	}
+	return t.excess[s]
+}
+
+// clearTotals forgets all of a cell's but indexEntry.taken.
+func (t *cellTable) clearTotals(s Slot) {
+	*t.rests.At(uint32(s)) = restOfTotals{}
+	delete(t.excess, s)
+}
+
+// totals returns the part of a cell's totals that is in memory.
+func (t *cellTable) totals(s Slot) (totals piece.Totals) {
+	if excess := t.excess[s]; excess != nil {
+		totals = *excess
+	}
+	for shard, counts := range &t.rests.At(uint32(s)).low {
+		for field, n := range counts {
+			totals[shard][field] += uint64(n)
+		}
+	}
+	for region, counts := range t.entry(s).taken {
+		for kind, n := range counts {
+			totals[region][kind] += uint64(n)
+		}
+	}
+	return totals
 }
 
 // heldTotals is a copy of the totals that memory has of a cell.

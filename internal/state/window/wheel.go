@@ -276,15 +276,20 @@ func (l *live) tidy() {
 	if l.wheel == nil {
 		return
 	}
-	for late := range slices.Chunk(l.late, batchEvents) {
-		l.putLate(late)
-	}
-	l.late = l.late[:0]
+	l.finishRecords()
 	for l.settled = max(l.settled, l.present-kept); l.settled < l.present-settle; l.settled++ {
 		l.pack(l.settled+1, false)
 		s := l.sheet(l.settled + 1)
 		s.merged = s.used
 	}
+}
+
+// finishRecords puts the late tallies on their sheets, and packs only the sheets that have too many.
+func (l *live) finishRecords() {
+	for late := range slices.Chunk(l.late, batchEvents) {
+		l.putLate(late)
+	}
+	l.late = l.late[:0]
 	for _, at := range l.loose {
 		l.pack(at, false)
 	}

@@ -41,6 +41,35 @@ func (h *Histogram) Drain(space []Tally, most int) []Tally {
 	return tallies
 }
 
+// Small is a Tally in four bytes, whose amount is from 1 to MaxSmall.
+type Small uint32
+
+// MaxSmall is the largest amount of a Small.
+const MaxSmall = 1<<smallBits - 1
+
+const smallBits = 4
+
+// MakeSmall packs a tally whose place is below 2²⁸.
+func MakeSmall(place, amount uint32) Small { return Small(place<<smallBits | amount) }
+
+// SumSmall adds up tallies into space, in order of place. No place is as great as places, and no sum may pass 65,535.
+func (h *Histogram) SumSmall(space []Tally, tallies []Small, places int) []Tally {
+	if space = space[:0]; Few(len(tallies), places) {
+		for _, t := range tallies {
+			space = append(space, Tally{Place: uint32(t >> smallBits), Amount: int64(t & MaxSmall)})
+		}
+		return sumFew(space)
+	}
+	h.Begin(places)
+	counts, used := h.counts, h.used
+	for _, t := range tallies {
+		place := t >> smallBits
+		counts[place] += uint16(t & MaxSmall)
+		used[place/64] |= 1 << (place % 64)
+	}
+	return h.Drain(space, len(tallies))
+}
+
 // placesOf empties a set of at most so many places into tallies, four at a time to save branches. It leaves their amounts as they are.
 func placesOf(space []Tally, set []uint64, most int) []Tally {
 	tallies, n := slices.Grow(space[:0], most+4)[:most+4], 0

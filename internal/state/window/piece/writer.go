@@ -46,8 +46,13 @@ type Items struct {
 // Label says what an amount adds to.
 type Label uint8
 
-// Untotalled marks an amount that counts in its second, and is in the group's Totals already.
-const Untotalled Label = 1 << 5
+// The low bits of a Label are the kind, and the next is the region.
+const (
+	Echo Label = 1 << (3 + iota)
+	Cents
+	// Untotalled marks an amount that counts in its second, and is in the group's Totals already.
+	Untotalled
+)
 
 // LabelOf returns the Label for a place in Counts.
 func LabelOf(origin event.Origin, field int) Label {
