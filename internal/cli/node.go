@@ -102,6 +102,7 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.DurationVar(&cfg.Log.CommitEvery, "commit-every", cfg.Log.CommitEvery, "the least time between two writes to a log, on average")
 	f.DurationVar(&cfg.CheckpointEvery, "checkpoint-every", cfg.CheckpointEvery, "time between checkpoints")
 	f.Int64Var(&cfg.PassiveFrom, "passive-standby-from", cfg.PassiveFrom, "events a second on this node from which standbys load checkpoints in place of counting; -1 for never")
+	f.DurationVar(&cfg.ColdLoad, "cold-standby-load", cfg.ColdLoad, "how long a takeover may spend loading the passive standbys that were left on disk; the others are kept in memory")
 	f.Float64Var(&cfg.HistoryShare, "price-history-share", cfg.HistoryShare, "the part of this node's disk beyond which the oldest publications are dropped")
 	f.DurationVar(&cfg.ReplaceAfter, "replace-after", cfg.ReplaceAfter, "how long a node may be silent, or unable to save, before others take its share and logs are trimmed without it")
 	f.IntVar(&cfg.LogReplicas, "log-replicas", 0, "3 or 5 replicas of each log (default: 5 in a region of 400 nodes and over 9 shards, else 3)")

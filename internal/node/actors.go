@@ -37,9 +37,10 @@ type Core struct {
 	Log             shard.Tuning
 	CheckpointEvery time.Duration
 	ReplaceAfter    time.Duration
-	PassiveFrom     int64   // events a second on this node from which its ranges' standbys are passive; negative for never
-	HistoryShare    float64 // of the disk; zero for no limit
-	Loaders         int     // ranges loaded at once
+	PassiveFrom     int64         // events a second on this node from which its ranges' standbys are passive; negative for never
+	ColdLoad        time.Duration // see replica.Config
+	HistoryShare    float64       // of the disk; zero for no limit
+	Loaders         int           // ranges loaded at once
 	Cores           int
 	Background      actor.Background
 	Busy            actor.Busy
@@ -124,7 +125,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	}
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
 		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, share, env.Logger()),
-			Rules: rules, Memory: c.Memory, FreeDisk: c.freeDisk, Busy: c.Busy, Loaders: c.Loaders, Cores: c.Cores, Background: c.Background})
+			Rules: rules, Memory: c.Memory, FreeDisk: c.freeDisk, Busy: c.Busy, Loaders: c.Loaders, ColdLoad: c.ColdLoad, Cores: c.Cores, Background: c.Background})
 		return a.State
 	})
 	spawn(c.Addr(actor.Prices, 0), func(env actor.Env) actor.Actor {

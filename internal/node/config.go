@@ -18,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -51,7 +52,7 @@ func DefaultConfig() *Config {
 	return &Config{
 		Core: Core{Cluster: new(settings.Default()), Log: shard.DefaultTuning(), CheckpointEvery: timing.Checkpoint, HistoryShare: 0.1,
 			Loaders: min(runtime.GOMAXPROCS(0), 9), Cores: runtime.GOMAXPROCS(0), ReplaceAfter: planner.DefaultReplaceAfter,
-			PassiveFrom: checkpoint.DefaultPassiveFrom},
+			PassiveFrom: checkpoint.DefaultPassiveFrom, ColdLoad: replica.DefaultColdLoad},
 		Expect: plan.Copies,
 		RunDir: DefaultRunDir,
 		Listen: "127.0.0.1:7600", PeerListen: "127.0.0.1:7601", EtcdListen: "127.0.0.1:7602",

@@ -78,6 +78,8 @@ func (n *server) boot() {
 		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery, ReplaceAfter: r.shape.replaceAfter}
 	if !r.shape.passive {
 		core.PassiveFrom = -1
+	} else if n.lives%3 == 2 {
+		core.ColdLoad = time.Hour
 	}
 	core.Marks = node.Marks{Memory: n.Memory(int(core.Cluster.Shards) * quorum.MarkBytes), BootedFor: l.BootedFor()}
 	core.Synchronised = func() bool { return !r.shape.adrift }

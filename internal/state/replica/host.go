@@ -48,6 +48,8 @@ type Config struct {
 	Busy     actor.Busy
 	// Loaders is the most ranges that may be loading at once; 1 if zero. See Host.loaders.
 	Loaders int
+	// ColdLoad is how long a takeover may spend, on every loader, loading the passive standbys that were left cold.
+	ColdLoad time.Duration
 	// Cores is how many the node has; 1 if zero.
 	Cores int
 	// Background is for loading a range that others serve meanwhile.

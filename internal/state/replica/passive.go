@@ -1,15 +1,23 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
+
+// DefaultColdLoad leaves cold the standbys of a lightly loaded node. With all of them cold the windows take half the memory, and the cluster
+// a twentieth less CPU, but the full load's takeover needs 13 CPU-seconds, and misses timing.Failover. Raise it where
+// that matters less than the memory (journal/passive-standby.md).
+const DefaultColdLoad = timing.Poll
 
 // preload keeps a passive standby's windows level with its checkpoint, so that a takeover has only the log's tail to count.
 // Nothing reads them until a load takes them over.
@@ -19,7 +27,8 @@ type preload struct {
 	busy    bool
 	awaited atomic.Bool // a load waits for it, so it gives way to nothing
 
-	cells, bytes int64 // of the windows
+	cells, bytes int64         // of the windows
+	coldLoad     time.Duration // the CPU time that a load would take, if the checkpoint was left on the disk
 }
 
 func (p *preload) keep(windows *window.Range) {
@@ -91,16 +100,51 @@ func (h *Host) preloadNext() {
 	if h.preloading || len(h.queued)+len(h.parked)+h.underWay() > 0 {
 		return
 	}
-	var due []checkpoint.Report
+	var next *checkpoint.Report
 	for _, id := range slices.Sorted(maps.Keys(h.reports)) {
-		report, p := h.reports[id], h.preloads[id]
-		if report.Role == checkpoint.Passive && report.Saved != nil && !h.active(id) && (p == nil || p.tried != report.Saved) {
-			due = append(due, report)
+		report := h.reports[id]
+		if report.Role != checkpoint.Passive || report.Saved == nil || h.active(id) {
+			continue
+		}
+		if h.preloads[id] == nil {
+			h.preloads[id] = new(preload)
+		}
+		switch p := h.preloads[id]; {
+		case p.tried == report.Saved:
+		case p.windows == nil && h.leaveCold(report, p):
+			h.tellManager(checkpoint.Preloaded{Range: id})
+		case next == nil || p.windows != nil: // a whole load takes thirty times as long as one more checkpoint, so it goes last
+			next = &report
 		}
 	}
-	if len(due) > 0 { // a whole load takes fifty times as long as one more checkpoint, so it goes last
-		h.startPreload(due[max(0, slices.IndexFunc(due, func(r checkpoint.Report) bool { return h.preloads[r.Range] != nil }))])
+	if next != nil {
+		h.startPreload(*next)
 	}
+}
+
+// leaveCold reports whether a standby's checkpoint may stay on the disk, which saves its memory and the work of extending it. That is so
+// while this node could load, within Config.ColdLoad, all the cold standbys that the loss of one failure domain would wake.
+func (h *Host) leaveCold(report checkpoint.Report, p *preload) bool {
+	domain := func(id event.Range) string {
+		publisher, _ := h.plan.Member(h.plan.Ranges[id].Replicas[0])
+		return cmp.Or(publisher.Domain, publisher.Name)
+	}
+	if p.coldLoad = 0; h.plan == nil {
+		return false
+	}
+	pieces, _ := splitPieces(report.Saved.Pieces)
+	own, others := window.LoadTime(pieces), time.Duration(0)
+	for id, other := range h.preloads {
+		if other.coldLoad > 0 && domain(id) == domain(report.Range) {
+			others += other.coldLoad
+		}
+	}
+	if (own+others)/time.Duration(max(h.cfg.Loaders, 1)) >= h.cfg.ColdLoad {
+		return false
+	}
+	p.tried = report.Saved
+	p.coldLoad = own
+	return true
 }
 
 func (h *Host) active(id event.Range) bool {
@@ -109,9 +153,6 @@ func (h *Host) active(id event.Range) bool {
 }
 
 func (h *Host) startPreload(report checkpoint.Report) {
-	if h.preloads[report.Range] == nil {
-		h.preloads[report.Range] = new(preload)
-	}
 	p := h.preloads[report.Range]
 	windows, giveWay := p.windows, h.cfg.Background.While(func() bool { return !p.awaited.Load() })
 	p.awaited.Store(false)

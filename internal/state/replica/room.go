@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -18,8 +20,11 @@ func (s *sink) Room() *feedpb.Room {
 		r.mu.Unlock()
 	}
 	held := int64(len(s.running))
+	meanCells, meanBytes := cells/held, bytes/held // a cold standby needs its room too
 	for _, p := range s.preloads {
-		cells, bytes, held = cells+p.cells, bytes+p.bytes, held+1
+		cells += cmp.Or(p.cells, meanCells)
+		bytes += cmp.Or(p.bytes, meanBytes)
+		held++
 	}
 	scaled := func(room budget.Room) (used, free int64) {
 		return room.Used * int64(len(s.slots)) / held, room.Free * int64(len(s.slots)) / held

@@ -3,7 +3,6 @@ package window
 import (
 	"errors"
 	"fmt"
-	"math"
 	"runtime"
 	"unsafe"
 
@@ -61,7 +60,7 @@ func (r *Range) extend(pieces []stored, giveWay func()) error {
 			rebased = true
 			r.forgetTotals()
 			err = l.loadBase(p)
-		case i >= uncovered || p.meta.Overlaps(r.live.present-kept+1, math.MaxInt64):
+		case i >= uncovered || p.inWindowsOf(r.live.present):
 			err = l.load(p, i >= uncovered)
 		}
 		if err != nil {
@@ -94,7 +93,7 @@ func continues(earlier, later []stored) bool {
 	for _, p := range earlier {
 		if len(later) > 0 && later[0].ID == p.ID {
 			later = later[1:]
-		} else if !p.meta.Empty() && p.meta.Sequence >= covered || p.meta.Overlaps(is.Closed-kept+1, math.MaxInt64) {
+		} else if !p.meta.Empty() && p.meta.Sequence >= covered || p.inWindowsOf(is.Closed) {
 			return false
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -25,6 +26,25 @@ func Load(checkpoint []Piece, disk Disk, spans Spans, giveWay func()) (*Range, e
 		return nil, fmt.Errorf("loading a checkpoint: %w", err)
 	}
 	return r, nil
+}
+
+// loadPerByte is about what Load takes of one core, with any shape of traffic.
+const loadPerByte = 16 * time.Nanosecond
+
+// LoadTime estimates the CPU time that Load would take.
+func LoadTime(checkpoint []Piece) (total time.Duration) {
+	pieces, _ := parseCheckpoint(checkpoint) // one that can't be parsed fails at once
+	uncovered := afterBase(pieces)
+	for i := range pieces {
+		if i >= uncovered || pieces[i].inWindowsOf(pieces[len(pieces)-1].meta.Closed) {
+			total += time.Duration(pieces[i].Size) * loadPerByte
+		}
+	}
+	return total
+}
+
+func (s *stored) inWindowsOf(present event.Second) bool {
+	return s.meta.Overlaps(present-kept+1, math.MaxInt64)
 }
 
 // Loaded returns the digest of the totals that Load found.
@@ -49,7 +69,7 @@ func (r *Range) restore(checkpoint []Piece, giveWay func()) (err error) {
 	var needed []int
 	var bytes uint64
 	for i := range slices.Backward(r.pieces) { // newest first: an actor's older sightings then change nothing
-		if p := &r.pieces[i]; i >= uncovered || p.meta.Overlaps(r.live.present-kept+1, math.MaxInt64) {
+		if p := &r.pieces[i]; i >= uncovered || p.inWindowsOf(r.live.present) {
 			if err := l.survey(p); err != nil {
 				return err
 			}

@@ -151,9 +151,8 @@ func (c *recount) addPieces(disk Disk, pieces []stored, cell event.Cell) error {
 // addGroup adds what the reader's group has of the cell in that place.
 func (c *recount) addGroup(reader *piece.Reader, place int) {
 	for set := range piece.Sets {
-		items := reader.Items(set)
-		from, _ := slices.BinarySearch(items.Cells, uint64(place))
-		for i := from; i < len(items.Cells) && items.Cells[i] == uint64(place); i++ {
+		items := reader.ItemsOf(set, place, place+1)
+		for i := range items.Cells {
 			c.add(set, items.Values[i], items.Times[i], items.Tags[i])
 		}
 	}

@@ -126,8 +126,8 @@ func Decode(dst []Tally, bytes []byte, from uint32) (_ []Tally, sound bool) {
 
 // Find adds to each of sums the amount at one of the places from first on, in one stretch that is known to be sound.
 func Find(sums []uint64, first uint32, stretch []byte, from uint32) {
-	extras, place := stretch[1+int(stretch[0]):], from
-	for _, head := range stretch[1:][:stretch[0]] {
+	heads, extras, place := skipTo(first, stretch[1:][:stretch[0]], stretch[1+int(stretch[0]):], from)
+	for _, head := range heads {
 		place += uint32(head >> 2)
 		amount := int64(head & 3)
 		if amount == 0 {
@@ -144,6 +144,28 @@ func Find(sums []uint64, first uint32, stretch []byte, from uint32) {
 			sums[place-first] += uint64(amount)
 		}
 	}
+}
+
+// skipTo passes over tallies before a place, eight at a time.
+func skipTo(first uint32, heads, extras []byte, place uint32) (_, _ []byte, _ uint32) {
+	const eachByte, eachPair = 0x0101010101010101, 0x0001000100010001
+	for len(heads) >= 8 {
+		word := binary.LittleEndian.Uint64(heads)
+		gaps := (word>>2&(63*eachPair) + word>>10&(63*eachPair)) * eachPair >> 48
+		rest := extras
+		for range bits.OnesCount64(^(word | word>>1) & eachByte) {
+			high, short := uint64(rest[0]>>4), rest[0]&15 != 0
+			if rest = rest[1:]; !short {
+				high, _, rest, _ = decodeExtra(rest)
+			}
+			gaps += high << 6
+		}
+		if place+uint32(gaps) >= first {
+			break
+		}
+		heads, extras, place = heads[8:], rest, place+uint32(gaps)
+	}
+	return heads, extras, place
 }
 
 func decodeExtra(bytes []byte) (high uint64, amount int64, rest []byte, sound bool) {

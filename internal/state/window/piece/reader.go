@@ -41,6 +41,7 @@ type Reader struct {
 
 	tallies  []layer.Tally
 	unpacked Items
+	chosen   Items // a part of unpacked
 }
 
 type packedItems struct {
@@ -184,12 +185,34 @@ func (r *Reader) Totals() []layer.Tally {
 }
 
 // Items returns one of the group's sets.
-func (r *Reader) Items(set int) *Items {
-	packed, items := &r.items[set], &r.unpacked
-	items.Resize(packed.n)
-	for i, values := range items.columns() {
-		packed.columns[i].Unpack(*values, 0)
+func (r *Reader) Items(set int) *Items { return r.ItemsOf(set, 0, len(r.cells)) }
+
+// ItemsOf returns what a set has of the group's cells in the places [from, to).
+func (r *Reader) ItemsOf(set, from, to int) *Items {
+	packed, all := &r.items[set], &r.unpacked
+	all.Resize(packed.n)
+	packed.columns[0].Unpack(all.Cells, 0)
+	var cell, steps uint64
+	for i, step := range all.Cells {
+		cell += step
+		steps |= step
+		all.Cells[i] = cell
 	}
+	start, _ := slices.BinarySearch(all.Cells, uint64(from))
+	n, _ := slices.BinarySearch(all.Cells[start:], uint64(to))
+	for i, values := range [...][]uint64{all.Values, all.Times, all.Tags} {
+		packed.columns[1+i].Unpack(values[start&^7:start+n], start&^7)
+	}
+	r.chosen = all.slice(start, start+n)
+	if steps >= GroupCells || packed.n > 0 && cell >= uint64(len(r.cells)) || !r.withinBounds(set, &r.chosen) {
+		r.fail(ErrMalformed)
+		r.chosen.Reset()
+	}
+	return &r.chosen
+}
+
+// withinBounds checks the times and the tags of some of a set's items.
+func (r *Reader) withinBounds(set int, items *Items) bool {
 	least, greatest, greatestTag := uint64(r.meta.Earliest), uint64(r.meta.Latest), uint64(MaxRun)
 	if set == Pings {
 		least, greatest, greatestTag = uint64(Start(r.meta.Earliest)), uint64(Start(r.meta.Latest+1)-1), 0
@@ -197,17 +220,10 @@ func (r *Reader) Items(set int) *Items {
 	if set >= Sums {
 		greatestTag = 2*uint64(Untotalled) - 1
 	}
-	mask := lengthMask(set)
-	var cell, outside uint64 // the top bit of outside is set by a number that is too large, or a difference that is negative
-	times, tags := items.Times[:len(items.Cells)], items.Tags[:len(items.Cells)]
-	for i, step := range items.Cells {
-		cell += step
-		items.Cells[i] = cell
-		outside |= step | (GroupCells - step) | times[i] | (greatest - times[i]) | tags[i] | (greatestTag - tags[i]) | (times[i] - tags[i]&mask - least)
+	var outside uint64 // the top bit is set by a number that is too large, or a difference that is negative
+	mask, tags := lengthMask(set), items.Tags[:len(items.Times)]
+	for i, time := range items.Times {
+		outside |= time | (greatest - time) | tags[i] | (greatestTag - tags[i]) | (time - tags[i]&mask - least)
 	}
-	if outside>>63 != 0 || packed.n > 0 && cell >= uint64(len(r.cells)) {
-		r.fail(ErrMalformed)
-		items.Reset()
-	}
-	return items
+	return outside>>63 == 0
 }

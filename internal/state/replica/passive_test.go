@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
+)
+
+// restartPassive restarts the node with a checkpoint, as the standby of a publisher that lives until silence is called.
+func (g *rig) restartPassive() (silence func()) {
+	g.start().ready(2 * time.Second).Run(interval)
+	alive := true
+	g.start().place(plan.Range{Replicas: []string{"b", "a"}})
+	g.Start(addr(actor.Checkpoints).At("b"), func(env actor.Env) actor.Actor {
+		beat := func() {
+			if alive {
+				env.Send(addr(actor.Checkpoints), &checkpointpb.Heartbeat{Publishing: []uint32{0, 1, 2}})
+			}
+		}
+		beat()
+		actor.OnBeat(env, 200*time.Millisecond, beat)
+		return g
+	})
+	g.Run(5 * time.Second)
+	return func() { alive = false }
+}
+
+func TestAPassiveStandbyIsPreloadedUnlessItsLoadIsShort(t *testing.T) {
+	for coldLoad, wantPreloaded := range map[time.Duration]bool{time.Microsecond: true, time.Second: false} {
+		g, id := newRig(t), cluster.RangeOf(stadium)
+		g.coldLoad = coldLoad
+		silence := g.restartPassive()
+		preloaded := g.host.preloads[id].windows
+		if _, err := g.read(); refusal.ReasonOf(err) != refusal.Elsewhere || g.replayed > 0 || !g.host.Ready() || (preloaded != nil) != wantPreloaded {
+			t.Fatalf("with %v: %v, %d events counted, preloaded is %t: %v", coldLoad, err, g.replayed, preloaded != nil, g.host.Status())
+		}
+		silence()
+		g.Run(1200 * time.Millisecond)
+		if g.checkLevel(); wantPreloaded && g.host.slots[id].Load().windows != preloaded {
+			t.Error("the takeover loaded the checkpoint again")
+		}
+	}
+}
