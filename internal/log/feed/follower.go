@@ -95,6 +95,17 @@ func (f *Follower) Follow(r event.Range, from []Position) {
 	f.ranges = slices.Insert(f.ranges, i, &followed{id: r, at: slices.Clone(from), pull: make([]uint64, len(from)), fed: make([]bool, len(from))})
 }
 
+// PullNow spares the ranges that have just been followed the wait for the next round of pulls.
+func (f *Follower) PullNow() {
+	for s := range f.shards {
+		for i, l := range f.shards[s].lanes {
+			if f.plan != nil && l.pull == nil && !l.resting {
+				f.startPull(event.Shard(s), i)
+			}
+		}
+	}
+}
+
 // FollowOnly stops asking any but the marked shards for r, until the next Follow.
 func (f *Follower) FollowOnly(r event.Range, shards []bool) {
 	if i, ok := f.find(r); ok {

@@ -118,23 +118,31 @@ func (c *Manager) hearHeartbeat(from actor.Addr, m *pb.Heartbeat) {
 	}
 }
 
-// mayBePassive reports whether a replica has a sound publisher, and is not meant to take its place.
-func (c *Manager) mayBePassive(h *holding) bool {
-	placed, self := c.view.Local.Ranges[h.id], c.env.Self().Node
-	if h.standby.beatsLeft == 0 || placed.Replicas[0] == self || placed.Goal != nil && placed.Goal[0] == self {
-		return false
+// whyActive says why a replica must count events. It is empty if the replica has a sound publisher, and is not meant to take its place.
+func (c *Manager) whyActive(h *holding) string {
+	switch placed, self := c.view.Local.Ranges[h.id], c.env.Self().Node; {
+	case placed.Replicas[0] == self || placed.Goal != nil && placed.Goal[0] == self:
+		return "the plan prefers this node"
+	case c.unfit[h.standby.publisher] || c.unfit[placed.Replicas[0]]:
+		return "the publisher is down or slow"
+	case h.standby.beatsLeft == 0:
+		return "the publisher's heartbeats have stopped"
+	case h.stuck.rebuiltFrom != 0:
+		return "the region is being rebuilt"
 	}
-	return !c.unfit[h.standby.publisher] && !c.unfit[placed.Replicas[0]] && h.stuck.rebuiltFrom == 0
+	return ""
 }
 
 // chooseStandbys wakes the passive replicas that are needed, and turns passive those that aren't.
 func (c *Manager) chooseStandbys() {
 	now := c.env.Uptime()
 	var turning, woken int
+	var why string
 	for _, h := range c.holdings {
 		switch {
 		case h.role != Passive:
-		case !c.mayBePassive(h):
+		case c.whyActive(h) != "":
+			why = c.whyActive(h)
 			woken++
 			h.assume(Replica)
 			h.standby.activeUntil = now + neededIntervals*c.cfg.Interval
@@ -143,11 +151,11 @@ func (c *Manager) chooseStandbys() {
 		}
 	}
 	if woken > 0 {
-		c.env.Logger().Info("waking passive standbys", "ranges", woken)
+		c.env.Logger().Info("waking passive standbys", "ranges", woken, "why", why)
 	}
 	for _, h := range c.holdings {
 		// A range that has yet to read the log has nothing to lose, so a false alarm that ends soon costs little.
-		if h.role == Replica && c.mayBePassive(h) && (h.live == nil || now >= h.standby.activeUntil && turning < turningAtOnce) {
+		if h.role == Replica && c.whyActive(h) == "" && (h.live == nil || now >= h.standby.activeUntil && turning < turningAtOnce) {
 			h.assume(Passive)
 			turning++
 		}

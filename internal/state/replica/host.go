@@ -62,6 +62,7 @@ type follower interface {
 	Follow(event.Range, []feed.Position)
 	FollowOnly(event.Range, []bool)
 	Unfollow(event.Range)
+	PullNow()
 	Strained(bool)
 	Saved(event.Range, []feed.Position)
 	Loading(event.Range, []feed.Position)

@@ -57,6 +57,7 @@ type parked struct {
 	windows *window.Range
 	prices  Prices
 	err     error
+	woken   bool // it was a passive standby
 }
 
 func (h *Host) load(m checkpoint.Load) {
@@ -114,8 +115,8 @@ func (h *Host) spans() window.Spans {
 }
 
 func (h *Host) startLoad(m checkpoint.Load, priority int) {
+	p, giveWay := parked{Load: m, woken: h.preloads[m.Range] != nil}, h.cfg.Background.While(h.canWait(m.Range))
 	preloaded := h.takePreload(m.Range)
-	p, giveWay := parked{Load: m}, h.cfg.Background.While(h.canWait(m.Range))
 	h.loading[priority]++
 	h.env.Go(func() {
 		windows, prices := splitPieces(m.Pieces)
@@ -136,7 +137,7 @@ func (h *Host) startLoad(m checkpoint.Load, priority int) {
 
 // unpark starts the ranges of each priority whose loads have all finished.
 func (h *Host) unpark() {
-	unfinished := h.loading
+	unfinished, woken := h.loading, false
 	for _, m := range h.queued {
 		unfinished[h.priority(m.Range)]++
 	}
@@ -145,8 +146,12 @@ func (h *Host) unpark() {
 			return false
 		}
 		h.loaded(p)
+		woken = woken || p.woken
 		return true
 	})
+	if woken {
+		h.follower.PullNow()
+	}
 }
 
 func (h *Host) loaded(p parked) {

@@ -40,6 +40,7 @@ type rig struct {
 	full       errorfs.Toggle
 	maxUnsaved int64
 	strained   bool
+	coldLoad   time.Duration
 
 	log      [shards][]entry
 	perEntry int
@@ -82,10 +83,11 @@ func (g *rig) start() *rig {
 	g.disk, g.at, g.replayed = g.disk.CrashClone(vfs.CrashCloneCfg{}), map[event.Range][]feed.Position{}, 0
 	g.loading, g.only = map[event.Range][]feed.Position{}, map[event.Range][]bool{}
 	g.Start(addr(actor.Checkpoints), func(env actor.Env) actor.Actor {
-		return checkpoint.NewManager(env, checkpoint.Config{Cluster: cluster, FS: errorfs.Wrap(g.disk, &g.full), Dir: "checkpoints"})
+		return checkpoint.NewManager(env, checkpoint.Config{Cluster: cluster, FS: errorfs.Wrap(g.disk, &g.full), Dir: "checkpoints",
+			Publishes: func(event.Range) bool { return false }, Busy: func() bool { return false }})
 	})
 	g.Start(addr(actor.State), func(env actor.Env) actor.Actor {
-		g.host = New(env, Config{Cluster: cluster, Prices: loadNoPrices, MaxUnsaved: g.maxUnsaved})
+		g.host = New(env, Config{Cluster: cluster, Prices: loadNoPrices, MaxUnsaved: g.maxUnsaved, ColdLoad: g.coldLoad})
 		g.host.follower = g
 		return g.host
 	})
@@ -145,6 +147,7 @@ func (g *rig) feed(s event.Shard, r event.Range) {
 
 func (g *rig) Follow(r event.Range, from []feed.Position) { g.at[r], g.only[r] = from, nil }
 func (g *rig) FollowOnly(r event.Range, shards []bool)    { g.only[r] = shards }
+func (g *rig) PullNow()                                   {}
 func (g *rig) Strained(strained bool)                     { g.strained = strained }
 func (g *rig) Unfollow(r event.Range)                     { delete(g.at, r) }
 func (g *rig) Saved(event.Range, []feed.Position)         {}
