@@ -47,6 +47,7 @@ var scenarios = map[string]string{
 	"a bound region renews its own confirmations":       "ARegionThatWakesToProbesAloneGivesNoOldEpoch",
 	"any answer of the witness renews a confirmation":   "ARegionThatWakesToProbesAloneGivesNoOldEpoch",
 
+	"a handover's grant overlooks the last step":          "ASuccessorThatTrailsWaitsForTheLastStep",
 	"a relay answers from what it last heard of the caps": "RelaysOfTheCapsHoldUpNoSurgeAndHideNoCap",
 
 	"ack before fsync":                        "APowerCutInACutLosesNothing",

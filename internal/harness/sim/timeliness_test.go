@@ -135,3 +135,48 @@ func TestAStepThatWasLongOnItsWayIsNotCommitted(t *testing.T) {
 		r.Network.Lose = nil
 	})
 }
+
+// The price moves at every tick, and the plan changes at any moment of one.
+func TestAHandoverHoldsUpAPriceForOneCommit(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); s.tuning = shard.DefaultTuning() }, func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		east.climbSlowly(cells[0])
+		var gaps []time.Duration
+		for range 10 {
+			before, gap := east.holderOf(cells[0]), time.Duration(0)
+			east.swapReplicas(0)
+			for range 1130 {
+				if r.pass(ms); !slices.ContainsFunc(east.nodes, func(n *server) bool { return r.readPrice(n, cells[0]) }) {
+					gap += ms
+				}
+			}
+			if gaps = append(gaps, gap); east.holderOf(cells[0]) == before {
+				r.fail(errors.New("the lease has not moved"))
+			}
+		}
+		if t.Log(gaps); slices.Max(gaps) > 15*ms {
+			r.fail(fmt.Errorf("the cell had no price for %v", gaps))
+		}
+	})
+}
+
+// The standby reads the log only twice a second, so it often lacks the last step when it is granted the lease.
+func TestASuccessorThatTrailsWaitsForTheLastStep(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		defer release()
+		east.climbSlowly(cells[0])
+		for range 6 {
+			successor := east.find(east.replicasOf(cells[0])[1])
+			east.swapReplicas(0)
+			for range 3 {
+				successor.Stall(actor.State, 400*ms)
+				r.askEveryNode(cells[0], 470*ms)
+			}
+			if east.awaitPrice(cells[0]); east.holderOf(cells[0]) != successor {
+				r.fail(errors.New("the lease has not moved"))
+			}
+		}
+	})
+}

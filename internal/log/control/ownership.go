@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const maxRenewalsWaiting = 4096
@@ -55,11 +56,12 @@ type Ownership struct {
 
 	leases *lease.Table
 	// zonesAt is a commit time by which the zone table was as it is now.
-	zonesAt event.Millis
-	offers  []offer                 // each node's latest steps, in the order of their coming
-	stepped map[uint32]event.Millis // by range: the commit time of the last step that this leader saw committed
-	hearing lease.Hearing
-	support *witness.Support
+	zonesAt    event.Millis
+	offers     []offer                 // each node's latest steps, in the order of their coming
+	stepped    map[uint32]event.Millis // by range: the commit time of the last step that this leader saw committed
+	handedOver bool                    // the last entry that was committed has a handover
+	hearing    lease.Hearing
+	support    *witness.Support
 
 	// What gathers for the next entry.
 	gathered   *leasepb.Change
@@ -77,6 +79,7 @@ type Ownership struct {
 
 // Pending is the effects that wait for one entry to be committed.
 type Pending struct {
+	handover bool
 	support  *witness.Support
 	decision witness.Decision
 	accepted []acceptedSteps
@@ -112,9 +115,13 @@ func (o *Ownership) Renew(from actor.Addr, renewal *leasepb.Renewal) []ledger.Me
 	}
 	if o.Tip.Open() && len(o.change().Renewals) < maxRenewalsWaiting {
 		o.gathered.Renewals = append(o.gathered.Renewals, renewal)
+		o.pending.handover = o.pending.handover || renewal.HandsOver
 	}
 	return nil
 }
+
+// HandoverWaits reports whether some range has no holder until the next entry is committed.
+func (o *Ownership) HandoverWaits() bool { return o.pending.handover && o.Tip.Open() }
 
 // Begin puts the twin's zones and terms in an entry with a commit time, also a dormant log's.
 // The region may publish from that entry on, if the zones came in answer to this leader.
@@ -161,14 +168,17 @@ func (o *Ownership) Commit(p Pending) {
 	if p.support != nil {
 		p.support.Committed(p.decision)
 	}
+	o.handedOver = p.handover
+	for _, a := range p.accepted {
+		for _, s := range a.steps {
+			o.stepped[s.Range] = event.Millis(s.CommitMs)
+		}
+	}
 }
 
 // Confirm follows Commit, and returns the confirmations of the entry's steps. From here on, greetings echo the twin's nonce.
 func (o *Ownership) Confirm(p Pending) (confirmations []ledger.Message) {
 	for _, a := range p.accepted {
-		for _, s := range a.steps {
-			o.stepped[s.Range] = event.Millis(s.CommitMs)
-		}
 		confirmations = append(confirmations, ledger.Message{To: a.from, Body: &leasepb.Committed{Steps: a.steps}})
 	}
 	o.echo = cmp.Or(p.echo, o.echo)
@@ -181,6 +191,13 @@ func (o *Ownership) Grant(session uint64, commit event.Millis, muted bool) ledge
 	grant.Stamp = int64(commit)
 	grant.Muted = muted
 	grant.Leap = o.Applied.Leap()
+	if o.handedOver {
+		for _, held := range grant.Holdings {
+			// Earlier leaders' steps, and the twin's for any zone that is now ours, are at or before zonesAt.
+			settled := max(o.stepped[held.Range], o.zonesAt+1, commit-timing.Late)
+			grant.SettledMs = append(grant.SettledMs, int64(min(settled, commit)))
+		}
+	}
 	o.shorten(grant)
 	o.hearing.Sent(grant, o.Uptime())
 	return ledger.Message{To: o.Self().Sibling(actor.Lease, 0).At(node), Body: grant}

@@ -115,7 +115,10 @@ func (f *Follower) Receive(from actor.Addr, msg any) {
 		f.setPlan(view.Local)
 	}
 	if awaited, ok := msg.(lease.Awaited); ok {
-		f.shards[awaited.Shard].awaited = awaited.Closed
+		src := &f.shards[awaited.Shard]
+		if src.awaited = awaited.Closed; f.plan != nil && src.lanes[0].pull == nil && !src.lanes[0].resting {
+			f.startPull(awaited.Shard, 0)
+		}
 	}
 	if from.Service != actor.Feed || from.Region != f.env.Self().Region || int(from.Shard) >= len(f.shards) {
 		return

@@ -89,6 +89,9 @@ type tenancy struct {
 	// yield is left out of every renewal until one is answered. A bid that shared an
 	// entry with the release would hide it, and the range would never change hands.
 	yield []uint32
+	// outbid has the ranges that the last grant asked for. While handingOver, a timer will make them the yield.
+	outbid      []uint32
+	handingOver bool
 
 	firstGrantAt time.Duration
 }
@@ -197,7 +200,7 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 	held := *t.granted.Load()
 	t.seq++
 	t.asked[t.seq%checksPerLease] = h.now()
-	renewal := &leasepb.Renewal{Session: h.session, Node: self.Node, Seq: t.seq, ZonesSeen: held.Digest, Heard: new(t.heard)}
+	renewal := &leasepb.Renewal{Session: h.session, Node: self.Node, Seq: t.seq, ZonesSeen: held.Digest, Heard: new(t.heard), HandsOver: len(t.yield) > 0}
 	bids := make(map[event.Range]bid, len(ranges))
 	for _, r := range ranges {
 		if slices.Contains(t.yield, uint32(r)) {
@@ -275,17 +278,18 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	next.holdings = make(map[event.Range]holding, len(g.Holdings))
 	next.steps = make(map[event.Range]uint64, len(g.Holdings))
 	news := next.Digest != last.Digest
-	for _, given := range g.Holdings {
+	for i, given := range g.Holdings {
 		r := event.Range(given.Range)
 		if g.Muted || !t.stillBids(r, given.Load, g.Seq) {
 			continue
 		}
 		next.steps[r] = given.Steps
 		if next.holdings[r] = last.holdings[r]; last.holdings[r].term != given.Term {
-			next.holdings[r], news = holding{given.Load, given.Term, stamp}, true
+			next.holdings[r], news = holding{given.Load, given.Term, settled(g, i)}, true
 		}
 	}
-	t.leader, t.answered, t.yield = from.Node, g.Seq, g.Yield
+	t.leader, t.answered = from.Node, g.Seq
+	h.handOver(t, g.Yield)
 	t.granted.Store(&next)
 	if news {
 		h.env.Send(h.env.Self().Sibling(actor.State, 0), Awaited{from.Shard, stamp})

@@ -37,6 +37,9 @@ const (
 	// It leaves a step two more beats to be committed before its date.
 	tickPhase = board.Tick - event.Millis((2*timing.Beat+timing.Beat*3/10)/time.Millisecond)
 
+	// A lease changes hands before that.
+	_ = uint(tickPhase - lease.HandoverPhase)
+
 	// A range looks for quotes to forget once in forgetTicks, and forgets those that have been at par for longer than the history.
 	// It ages its rings as often.
 	forgetTicks = 256

@@ -84,7 +84,9 @@ type Renewal struct {
 	// The digest of the zone tables that the process obeys.
 	ZonesSeen uint64 `protobuf:"varint,5,opt,name=zones_seen,json=zonesSeen,proto3" json:"zones_seen,omitempty"`
 	// The stamp of the last Grant that came, used or not. Releases of version 2 leave it out.
-	Heard         *int64 `protobuf:"varint,6,opt,name=heard,proto3,oneof" json:"heard,omitempty"`
+	Heard *int64 `protobuf:"varint,6,opt,name=heard,proto3,oneof" json:"heard,omitempty"`
+	// It releases a range that a Grant has asked for, whose prices wait until this is committed.
+	HandsOver     bool `protobuf:"varint,7,opt,name=hands_over,json=handsOver,proto3" json:"hands_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *Renewal) GetHeard() int64 {
 		return *x.Heard
 	}
 	return 0
+}
+
+func (x *Renewal) GetHandsOver() bool {
+	if x != nil {
+		return x.HandsOver
+	}
+	return false
 }
 
 type Bid struct {
@@ -268,6 +277,8 @@ type Grant struct {
 	ShortMs uint32 `protobuf:"varint,10,opt,name=short_ms,json=shortMs,proto3" json:"short_ms,omitempty"`
 	// As in the Table.
 	FromVersionOne bool `protobuf:"varint,11,opt,name=from_version_one,json=fromVersionOne,proto3" json:"from_version_one,omitempty"`
+	// Set in a handover, for each of the holdings: a commit time after which no entry up to the stamp bears on its prices.
+	SettledMs []int64 `protobuf:"varint,15,rep,packed,name=settled_ms,json=settledMs,proto3" json:"settled_ms,omitempty"`
 	// Set while the log's time is in doubt.
 	Leap          *Leap `protobuf:"bytes,20,opt,name=leap,proto3" json:"leap,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -379,6 +390,13 @@ func (x *Grant) GetFromVersionOne() bool {
 		return x.FromVersionOne
 	}
 	return false
+}
+
+func (x *Grant) GetSettledMs() []int64 {
+	if x != nil {
+		return x.SettledMs
+	}
+	return nil
 }
 
 func (x *Grant) GetLeap() *Leap {
@@ -2319,7 +2337,7 @@ var File_twinsurge_lease_lease_proto protoreflect.FileDescriptor
 
 const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/lease/lease.proto\x12\x0ftwinsurge.lease\"\xb7\x01\n" +
+	"\x1btwinsurge/lease/lease.proto\x12\x0ftwinsurge.lease\"\xd6\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x10\n" +
@@ -2327,7 +2345,9 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x04bids\x18\x04 \x03(\v2\x14.twinsurge.lease.BidR\x04bids\x12\x1d\n" +
 	"\n" +
 	"zones_seen\x18\x05 \x01(\x04R\tzonesSeen\x12\x19\n" +
-	"\x05heard\x18\x06 \x01(\x03H\x00R\x05heard\x88\x01\x01B\b\n" +
+	"\x05heard\x18\x06 \x01(\x03H\x00R\x05heard\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"hands_over\x18\a \x01(\bR\thandsOverB\b\n" +
 	"\x06_heard\"\xab\x01\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
@@ -2336,7 +2356,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x06priced\x18\x04 \x01(\x03R\x06priced\x12\x1f\n" +
 	"\vown_through\x18\a \x01(\x03R\n" +
 	"ownThrough\x12!\n" +
-	"\ftwin_through\x18\b \x01(\x03R\vtwinThroughJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x9e\x03\n" +
+	"\ftwin_through\x18\b \x01(\x03R\vtwinThroughJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xbd\x03\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -2349,7 +2369,9 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05muted\x18\t \x01(\bR\x05muted\x12\x19\n" +
 	"\bshort_ms\x18\n" +
 	" \x01(\rR\ashortMs\x12(\n" +
-	"\x10from_version_one\x18\v \x01(\bR\x0efromVersionOne\x12)\n" +
+	"\x10from_version_one\x18\v \x01(\bR\x0efromVersionOne\x12\x1d\n" +
+	"\n" +
+	"settled_ms\x18\x0f \x03(\x03R\tsettledMs\x12)\n" +
 	"\x04leap\x18\x14 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\"I\n" +
 	"\x04Leap\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
