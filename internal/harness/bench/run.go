@@ -149,11 +149,17 @@ func (r *run) connect(ctx context.Context) (err error) {
 		if err == nil {
 			context.AfterFunc(ctx, c.Close)
 		}
+		if err == nil && r.Signals > 0 {
+			_, err = c.FreshGrid(limited)
+		}
 		return c
 	}
 	r.pinned = [2]*client.Client{dial(event.East, true), dial(event.West, true)}
-	if err == nil && len(r.Products) > 0 && !slices.Equal(r.products(), slices.Sorted(slices.Values(r.Products))) {
+	if err == nil && len(r.Products) > 0 && !slices.Equal(slices.Sorted(slices.Values(r.products())), slices.Sorted(slices.Values(r.Products))) {
 		return fmt.Errorf("the cluster's products are %q, not %q", r.products(), r.Products)
+	}
+	if err == nil {
+		err = r.declareSignals(ctx)
 	}
 	for _, p := range r.traffic.ProbersOf(r.Part) {
 		for range r.Clients {

@@ -49,6 +49,7 @@ type Result struct {
 	Windows     [len(windowMillis)]Window
 	Totals      Counts
 	FreeDrivers uint64
+	Signals     [maxSignals]Signal `json:",omitzero"`
 }
 
 // Shards is a cell's totals by the region that took each event in.
@@ -71,7 +72,10 @@ type Answer struct {
 
 // Sum is the totals of all cells. Weighted multiplies each cell's by a hash of
 // the cell, so it also changes if an event is counted in the wrong one.
-type Sum struct{ Plain, Weighted Counts }
+type Sum struct {
+	Plain, Weighted Counts
+	Signals         SignalSum
+}
 
 func weight(cell event.Cell) uint64 {
 	w := uint64(cell) * 0x9e3779b97f4a7c15
@@ -107,8 +111,9 @@ type Verdict struct {
 type Group = func(visit func([]event.Event))
 
 // Check recounts what both regions claim, east first. With a pingLife of zero no driver is free.
-func Check(claims [2]Claims, groups []Group, pingLife event.Millis) Verdict {
+func Check(claims [2]Claims, groups []Group, pingLife event.Millis, signals ...event.SignalSpec) Verdict {
 	truth := newLedger(claims)
+	truth.signals = signals
 	var mu sync.Mutex
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
@@ -129,6 +134,7 @@ func Check(claims [2]Claims, groups []Group, pingLife event.Millis) Verdict {
 // ledger is the recount of some events.
 type ledger struct {
 	sum     Sum
+	signals event.Signals
 	tallies map[event.Cell][]*tally
 	maybe   [1 << 16]bool // by the top of a cell's weight: spares most events the map
 }
@@ -137,6 +143,7 @@ type tally struct {
 	end event.Millis
 	Result
 	drivers, busy, riders map[uint64]event.Millis // when each was last seen before end
+	signals               [maxSignals]signalTally
 }
 
 func newLedger(claims [2]Claims) *ledger {
@@ -165,9 +172,13 @@ func (l *ledger) count(events []event.Event) {
 	for i := range events {
 		e := &events[i]
 		w := weight(e.Cell)
-		l.sum.Plain.count(e)
-		l.sum.Weighted[e.Kind] += w
-		l.sum.Weighted[fares] += w * uint64(e.FareCents)
+		if signal := e.Kind.Signal(); signal != 0 {
+			l.sum.AddSignal(event.KeyOf(e.Cell, signal), 1, int64(e.Value()))
+		} else {
+			l.sum.Plain.count(e)
+			l.sum.Weighted[e.Kind] += w
+			l.sum.Weighted[fares] += w * uint64(e.FareCents)
+		}
 		if l.maybe[w>>48] {
 			for _, t := range l.tallies[e.Cell] {
 				t.count(e)
@@ -177,6 +188,10 @@ func (l *ledger) count(events []event.Event) {
 }
 
 func (t *tally) count(e *event.Event) {
+	if e.Kind.Signal() != 0 {
+		t.countSignal(e)
+		return
+	}
 	t.Totals.count(e)
 	if e.Time >= t.end || e.Time < t.end-windowMillis[len(windowMillis)-1] {
 		return
@@ -199,10 +214,12 @@ func (t *tally) count(e *event.Event) {
 func (l *ledger) add(part *ledger, pingLife event.Millis) {
 	l.sum.Plain.add(part.sum.Plain)
 	l.sum.Weighted.add(part.sum.Weighted)
+	l.sum.Signals.add(part.sum.Signals)
 	for cell, tallies := range part.tallies {
 		for _, t := range tallies {
 			into := l.tally(Question{cell, t.end})
 			into.Totals.add(t.Totals)
+			into.addSignals(t)
 			for driver, at := range t.drivers {
 				if at >= t.end-pingLife && at > t.busy[driver] {
 					into.FreeDrivers++
@@ -227,7 +244,7 @@ func seenSince(lastSeen map[uint64]event.Millis, since event.Millis) (n uint64) 
 }
 
 func (l *ledger) judge(claims [2]Claims) Verdict {
-	v := Verdict{CellsChecked: len(l.tallies)}
+	v := Verdict{CellsChecked: len(l.tallies), Events: l.sum.Signals.Events}
 	for _, n := range l.sum.Plain[:event.Kinds] {
 		v.Events += n
 	}
@@ -253,7 +270,11 @@ func (l *ledger) judge(claims [2]Claims) Verdict {
 }
 
 func (l *ledger) flaw(a Answer, firstShards Shards) string {
-	switch want := l.tally(a.Question).Result; {
+	want := l.tally(a.Question).Result
+	for i, signal := range l.signals {
+		want.Signals[i] = want.Signals[i].kept(signal.Keep)
+	}
+	switch {
 	case a.Result != want:
 		return fmt.Sprintf("got %+v, but the recount is %+v", a.Result, want)
 	case a.Shards.Totals() != a.Totals:

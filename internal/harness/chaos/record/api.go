@@ -18,10 +18,12 @@ const (
 type Event struct {
 	TimeMS    int64  `json:"time_ms"`
 	Cell      string `json:"cell"`
-	Kind      string `json:"kind"`
+	Kind      string `json:"kind,omitempty"`
 	Actor     uint64 `json:"actor"`
 	FareCents uint32 `json:"fare_cents,omitempty"`
 	Product   string `json:"product,omitempty"`
+	Signal    string `json:"signal,omitempty"`
+	Value     int32  `json:"value,omitempty"`
 }
 
 // A Batch gives its i-th event the identity (Source, FirstSeq+i).
@@ -53,6 +55,8 @@ type Window struct {
 	Counts  Counts `json:"counts"`
 	Drivers int64  `json:"drivers,string"`
 	Riders  int64  `json:"riders,string"`
+
+	Signals BySignal[SignalWindow] `json:"signals,omitzero"`
 }
 
 // Shards split the totals by the region that took each event in.
@@ -80,6 +84,8 @@ type Cell struct {
 	Shards      Shards     `json:"shards"`
 	FreeDrivers int64      `json:"free_drivers,string,omitempty"`
 	Product     string     `json:"product,omitempty"`
+
+	SignalTotals BySignal[SignalTotals] `json:"signal_totals,omitzero"`
 }
 
 // A Multiplier answers a read of a price, or is a line of a stream.
@@ -117,6 +123,7 @@ type Inputs struct {
 	Requests60       int64   `json:"requests_60,omitempty"`
 	Trips60          int64   `json:"trips_60,omitempty"`
 	FreeDrivers      int64   `json:"free_drivers,omitempty"`
+	ETADistinct60    int64   `json:"eta_distinct_60,omitempty"`
 }
 
 // Refused names a cell that a read of many multipliers left out.
