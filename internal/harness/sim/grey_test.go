@@ -19,7 +19,7 @@ func (g *region) relievedOf(n *server, cells []event.Cell) error {
 	if m, _ := g.plan.Member(n.Name); m.Slow == "" {
 		return fmt.Errorf("%s is not on probation", n.Name)
 	}
-	if g.leader() == n || slices.ContainsFunc(cells, func(cell event.Cell) bool { return g.holderOf(cell) == n }) {
+	if g.leader() == n || slices.ContainsFunc(cells, func(cell event.Cell) bool { return slices.Contains(g.holders(g.rangeOf(cell)), n.Name) }) {
 		return fmt.Errorf("%s still leads the log, or holds a lease", n.Name)
 	}
 	return nil

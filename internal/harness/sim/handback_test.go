@@ -331,6 +331,7 @@ func TestPricesAreHandedBackAfterAnOverrideWithASlowClock(t *testing.T) {
 		held, end := east.scanned(cells[0], event.West), survivor.goOnInCut(15*time.Second)
 		survivor.start()
 		r.pass(8 * time.Second)
+		r.await(west.leaderless) // the operator tries one node after another, and two are dead
 		end()
 		release()
 		r.pass(40 * time.Second)
