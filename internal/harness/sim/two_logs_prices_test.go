@@ -26,6 +26,7 @@ func TestPricesOfAnAbandonedSideAreKept(t *testing.T) {
 		release()
 		r.pass(15 * time.Second)
 		mend := r.Network.Sever(func(from, to *world.Machine) bool { return (from == survivor.Machine) != (to == survivor.Machine) })
+		r.pass(10 * ms) // or a message of the survivor that is under way would reach the other side
 		endOverride()
 		r.pass(20 * time.Second)
 		heal := cutRegions(east, 0)
