@@ -73,6 +73,7 @@ type Holder struct {
 
 	candidacy    Candidacy
 	candidacyAt  time.Duration
+	standing     atomic.Pointer[standing]
 	firstGrantAt time.Duration // from any shard
 }
 
@@ -140,6 +141,7 @@ func (h *Holder) Receive(from actor.Addr, msg any) {
 		h.view = msg
 	case Candidacy:
 		h.candidacy, h.candidacyAt = msg, h.env.Uptime()
+		h.standing.Store(&standing{msg, h.candidacyAt})
 	case *leasepb.Grant:
 		if int(from.Shard) < len(h.shards) && from.Region == h.env.Self().Region {
 			h.granted(from, msg)
