@@ -76,7 +76,7 @@ var Bugs = []Bug{
 	{"a new holder doesn't read as far as its grant", "ownership/lease/holder.go",
 		"holding{given.Load, given.Term, settled(g, i)}", "holding{given.Load, given.Term, 0 * settled(g, i)}", "price reset:"},
 	{"a handover's grant overlooks the last step", "log/control/ownership.go",
-		"max(o.stepped[held.Range], ", "max(0*o.stepped[held.Range], ", "(price reset|two values|went back):"},
+		"max(o.stepped[held.Range], ", "max(0*o.stepped[held.Range], ", "price reset:"},
 	{"the log takes a deposed holder's step", "ownership/lease/table.go",
 		"h != nil && h.Term == step.Term && h.Steps+1 == step.Seq &&", "h == nil || h.Term != step.Term || h.Steps+1 == step.Seq &&", "(price reset|two values):"},
 	{"the log takes both of two rival steps", "ownership/lease/table.go",

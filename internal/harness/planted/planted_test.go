@@ -48,6 +48,7 @@ var scenarios = map[string]string{
 	"any answer of the witness renews a confirmation":   "ARegionThatWakesToProbesAloneGivesNoOldEpoch",
 
 	"a handover's grant overlooks the last step":          "ASuccessorThatTrailsWaitsForTheLastStep",
+	"a new holder doesn't read as far as its grant":       "ASuccessorThatTrailsWaitsForTheLastStep",
 	"a relay answers from what it last heard of the caps": "RelaysOfTheCapsHoldUpNoSurgeAndHideNoCap",
 
 	"ack before fsync":                        "APowerCutInACutLosesNothing",
