@@ -42,6 +42,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [placement](placement.md) | How one function places 3 nodes or 500 |
 | [window-of-moves](window-of-moves.md) | Why a lost domain starts few moves, and what made its return dear |
 | [reads-at-scale](reads-at-scale.md) | How many nodes read the caps without crowding one log, and why a wide read is finished or not begun |
+| [catching-up](catching-up.md) | What a replay and a backlog are guaranteed, and what a partitioned domain still cost |
 | [reads-at-rest](reads-at-rest.md) | Why leases kept moving under a steady load of reads |
 | [probation](probation.md) | How a slow node is told from an overload, and loses its duties with nothing copied |
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |

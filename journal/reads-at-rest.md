@@ -11,7 +11,7 @@ Probation was the first guess, and nothing pointed to it: it would have taken a 
 
 **The 41 were the cluster's start, and no planner's doing.** A free lease goes to the first bidder. The preferred replica takes it only once it is `Steady`, after 10 s.
 They moved 10 s after the logs opened, and were all of one node's preferred ranges. In the simulator a third of the leases move then in two seeds of three, under the first plan, and none afterwards.
-That rule is older, and was left as it is: it happens once, and it keeps leases from a node that has just come back.
+That rule keeps leases from a node that has just come back, and stays. A standby now [leaves the first bid](catching-up.md#leases-at-a-start) to the preferred replica.
 
 **The rest were the planner's weights for reads.** Its model hid that, since there all nodes reported at once. With each reporting once a second at its own moment, leases moved for ever.
 

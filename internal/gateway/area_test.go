@@ -303,6 +303,24 @@ func TestAStreamsWatermarkWaitsForEveryRangesHolder(t *testing.T) {
 	})
 }
 
+func TestAnOverloadedTwinsSilenceIsNotTakenForACut(t *testing.T) {
+	for path, body := range map[string]string{
+		"/v1/multipliers:read":                             `{"cells":["` + testCell.String() + `"]}`,
+		"/v1/multipliers?area=" + testCell.Zone().String(): "",
+	} {
+		inMadeUpTime(t, func(t *testing.T) {
+			w, _ := newAreaWorld(t)
+			n := w.nodes[1][0]
+			n.peers.Overload.Note()
+			w.cut.Store(true)
+			if _, got := n.curl(t, path, body); !strings.Contains(got, `"overloaded"`) {
+				t.Errorf("%s gives %.300s", path, got)
+			}
+			time.Sleep(timing.Fresh) // for the calls that nobody waits for
+		})
+	}
+}
+
 // One holder's first report comes after the snapshot has been taken.
 func TestAStreamOfAQuietAreaDoesNotBeginPartial(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {

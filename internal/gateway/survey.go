@@ -230,6 +230,9 @@ func (a *areaRead) surveyIn(ctx context.Context, region event.Region, ranges []*
 			answered := ranges[i].by[region].answered()
 			if remote && !answered && s.Listened()-heardAt[i] >= timing.LinkSilence+wanHedge {
 				ranges[i].by[region].refused = errCutOff[region]
+				if a.meetsOverload() { // silence is then no sign of a cut
+					overloaded = errAgedInQueue
+				}
 				return true
 			}
 			return answered || overloaded != nil || a.peers.Placement(region).Ranges[ids[i]].Cold
