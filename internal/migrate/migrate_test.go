@@ -65,16 +65,17 @@ func TestAConversionEndsTheSameAfterACrashAtAnyWrite(t *testing.T) {
 			converted := maps.Clone(old)
 			delete(converted, eastDir+"/owner.version-"+name[:1])
 			converted[eastDir+"/owner.version-4"] = xxhash.Sum64(nil) // which every earlier release refuses
-			newCheckpoint := func(path string, _ uint64) bool {
+			mayDiffer := func(path string, _ uint64) bool {
 				_, existed := old[path]
-				return !existed && strings.Contains(path, "/checkpoints/")
+				return (!existed || strings.HasSuffix(path, ".catalog")) && strings.Contains(path, "/checkpoints/") // a commit deletes outdated catalogs
 			}
 			others := func(disk vfs.FS) map[string]uint64 { // a crash may use up a checkpoint's file number
 				files := hashes(t, disk, eastDir)
-				maps.DeleteFunc(files, newCheckpoint)
+				maps.DeleteFunc(files, mayDiffer)
 				return files
 			}
 
+			maps.DeleteFunc(converted, mayDiffer)
 			var crashes []vfs.FS
 			random := rand.New(rand.NewPCG(1, 1))
 			watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
