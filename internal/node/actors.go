@@ -39,6 +39,7 @@ type Core struct {
 	ReplaceAfter    time.Duration
 	PassiveFrom     int64         // events a second on this node from which its ranges' standbys are passive; negative for never
 	ColdLoad        time.Duration // see replica.Config
+	MaxUnsaved      int64         // likewise
 	HistoryShare    float64       // of the disk; zero for no limit
 	Loaders         int           // ranges loaded at once
 	Cores           int
@@ -125,7 +126,8 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	}
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
 		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, share, env.Logger()),
-			Rules: rules, Memory: c.Memory, FreeDisk: c.freeDisk, Busy: c.Busy, Loaders: c.Loaders, ColdLoad: c.ColdLoad, Cores: c.Cores, Background: c.Background})
+			Rules: rules, Memory: c.Memory, FreeDisk: c.freeDisk, Busy: c.Busy, Loaders: c.Loaders, ColdLoad: c.ColdLoad,
+			MaxUnsaved: c.MaxUnsaved, Cores: c.Cores, Background: c.Background})
 		return a.State
 	})
 	spawn(c.Addr(actor.Prices, 0), func(env actor.Env) actor.Actor {

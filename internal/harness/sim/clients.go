@@ -94,7 +94,15 @@ func (r *run) sendSomething() {
 // reuseIdentity sends two events under one identity. A region may take only one
 // of them, but where each takes its own, both count.
 func (r *run) reuseIdentity() {
-	var versions [2]*batch
+	for _, b := range r.twoVersions() {
+		b.to = world.Pick(r.World, r.regions[:]...)
+		r.clients.pending++
+		r.attempt(b, nil)
+	}
+}
+
+// twoVersions returns two events with one identity, yet to be sent.
+func (r *run) twoVersions() (versions [2]*batch) {
 	seq := r.Rand.Uint64()
 	for i := range versions {
 		e := r.newEvent()
@@ -102,10 +110,9 @@ func (r *run) reuseIdentity() {
 		versions[i] = &batch{Span: event.NewSpan("careless", seq, []event.Event{e}), facts: []*audit.Fact{r.ledger.Add(e)}}
 	}
 	for i, b := range versions {
-		b.rival, b.to = versions[1-i], world.Pick(r.World, r.regions[:]...)
-		r.clients.pending++
-		r.attempt(b, nil)
+		b.rival = versions[1-i]
 	}
+	return versions
 }
 
 func (r *run) finish(b *batch) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -211,6 +212,31 @@ func TestTheBacklogOfAOneWayCutDrainsOnFullDisks(t *testing.T) {
 		}
 		heal := cutOneWay(east, 0)
 		r.pass(200 * time.Second)
+		heal()
+		r.expect(time.Minute, func() error { return errors.Join(r.unhealthy(), r.untrimmed(east.nodes...)) })
+		for _, n := range east.nodes {
+			n.Disk.Capacity *= 4
+		}
+	})
+}
+
+// The twin can release nothing until the log has merged as far as the second version, so the log must have kept room to merge.
+func TestAOneWayCutThatBeginsWithAClashDrainsOnFullDisks(t *testing.T) {
+	scenario(t, 2, smallDisks, func(r *run, east, west *region) {
+		for _, n := range east.nodes {
+			n.Disk.Capacity = 400 << 10
+		}
+		heal := cutOneWay(east, 0)
+		for i, b := range r.twoVersions() {
+			b.to = []*region{east, west}[i]
+			r.clients.pending++
+			r.attempt(b, nil)
+			r.pass(time.Second)
+		}
+		r.pass(90 * time.Second)
+		if refusing := east.status().Shards[0].Refusing; !strings.Contains(refusing, "it has stopped") {
+			r.fail(fmt.Errorf("the cut has not filled the disks: the log says %q", refusing))
+		}
 		heal()
 		r.expect(time.Minute, func() error { return errors.Join(r.unhealthy(), r.untrimmed(east.nodes...)) })
 		for _, n := range east.nodes {

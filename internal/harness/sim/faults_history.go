@@ -61,6 +61,7 @@ func (g *region) restoreAfter(d time.Duration) map[*server]diskCopy {
 	r.prices = r.prices.Restored(zone.RestoreTermAt(r.Now()))
 	g.plan, g.plans, g.seat, g.twinPrices = plans[len(plans)-1], slices.Clip(plans), nil, nil
 	g.incarnation, g.restored, g.copied, g.lostAt = g.incarnation+1, true, 0, r.Now()
+	g.backedUpAt, g.restoredAt = backup[nodes[0]].at, r.Elapsed()
 	for _, n := range nodes {
 		n.restore(backup[n])
 	}

@@ -188,7 +188,7 @@ func failSync(g *region, _ time.Duration) func() {
 func (r *run) copyDisk() {
 	for _, n := range r.nodes() {
 		if len(n.copies) == 0 || r.Chance(0.3) {
-			n.copies = append(n.copies, diskCopy{n.Disk.Copy(), n.view})
+			n.copies = append(n.copies, n.copyDisk())
 		}
 	}
 }
@@ -197,6 +197,7 @@ func (n *server) restore(c diskCopy) {
 	n.region.run.Note("%s gets another disk", n.Name)
 	n.Disk.Restore(c.image)
 	n.view = c.view
+	n.laterDisk = n.region.backedUpAt < c.at && c.at <= n.region.restoredAt
 }
 
 func restoreOldDisk(g *region, _ time.Duration) func() {
@@ -234,7 +235,7 @@ func bootWithoutVolumes(g *region, d time.Duration) func() {
 	var own []diskCopy
 	for _, n := range nodes {
 		n.Kill()
-		own = append(own, diskCopy{n.Disk.Copy(), n.view})
+		own = append(own, n.copyDisk())
 		n.restore(diskCopy{view: n.view})
 		n.start()
 	}
@@ -272,11 +273,10 @@ func (g *region) strandOneDisk() *server {
 	a, c := g.find(others[i]), g.find(others[1-i])
 	r.Note("A is %s, B is %s, C is %s", a.Name, b.Name, c.Name)
 	c.Kill()
-	startC, old := c.hold(), diskCopy{b.Disk.Copy(), b.view}
+	startC, old := c.hold(), b.copyDisk()
 	r.pass(r.Between(200*ms, 2*time.Second))
 	a.Kill()
-	if g.bad == b && !b.gone {
-		g.spoil()
+	if g.bad == b && g.spoil() != nil {
 		b.restore(old)
 	}
 	b.start()

@@ -340,17 +340,30 @@ func startEmpty(nodes []*server) {
 	}
 }
 
+// saveDormantLife starts a node that has events to replay, at first with so little memory that its ranges save even what a dormant log gives them.
+func (n *server) saveDormantLife() {
+	r := n.region.run
+	r.pass(time.Second)
+	n.maxUnsaved = 1
+	n.start()
+	r.pass(r.shape.checkpointEvery + 2*time.Second)
+	n.Kill()
+	n.maxUnsaved = 0
+	n.start()
+}
+
 // The second override goes on from the nodes that the first gave up. The log has its prices again, but a range that followed it in between does not.
 func TestARangeThatFollowedAnotherHistoryIsNotVouchedForByThisOne(t *testing.T) {
 	scenario(t, 2, calmRegions(7, 32), func(r *run, east, _ *region) {
 		cells, release := east.holdStill()
 		cell, holders, log := east.apartFromTheLog(cells)
 		east.spared, r.clients.closing = true, true
-		holders[1].Freeze(8 * time.Second)
+		holders[1].Kill()
 		log[0].Kill()
 		r.crowd(east, cell, event.RideRequest)
 		r.pass(7 * time.Second)
 		east.goOnFrom(log, log[0])
+		holders[1].saveDormantLife()
 		r.pass(5 * time.Second)
 		east.goOnFrom(log, log[1:]...)
 		east.awaitVerdict(func() { r.readHistory(holders[1], cell) })
@@ -419,19 +432,47 @@ func TestAStrayedRangeIsNotClearedByAComparisonThatProvedNothing(t *testing.T) {
 	})
 }
 
+// One override undoes another that stayed dormant. The range starts again from its checkpoint, and reads the prices that it had passed over.
+func TestARangeThatMissedPricesInADormantLifeReadsThemAfterAll(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		scenario(t, 1, untrimmedRegions, func(r *run, east, _ *region) {
+			cells, release := east.holdStill()
+			cell, holders, log := east.apartFromTheLog(cells)
+			east.spared, r.clients.closing = true, true
+			r.crowd(east, cell, event.RideRequest)
+			r.pass(time.Second)
+			holders[1].Freeze(8 * time.Second)
+			log[0].Kill()
+			r.pass(7 * time.Second)
+			heal := cutRegions(east, 0)
+			east.goOnFrom(log, log[0])
+			if r.pass(r.shape.checkpointEvery*2 + 3*time.Second); restarts {
+				holders[1].Kill()
+			}
+			east.goOnFrom(log, log[1:]...)
+			holders[1].start()
+			startEmpty(log[:1])
+			heal()
+			east.awaitVerdict(func() { r.readHistory(holders[1], cell) })
+			release() // the region is spared a rebuild, so its histories must be whole without one
+		})
+	}
+}
+
 // One override undoes another, in a cut, and only prices were lost. So neither the digests nor the twin can show what the range has missed.
 func TestARangeThatMissedPricesInAnotherHistoryIsNotClearedByItsCounts(t *testing.T) {
 	scenario(t, 2, func(s *shape) { calmRegions(7, 32)(s); s.tuning.TrimSlack = time.Hour }, func(r *run, east, _ *region) {
 		cells, release := east.holdStill()
 		cell, holders, log := east.apartFromTheLog(cells)
 		east.spared, r.clients.closing = true, true
+		holders[1].Kill()
 		r.crowd(east, cell, event.RideRequest)
 		r.pass(time.Second)
-		holders[1].Freeze(8 * time.Second)
 		log[0].Kill()
 		r.pass(7 * time.Second)
 		heal := cutRegions(east, 0)
 		east.goOnFrom(log, log[0])
+		holders[1].saveDormantLife()
 		r.pass(r.shape.checkpointEvery*2 + 3*time.Second)
 		holders[1].Kill() // a checkpoint must not forget it
 		east.goOnFrom(log, log[1:]...)
@@ -499,13 +540,14 @@ func TestARangeThatMissedPricesRemembersThatThroughARestart(t *testing.T) {
 		cells, release := east.holdStill()
 		cell, holders, log := east.apartFromTheLog(cells)
 		east.spared, r.clients.closing = true, true
+		holders[1].Kill()
 		r.crowd(east, cell, event.RideRequest)
 		r.pass(time.Second)
-		holders[1].Freeze(8 * time.Second)
 		log[0].Kill()
 		r.pass(7 * time.Second)
 		heal := cutRegions(east, 0)
 		east.goOnFrom(log, log[0])
+		holders[1].saveDormantLife()
 		r.pass(r.shape.checkpointEvery*2 + 3*time.Second)
 		east.goOnFrom(log, log[1:]...)
 		startEmpty(log[:1])

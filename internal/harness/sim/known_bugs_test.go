@@ -94,7 +94,7 @@ func (g *region) copyDisks() (putBack func()) {
 	goBack := g.noteCopy()
 	for _, n := range g.nodes {
 		n.Reboot()
-		copies = append(copies, diskCopy{n.Disk.Copy(), n.view})
+		copies = append(copies, n.copyDisk())
 	}
 	for _, n := range g.nodes {
 		n.start()

@@ -26,17 +26,22 @@ func trimmedLogs(nodes int) func(*shape) {
 	}
 }
 
-// The survivor's life stays dormant, and ends with its disk. The abandoned replicas then go on from before it.
+// The survivor's life ends with its disk. The abandoned replicas then go on from before that life, and the region needs no rebuild.
 func TestALifeThatWasNeverAdmittedCostsNoRangeItsCheckpoints(t *testing.T) {
-	for name, missed := range map[string]time.Duration{"dormant": 0, "refused": 2 * time.Second} {
+	for name, c := range map[string]struct{ behind, abandoned bool }{
+		"dormant":                            {},
+		"refused":                            {behind: true},
+		"dormant, and abandoned in its turn": {abandoned: true},
+		"refused, and abandoned in its turn": {behind: true, abandoned: true},
+	} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, 2, trimmedLogs(7), func(r *run, east, _ *region) {
+			scenario(t, 1, trimmedLogs(7), func(r *run, east, _ *region) {
 				r.pass(5 * time.Second)
 				east.spared = true
 				survivor := east.leader()
-				if missed > 0 {
+				if c.behind {
 					survivor.Kill()
-					r.pass(missed)
+					r.pass(2 * time.Second)
 				}
 				startOthers := survivor.goOnAlone()
 				survivor.start()
@@ -45,8 +50,10 @@ func TestALifeThatWasNeverAdmittedCostsNoRangeItsCheckpoints(t *testing.T) {
 				r.pass(6 * time.Second)
 				survivor.gone = true
 				survivor.Kill()
+				east.unattended = !c.abandoned
 				startOthers()
-				r.await(r.unhealthy)
+				r.await(east.leaderless)
+				east.unattended = false
 			})
 		})
 	}
@@ -55,7 +62,9 @@ func TestALifeThatWasNeverAdmittedCostsNoRangeItsCheckpoints(t *testing.T) {
 // advises says so unless status has a problem whose advice includes the text.
 func (g *region) advises(text string) error {
 	problems := g.status().GetProblems()
-	if !slices.ContainsFunc(problems, func(p *apiv1.Problem) bool { return strings.HasPrefix(p.What, "range") && strings.Contains(p.NextStep, text) }) {
+	if !slices.ContainsFunc(problems, func(p *apiv1.Problem) bool {
+		return strings.HasPrefix(p.What, "range") && strings.Contains(p.NextStep, text)
+	}) {
 		return fmt.Errorf("status doesn't advise %q for any range: %v", text, problems)
 	}
 	return nil
@@ -105,4 +114,32 @@ func (g *region) holdersApartFromTheLog() []*server {
 		}
 	}
 	panic("every range shares two nodes with the log")
+}
+
+// The later disk's log wins, and has been trimmed past the backup's checkpoints. So the other two disks are the old ones.
+func TestTheStormSparesALaterDiskUntilItsRangesHaveBeenCopied(t *testing.T) {
+	scenario(t, 2, trimmedLogs(3), func(r *run, east, _ *region) {
+		later := east.restoreAfter(5 * time.Second)
+		n := east.spoil()
+		n.restore(later[n])
+		if east.spoil() != n {
+			r.fail(errors.New("the later disk is spared, though the backup's logs are still there"))
+		}
+		for deadline := r.Elapsed() + 10*time.Second; !east.led() && r.Elapsed() < deadline; {
+			r.pass(10 * ms)
+		}
+		r.pass(100 * ms)
+		spared := east.spoil() == nil
+		for deadline := r.Elapsed() + 10*time.Second; east.spoil() == nil; {
+			if r.Elapsed() > deadline {
+				r.fail(errors.New("the later disk is still spared"))
+			}
+			r.pass(10 * ms)
+		}
+		n.restore(diskCopy{})
+		n.start()
+		if r.await(r.unhealthy); !spared {
+			r.fail(errors.New("the later disk never had the only checkpoints"))
+		}
+	})
 }

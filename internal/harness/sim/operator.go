@@ -256,7 +256,7 @@ func (g *region) mayHaveLost() bool { return g.forfeited || g.overridden || g.re
 // needsTwin reports whether the region has begun to be rebuilt, or status says of a log that no order can open it.
 func (g *region) needsTwin() bool {
 	return g.startedOver && !g.established || g.mayHaveLost() && slices.ContainsFunc(g.status().GetShards(), func(s *apiv1.ShardStatus) bool {
-		return s.Dormant == apiv1.DormantRefused || s.Dormant == apiv1.DormantTwin && !s.Resumable
+		return s.Dormant == apiv1.DormantRefused || s.Dormant == apiv1.DormantTwin && !s.Resumable || s.Role == "leader" && s.Pairing == "pairing"
 	})
 }
 

@@ -229,3 +229,16 @@ func TestALogThatHasJustStartedOverGoesOnAfterAPowerCut(t *testing.T) {
 		west.spared = false
 	})
 }
+
+// A log that was overridden from an empty disk obeys no takeover. Status asks for its twin, so the operator starts that again.
+func TestATakeoverByALogThatHoldsNothingIsCalledOff(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, east, west *region) {
+		startWest := losePowerEverywhere(west, 0)
+		r.pass(time.Second)
+		east.nodes[0].restore(diskCopy{})
+		east.goOnFrom(east.nodes, east.nodes[0])
+		startEmpty(east.nodes[1:])
+		takeOver(west, 0)
+		startWest()
+	})
+}

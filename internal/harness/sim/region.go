@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/quorum"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 )
@@ -243,6 +246,9 @@ type diskBudget struct {
 	hidden     bool // the bad disk has damage that its process may not have met
 	wholeSince time.Duration
 	badUntil   time.Duration
+
+	backedUpAt, restoredAt time.Duration // of the last restore
+	winner                 *server       // see noteLaterWinner
 }
 
 // spoil returns the node whose disk may now lose anything, or nil.
@@ -251,15 +257,43 @@ func (g *region) spoil() *server {
 		g.bad = world.Pick(g.run.World, g.present()...)
 		g.run.Reached["another disk went bad"] += min(g.losses, 1)
 	}
-	if g.bad.gone {
+	if g.bad.gone || g.hasOnlyCheckpoints(g.bad) {
 		return nil
 	}
 	g.losses, g.wholeSince = g.losses+1, g.run.Elapsed()
 	return g.bad
 }
 
+// noteLaterWinner notes a disk from after the backup that wins a restored log's election. The other
+// replicas give up their logs for its log, so theirs are then the old disks: see JUDGE-8 in journal/bugs.
+func (r *run) noteLaterWinner(from actor.Addr, line slog.Record) {
+	if line.Message != quorum.BeginsLife {
+		return
+	}
+	if g := r.regions[from.Region]; g.find(from.Node).laterDisk {
+		g.winner = g.find(from.Node)
+	}
+}
+
+// hasOnlyCheckpoints reports whether n has won on a later disk, and some range has yet to be served by another node.
+func (g *region) hasOnlyCheckpoints(n *server) bool {
+	if n == nil || n != g.winner {
+		return false
+	}
+	served := make([]bool, g.run.shape.cluster.Ranges)
+	for _, other := range g.present() {
+		for _, c := range other.ranges() {
+			served[c.Range] = served[c.Range] || other != n && c.State == "serving"
+		}
+	}
+	return slices.Contains(served, false)
+}
+
 func (g *region) checkRecovery() {
 	now := g.run.Elapsed()
+	if !g.hasOnlyCheckpoints(g.winner) {
+		g.winner = nil
+	}
 	if g.established && g.bad == nil {
 		return
 	}
@@ -271,6 +305,9 @@ func (g *region) checkRecovery() {
 		g.run.Reached["region rebuilt"]++
 	}
 	g.established = true
+	for _, n := range g.nodes {
+		n.laterDisk = false
+	}
 	for _, p := range g.plans { // as the coordinator does once every log has paired
 		p.Founding = false
 	}

@@ -222,7 +222,7 @@ func TestACheckpointFromBeforeARestoreIsNotLoaded(t *testing.T) {
 		r.crowd(east, cells[0], event.TripCompleted)
 		r.pass(5 * time.Second)
 		stray := east.find(east.plan.Ranges[0].Replicas[0])
-		later := diskCopy{stray.Disk.Copy(), stray.view}
+		later := stray.copyDisk()
 		putBack()
 		r.pass(10 * time.Second)
 		stray.restore(later)

@@ -58,7 +58,7 @@ func TestLogWaitsForTheOnlyDiskThatHasEverything(t *testing.T) {
 	scenario(t, 3, func(s *shape) { s.sendEvery = 40 * ms }, func(r *run, east, _ *region) {
 		a, b, c := east.nodes[0], east.nodes[1], east.nodes[2]
 		c.Kill()
-		old := diskCopy{b.Disk.Copy(), b.view}
+		old := b.copyDisk()
 		r.pass(3 * time.Second)
 		a.Kill()
 		b.restore(old)
@@ -290,7 +290,7 @@ func TestLostRegionIsRebuiltUnderLoad(t *testing.T) {
 func TestOverrideAsksWhereTheLogWent(t *testing.T) {
 	scenario(t, 3, func(s *shape) { s.sendEvery = 40 * ms }, func(r *run, east, _ *region) {
 		stale, first := east.nodes[0], slices.Clone(east.nodes[1:])
-		old := diskCopy{stale.Disk.Copy(), stale.view}
+		old := stale.copyDisk()
 		for _, n := range first {
 			east.addNode()
 			r.pass(2 * time.Second)
@@ -361,7 +361,7 @@ func TestSoleVoterOnAnOldDiskAsksTheOthers(t *testing.T) {
 		r.pass(3 * time.Second)
 		r.await(east.leaderless)
 		r.pass(time.Second)
-		old := diskCopy{sole.Disk.Copy(), sole.view}
+		old := sole.copyDisk()
 		for _, n := range others {
 			n.givenUp = false
 			n.start()
@@ -417,7 +417,7 @@ func TestOverrideOfEntriesThatNoDiskHoldsAnyMore(t *testing.T) {
 		east.spared = true
 		east.outages++ // so that the plan stays as it is
 		sole, others := east.nodes[0], east.nodes[1:]
-		old := diskCopy{sole.Disk.Copy(), sole.view}
+		old := sole.copyDisk()
 		r.pass(2 * time.Second)
 		sole.Kill()
 		r.await(east.leaderless) // so that theirs are the longer logs
@@ -471,7 +471,7 @@ func TestSoleVoterThatLosesItsEntriesSharesNoEpoch(t *testing.T) {
 		}
 		sole.start()
 		r.await(east.leaderless)
-		old := diskCopy{sole.Disk.Copy(), sole.view}
+		old := sole.copyDisk()
 		r.pass(8 * time.Second)
 		sole.restore(old)
 		east.outages--

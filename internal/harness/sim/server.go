@@ -20,8 +20,9 @@ type server struct {
 	region *region
 	*life
 
-	domain   string
-	runDelay time.Duration // what it tells the planner; scripts set it
+	domain     string
+	runDelay   time.Duration // what it tells the planner; scripts set it
+	maxUnsaved int64         // see replica.Config; scripts set it
 
 	view    *plan.View // cached on its disk
 	copies  []diskCopy
@@ -31,6 +32,8 @@ type server struct {
 	gone    bool // for good
 	givenUp bool // the operator would go on without it
 	stopped bool // by the operator, who goes on without it
+
+	laterDisk bool // its disk is from after the backup that its region was last restored to, and the region has not been whole since
 
 	noticedAt time.Duration // when the operator finds it on another cluster's disk
 
@@ -52,9 +55,10 @@ type life struct {
 type diskCopy struct {
 	image world.Image
 	view  *plan.View
+	at    time.Duration // when it was made, if known
 }
 
-func (n *server) copyDisk() diskCopy { return diskCopy{n.Disk.Copy(), n.view} }
+func (n *server) copyDisk() diskCopy { return diskCopy{n.Disk.Copy(), n.view, n.region.run.Elapsed()} }
 
 func (n *server) clockIsWrong() bool { return n.ClockError.Abs() > n.region.run.shape.skew }
 
@@ -76,6 +80,7 @@ func (n *server) boot() {
 	n.life = l
 	core := &node.Core{Region: n.Region, Name: n.Name, Cluster: &r.shape.cluster, Loaders: 4, Wall: l.Now,
 		FS: l.FS(), Dir: "/", Log: r.shape.tuning, CheckpointEvery: r.shape.checkpointEvery, ReplaceAfter: r.shape.replaceAfter}
+	core.MaxUnsaved = n.maxUnsaved
 	if !r.shape.passive {
 		core.PassiveFrom = -1
 	} else if n.lives%3 == 2 {

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"runtime/debug"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/excuses"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -134,7 +136,10 @@ func untilFailed(fn func()) {
 
 func (r *run) build() {
 	r.Network.Local, r.Network.Far, r.Network.Tap = r.shape.local, r.shape.far, r.noteMade
-	r.OnLog = r.noteTakeover
+	r.OnLog = func(from actor.Addr, line slog.Record) {
+		r.noteTakeover(from, line)
+		r.noteLaterWinner(from, line)
+	}
 	for id := range r.regions {
 		r.regions[id] = newRegion(r, event.Region(id))
 		r.every(200*ms, r.regions[id].readSteps)

@@ -303,7 +303,7 @@ func (g *Group) win(c *campaign) {
 	}
 	g.env.Logger().Info("won a unanimous election", "term", c.term, "voters", voters.nodes(true))
 	if g.begun.ID != 0 {
-		g.env.Logger().Info("the election begins a new life of the log", "cause", g.begun.Cause.String())
+		g.env.Logger().Info(BeginsLife, "cause", g.begun.Cause.String())
 	}
 	g.newRaft(c.term-1, 0)
 	g.configure(slices.Concat(voters, g.emptySeats(c.absent)))

@@ -12,6 +12,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
+// BeginsLife is what the winner logs of an election that begins a Life. The simulator listens for it.
+const BeginsLife = "the election begins a new life of the log"
+
 // Life is a stretch of a log's history over which its replicas can prove that it has lost no committed
 // entry, and that no other log has taken its place. Whether a new life follows on from the last, only the twin can say.
 //

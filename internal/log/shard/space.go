@@ -146,17 +146,27 @@ func (l *leader) commitOrRest() {
 // nothing, as it soon couldn't anyway. A short log goes on: something else has filled the disks, and a trim would not help.
 func (l *leader) mustRest() bool {
 	now, free := l.env.Uptime(), l.group.Free()
-	if relief := (relief{min(l.trimmable, l.shipper.TwinReleased()), l.twinNonces}); relief != l.relief {
+	if relief := (relief{min(l.trimmable, l.shipper.TwinReleased()), l.tip.TwinClosed(), l.twinNonces}); relief != l.relief {
 		l.relief = relief
 		l.relievedAt = now
 	}
 	cutOff := free < l.DiskReserve/2 && now-max(l.recovery.HeardAt(), l.ledAt) > timing.Stuck
-	stalled := free < l.DiskReserve/4 && now-max(l.relievedAt, l.ledAt) > max(2*cmp.Or(l.CheckpointEvery, timing.Checkpoint), timing.Stuck)
+	floor := l.DiskReserve / 4
+	if l.awaitsBacklog() { // the twin may release nothing until some of that has been merged
+		floor = l.DiskReserve / 2
+	}
+	stalled := free < floor && now-max(l.relievedAt, l.ledAt) > max(2*cmp.Or(l.CheckpointEvery, timing.Checkpoint), timing.Stuck)
 	return (cutOff || stalled) && l.disk.ForEvents.Used*int64(l.disk.Replicas) > l.DiskReserve/2
 }
 
-// relief is what may end a stall, for a log that has no room to merge. Each change of it is worth some entries.
+// awaitsBacklog reports whether a twin that ought to ship its entries has given none to merge, as in a cut in one direction.
+func (l *leader) awaitsBacklog() bool {
+	return l.recovery.Exchanging() && l.recovery.Mismatch() == "" && l.merger.Received() <= l.tip.TwinClosed()
+}
+
+// relief is what may end a stall, for a log that is short of room. Each change of it is worth some entries.
 type relief struct {
 	releasable event.Millis // how far both the checkpoints and the twin would let the log be trimmed
-	twinNonces [2]uint64    // a twin that has a new leader, or has just heard this one, may be waiting to be admitted
+	merged     event.Millis
+	twinNonces [2]uint64 // a twin that has a new leader, or has just heard this one, may be waiting to be admitted
 }

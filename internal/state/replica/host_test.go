@@ -223,6 +223,29 @@ func TestARangeThatALogKeepsFromBeingSavedIsStillServedAtTheLimit(t *testing.T) 
 	g.checkLevel()
 }
 
+// One log is dormant, and the other goes on giving events.
+func TestARangeThatFollowsADormantLogIsSavedOnlyForWantOfMemory(t *testing.T) {
+	g, id := newRig(t), cluster.RangeOf(stadium)
+	g.maxUnsaved = 4 << 20
+	g.start().ready(2 * time.Second)
+	g.stalled[0] = true
+	g.at[id][0].Closed++
+	dormant := g.at[id][0]
+	(*sink)(g.host).Apply(feed.Frame{Through: dormant, Integrity: feed.Integrity{Unconfirmed: true}, Parts: []feed.Part{{Range: id}}})
+	saved := func() bool {
+		m := g.host.reports[id].Saved
+		return m != nil && m.At[0].Closed == dormant.Closed
+	}
+	if g.RunUntil(2*interval, saved) {
+		t.Fatal("a routine checkpoint rests on the dormant life")
+	}
+	g.perEntry = 200
+	r := g.host.slots[id].Load()
+	if g.RunUntil(5*time.Minute, func() bool { return r.paused || saved() }); !saved() {
+		t.Fatalf("the range was not saved in time: %v", g.host.Status())
+	}
+}
+
 func TestTheLogsAreWarnedBeforeRangesStopForTheirCheckpoints(t *testing.T) {
 	g := newRig(t)
 	g.maxUnsaved, g.perEntry = 4<<20, 200
