@@ -129,7 +129,7 @@ func followAvroGuide(t *testing.T, b *broker, registry string) {
 		}
 	}()
 	followPage(t, avroGuide, "/tmp/twinsurge-avro", fmt.Sprintf("PATH='%s':$PATH BROKERS=%s REGISTRY=%s", filepath.Dir(binary), b.address, registry),
-		"localhost:9600", freeAddress(t), "source=$!", "source=$!; echo $source >'"+started+"'")
+		"sleep 15", "sleep 3", "localhost:9600", freeAddress(t), "source=$!", "source=$!; echo $source >'"+started+"'")
 }
 
 const hailProto = `syntax = "proto3"; package acme; import "google/protobuf/timestamp.proto";

@@ -66,6 +66,11 @@ func TestFilesWhoseRecordsCarryTheirIdentityOrSeveralEvents(t *testing.T) {
 		for _, text := range []string{"at,cell,n_3_1_2_3", "at,cell,n_4_3", "at,cell,n_4_3"} {
 			c.run(append([]string{"send", fileWith(t, "rows.csv", rows(text))}, test.flags...)...)
 		}
+		if i == 0 {
+			for _, other := range []string{byFields, fileWith(t, "m.yaml", strings.Replace(twoEvents, "all: {}", "all: {}, again: {}", 1))} {
+				fails(t, "twice", "send", fileWith(t, "rows.csv", rows("at,cell,n_4_3")), "--mapping", other, "--dir", c.dir)
+			}
+		}
 		r.counted(test.want)
 	}
 }

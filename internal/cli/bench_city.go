@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,15 +15,15 @@ func newBenchCityCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "city POLICY...",
 		Short: "Compare the prices that policies make of a simulated night",
-		Long: `Starts a cluster, and sends it a city in which drivers drive and take trips, with a concert near
-the end. The default price and each policy file get the same events at the same time.
-It then measures their histories; docs/guides/city.md says how. It runs for two minutes more than --duration.`,
+		Long: `Simulates a city in which drivers drive and take trips, with a concert near the end.
+It backtests the default price and each policy file on those events, and measures their prices;
+docs/guides/city.md says how. For events of your own, see 'twinsurge backtest'.`,
 		Example: `  twinsurge bench city deploy/policies/city.json mine.json --maps maps.svg`,
 		Args:    cobra.RangeArgs(1, 6),
 	}
 	trial, asJSON := new(city.Trial), jsonFlag(cmd)
 	cmd.Flags().Uint64Var(&trial.Seed, "seed", 0, "decides the city and its night (default: a fresh one)")
-	cmd.Flags().DurationVar(&trial.Duration, "duration", 5*time.Minute, "how long to measure")
+	cmd.Flags().DurationVar(&trial.Duration, "duration", 5*time.Minute, "how much of the night to measure")
 	maps := cmd.Flags().String("maps", "", "an SVG file for maps of the prices")
 	cmd.RunE = func(cmd *cobra.Command, files []string) error {
 		for _, file := range files {
@@ -33,7 +31,7 @@ It then measures their histories; docs/guides/city.md says how. It runs for two 
 			if err != nil {
 				return err
 			}
-			trial.Policies = append(trial.Policies, city.Policy{Name: strings.TrimSuffix(filepath.Base(file), ".json"), Rules: policy.Rules})
+			trial.Policies = append(trial.Policies, city.Policy{Name: policyName(file), Rules: policy.Rules})
 		}
 		if trial.Progress = cmd.ErrOrStderr(); !cmd.Flags().Changed("seed") {
 			trial.Seed = rand.Uint64N(1 << 32)

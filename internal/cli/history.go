@@ -1,13 +1,12 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -139,7 +138,11 @@ It refuses a span that has not ended.`,
 			return err
 		}
 		defer e.Cluster.Close()
-		done, err := exportTo(cmd.Context(), e, args[0])
+		var done export.Progress
+		err = writeWhole(args[0], func(out io.Writer) (err error) {
+			done, err = e.Write(cmd.Context(), out)
+			return err
+		})
 		switch {
 		case err != nil:
 			return err
@@ -174,19 +177,4 @@ func exportProgress(cmd *cobra.Command) func(export.Progress) {
 			report(fmt.Sprintf("%d of %d ranges, %s publications", p.RangesDone, p.Ranges, humanize.Comma(p.Rows)))
 		}
 	}
-}
-
-// exportTo names the file only once it is whole.
-func exportTo(ctx context.Context, e *export.Export, path string) (done export.Progress, _ error) {
-	file, err := os.Create(path + ".unfinished")
-	if err != nil {
-		return done, err
-	}
-	defer os.Remove(file.Name())
-	out := bufio.NewWriter(file)
-	done, err = e.Write(ctx, out)
-	if err := cmp.Or(err, out.Flush(), file.Sync(), file.Close()); err != nil {
-		return done, err
-	}
-	return done, os.Rename(file.Name(), path)
 }

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -85,3 +88,17 @@ func span(ms int64) string {
 func age(nowMs, thenMs int64) string { return either(thenMs == 0, "never", span(nowMs-thenMs)+" ago") }
 
 func timeOfDay(ms int64) string { return time.UnixMilli(ms).Format(time.TimeOnly) }
+
+// writeWhole names a file only once it is whole.
+func writeWhole(path string, write func(io.Writer) error) error {
+	file, err := os.Create(path + ".unfinished")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	out := bufio.NewWriter(file)
+	if err := cmp.Or(write(out), out.Flush(), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

@@ -53,7 +53,7 @@ func Root() *cobra.Command {
 	addGroup(root, "Steer the prices:", newCapCommand(), newPolicyCommand(), newSignalCommand(), newProductCommand())
 	addGroup(root, "Deploy:", newNodeCommand(), newInitCommand(), newWitnessCommand(), newCertsCommand(), newTokenCommand())
 	addGroup(root, "Operate:", newStatusCommand(), newCompareCommand(), newSettingsCommand(), newZoneCommand(), newRegionCommand())
-	addGroup(root, "Measure and break:", newBenchCommand(), newChaosCommand())
+	addGroup(root, "Measure and break:", newBacktestCommand(), newBenchCommand(), newChaosCommand())
 	root.AddCommand(newVersionCommand())
 	allowSpacesInLists(root)
 	return root

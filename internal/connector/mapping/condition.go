@@ -64,12 +64,12 @@ func (c *Condition) judge(record Record) error {
 	return err
 }
 
-func among(values []string, value Value) bool {
+func among(values []string, value *Value) bool {
 	text := value.String()
 	return slices.Contains(values, text) || slices.Contains(values, asCode(text))
 }
 
-func numberOf(place *Place, value Value) (float64, error) {
+func numberOf(place *Place, value *Value) (float64, error) {
 	if value.kind == floatKind && !math.IsNaN(value.float()) {
 		return value.float(), nil
 	} else if value.kind == wholeKind {

@@ -49,10 +49,13 @@ func (s *Shape) event(record Record, g *event.Grid, written time.Time) (e event.
 	e.Cell = e.Cell.For(product)
 	e.Actor, badActor = s.actor(record, e.Kind)
 	badAmount := s.setAmount(record, &e)
+	if unmet == nil && badTime == nil && badPlace == nil && badActor == nil {
+		return e, badAmount
+	}
 	return e, Gravest(unmet, badTime, badPlace, badActor, badAmount)
 }
 
-func parse[T any](place *Place, value Value, read func(string) (T, error)) (parsed T, err error) {
+func parse[T any](place *Place, value *Value, read func(string) (T, error)) (parsed T, err error) {
 	if value.Missing() {
 		return parsed, errMissing(place)
 	}
@@ -194,12 +197,12 @@ func (s *Shape) place(record Record, resolution int) (event.Cell, error) {
 }
 
 // cell reads an H3 index in hex, or one that a schema gives as an integer.
-func (s *Shape) cell(value Value, resolution int) (event.Cell, error) {
+func (s *Shape) cell(value *Value, resolution int) (event.Cell, error) {
 	if cell := event.Cell(value.number); value.kind == wholeKind && cell.Valid() {
 		if cell.Resolution() == resolution {
 			return cell, nil
 		}
-		value = Text(cell.String())
+		value = new(Text(cell.String()))
 	}
 	cell, refused := schema.Cell(s.Cell.paths[0], value.String(), resolution)
 	if refused != nil {

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
+	"unsafe"
 
 	"github.com/tidwall/gjson"
 )
@@ -41,17 +43,17 @@ func NewJSONReader(paths []string) *JSONReader {
 	return r
 }
 
-// Read fills an empty record from one object, also with a Doubt. The record holds a copy.
+// Read fills an empty record from one object, also with a Doubt. The values point into the object, which must not change while they are in use.
 func (r *JSONReader) Read(object []byte, record Record) error {
 	const maxDepth = 10_000 // encoding/json's. gjson's check is several times faster, and has no such bound
 	if (len(object) > maxDepth || !gjson.ValidBytes(object)) && !json.Valid(object) {
 		return fmt.Errorf("not a JSON object: %w", json.Unmarshal(object, new(json.RawMessage)))
 	}
-	root := gjson.ParseBytes(object)
+	root := gjson.Parse(unsafe.String(unsafe.SliceData(object), len(object)))
 	if !root.IsObject() {
 		return errors.New("not a JSON object")
 	}
-	err := r.fields.scan(root, record, r.native)
+	err := r.fields.scan(root.Raw, record, r.native)
 	for _, slot := range r.queries {
 		record[slot] = valueOf(root.Get(r.paths[slot]))
 	}
@@ -82,25 +84,72 @@ func valueOf(value gjson.Result) Value {
 	}
 }
 
-// scan doubts an object that has one of the fields twice, since some readers of JSON take the first and others the last.
-func (f Fields) scan(object gjson.Result, record Record, native bool) (err error) {
+// scan goes through the members of a valid object or array, without parsing their numbers as gjson's ForEach would.
+// It doubts an object that has one of the fields twice, since some readers of JSON take the first and others the last.
+func (f Fields) scan(compound string, record Record, native bool) (err error) {
 	var seen uint64
-	object.ForEach(func(name, value gjson.Result) bool {
-		switch i := f.Index(name.String()); {
+	for index, rest := 0, compound[1:]; ; index++ {
+		var name, token string
+		if token, rest = cutToken(rest); token == "" {
+			return err
+		} else if compound[0] == '[' {
+			name = strconv.Itoa(index)
+		} else {
+			name = tokenText(token)
+			token, rest = cutToken(rest)
+		}
+		switch i := f.Index(name); {
 		case i < 0 && native:
-			err = errUnknown(name.Str)
-			return false
+			return errUnknown(name)
 		case i < 0:
 		case seen&(1<<i) != 0:
 			err = Doubt{fmt.Errorf("%s: the record has this key twice", f[i].Name)}
 		default:
 			seen |= 1 << i
-			f[i].Set(record, valueOf(value))
-			if err == nil && f[i].Within != nil {
-				err = f[i].Within.scan(value, record, false)
+			f[i].Set(record, Text(tokenText(token)))
+			if err == nil && f[i].Within != nil && (token[0] == '{' || token[0] == '[') {
+				err = f[i].Within.scan(token, record, false)
 			}
 		}
-		return true
-	})
-	return err
+	}
+}
+
+// cutToken returns the next key or whole value inside valid JSON, or "" at the end of the object or array.
+func cutToken(text string) (token, rest string) {
+	from := 0
+	for text[from] <= ' ' || text[from] == ',' || text[from] == ':' {
+		from++
+	}
+	for depth, at := 0, from; ; at++ {
+		switch text[at] {
+		case '"':
+			for at++; text[at] != '"'; at++ {
+				if text[at] == '\\' {
+					at++
+				}
+			}
+		case '{', '[':
+			depth++
+		case '}', ']':
+			if depth--; depth < 0 {
+				return text[from:at], text[at:]
+			}
+		case ',', ':', ' ', '\t', '\r', '\n':
+			if depth == 0 {
+				return text[from:at], text[at:]
+			}
+		}
+	}
+}
+
+func tokenText(token string) string {
+	switch {
+	case token == "null":
+		return ""
+	case token[0] != '"':
+		return token
+	case strings.IndexByte(token, '\\') < 0:
+		return token[1 : len(token)-1]
+	}
+	return gjson.Parse(token).Str
 }

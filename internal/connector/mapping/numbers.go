@@ -66,6 +66,11 @@ var (
 
 // wholeNumber reads 1042, 1042.0 and 1.042e3 alike. Its error is refusal, unless it knows the cause better.
 func wholeNumber(text string, limit uint64, refusal error) (uint64, error) {
+	if text != "" && len(text) < 20 && countDigits(text) == len(text) {
+		if n, _ := strconv.ParseUint(text, 10, 64); n <= limit {
+			return n, nil
+		}
+	}
 	d, ok := parseDecimal(text)
 	if !ok {
 		return 0, notANumber(text, refusal)

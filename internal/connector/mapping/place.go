@@ -40,13 +40,16 @@ func (p Place) String() string { return strings.Join(p.paths, " or ") }
 
 func (p *Place) given() bool { return p.paths != nil }
 
-func (p *Place) in(record Record) Value {
+var missing Value
+
+// in returns the record's value at the place, which is not to be changed.
+func (p *Place) in(record Record) *Value {
 	for _, slot := range p.slots {
-		if !record[slot].Missing() {
-			return record[slot]
+		if value := &record[slot]; !value.Missing() {
+			return value
 		}
 	}
-	return Value{}
+	return &missing
 }
 
 // Record holds the value at each of a mapping's Paths.

@@ -116,7 +116,7 @@ func FuzzOnePassFindsWhatGJSONDoes(f *testing.F) {
 		}
 		for slot, path := range paths {
 			if want := valueOf(gjson.Get(object, path)); record[slot] != want {
-				t.Errorf("%s is %q, want %q", path, record[slot], want)
+				t.Errorf("%s is %q, want %q", path, &record[slot], &want)
 			}
 		}
 	})

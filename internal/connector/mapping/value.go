@@ -61,13 +61,13 @@ func UUID(id []byte) Value {
 	return Text(fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:]))
 }
 
-// Decimal returns unscaled / 10^scale. A whole number has no point, so that 7.000 isn't taken for 7,000.
-func Decimal(unscaled *big.Int, scale int) Value {
+// Decimal returns an integer, given as text, over 10^scale. A whole number has no point, so that 7.000 isn't taken for 7,000.
+func Decimal(unscaled string, scale int) Value {
 	const maxScale = 400
 	if scale < -maxScale || scale > maxScale {
-		return Text(fmt.Sprintf("%ve%d", unscaled, -scale))
+		return Text(fmt.Sprintf("%se%d", unscaled, -scale))
 	}
-	digits, negative := strings.CutPrefix(unscaled.String(), "-")
+	digits, negative := strings.CutPrefix(unscaled, "-")
 	digits = strings.Repeat("0", max(0, scale+1-len(digits))) + digits + strings.Repeat("0", max(0, -scale))
 	point := len(digits) - max(0, scale)
 	text := strings.TrimSuffix(digits[:point]+"."+strings.TrimRight(digits[point:], "0"), ".")
@@ -77,19 +77,23 @@ func Decimal(unscaled *big.Int, scale int) Value {
 	return Text(text)
 }
 
-// Rational is Decimal for a number that has been divided already.
-func Rational(r *big.Rat) Value {
-	places, _ := r.FloatPrec()
-	return Text(r.FloatString(places))
-}
-
-// TwosComplement returns the integer in some big-endian bytes, as decimals are stored.
-func TwosComplement(bytes []byte) *big.Int {
-	n := new(big.Int).SetBytes(bytes)
-	if len(bytes) > 0 && bytes[0] >= 0x80 {
-		n.Sub(n, new(big.Int).Lsh(big.NewInt(1), uint(8*len(bytes))))
+// DecimalBytes is Decimal for an integer in big-endian two's complement, as Avro and Parquet store it.
+func DecimalBytes(unscaled []byte, scale int) Value {
+	negative := len(unscaled) > 0 && unscaled[0] >= 0x80
+	var small uint64
+	fits := !negative
+	for _, b := range unscaled {
+		fits = fits && small>>56 == 0
+		small = small<<8 | uint64(b)
 	}
-	return n
+	if fits {
+		return Decimal(strconv.FormatUint(small, 10), scale)
+	}
+	n := new(big.Int).SetBytes(unscaled)
+	if negative {
+		n.Sub(n, new(big.Int).Lsh(big.NewInt(1), uint(8*len(unscaled))))
+	}
+	return Decimal(n.String(), scale)
 }
 
 // Timestamp returns a moment, or if local is set, what the clocks of an unnamed zone showed.
@@ -101,13 +105,20 @@ func Timestamp(unixMs int64, local bool) Value {
 }
 
 // Missing reports whether there is nothing at the place.
-func (v Value) Missing() bool { return v.kind <= bytesKind && v.text == "" }
+func (v *Value) Missing() bool { return v.kind <= bytesKind && v.text == "" }
 
-func (v Value) float() float64 { return math.Float64frombits(v.number) }
+func (v *Value) float() float64 { return math.Float64frombits(v.number) }
 
-func (v Value) time() time.Time { return time.UnixMilli(int64(v.number)).UTC() }
+func (v *Value) time() time.Time { return time.UnixMilli(int64(v.number)).UTC() }
 
-func (v Value) String() string {
+func (v *Value) String() string {
+	if v.kind <= compoundKind {
+		return v.text
+	}
+	return v.format()
+}
+
+func (v *Value) format() string {
 	switch v.kind {
 	case wholeKind:
 		return strconv.FormatUint(v.number, 10)
@@ -118,8 +129,6 @@ func (v Value) String() string {
 		return strconv.FormatFloat(v.float(), 'f', -1, 64)
 	case timestampKind:
 		return v.time().Format(time.RFC3339Nano)
-	case localTimestampKind:
-		return v.time().Format("2006-01-02T15:04:05.999")
 	}
-	return v.text
+	return v.time().Format("2006-01-02T15:04:05.999")
 }

@@ -137,7 +137,7 @@ func degreesIn(record Record, place *Place, limit float64) (float64, error) {
 
 // CellAt returns the cell around a point that is given in degrees.
 func CellAt(lat, lng string, resolution int) (event.Cell, error) {
-	y, badLat := parse(new(placeAt("lat")), Text(lat), degrees(90))
-	x, badLng := parse(new(placeAt("lng")), Text(lng), degrees(180))
+	y, badLat := parse(new(placeAt("lat")), new(Text(lat)), degrees(90))
+	x, badLng := parse(new(placeAt("lng")), new(Text(lng)), degrees(180))
 	return grid.CellAt(y, x, resolution), cmp.Or(badLat, badLng)
 }

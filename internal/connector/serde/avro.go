@@ -2,7 +2,6 @@ package serde
 
 import (
 	"fmt"
-	"math/big"
 	"reflect"
 	"slices"
 	"strconv"
@@ -17,6 +16,9 @@ import (
 
 var avroOptions = []avro.Opt{avro.SkipUnknown(), avro.AliasInput(), avro.TaggedUnions()}
 
+// decimalsAsBytes spares each decimal a big.Rat, which costs several times the rest of a record.
+var decimalsAsBytes = avro.CustomType{LogicalType: "decimal"}
+
 // newAvroReader reads records of the last of some schemas, each of which may name the types of those before it.
 //
 // The library decodes into a struct that is made for the purpose, and has only the fields that are wanted.
@@ -27,7 +29,7 @@ func newAvroReader(texts []string, want Selection) (_ Reader, err error) {
 	types := avroTypes{}
 	for _, text := range texts {
 		// Registries hold names that the specification forbids, since Java's parser long let them pass.
-		if schema, err = cache.Parse(text, avro.WithLaxNames(nil)); err != nil {
+		if schema, err = cache.Parse(text, avro.WithLaxNames(nil), decimalsAsBytes); err != nil {
 			return nil, err
 		}
 		root = schema.Root()
@@ -231,6 +233,11 @@ var avroScalars = map[string]reflect.Type{
 var unitsAMillisecond = map[string]int64{"timestamp-millis": 1, "timestamp-micros": 1e3, "timestamp-nanos": 1e6}
 
 func planScalar(node *avro.SchemaNode, want *mapping.Field) avroPlan {
+	if node.LogicalType == "decimal" && (node.Type == "bytes" || node.Type == "fixed") {
+		return avroPlan{reflect.TypeFor[[]byte](), func(v reflect.Value, record mapping.Record) {
+			want.Set(record, mapping.DecimalBytes(v.Bytes(), node.Scale))
+		}}
+	}
 	logical, local := strings.CutPrefix(node.LogicalType, "local-")
 	units := unitsAMillisecond[logical]
 	target := avroScalars[node.Type]
@@ -266,8 +273,6 @@ func avroValue(v reflect.Value, logical string, local bool) mapping.Value {
 		return mapping.Bytes(alias(value))
 	case [16]byte:
 		return mapping.UUID(value[:])
-	case *big.Rat:
-		return mapping.Rational(value)
 	case time.Duration:
 		return mapping.Text(time.Time{}.Add(value).Format("15:04:05.999999"))
 	case time.Time:

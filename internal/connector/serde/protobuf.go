@@ -194,11 +194,17 @@ func errWireType(message string, number protowire.Number) error {
 	return fmt.Errorf("protobuf: field %d of %s has another type than in the schema", number, message)
 }
 
+// after returns the field's value once v has followed an earlier one, if there was any.
+func (p *fieldPlan) after(earlier, v wireValue) wireValue {
+	if p.merges && earlier.present {
+		v.bytes = append(earlier.bytes, v.bytes...)
+	}
+	return v
+}
+
 // take adds a value of the i-th field to those found so far.
 func (p *messagePlan) take(found []wireValue, i int, v wireValue) {
-	if p.fields[i].merges && found[i].present {
-		v.bytes = append(found[i].bytes, v.bytes...)
-	}
+	v = p.fields[i].after(found[i], v)
 	if oneof := p.fields[i].oneof; oneof != nil {
 		for other := range p.fields {
 			if p.fields[other].oneof == oneof {
@@ -300,28 +306,17 @@ func planList(field protoreflect.FieldDescriptor, want *mapping.Field) (Reader, 
 
 func planMap(field protoreflect.FieldDescriptor, want *mapping.Field) (Reader, error) {
 	fills, err := planElements(field.MapValue(), want)
-	keyOf := scalarReader(field.MapKey())
+	keyOf, entries := scalarReader(field.MapKey()), smallMessageOf(field.Message())
 	return func(message []byte, record mapping.Record) error {
 		found := make([]wireValue, len(fills))
 		err := eachElement(field, message, func(entry wireValue) error {
 			want.Set(record, mapping.Compound("map"))
-			key, value := wireValue{present: true}, wireValue{present: true}
-			for rest := entry.bytes; len(rest) > 0; {
-				number, _, v, size := consumeField(rest)
-				switch {
-				case size < 0:
-					return fmt.Errorf("protobuf: %s: %w", field.FullName(), protowire.ParseError(size))
-				case number == field.MapKey().Number():
-					key = v
-				case number == field.MapValue().Number():
-					value = v
-				}
-				rest = rest[size:]
-			}
-			if i := want.Within.Index(keyOf(key).String()); i >= 0 {
+			key, value, _, err := entries.read(entry.bytes)
+			if i := want.Within.Index(new(keyOf(key)).String()); i >= 0 {
 				found[i] = value
+				found[i].present = true
 			}
-			return nil
+			return err
 		})
 		for i, value := range found {
 			if err == nil && value.present {

@@ -90,7 +90,7 @@ func wellKnown(message protoreflect.MessageDescriptor) func([]byte) (mapping.Val
 		valueOf = func(_, units, nanos wireValue) mapping.Value { return withNanos(units, nanos) }
 	case name == "confluent.type.Decimal":
 		valueOf = func(unscaled, _, scale wireValue) mapping.Value {
-			return mapping.Decimal(mapping.TwosComplement(unscaled.bytes), int(int32(scale.number)))
+			return mapping.DecimalBytes(unscaled.bytes, int(int32(scale.number)))
 		}
 	case strings.HasPrefix(name, "google.protobuf.") && strings.HasSuffix(name, "Value") && message.Fields().ByName("value") != nil:
 		wrapped := scalarReader(message.Fields().ByName("value"))
@@ -98,24 +98,50 @@ func wellKnown(message protoreflect.MessageDescriptor) func([]byte) (mapping.Val
 	default:
 		return nil
 	}
+	small := smallMessageOf(message)
 	return func(data []byte) (mapping.Value, error) {
-		var first, second, third wireValue
-		for len(data) > 0 {
-			number, _, v, size := consumeField(data)
-			switch {
-			case size < 0:
-				return mapping.Value{}, fmt.Errorf("protobuf: %s: %w", message.FullName(), protowire.ParseError(size))
-			case number == 1:
-				first = v
-			case number == 2:
-				second = v
-			case number == 3:
-				third = v
-			}
-			data = data[size:]
-		}
-		return valueOf(first, second, third), nil
+		first, second, third, err := small.read(data)
+		return valueOf(first, second, third), err
 	}
+}
+
+// smallMessage reads fields 1 to 3 of a well-known type or a map's entry.
+type smallMessage struct {
+	name   string
+	fields []fieldPlan
+}
+
+func smallMessageOf(message protoreflect.MessageDescriptor) smallMessage {
+	m := smallMessage{name: string(message.FullName())}
+	for i := range message.Fields().Len() {
+		field := message.Fields().Get(i)
+		m.fields = append(m.fields, fieldPlan{number: field.Number(), wireType: wireTypes[field.Kind()], merges: field.Message() != nil})
+	}
+	return m
+}
+
+func (m smallMessage) read(data []byte) (first, second, third wireValue, _ error) {
+	for len(data) > 0 {
+		number, wireType, v, size := consumeField(data)
+		if size < 0 {
+			return first, second, third, fmt.Errorf("protobuf: %s: %w", m.name, protowire.ParseError(size))
+		}
+		data = data[size:]
+		for i := range m.fields {
+			switch field := &m.fields[i]; {
+			case field.number != number:
+			case field.wireType != wireType:
+				return first, second, third, errWireType(m.name, number)
+			case number == 1:
+				first = field.after(first, v)
+			case number == 2:
+				second = field.after(second, v)
+			case number == 3:
+				third = field.after(third, v)
+			}
+		}
+	}
+	return first, second, third, nil
 }
 
 func withNanos(whole, nanos wireValue) mapping.Value {
@@ -124,5 +150,5 @@ func withNanos(whole, nanos wireValue) mapping.Value {
 	}
 	unscaled := big.NewInt(int64(whole.number))
 	unscaled.Mul(unscaled, big.NewInt(1e9))
-	return mapping.Decimal(unscaled.Add(unscaled, big.NewInt(int64(int32(nanos.number)))), 9)
+	return mapping.Decimal(unscaled.Add(unscaled, big.NewInt(int64(int32(nanos.number)))).String(), 9)
 }

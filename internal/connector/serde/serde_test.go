@@ -102,7 +102,8 @@ func TestAvroIsReadByItsFieldsNames(t *testing.T) {
 			}
 		}
 	}
-	for text, value := range map[string]any{`"string"`: "7", `["null", "long"]`: int64(7)} {
+	for text, value := range map[string]any{`"string"`: "7", `["null", "long"]`: int64(7),
+		`["int", "string", {"type": "fixed", "name": "D", "size": 16, "logicalType": "decimal", "precision": 30, "scale": 20}]`: object{"D": big.NewRat(7, 1)}} {
 		if got := found(must(newAvroReader([]string{text}, selecting(""))), "", must(avro.MustParse(text).Encode(value))); got != "whole=7" {
 			t.Errorf("a key of %s gives %s", text, got)
 		}

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -9,12 +10,23 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
+	"github.com/twinsurge/twinsurge/internal/connector/stored"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // byFields reports whether events are sent under their records' own identities. A replay's are new events, so they are not.
 func (l Load) byFields() bool { return l.Mapping.Identity != nil && !l.Replay }
+
+// checkUnsent refuses a file whose records the cluster has under the file's own source.
+func checkUnsent(ctx context.Context, c *client.Client, source string, survey Survey) error {
+	found, err := storedBatches(ctx, &stored.Lister{Client: c}, source, survey.Places*mapping.MaxShapes)
+	if len(found) > 0 {
+		return &client.Error{Reason: client.IdentityReused, Message: fmt.Sprintf("the file has been sent under the source %q, by a mapping without an identity, and would count twice", source)}
+	}
+	return err
+}
 
 // Key is a digest of a record's own identity.
 type Key [16]byte

@@ -152,8 +152,12 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	var numbering numbering
 	var err error
 	if l.byFields() {
+		err = checkUnsent(ctx, c, u.result.Source, survey)
 		u.result.Source = l.Mapping.Identity.Name + "/…"
-	} else if numbering, err = l.chooseNumbering(ctx, u, &survey); err != nil {
+	} else {
+		numbering, err = l.chooseNumbering(ctx, u, &survey)
+	}
+	if err != nil {
 		return u.result, err
 	}
 	// Records from before an earlier run's origin fall before Start, perhaps by months.

@@ -83,7 +83,9 @@ func (raw *rawRecord) events(m *mapping.Mapping, grid *event.Grid, yield func(Re
 		if source != nil {
 			record.Source = string(source) + shape.Suffix()
 		}
-		err = mapping.Gravest(raw.bad, err, unnamed)
+		if raw.bad != nil || unnamed != nil {
+			err = mapping.Gravest(raw.bad, err, unnamed)
+		}
 		record.Doubted = err != nil && mapping.IsDoubt(err)
 		if err != nil && err != mapping.ErrSkipped {
 			err = &Misfit{raw.line, err.Error(), raw.text()}

@@ -11,7 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-var spots = flag.Int("spots", 150, "how many places TestCellAtAgreesWithH3 tries")
+var spots = flag.Int("spots", 100, "how many places TestCellAtAgreesWithH3 tries")
 
 // The spots are pentagons, points between two of those (where the icosahedron's edges are), the poles, the 180th meridian, and anywhere.
 func TestCellAtAgreesWithH3(t *testing.T) {
@@ -31,7 +31,7 @@ func TestCellAtAgreesWithH3(t *testing.T) {
 		case 6:
 			spot.Lat = math.Copysign(90-random.Float64(), spot.Lat)
 		}
-		for range 4000 {
+		for range 12_000 {
 			lat := max(-90, min(90, spot.Lat+(random.Float64()-0.5)/tilesADegree[resolution]))
 			lng := math.Remainder(spot.Lng+(random.Float64()-0.5)/tilesADegree[resolution], 360)
 			asked++

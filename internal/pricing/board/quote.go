@@ -25,6 +25,11 @@ type Quote struct {
 	Basis
 }
 
+// Unpublished returns the quote of a cell that has never published.
+func Unpublished(cell event.Cell) Quote {
+	return Quote{numbers: numbers{Cell: cell, Value: rule.Par, Previous: rule.Par}}
+}
+
 // numbers is the part of a Quote that differs from cell to cell.
 type numbers struct {
 	Cell            event.Cell

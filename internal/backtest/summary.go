@@ -1,0 +1,179 @@
+package backtest
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
+)
+
+// A change is reversed if its cell's price moves the other way within ReversedWithin.
+const ReversedWithin event.Millis = 60_000
+
+// maxPoints bounds a line of the chart.
+const maxPoints = 360
+
+// Result is what a backtest has found.
+type Result struct {
+	Span
+	Events   int64     `json:"events"` // those of the warm-up included, and copies left out
+	Requests int64     `json:"requests"`
+	Policies []Summary `json:"policies"`
+}
+
+// Span is the time that Summaries cover.
+type Span struct {
+	From  event.Millis `json:"from_ms,string"`
+	To    event.Millis `json:"to_ms,string"`
+	width event.Millis // of each of the chart's points
+}
+
+func newSpan(from, to event.Millis) Span {
+	return Span{from, to, (((to - from) / maxPoints).Second() + 1).Millis()}
+}
+
+func (s Span) point(at event.Millis) int { return int((min(at, s.To-1) - s.From) / s.width) }
+
+// Summary describes one policy's prices.
+type Summary struct {
+	Policy string `json:"policy"`
+	// These are over the ride requests, each with the price that was in force in its cell.
+	Mean         float64 `json:"mean_multiplier"`
+	SurgedShare  float64 `json:"surged_share"`
+	Percentile99 float64 `json:"p99_multiplier"`
+
+	Highest       float64 `json:"highest_multiplier"`
+	Changes       int64   `json:"changes"`
+	ReversedShare float64 `json:"reversed_share"`
+	FailedCells   int     `json:"failed_cells"` // for which the target gave no number at some time
+
+	means   []float64 // by point of the chart, or zero where there was no request
+	surging []float64 // cells, at the end of each point
+}
+
+// tally is what one part has seen of one policy.
+type tally struct {
+	span              Span
+	met               []int64 // requests, by price
+	highest           rule.Tenths
+	changes, reversed int64
+	failed            map[event.Cell]bool
+	points            []point
+}
+
+type point struct {
+	requests, tenths int64
+	surges           int64 // begun, less ended
+}
+
+func newTally(span Span) tally {
+	return tally{span: span, highest: rule.Par, failed: map[event.Cell]bool{}, points: make([]point, span.point(span.To)+1)}
+}
+
+func (t *tally) noteRequest(at event.Millis, price rule.Tenths) {
+	if at >= t.span.From {
+		t.meet(price, 1)
+		p := &t.points[t.span.point(at)]
+		p.requests++
+		p.tenths += int64(price)
+	}
+}
+
+func (t *tally) meet(price rule.Tenths, requests int64) {
+	for len(t.met) <= int(price) {
+		t.met = append(t.met, 0)
+	}
+	t.met[price] += requests
+}
+
+func (t *tally) noteFailure(at event.Millis, cell event.Cell) {
+	if at >= t.span.From {
+		t.failed[cell] = true
+	}
+}
+
+// noteChange takes a price whose quote is new.
+func (t *tally) noteChange(p *price) {
+	q := &p.quote
+	if surges := &t.points[t.span.point(max(q.Published, t.span.From))].surges; q.Previous == rule.Par {
+		*surges++
+	} else if q.Value == rule.Par {
+		*surges--
+	}
+	if q.Published < t.span.From {
+		return
+	}
+	t.changes++
+	t.highest = max(t.highest, q.Value, q.Previous)
+	recent, _ := slices.BinarySearch(p.unreversed, q.Published-ReversedWithin)
+	if rising := q.Value > q.Previous; rising != p.rising {
+		t.reversed += int64(len(p.unreversed) - recent)
+		recent = len(p.unreversed)
+		p.rising = rising
+	}
+	p.unreversed = append(slices.Delete(p.unreversed, 0, recent), q.Published)
+}
+
+func (t *tally) add(r *pricer) {
+	for price, requests := range r.tally.met {
+		t.meet(rule.Tenths(price), requests)
+	}
+	t.highest = max(t.highest, r.tally.highest)
+	for i := range r.prices { // one may have stood, or failed, since the warm-up
+		t.highest = max(t.highest, r.prices[i].quote.Value)
+		if cell := r.prices[i].quote.Cell; r.aimed[i].own == rule.Failed || r.tally.failed[cell] {
+			t.failed[cell] = true
+		}
+	}
+	t.changes += r.tally.changes
+	t.reversed += r.tally.reversed
+	for i, p := range r.tally.points {
+		t.points[i].requests += p.requests
+		t.points[i].tenths += p.tenths
+		t.points[i].surges += p.surges
+	}
+}
+
+func (r *runner) result(span Span) *Result {
+	result := &Result{Span: span}
+	for _, p := range r.parts {
+		result.Events += p.counted
+	}
+	for i, policy := range r.Policies {
+		total := newTally(span)
+		for _, p := range r.parts {
+			total.add(p.pricers[i])
+		}
+		var summary Summary
+		summary, result.Requests = total.summary()
+		summary.Policy = policy.Name
+		result.Policies = append(result.Policies, summary)
+	}
+	return result
+}
+
+func ratio(a, b int64) float64 { return float64(a) / float64(cmp.Or(b, 1)) }
+
+func (t *tally) summary() (s Summary, requests int64) {
+	s = Summary{Highest: t.highest.Float(), Changes: t.changes, ReversedShare: ratio(t.reversed, t.changes), FailedCells: len(t.failed)}
+	var tenths, surging int64
+	for _, p := range t.points {
+		requests += p.requests
+		tenths += p.tenths
+		surging += p.surges
+		s.means = append(s.means, ratio(p.tenths, 10*p.requests))
+		s.surging = append(s.surging, float64(surging))
+	}
+	s.Mean = ratio(tenths, 10*requests)
+	var below int64
+	for price, met := range t.met {
+		if 100*below < 99*requests {
+			s.Percentile99 = rule.Tenths(price).Float()
+		}
+		if below += met; price == int(rule.Par) {
+			s.SurgedShare = ratio(requests-below, requests)
+		}
+	}
+	return s, requests
+}
