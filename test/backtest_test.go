@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -39,7 +40,8 @@ func TestABacktestOfALiveRunGivesItsWindowsAndSettledPrices(t *testing.T) {
 	t.Parallel()
 	settings := []string{"--products", "smooth", "--ping-life", "10s", "--price-step", "3"}
 	c := startCluster(t, settings...)
-	policy := fileWith(t, "live.json", `{"rules": [{"product": "smooth", "smoothing": 0.4, "target": "(requests_60 + riders_300 + 4.0) / (free_drivers + 4.0)"}]}`)
+	policy := fileWith(t, "live.json", `{"rules": [{"product": "smooth", "smoothing": 0.4, "target": "(requests_60 + riders_300 + 4.0) / (free_drivers + 4.0) + eta_mean_60 / 100.0 + eta_last_300 / 100.0"}]}`)
+	c.run("signal", "add", "eta", "--keep", "count,sum,last")
 	c.run("policy", "put", policy)
 
 	type sample struct {
@@ -47,6 +49,7 @@ func TestABacktestOfALiveRunGivesItsWindowsAndSettledPrices(t *testing.T) {
 		sinceMs int64 // a second before a time that every cell's own target had been worked out for, and announced
 	}
 	var samples []sample
+	var lines []byte // of JSON, for the backtest
 	l := new(ledger)
 	for burst := range 4 {
 		b := randomBatch(600, cells...)
@@ -58,6 +61,15 @@ func TestABacktestOfALiveRunGivesItsWindowsAndSettledPrices(t *testing.T) {
 				b.Events[i].TimeMs = time.Now().UnixMilli()
 			}
 		}
+		var etas []json.RawMessage
+		for i := range 30 {
+			etas = append(etas, fmt.Appendf(nil, `{"time_ms": %d, "cell": %q, "product": %q, "signal": "eta", "actor": 1, "value": %d}`,
+				time.Now().UnixMilli(), cells[rand.IntN(len(cells))], []string{"", "smooth"}[i%2], rand.IntN(150)-50))
+			lines = append(append(lines, etas[i]...), '\n')
+		}
+		eventually(t, "the signal's events are stored", func() error {
+			return post(c.any(regions[burst%2])+"/v1/events", map[string]any{"batches": []any{map[string]any{"source": b.Source + "-eta", "events": etas}}}, new(ack))
+		})
 		sinceMs := c.send(l, regions[burst%2], b).CommitMs + 1500
 		c.pricesPast("smooth", sinceMs+1000)
 		announcedMs := time.Now().UnixMilli()
@@ -80,7 +92,6 @@ func TestABacktestOfALiveRunGivesItsWindowsAndSettledPrices(t *testing.T) {
 		Product   string `parquet:"product"`
 	}
 	var rows []eventRow
-	var lines []byte
 	for e := range maps.Values(l.events) {
 		if line, _ := json.Marshal(e); rand.IntN(2) == 0 {
 			lines = append(append(lines, line...), '\n')
@@ -92,8 +103,8 @@ func TestABacktestOfALiveRunGivesItsWindowsAndSettledPrices(t *testing.T) {
 	in := func(name string) string { return filepath.Join(dir, name) }
 	must(t, parquet.WriteFile(in("events.parquet"), rows))
 	printed := run(t, append([]string{"backtest", in("events.parquet"), fileWith(t, "events.ndjson", string(lines)), "--policy", "default", "--policy", policy,
-		"--out", in("prices.parquet"), "--windows", in("windows.parquet"), "--windows-every", "5s"}, settings...)...)
-	contains(t, printed, "2,401 events", "\ndefault ", "\nlive ", in("prices.svg"))
+		"--out", in("prices.parquet"), "--windows", in("windows.parquet"), "--windows-every", "5s", "--signal", "eta=count,sum,last"}, settings...)...)
+	contains(t, printed, "2,521 events", "\ndefault ", "\nlive ", in("prices.svg"))
 
 	type windowRow struct {
 		Cell      string `parquet:"cell"`
@@ -107,6 +118,8 @@ func TestABacktestOfALiveRunGivesItsWindowsAndSettledPrices(t *testing.T) {
 		FareCents uint64 `parquet:"fare_cents"`
 		Drivers   uint64 `parquet:"drivers"`
 		Riders    uint64 `parquet:"riders"`
+
+		Signals map[string]int64 `parquet:"signals"`
 	}
 	written, err := parquet.ReadFile[windowRow](in("windows.parquet"))
 	must(t, err)
@@ -123,6 +136,27 @@ func TestABacktestOfALiveRunGivesItsWindowsAndSettledPrices(t *testing.T) {
 			}
 		}
 	}
+
+	var withSignals int
+	for _, w := range written {
+		if w.EndMs == written[len(written)-1].EndMs && w.Seconds == 60 && w.Product == "" {
+			var live struct {
+				Windows []struct {
+					Signals struct {
+						Eta struct{ Count, Sum, Last json.Number }
+					}
+				}
+			}
+			eventually(t, "the cell is read", func() error {
+				return get(fmt.Sprint(c.any(west), "/v1/cells/", w.Cell, "?window_end_ms=", w.EndMs, "&min_watermark_ms=", last.CommitMs), &live)
+			})
+			eta := live.Windows[0].Signals.Eta
+			got, want := fmt.Sprintln(w.Signals["eta_count"], w.Signals["eta_sum"], w.Signals["eta_last"]), fmt.Sprintln(cmp.Or(eta.Count, "0"), cmp.Or(eta.Sum, "0"), cmp.Or(eta.Last, "0"))
+			must(t, unless(got == want, "%s: the backtest has the signal as %s, and the cluster as %s", w.Cell, got, want))
+			withSignals += len(w.Signals)
+		}
+	}
+	must(t, unless(withSignals > 0, "no window has a signal"))
 
 	type priceRow struct {
 		Policy      string  `parquet:"policy"`

@@ -205,6 +205,17 @@ identity: {name: keyed, id: kafka:key.trip}
 where: [{from: kafka:header.x.test, in: [false]}, {from: kafka:schema, in: [acme.Hail]}]
 key_format: registry`)))
 		},
+		"a signal is declared as it runs": func(t *testing.T) {
+			r, write, _ := start(t)
+			source := r.source()
+			r.readBy(0, source)
+			c.run("signal", "add", "eta", "--keep", "sum")
+			for _, signal := range []string{"eta", "rain"} {
+				write(fmt.Appendf(nil, `{"time_ms": %d, "cell": %q, "signal": %q, "actor": 1, "value": 200}`, r.timeMs, r.cell, signal))
+			}
+			source.reports(`records_total\{outcome="accepted"`, 1)
+			source.reports(`records_total\{outcome="invalid"`, 1)
+		},
 		"the identities change": func(t *testing.T) {
 			r, write, jsonHail := start(t)
 			write(jsonHail(1), jsonHail(2))

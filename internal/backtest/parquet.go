@@ -55,6 +55,8 @@ type windowRow struct {
 	Drivers         uint64 `parquet:"drivers"`
 	Riders          uint64 `parquet:"riders"`
 	FreeDrivers     uint64 `parquet:"free_drivers"`
+
+	Signals map[string]int64 `parquet:"signals"`
 }
 
 // WriteWindows is WritePrices for OnWindows.
@@ -68,11 +70,29 @@ func (b *Backtest) WriteWindows(out io.Writer) io.Closer {
 			cell, product := r.Cell.For(0).String(), b.Cluster.Products.Name(r.Cell.Product())
 			for n, w := range r.Windows {
 				rows = append(rows, windowRow{cell, product, int64(r.End), int32(window.Lengths[n]), w.ByKind[event.DriverAvailable], w.ByKind[event.DriverBusy],
-					w.ByKind[event.RideRequest], w.ByKind[event.TripCompleted], w.FareCents, w.Drivers, w.Riders, r.FreeDrivers})
+					w.ByKind[event.RideRequest], w.ByKind[event.TripCompleted], w.FareCents, w.Drivers, w.Riders, r.FreeDrivers, b.signalsIn(r, n)})
 			}
 		}
 		_, err := writer.Write(rows)
 		return err
 	}
 	return writer
+}
+
+// signalsIn returns what is kept of the signals that aren't all zero in one window, under names such as eta_sum.
+func (b *Backtest) signalsIn(r *Reading, n int) (values map[string]int64) {
+	for signal := range r.Signals.All {
+		w, spec := signal.Windows[n], b.Cluster.Signals[signal.Signal-1]
+		if w == (window.SignalWindow{}) {
+			continue
+		} else if values == nil {
+			values = map[string]int64{}
+		}
+		for keep, value := range map[event.Keep]int64{event.KeepCount: w.Count, event.KeepSum: w.Sum, event.KeepDistinct: w.Distinct, event.KeepLast: w.Last} {
+			if spec.Keep.Has(keep) {
+				values[spec.Name+"_"+keep.String()] = value
+			}
+		}
+	}
+	return values
 }

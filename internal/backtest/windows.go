@@ -26,6 +26,9 @@ type windows struct {
 func newWindows(cluster *settings.Cluster) (_ *windows, err error) {
 	w := &windows{pieces: map[window.PieceID][]byte{}}
 	w.Range, err = window.Load(nil, w, window.Spans{PingLife: event.Second(cluster.PingLife / time.Second)}, func() {})
+	if err == nil {
+		w.SetSignals(cluster.Signals)
+	}
 	return w, err
 }
 
@@ -52,7 +55,12 @@ func (w *windows) save() error {
 
 // appendReadings adds those of the cells that have any event in a window.
 func (w *windows) appendReadings(readings []Reading, end event.Millis) ([]Reading, error) {
-	for _, cell := range w.Cells() {
+	cells := w.Cells()
+	for i, key := range cells {
+		cells[i], _ = event.SplitKey(key)
+	}
+	slices.Sort(cells)
+	for _, cell := range slices.Compact(cells) {
 		readings = append(readings, Reading{Cell: cell, End: end})
 		r := &readings[len(readings)-1]
 		if finish := w.Read(cell, end.Second(), &r.Reading); finish != nil {
@@ -60,9 +68,19 @@ func (w *windows) appendReadings(readings []Reading, end event.Millis) ([]Readin
 				return nil, err
 			}
 		}
-		if r.Windows[len(r.Windows)-1] == (window.Window{}) {
+		if r.empty() {
 			readings = readings[:len(readings)-1]
 		}
 	}
 	return readings, nil
+}
+
+func (r *Reading) empty() bool {
+	const longest = len(window.Lengths) - 1
+	for signal := range r.Signals.All {
+		if signal.Windows[longest] != (window.SignalWindow{}) {
+			return false
+		}
+	}
+	return r.Windows[longest] == window.Window{}
 }

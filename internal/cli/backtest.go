@@ -60,6 +60,7 @@ See docs/guides/backtest.md.`,
 	flags.DurationVar(&b.windowsEvery, "windows-every", time.Minute, "how far apart the ends of --windows are, in whole seconds")
 	flags.DurationVar(&b.warmUp, "warm-up", 0, "leave so much of the start out of the comparison; the windows take 15m to fill")
 	flags.StringVar(&b.deadLetters, "dead-letters", "", "append the records that make no event to this `file` (default: stop at the first)")
+	flags.Func("signal", "a signal that the cluster has declared, as `NAME=KEEP` such as eta=count,sum; repeat for more", b.addSignal)
 	for _, name := range []string{"resolution", "products", "ping-life", "price-weights", "price-cushion", "price-max", "price-step"} {
 		flags.AddGoFlag(b.cluster.Flags().Lookup(name))
 	}
@@ -76,6 +77,16 @@ See docs/guides/backtest.md.`,
 		return nil
 	}
 	return b.Command
+}
+
+func (b *backtestCommand) addSignal(text string) error {
+	name, kept, _ := strings.Cut(text, "=")
+	keep, err := event.ParseKeep(strings.Split(kept, ","))
+	if _, unknown := b.cluster.Signals.Find(name); unknown == nil || len(b.cluster.Signals) == event.MaxSignals {
+		return fmt.Errorf("give up to %d signals, each once", event.MaxSignals)
+	}
+	b.cluster.Signals = append(b.cluster.Signals, event.SignalSpec{Name: name, Keep: keep})
+	return cmp.Or(settings.CheckSignalName(name), err)
 }
 
 func (b *backtestCommand) run(ctx context.Context) (result *backtest.Result, err error) {

@@ -49,9 +49,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if now := (premises{books.Book, len(books.earlier), books.unready, tenure.Digest, r.Claims(), r.Rings.Sources()}); now != r.premises || s.Claims() {
 		r.premises = now
 		r.unsettleAll(locked.Windows())
-		locked.Windows().WatchRides(books.Reads&rule.Rides != 0)
-		locked.Windows().WatchFreeDrivers(books.Reads.Has(rule.FreeDrivers))
-		locked.Windows().WatchSignals(books.Signals)
+		WatchInputs(locked.Windows(), books.Book)
 	}
 	if p.notices = p.notices[:0]; s.Afresh {
 		p.announceAfresh(id, r)
