@@ -128,7 +128,9 @@ func integers[Signed int32 | int64, Unsigned uint32 | uint64](logical format.Log
 		}
 		return func(i int) mapping.Value { return mapping.Timestamp(int64(values[i])/units, !t.IsAdjustedToUTC) }
 	case *format.DecimalType:
-		return func(i int) mapping.Value { return mapping.Decimal(strconv.FormatInt(int64(values[i]), 10), int(t.Scale)) }
+		return func(i int) mapping.Value {
+			return mapping.Decimal(strconv.FormatInt(int64(values[i]), 10), int(t.Scale))
+		}
 	case *format.IntType:
 		if !t.IsSigned {
 			return func(i int) mapping.Value { return mapping.Uint(uint64(Unsigned(values[i]))) }
