@@ -1,7 +1,7 @@
 // Package actor is the seam between protocol logic and the world. Protocol
 // code is written as actors: single-threaded, and given their clock, randomness,
-// network and background work through an Env. A node runs each actor on its own
-// goroutine; the simulator runs all of them on one, from a seed.
+// network and background work through an Env. A node runs actors on as many
+// goroutines as they need; the simulator runs all of them on one, from a seed.
 //
 // So that a seed replays, an actor starts no goroutine, reads no clock, and
 // lets no map order reach a decision or the order of its messages.

@@ -3,6 +3,7 @@ package actor
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -21,44 +22,56 @@ const (
 	maxQueuedBytes    = 256 << 20
 )
 
-// Runtime runs one node's actors, each on its own goroutine.
+const never = time.Duration(math.MaxInt64)
+
+// Runtime runs one node's actors. The Log actors share an executor, and every other actor has its own.
 type Runtime struct {
 	clock  Clock
 	logger *slog.Logger
 	remote func(from, to Addr, msg proto.Message)
 
-	loops   map[Addr]*loop // fixed once started
-	stop    chan struct{}
-	running sync.WaitGroup
+	loops      map[Addr]*loop // fixed once started
+	logs       *executor
+	goroutines pool
+	running    sync.WaitGroup // the executors' workers
 }
 
 // NewRuntime returns a Runtime that passes messages for other nodes to remote.
 func NewRuntime(clock Clock, logger *slog.Logger, remote func(from, to Addr, msg proto.Message)) *Runtime {
-	return &Runtime{clock: clock, logger: logger, remote: remote, loops: map[Addr]*loop{}, stop: make(chan struct{})}
+	r := &Runtime{clock: clock, logger: logger, remote: remote, loops: map[Addr]*loop{}}
+	r.logs = newExecutor(r, true)
+	return r
 }
 
 // Spawn adds the actor that build returns. It may be called only before Start.
 func (r *Runtime) Spawn(self Addr, build func(Env) Actor) {
-	l := &loop{Clock: r.clock, runtime: r, self: self, wake: make(chan struct{}, 1), logger: r.logger,
+	l := &loop{Clock: r.clock, runtime: r, executor: r.logs, self: self, logger: r.logger, due: never,
 		rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	if self.Service != Log {
+		l.executor = newExecutor(r, false)
+	}
 	if self.Service == Log || self.Service == Feed {
 		l.logger = l.logger.With("shard", self.Shard)
 	}
 	r.loops[self] = l
+	l.executor.loops = append(l.executor.loops, l)
 	l.actor = build(l)
 }
 
 // Start runs the actors.
 func (r *Runtime) Start() {
 	for _, l := range r.loops {
-		r.running.Go(l.run)
+		l.executor.start(l)
 	}
 }
 
 // Stop ends the actors. Work that they started with Go may still be running.
 func (r *Runtime) Stop() {
-	close(r.stop)
+	for _, l := range r.loops {
+		l.executor.stop()
+	}
 	r.running.Wait()
+	r.goroutines.close()
 }
 
 // Post hands an actor of this node a message from the node itself.
@@ -73,8 +86,8 @@ func (r *Runtime) Broadcast(msg any) {
 
 // Deliver hands an actor a message that took size bytes on the network.
 func (r *Runtime) Deliver(from, to Addr, msg any, size int) {
-	if l := r.loops[to]; l != nil {
-		l.put(letter{from, msg}, size)
+	if l := r.loops[to]; l != nil && l.executor.put(l, letter{from, msg}, size) {
+		r.goroutines.run(l.executor.work)
 	}
 }
 
@@ -91,66 +104,42 @@ type timer struct {
 // loop is one actor's Env.
 type loop struct {
 	Clock
-	runtime *Runtime
-	self    Addr
-	actor   Actor
-	rand    *rand.Rand
-	logger  *slog.Logger
-	timers  []timer // soonest first; an actor has only a few
+	runtime  *Runtime
+	executor *executor
+	self     Addr
+	actor    Actor
+	rand     *rand.Rand
+	logger   *slog.Logger
+	timers   []timer  // soonest first; an actor has only a few
+	batch    []letter // of the present turn
 
-	wake       chan struct{}
-	mu         sync.Mutex
+	// Guarded by executor.mu.
 	inbox      []letter
 	inboxBytes int
+	scheduled  bool          // waiting for a turn, or having one
+	due        time.Duration // of the first timer, as of the last turn
 }
 
-func (l *loop) put(m letter, size int) {
-	l.mu.Lock()
-	if size == 0 || len(l.inbox) < maxQueuedMessages && l.inboxBytes < maxQueuedBytes {
-		l.inbox, l.inboxBytes = append(l.inbox, m), l.inboxBytes+size
-	}
-	l.mu.Unlock()
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
-}
-
-// run takes messages before timers, so that an actor that was kept waiting
+// turn takes messages before timers, so that an actor that was kept waiting
 // doesn't time out on a peer whose answer is already here.
-func (l *loop) run() {
-	alarm := time.NewTimer(0)
-	defer alarm.Stop()
-	var batch []letter
-	for armed := time.Duration(-1); ; {
-		select {
-		case <-l.runtime.stop:
-			return
-		case <-l.wake:
-		case <-alarm.C:
-			armed = -1
-		}
-		l.mu.Lock()
-		batch, l.inbox, l.inboxBytes = l.inbox, batch[:0], 0
-		l.mu.Unlock()
-		for _, m := range batch {
-			if call, ok := m.msg.(Call); ok {
-				call()
-			} else {
-				l.actor.Receive(m.from, m.msg)
-			}
-		}
-		clear(batch)
-		for now := l.Uptime(); len(l.timers) > 0 && l.timers[0].due <= now; {
-			fn := l.timers[0].fn
-			l.timers = slices.Delete(l.timers, 0, 1)
-			fn()
-		}
-		if len(l.timers) > 0 && l.timers[0].due != armed {
-			armed = l.timers[0].due
-			alarm.Reset(armed - l.Uptime())
+func (l *loop) turn() (nextTimer time.Duration) {
+	for _, m := range l.batch {
+		if call, ok := m.msg.(Call); ok {
+			call()
+		} else {
+			l.actor.Receive(m.from, m.msg)
 		}
 	}
+	clear(l.batch)
+	for now := l.Uptime(); len(l.timers) > 0 && l.timers[0].due <= now; {
+		fn := l.timers[0].fn
+		l.timers = slices.Delete(l.timers, 0, 1)
+		fn()
+	}
+	if len(l.timers) == 0 {
+		return never
+	}
+	return l.timers[0].due
 }
 
 func (l *loop) Self() Addr           { return l.self }
@@ -161,7 +150,7 @@ func (l *loop) Send(to Addr, msg any) {
 	if to.Region == l.self.Region && to.Node == l.self.Node {
 		l.runtime.Deliver(l.self, to, msg, 0)
 	} else {
-		l.runtime.remote(l.self, to, msg.(proto.Message))
+		l.executor.send(parcel{l.self, to, msg.(proto.Message)})
 	}
 }
 
@@ -171,12 +160,7 @@ func (l *loop) After(d time.Duration, fn func()) {
 	l.timers = slices.Insert(l.timers, i, timer{due, fn})
 }
 
-func (l *loop) Go(work, done func()) {
-	go func() {
-		work()
-		l.put(letter{msg: Call(done)}, 0)
-	}()
-}
+func (l *loop) Go(work, done func()) { l.executor.submit(job{l, work, done}) }
 
 func (l *loop) Parallel(n int, fn func(int)) {
 	const maxWorkers = 8
