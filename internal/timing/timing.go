@@ -60,6 +60,8 @@ const (
 	Poll = Fresh / 20
 	// Heartbeat is how often a peer is told or asked something that may have been lost.
 	Heartbeat = 2 * Poll
+	// IdleBeat is how often a log with nothing to store closes time. It is less than Lagging.
+	IdleBeat = Heartbeat
 	// Report is how often state that changes slowly is passed on.
 	Report = 5 * Heartbeat
 	// Checkpoint is how often a range is saved, unless a flag says otherwise.

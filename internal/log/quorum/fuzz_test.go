@@ -99,8 +99,9 @@ func FuzzRaftMessage(f *testing.F) {
 		if overlay.Unmarshal(data, m) != nil {
 			return
 		}
-		to.Group.Receive(from.name, &quorumpb.Envelope{Lineage: &quorumpb.Lineage{Term: to.log.State().Lineage.Term},
-			Body: &quorumpb.Envelope_Raft{Raft: marshal(m)}})
+		e := enclose(m)
+		e.Lineage = &quorumpb.Lineage{Term: to.log.State().Lineage.Term}
+		to.Group.Receive(from.name, e)
 		w.Run(2 * time.Second)
 	})
 }

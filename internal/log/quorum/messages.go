@@ -26,6 +26,7 @@ func (g *Group) Receive(from string, e *quorumpb.Envelope) {
 	g.noteCaller(from)
 	switch body := e.Body.(type) {
 	case *quorumpb.Envelope_Raft:
+		g.announcing = e.Announcement
 		g.receiveRaft(from, e, body.Raft)
 	case *quorumpb.Envelope_Hello:
 		g.receiveHello(from, body.Hello.GetId())
@@ -39,12 +40,16 @@ func (g *Group) Receive(from string, e *quorumpb.Envelope) {
 		g.receivePledge(from, body.Pledge, event.Millis(e.ClockMs))
 	}
 	g.advance()
+	g.announcing = false
 }
 
 func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 	m := new(raftpb.Message)
-	if wire.Unmarshal(data, m) != nil || m.GetTo() != g.id || !g.plausible(m) {
+	if wire.Unmarshal(data, m) != nil || m.GetTo() != g.id || !g.plausible(m) || len(e.EntryData) != len(m.Entries) {
 		return
+	}
+	for i, entry := range m.Entries {
+		entry.Data = e.EntryData[i]
 	}
 	if g.contradictedBy(m) {
 		g.giveWay(wal.State{Term: m.GetTerm(), Lineage: g.log.State().Lineage})
@@ -60,6 +65,9 @@ func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 			g.heard = now
 			g.noteContact()
 			g.stopWaiting()
+			if e.Announcement {
+				g.idleUntil = now + timing.IdleBeat + timing.Beat/2
+			}
 		}
 		if m.Snapshot.GetMetadata() != nil { // Raft refuses a snapshot that doesn't name its receiver
 			m.Snapshot.Metadata.ConfState = placeholder(g.id).confState()
@@ -123,7 +131,7 @@ func (g *Group) peer(id uint64, node string) *peer {
 }
 
 // stepQuietly takes an acknowledgement without announcing the new commit index
-// at once. The next entry is never far off, and carries it for nothing.
+// at once. The next entry carries it for nothing, and is not far off unless the log is idle.
 func (g *Group) stepQuietly(m *raftpb.Message) {
 	g.quiet = true
 	g.raft.Step(m)
@@ -140,23 +148,44 @@ func (g *Group) sendRaft(m *raftpb.Message) {
 		g.sendSnapshot(node, m)
 		return
 	}
-	data, _ := proto.Marshal(m)
-	g.sendEncoded(node, data)
+	e := enclose(m)
+	e.Announcement = g.idle && g.onlyCommits(m) && g.progress(m.GetTo()).State == tracker.StateReplicate
+	g.send(node, e)
 }
 
-func (g *Group) sendEncoded(node string, data []byte) {
-	g.send(node, &quorumpb.Envelope{Body: &quorumpb.Envelope_Raft{Raft: data}})
+// enclose moves the data of m's entries to the Envelope that it returns. The entries themselves are shared, and stay whole.
+func enclose(m *raftpb.Message) *quorumpb.Envelope {
+	e := new(quorumpb.Envelope)
+	entries := m.Entries
+	m.Entries = nil
+	for _, entry := range entries {
+		m.Entries = append(m.Entries, &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type})
+		e.EntryData = append(e.EntryData, entry.Data)
+	}
+	data, _ := proto.Marshal(m)
+	e.Body = &quorumpb.Envelope_Raft{Raft: data}
+	return e
+}
+
+func (g *Group) onlyCommits(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 && g.quiet
 }
 
 // needless picks out messages that tell a follower in good standing nothing
 // that the stream of entries doesn't. They would be half of all messages.
 func (g *Group) needless(m *raftpb.Message) bool {
-	empty := m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 && g.quiet
-	if !empty && m.GetType() != raftpb.MsgHeartbeat {
+	if g.announcing && m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+		return true
+	}
+	if (g.idle || !g.onlyCommits(m)) && m.GetType() != raftpb.MsgHeartbeat {
 		return false
 	}
+	entryEvery := heartbeatTicks * timing.Beat
+	if g.idle {
+		entryEvery = timing.IdleBeat
+	}
 	p := g.peers[m.GetTo()]
-	return p != nil && g.env.Uptime()-p.acked < (heartbeatTicks+1)*timing.Beat &&
+	return p != nil && g.env.Uptime()-p.acked < entryEvery+timing.Beat &&
 		g.progress(m.GetTo()).State == tracker.StateReplicate
 }
 

@@ -76,7 +76,7 @@ func (d *diary) Apply(c Committed) error {
 
 func (d *diary) tick() {
 	if !d.frozen {
-		d.Tick()
+		d.Tick(1)
 	}
 }
 

@@ -147,18 +147,18 @@ func (g *Group) sendSnapshot(node string, m *raftpb.Message) {
 	const slowestBytesPerSecond = 10 << 20
 	_, _, size := g.log.Bytes(0)
 	g.peer(m.GetTo(), node).snapshot = g.env.Uptime() + time.Duration(2+size/slowestBytesPerSecond)*time.Second
-	var data []byte
+	var e *quorumpb.Envelope
 	var err error
 	g.background(func() {
 		var base wal.ID
 		if base, m.Snapshot.Data, err = g.log.Snapshot(); err == nil && base.Index == m.Snapshot.Metadata.GetIndex() {
-			data, err = proto.Marshal(m)
+			e = enclose(m)
 		}
 	}, func() {
 		if err != nil {
 			g.fail(err)
-		} else if data != nil {
-			g.sendEncoded(node, data)
+		} else if e != nil {
+			g.send(node, e)
 		}
 	})
 }

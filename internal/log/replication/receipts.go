@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -17,10 +19,10 @@ func (m *Merger) HearShipment(from actor.Addr) {
 func (m *Merger) Sender() (_ actor.Addr, known bool) { return m.sender, m.sender.Node != "" }
 
 // ReceiptDue reports whether the Sender is owed a receipt that it has not asked for.
-func (m *Merger) ReceiptDue() bool {
+func (m *Merger) ReceiptDue(every time.Duration) bool {
 	now := m.Uptime()
 	progressed := m.backlog.draining && m.Applied.TwinClosed() > m.replied
-	return m.shipmentAt > 0 && (now-m.shipmentAt < timing.LinkSilence || m.queuedBytes > 0) && (progressed || now-m.repliedAt >= timing.Heartbeat)
+	return m.shipmentAt > 0 && (now-m.shipmentAt < timing.LinkSilence || m.queuedBytes > 0) && (progressed || now-m.repliedAt >= every)
 }
 
 // Receipt acknowledges the twin's log: how far it has come in, and how far its merge is committed. lag is that of this region's ranges.

@@ -13,7 +13,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/replication"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
+
+const maxScratchBytes = 1 << 20
 
 // proposal is an entry on its way to being committed, and the effects that wait for that.
 type proposal struct {
@@ -105,6 +108,7 @@ func (l *leader) committed(c quorum.Committed) error {
 		l.send(l.registrar.Answer(request))
 	}
 	l.shipFresh(before, p.Entry)
+	l.sendReceiptAfter(timing.Heartbeat - timing.Beat/2) // early, to share the shipment's packet
 	return nil
 }
 
@@ -126,9 +130,15 @@ func (l *leader) propose(p *proposal) {
 	l.recovery.Seal(p.Entry)
 	l.merger.Proposed(p.Entry)
 	p.Scope = uint32(l.scope(p.Entry))
-	data, err := proto.Marshal(p.Entry)
+	if !onlyClosesTime(p.Entry) {
+		l.wake()
+	}
+	data, err := proto.MarshalOptions{}.MarshalAppend(l.encoded[:0], p.Entry)
 	if err != nil {
 		panic(err)
+	}
+	if len(data) <= maxScratchBytes {
+		l.encoded = data
 	}
 	p.size = len(data)
 	p.at = l.env.Uptime()

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -9,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/replication"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // This file carries messages between the stages and the twin's leader.
@@ -156,7 +159,7 @@ func (l *leader) hearSamples(region event.Region, samples *digestpb.Samples) {
 
 // tendLink does the link's periodic work.
 func (l *leader) tendLink() {
-	twin, ships := l.merger.Sender()
+	_, ships := l.merger.Sender()
 	if l.shipper.Tick(l.recovery.Exchanging()) {
 		probe := l.shipper.Probe()
 		probe.Greeting = l.greeting()
@@ -168,7 +171,12 @@ func (l *leader) tendLink() {
 		}
 		l.send(l.router.Scout()...)
 	}
-	if l.merger.ReceiptDue() {
+	l.sendReceiptAfter(timing.Heartbeat + timing.Beat/2)
+}
+
+// sendReceiptAfter sends the twin's leader a receipt, if the last is that old or a backlog has moved.
+func (l *leader) sendReceiptAfter(age time.Duration) {
+	if twin, _ := l.merger.Sender(); l.merger.ReceiptDue(age) {
 		l.sendReceipt(twin, false, 0)
 	}
 }

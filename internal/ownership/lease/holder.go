@@ -55,6 +55,9 @@ const (
 	candidacyLeases  = 2  // a publisher that is silent this long is taken to be stuck
 )
 
+// RenewalWait returns how long a renewal may wait for an entry, before its holder looks for another leader.
+func RenewalWait(lease time.Duration) time.Duration { return 2 * lease / checksPerLease }
+
 // Holder is the actor that gets and renews this node's leases, one in each
 // shard where it has ranges. It counts a lease from before it asked for it, and
 // stops using a range or a zone before it says so.
@@ -154,7 +157,11 @@ func (h *Holder) check() {
 			continue
 		}
 		age := h.env.Uptime() - t.asked[t.seq%checksPerLease].uptime
-		overdue := t.answered != t.seq && age >= h.cluster.Lease/checksPerLease*3/2
+		patience := RenewalWait(h.cluster.Lease) - h.cluster.Lease/checksPerLease/2
+		if t.leader != "" { // which may be idle, and then takes the whole wait
+			patience += h.cluster.Lease / checksPerLease
+		}
+		overdue := t.answered != t.seq && age >= patience
 		changed := len(ranges) != len(t.bids) || len(t.yield) > 0 ||
 			slices.ContainsFunc(ranges, func(r event.Range) bool { return t.bids[r].Load != h.candidacy[r].Load })
 		if overdue || t.seq-t.answered > 1 { // renewals that keep changing never grow old

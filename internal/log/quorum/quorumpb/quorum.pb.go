@@ -207,6 +207,10 @@ type Envelope struct {
 	Herald bool `protobuf:"varint,16,opt,name=herald,proto3" json:"herald,omitempty"`
 	// With any body but Raft's and a roll call, which pass only between members.
 	Ancestry *Ancestry `protobuf:"bytes,30,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
+	// The data of each entry in Raft's message, where it is left out so that it is copied only to the socket.
+	EntryData [][]byte `protobuf:"bytes,12,rep,name=entry_data,json=entryData,proto3" json:"entry_data,omitempty"`
+	// Raft's message only announces a commit of an idle log, and needs no answer.
+	Announcement bool `protobuf:"varint,13,opt,name=announcement,proto3" json:"announcement,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -318,6 +322,20 @@ func (x *Envelope) GetAncestry() *Ancestry {
 		return x.Ancestry
 	}
 	return nil
+}
+
+func (x *Envelope) GetEntryData() [][]byte {
+	if x != nil {
+		return x.EntryData
+	}
+	return nil
+}
+
+func (x *Envelope) GetAnnouncement() bool {
+	if x != nil {
+		return x.Announcement
+	}
+	return false
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -1254,7 +1272,7 @@ var File_twinsurge_quorum_quorum_proto protoreflect.FileDescriptor
 
 const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xb5\x05\n" +
+	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xf8\x05\n" +
 	"\bEnvelope\x123\n" +
 	"\alineage\x18\x01 \x01(\v2\x19.twinsurge.quorum.LineageR\alineage\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
@@ -1266,7 +1284,10 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	" \x01(\x04R\x05leads\x123\n" +
 	"\averdict\x18\x0f \x01(\x0e2\x19.twinsurge.quorum.VerdictR\averdict\x12\x16\n" +
 	"\x06herald\x18\x10 \x01(\bR\x06herald\x126\n" +
-	"\bancestry\x18\x1e \x01(\v2\x1a.twinsurge.quorum.AncestryR\bancestry\x12\x14\n" +
+	"\bancestry\x18\x1e \x01(\v2\x1a.twinsurge.quorum.AncestryR\bancestry\x12\x1d\n" +
+	"\n" +
+	"entry_data\x18\f \x03(\fR\tentryData\x12\"\n" +
+	"\fannouncement\x18\r \x01(\bR\fannouncement\x12\x14\n" +
 	"\x04raft\x18\x04 \x01(\fH\x00R\x04raft\x12/\n" +
 	"\x05hello\x18\x05 \x01(\v2\x17.twinsurge.quorum.HelloH\x00R\x05hello\x12;\n" +
 	"\tdismissal\x18\x06 \x01(\v2\x1b.twinsurge.quorum.DismissalH\x00R\tdismissal\x125\n" +
