@@ -17,6 +17,8 @@ const (
 	bufferBytes = 256 << 10
 )
 
+var zeroPage [pageBytes]byte
+
 // tail is the segment being written.
 type tail struct {
 	*segment
@@ -70,7 +72,7 @@ func (t *tail) record(kind byte, fields any, data []byte) {
 func (t *tail) flush() error {
 	size := t.size.Load()
 	padding := min(-size&(pageBytes-1), max(t.limit-size, 0))
-	t.out.Write(make([]byte, padding))
+	t.out.Write(zeroPage[:padding])
 	if err := t.out.Flush(); err != nil {
 		return err
 	}

@@ -1,8 +1,6 @@
 package mesh
 
 import (
-	"bufio"
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -62,38 +60,73 @@ func (f frame) appendTo(buf []byte) ([]byte, error) {
 	return buf, nil
 }
 
+// frameReader parses frames where the socket has put them, so a message's bulk is copied once.
 type frameReader struct {
-	in   *bufio.Reader
-	body bytes.Buffer // grows with what arrives, not with what a length claims
+	in     io.Reader
+	buf    []byte // grows with what arrives, not with what a length claims
+	unread []byte // a part of buf
+	types  map[string]protoreflect.MessageType
 }
 
 func newFrameReader(r io.Reader) *frameReader {
-	return &frameReader{in: bufio.NewReaderSize(r, 32<<10)}
+	return &frameReader{in: r, types: map[string]protoreflect.MessageType{}}
+}
+
+// take returns the next n bytes, which are valid until the next call.
+func (r *frameReader) take(n int) ([]byte, error) {
+	const leastBytes = 16 << 10
+	if len(r.unread) < n {
+		if len(r.buf) > bulkBytes && n <= leastBytes {
+			r.buf = make([]byte, leastBytes)
+		}
+		r.unread = r.buf[:copy(r.buf, r.unread)]
+	}
+	for have := len(r.unread); have < n; have = len(r.unread) {
+		if have == len(r.buf) {
+			r.buf = append(r.buf, make([]byte, max(min(have, n-have), leastBytes))...)
+		}
+		got, err := io.ReadAtLeast(r.in, r.buf[have:], 1)
+		if err != nil {
+			return nil, err
+		}
+		r.unread = r.buf[:have+got]
+	}
+	taken := r.unread[:n]
+	r.unread = r.unread[n:]
+	return taken, nil
+}
+
+func (r *frameReader) newMessage(name []byte) (proto.Message, error) {
+	kind := r.types[string(name)]
+	if kind == nil {
+		var err error
+		if kind, err = protoregistry.GlobalTypes.FindMessageByName(protoreflect.FullName(name)); err != nil {
+			return nil, errUnknownMessage
+		}
+		r.types[string(name)] = kind
+	}
+	return kind.New().Interface(), nil
 }
 
 func (r *frameReader) next() (f frame, size int, err error) {
-	var prefix [prefixBytes]byte
-	if _, err := io.ReadFull(r.in, prefix[:]); err != nil {
+	prefix, err := r.take(prefixBytes)
+	if err != nil {
 		return f, 0, err
 	}
-	if r.body.Reset(); r.body.Cap() > bulkBytes {
-		r.body = bytes.Buffer{}
-	}
-	if _, err := io.CopyN(&r.body, r.in, int64(le.Uint32(prefix[:]))); err != nil {
+	length, checksum := le.Uint32(prefix), le.Uint32(prefix[4:])
+	body, err := r.take(int(length))
+	if err != nil {
 		return f, 0, err
 	}
-	body := r.body.Bytes()
-	if len(body) < headBytes || crc32.Checksum(body, castagnoli) != le.Uint32(prefix[4:]) || len(body) < headBytes+int(body[12]) {
+	if len(body) < headBytes || crc32.Checksum(body, castagnoli) != checksum || len(body) < headBytes+int(body[12]) {
 		return f, 0, errBadFrame
 	}
 	f.wall, f.vouched = time.UnixMilli(int64(le.Uint64(body)&(vouchedBit-1))), le.Uint64(body)&vouchedBit != 0
 	f.from.Service, f.from.Shard = actor.Service(body[8]), event.Shard(body[9])
 	f.to.Service, f.to.Shard = actor.Service(body[10]), event.Shard(body[11])
 	name, data := body[headBytes:][:body[12]], body[headBytes+int(body[12]):]
-	kind, err := protoregistry.GlobalTypes.FindMessageByName(protoreflect.FullName(name))
-	if err != nil {
-		return f, 0, errUnknownMessage
+	if f.msg, err = r.newMessage(name); err != nil {
+		return f, 0, err
 	}
-	f.msg = kind.New().Interface()
 	return f, len(body), proto.Unmarshal(data, f.msg)
 }
