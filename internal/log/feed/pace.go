@@ -55,6 +55,13 @@ func paceOf(p *plan.Plan) int {
 		}
 	}
 	logsPerNode := 1 + (plan.Copies*len(p.Shards)-1)/max(len(p.Members), 1)
+	followed := map[string]int{}
+	for _, s := range p.Shards {
+		for _, node := range s.Nodes[min(len(s.Nodes), 1):] {
+			followed[node]++
+			logsPerNode = max(logsPerNode, followed[node]) // the planner may give a node more than its share
+		}
+	}
 	messages := logsPerNode*max(len(readers)-plan.Copies, 0) + 2*min(len(p.Shards), len(readers))
 	pace := 1 + messages/messagesPerBeat
 	if p.UnderLoad || len(p.Members) >= alwaysLoadedFrom {

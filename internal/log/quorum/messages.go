@@ -174,9 +174,6 @@ func (g *Group) onlyCommits(m *raftpb.Message) bool {
 // needless picks out messages that tell a follower in good standing nothing
 // that the stream of entries doesn't. They would be half of all messages.
 func (g *Group) needless(m *raftpb.Message) bool {
-	if g.announcing && m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
-		return true
-	}
 	if (g.idle || !g.onlyCommits(m)) && m.GetType() != raftpb.MsgHeartbeat {
 		return false
 	}

@@ -72,7 +72,7 @@ func (g *Group) meet(from string, theirs rival) {
 	blank := g.machine.Standing() < quorumpb.Standing_STANDING_PAIRED && state.Floor == wal.ID{}
 	switch {
 	case g.wentOnBeside(theirs):
-		if (g.displacedBy(theirs) || !g.running() && g.inForce(theirs)) && g.dispensable(theirs) {
+		if (g.displacedBy(theirs) || g.unelected() && g.inForce(theirs)) && g.dispensable(theirs) {
 			g.join(theirs)
 		}
 	case g.outlivedBy(theirs) && g.displacedBy(theirs) && g.dispensable(theirs):
@@ -96,6 +96,10 @@ func (g *Group) meet(from string, theirs rival) {
 }
 
 func (g *Group) running() bool { return g.Leader() != "" && !g.leaderless() }
+
+// unelected reports whether the log has had the time to hold an election, and has no leader. A replica that left
+// sooner might lack entries that the others have acknowledged, and without its vote they could not ship those.
+func (g *Group) unelected() bool { return g.env.Uptime()-g.heard >= leaderlessAfter+timing.Silence }
 
 // astrayOf reports whether this replica knows of entries that aren't known to lead up to a later
 // lineage's fork. An elector of that lineage never does, and it may hold one of only two copies.

@@ -250,6 +250,22 @@ func TestAbandonedNodesThatWentOnKeepTheirLogBesideAFurtherOverride(t *testing.T
 	}
 }
 
+func TestAnAbandonedNodeThatMissedAnEventWaitsForTheOthersThatWentOn(t *testing.T) {
+	t.Parallel()
+	w := newTwoLogs(t, 1, true)
+	w.kill(w.survivor)
+	w.goOnAlone(w.survivor)
+	w.restartAbandoned()
+	w.on(w.abandoned, func() { w.resume(east) })
+	w.kill(w.abandoned[2])
+	w.sendTo(w.abandoned, span("s", 0, 10))
+	w.restartAbandoned()
+	w.apart = false
+	w.Run(10 * time.Second)
+	w.cut = false
+	w.wantSalvaged(west, 10)
+}
+
 // The region restarts with one node on a disk from before two overrides. It never went on by itself, and the log can have no leader without it.
 func TestADiskFromBeforeTwoOverridesDoesNotHoldUpARestart(t *testing.T) {
 	w := newTwins(t, 1)
