@@ -85,7 +85,7 @@ func (r *frameReader) take(n int) ([]byte, error) {
 		if have == len(r.buf) {
 			r.buf = append(r.buf, make([]byte, max(min(have, n-have), leastBytes))...)
 		}
-		got, err := io.ReadAtLeast(r.in, r.buf[have:], 1)
+		got, err := io.ReadAtLeast(r.in, r.buf[have:min(len(r.buf), n+leastBytes)], 1) // what is read ahead may have to be moved
 		if err != nil {
 			return nil, err
 		}

@@ -2,10 +2,13 @@ package mesh
 
 import (
 	"bytes"
+	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http/httptest"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -147,4 +150,31 @@ func FuzzFrames(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestFramesOfAnySizeAreReadWholeHoweverTheyArrive(t *testing.T) {
+	var stream []byte
+	var bodies [][]byte
+	random := rand.NewChaCha8([32]byte{})
+	for _, size := range []int{0, 1, 16_300, 70, 40_000, 5, bulkBytes + 1, 9, 20_000, bulkBytes + 1, 16_330, 300_000, 3} {
+		body := make([]byte, size)
+		random.Read(body)
+		bodies = append(bodies, body)
+		stream, _ = frame{msg: wrapperspb.Bytes(body)}.appendTo(stream)
+	}
+	for _, in := range []io.Reader{bytes.NewReader(stream), iotest.HalfReader(bytes.NewReader(stream))} {
+		r := newFrameReader(in)
+		var frames []frame
+		for f, _, err := r.next(); err == nil; f, _, err = r.next() {
+			frames = append(frames, f)
+		}
+		if len(frames) != len(bodies) || len(r.buf) > bulkBytes {
+			t.Fatalf("read %d of %d frames, and kept a buffer of %d bytes", len(frames), len(bodies), len(r.buf))
+		}
+		for i, f := range frames {
+			if !bytes.Equal(f.msg.(*wrapperspb.BytesValue).Value, bodies[i]) {
+				t.Errorf("frame %d has changed", i)
+			}
+		}
+	}
 }
