@@ -74,7 +74,7 @@ func (s *Shard) leapUnconfirmed() bool {
 }
 
 // watchLeap looks for what would confirm a leap: one that is held, or one that the log has followed.
-func (s *Shard) watchLeap() {
+func (s *Shard) watchLeap(beats int) {
 	s.keepSeenTime()
 	if s.leapInDoubt() {
 		s.askSiblings()
@@ -83,7 +83,7 @@ func (s *Shard) watchLeap() {
 		s.shown.heldFor = 0
 		return
 	}
-	if s.shown.heldFor += timing.Beat; s.shown.heldFor > timing.LeapHold {
+	if s.shown.heldFor += time.Duration(beats) * timing.Beat; s.shown.heldFor > timing.LeapHold {
 		s.show(s.clocksTime())
 	} else if s.Synchronised != nil && s.Synchronised() {
 		s.show(s.Wall())
