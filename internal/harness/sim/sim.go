@@ -83,6 +83,7 @@ func Run(seed uint64, transcript io.Writer) Result {
 			s.addLives()
 		}
 		s.adrift = seed%2 == 1
+		s.hashParents(seed)
 	}, (*run).rage)
 }
 
