@@ -25,6 +25,7 @@ type tailSender struct {
 	successorLife uint64 // another life may lack what this one took
 	through       event.Millis
 	digest        uint64 // of the register that the twin has taken
+	leftOut       uint64 // of the events up to through
 
 	offer       *shardpb.Shipment // on its way
 	offerDigest uint64
@@ -118,7 +119,12 @@ func (s *Stage) HearTailReceipt(r *shardpb.Receipt) bool {
 	if s.tail.offer == nil || r.Salvaged != s.tail.offer.Salvage {
 		return false
 	}
-	s.leftOut += r.LeftOut
+	s.tail.leftOut += r.LeftOut
+	if p := s.Tip.Pairing(); p.SalvagedThrough == 0 {
+		s.leftOut += r.LeftOut
+	} else { // a new leader or a new twin has the whole tail replayed again
+		s.leftOut = max(s.leftOut, s.tail.leftOut-min(s.tail.leftOut, p.LeftOut))
+	}
 	s.tail.through = event.Millis(s.tail.offer.Through)
 	s.tail.digest = s.tail.offerDigest
 	s.tail.offer = nil

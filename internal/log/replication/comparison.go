@@ -77,7 +77,7 @@ func (rc *reconciler) prepare(theirs *shardpb.Shipped, known event.Millis) (read
 		slices.SortStableFunc(c.spans[c.looked:], func(a, b twinSpan) int { return ledger.ComparePages(&a.Span, &b.Span) })
 		c.sorted = true
 	}
-	for ; len(c.todo) > 0 && rc.work > 0; c.todo = c.todo[1:] {
+	for ; len(c.todo) > 0 && rc.work > 0 && c.todo[0].Stamp != rc.filling; c.todo = c.todo[1:] {
 		m := c.todo[0]
 		verdicts := m.span.contested
 		if rc.fromTwin(m.Record) {
@@ -134,6 +134,7 @@ func (c *comparison) lookedUp() ledger.SeqSet {
 
 // noteProposed drops the comparison if an entry's own spans have spoiled it.
 func (rc *reconciler) noteProposed(e *shardpb.Entry) {
+	rc.filling = 0
 	if rc.comparison == nil {
 		return
 	}

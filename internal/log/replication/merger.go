@@ -137,6 +137,7 @@ func (m *Merger) Begin(e *shardpb.Entry, elapsed time.Duration, lag event.Millis
 	m.backlog.short = false
 	m.merged = 0
 	m.reconciler.beginStep()
+	m.reconciler.filling = event.Millis(e.Closed)
 	if lag > timing.Backlog || full {
 		return false
 	}

@@ -24,6 +24,7 @@ type reconciler struct {
 	comparison *comparison            // of the twin's next entry
 	work       int                    // what is left of Config.StepWork
 	busy       bool                   // the work ran out in this step
+	filling    event.Millis           // the commit time of the entry that is being filled, whose spans can't be read yet; else zero
 
 	entriesRead int
 }
