@@ -212,3 +212,19 @@ func TestABacklogBacksOffFromADiskThatStalls(t *testing.T) {
 		t.Errorf("it used %.2f of the disk, which stalled for %v", share, stalled)
 	}
 }
+
+// The two sides of an override may each have acknowledged an identity, and both reach the twin as a cut heals.
+func TestTwoVersionsOfAnIdentityThatArriveTogetherBothCount(t *testing.T) {
+	east, west := linked(t)
+	first := ledgertest.Span("s", 0, 10)
+	east.Accept(t, first)
+	west.merger.Enqueue(east.backlog())
+	events, _ := event.DecodeBlock(nil, first.Block)
+	events[4].Actor = 99
+	second := ledger.AppendSpan(nil, new(event.NewSpan("s", 0, events)))
+	west.merger.EnqueueTail([]*shardpb.Shipped{{Closed: int64(west.merger.Received()), Spans: second, Salvaged: true}})
+	west.merge(t)
+	if west.merge(t); west.Applied.Merged() != 11 {
+		t.Fatalf("the west merged %d events of 11", west.Applied.Merged())
+	}
+}
