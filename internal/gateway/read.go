@@ -33,7 +33,7 @@ const (
 )
 
 func (g *Gateway) getCell(ctx context.Context, req *apiv1.GetCellRequest) (*apiv1.Cell, error) {
-	cell, refused := schema.Subject(req, g.grid)
+	cell, refused := schema.Subject(req, g.grid())
 	if refused != nil {
 		return nil, refused
 	}
@@ -49,7 +49,7 @@ func (g *Gateway) readCells(ctx context.Context, req *apiv1.ReadCellsRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := transport.VisitOf(ctx).Hold(len(cells) * bytesPerCell); err != nil {
+	if err := transport.VisitOf(ctx).Hold(len(cells) * (bytesPerCell + len(g.grid().Signals)*bytesPerSignal)); err != nil {
 		return nil, err
 	}
 	answers, err := g.answerCells(ctx, cells, req.WindowEndMs, req.MinWatermarkMs)
@@ -75,10 +75,14 @@ func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, mi
 		return nil, errAgedInQueue
 	}
 	messages, answers := make([]cellMessage, len(cells)), make([]*apiv1.Cell, len(cells))
+	signals := g.grid().Signals
 	for i, r := range readings {
 		answers[i] = messages[i].fill(cells[i], end, r, now)
 		if answers[i].Product = g.productOf(cells[i]); g.Cluster.PingLife > 0 {
 			answers[i].FreeDrivers = &r.FreeDrivers
+		}
+		if err := fillSignals(answers[i], r.Signals, signals); err != nil {
+			return nil, err
 		}
 	}
 	return answers, nil
@@ -90,11 +94,15 @@ func (g *Gateway) windowEnd(end event.Millis) (event.Second, error) {
 		return now.Second() + 1, nil
 	}
 	// The second in which the limit falls is allowed too, as "15 minutes ago" is seldom whole.
-	earliest := (now - millis(g.Cluster.History+timing.Skew)).Second().Millis()
+	history := g.Cluster.Current().History
+	earliest := (now - millis(history+timing.Skew)).Second().Millis()
 	latest := ((now + millis(timing.Skew)).Second() + 1).Millis()
+	if end < earliest && !g.Cluster.Heard() {
+		return 0, errUnheard
+	}
 	if end%1000 != 0 || end < earliest || end > latest {
 		return 0, schema.Invalid("window_end_ms", "%d must be a whole second from %d to %d (%v ago until the end of the second now open)",
-			end, earliest, latest, g.Cluster.History)
+			end, earliest, latest, history)
 	}
 	return end.Second(), nil
 }

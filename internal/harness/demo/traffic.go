@@ -26,6 +26,7 @@ type traffic struct {
 	cities  [2]*city
 	clients [2]*client.Client // each pinned to its region
 	source  string
+	eta     event.Kind
 
 	sending sync.Mutex // held for a tick, or to hold the traffic still
 	nextSeq uint64
@@ -49,7 +50,7 @@ func (t *traffic) run(ctx context.Context) {
 			if c.home == event.East && t.concertIsOn() {
 				events = append(events, c.crowd(now)...)
 			}
-			t.send(ctx, c.home, events)
+			t.send(ctx, c.home, append(events, quotes(events, t.eta)...))
 		}
 		t.sending.Unlock()
 	}

@@ -38,6 +38,7 @@ type Spec struct {
 	Cells    int     // there are as many drivers, and 40 riders for every 3
 	Sources  int
 	Products int          // besides the default one
+	Signals  float64      // the share of the ordinary events that are turned into signals'
 	Parts    int          // machines that share the sending
 	Stadium  bool         // the concert's crowd is spread over stadiumCells
 	From     event.Millis // the time of the first events; in the past, to fill the windows
@@ -93,6 +94,8 @@ func New(spec Spec) (*Traffic, error) {
 		return nil, fmt.Errorf("there must be 1 part or an even number up to %d, half for each region", maxParts)
 	case spec.Sources < max(4, spec.Parts) || spec.Sources > maxSources || spec.Sources%2 == 1:
 		return nil, fmt.Errorf("there must be an even number of sources, from %d to %d", max(4, spec.Parts), maxSources)
+	case !(spec.Signals >= 0 && spec.Signals <= 1):
+		return nil, fmt.Errorf("the share of signals must be from 0 to 1, not %v", spec.Signals)
 	case !(spec.Rate > 0):
 		return nil, fmt.Errorf("the rate must be positive, not %v", spec.Rate)
 	}

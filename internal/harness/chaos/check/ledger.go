@@ -25,6 +25,7 @@ type event struct {
 	actor  uint32 // numbered within the cell
 	fare   uint32
 	kind   int
+	value  int32 // of a signal
 
 	sent    [2]record.Time // the start of a send that may have stored it
 	ackedAt [2]record.Time
@@ -46,6 +47,11 @@ type minute struct {
 type cellLedger struct {
 	minutes map[int64]*minute
 	actors  map[uint64]uint32
+	signals [len(record.DeclaredSignals)]*cellLedger // each has that signal's events alone; nil if there are none
+}
+
+func newCellLedger() *cellLedger {
+	return &cellLedger{minutes: map[int64]*minute{}, actors: map[uint64]uint32{}}
 }
 
 type eventRef struct {
@@ -122,7 +128,7 @@ func (l *ledger) hasRival(id identity, e *event, known func(*event) bool) bool {
 
 // enter finds this version of the identity, adding it if it is new.
 func (l *ledger) enter(id identity, content record.Event) eventRef {
-	cell := l.cell(content.Cell)
+	cell := l.cell(content.Cell).ofSignal(content.Signal)
 	actor, known := cell.actors[content.Actor]
 	if !known {
 		actor = uint32(len(cell.actors))
@@ -131,7 +137,7 @@ func (l *ledger) enter(id identity, content record.Event) eventRef {
 	kind := slices.Index(kinds, content.Kind)
 	for _, ref := range l.versions[id] {
 		e := ref.get()
-		if ref.minute.cell == cell && e.timeMS == content.TimeMS && e.actor == actor && e.fare == content.FareCents && e.kind == kind {
+		if ref.minute.cell == cell && e.timeMS == content.TimeMS && e.actor == actor && e.fare == content.FareCents && e.kind == kind && e.value == content.Value {
 			return ref
 		}
 	}
@@ -141,7 +147,7 @@ func (l *ledger) enter(id identity, content record.Event) eventRef {
 		cell.minutes[content.TimeMS/minuteMS] = m
 	}
 	m.events = append(m.events, event{
-		timeMS: content.TimeMS, actor: actor, fare: content.FareCents, kind: kind,
+		timeMS: content.TimeMS, actor: actor, fare: content.FareCents, kind: kind, value: content.Value,
 		sent: [2]record.Time{never, never}, ackedAt: [2]record.Time{never, never},
 		ackMS: [2]int64{never, never}, tookMS: [2]int64{never, never},
 	})
@@ -153,7 +159,7 @@ func (l *ledger) enter(id identity, content record.Event) eventRef {
 func (l *ledger) cell(name string) *cellLedger {
 	cell := l.cells[name]
 	if cell == nil {
-		cell = &cellLedger{minutes: map[int64]*minute{}, actors: map[uint64]uint32{}}
+		cell = newCellLedger()
 		l.cells[name] = cell
 	}
 	return cell

@@ -36,6 +36,7 @@ func (l *Load) steer(ctx, working context.Context, region int, random *rand.Rand
 			l.addRicherRules(steer.Policy, steer.Holds)
 			l.addSmoothing(steer.Policy, steer.Holds)
 			l.addFreeDrivers(steer.Policy, steer.Holds)
+			l.addSignalRule(steer.Policy, steer.Holds)
 		case len(known.Caps) > random.IntN(5):
 			steer.Lift = pick(random, known.Caps).ID
 		default:
