@@ -134,6 +134,7 @@ func (s *Shard) Admitted() bool {
 func (s *Shard) Lead(unbroken bool) {
 	s.unmuted = (s.unmuted || unbroken) && s.ledger.Recovery().GetLife() == s.group.Life().ID
 	s.leader = newLeader(s)
+	s.publishRole()
 }
 
 // Follow implements quorum.Machine.
@@ -141,4 +142,14 @@ func (s *Shard) Follow() {
 	l := s.leader
 	s.leader = nil
 	l.resign()
+	s.publishRole()
+}
+
+// publishRole keeps status from showing a handover as a log with no leader, or with two, until the next chores.
+func (s *Shard) publishRole() {
+	s.env.After(0, func() {
+		if s.replica != nil {
+			s.publishStatus()
+		}
+	})
 }
