@@ -7,6 +7,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 |---|---|
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
+| [shared-beat](shared-beat.md) | What a node's logs share, how an idle log slows down, and what an extra shard costs |
 | [log-syncs](log-syncs.md) | What syncs, messages and ticks cost, and how a segment is reused safely |
 | [restart-rule](restart-rule.md) | How a replica returns on an old disk and loses nothing, and the flaws that modelling found |
 | [marks](marks.md) | How a crashed replica proves by its machine's memory that its disk is the latest |

@@ -113,23 +113,31 @@ func (s *Survey) Take(events []event.Event, now event.Millis, found *Findings) A
 			if value := mix(^cell ^ uint64(e.Time)/1000); unsaved.takes(value) {
 				note(value, valueItem)
 			}
-			if int(signal) <= len(s.Signals) && !s.Signals[signal-1].Keep.Has(event.KeepDistinct) {
-				continue
-			}
-		} else if e.Kind != event.DriverAvailable && e.Kind != event.RideRequest {
+		}
+		// The samples are asked before the kind: they nearly always say no, and a branch on the kind is mispredicted.
+		actor := mix(mix(cell+uint64(e.Kind)) ^ e.Actor)
+		run := mix(actor ^ uint64(e.Time)/60_000)
+		if !windows.takes(actor) && !unsaved.takes(run) || !s.countsActors(e.Kind) {
 			continue
 		}
-		actor, wide := mix(mix(cell+uint64(e.Kind))^e.Actor), min(e.Actor>>32, 1)
+		wide := min(e.Actor>>32, 1)
 		if windows.takes(actor) && now-e.Time < EventLife {
 			note(actor, actorItem+wide)
 		}
-		if run := mix(actor ^ uint64(e.Time)/60_000); unsaved.takes(run) {
+		if unsaved.takes(run) {
 			note(run, runItem+wide)
 		}
 	}
 	bytes := int64(len(events)) * unsavedBytes
 	found.Unsaved += bytes
 	return s.settle(bytes)
+}
+
+func (s *Survey) countsActors(kind event.Kind) bool {
+	if signal := kind.Signal(); signal != 0 {
+		return int(signal) > len(s.Signals) || s.Signals[signal-1].Keep.Has(event.KeepDistinct)
+	}
+	return kind == event.DriverAvailable || kind == event.RideRequest
 }
 
 // Levels says how sparse the samples are, which whoever hears of their findings must know.
