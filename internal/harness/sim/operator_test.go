@@ -66,8 +66,12 @@ func TestALogGoesOnWithoutALaterHistoryThatHasNoEntries(t *testing.T) {
 			return nil
 		})
 		abandoned.start()
-		r.expect(20*time.Second, east.leaderless)
-		if east.leader() != abandoned || elector.Running() {
+		stopped := false // the operator starts the elector again as soon as the command has ended
+		r.expect(20*time.Second, func() error {
+			stopped = stopped || !elector.Running()
+			return east.leaderless()
+		})
+		if east.leader() != abandoned || !stopped {
 			r.fail(fmt.Errorf("the log did not go on from the only disk that has it: %v", east.shards()))
 		}
 		winner.givenUp = false
