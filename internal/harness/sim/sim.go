@@ -59,6 +59,12 @@ type run struct {
 	err            error
 }
 
+// From FirstPassiveSeed on, standbys are passive. Earlier seeds replay as they always have.
+const FirstPassiveSeed = 1_000_000_000
+
+// allPassive makes them so in every seed and script.
+var allPassive bool
+
 // Run plays one seed, and describes it to transcript unless that is nil.
 // Raft draws its timeouts from crypto/rand, so the seed replays only if the
 // caller has pinned that too.
@@ -84,6 +90,7 @@ func Run(seed uint64, transcript io.Writer) Result {
 		}
 		s.signals = seed%7 == 6 // never with a restore, which may take declarations back
 		s.adrift = seed%2 == 1
+		s.passive = s.passive || seed >= FirstPassiveSeed
 		s.hashParents(seed)
 	}, (*run).rage)
 }

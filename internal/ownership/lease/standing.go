@@ -1,0 +1,27 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// standing is the latest Candidacy, for other goroutines.
+type standing struct {
+	Candidacy
+	at time.Duration
+}
+
+// Keeps reports whether this node holds a range's lease, and is fit enough that no recovering replica would outbid it.
+// The lease is measured in its log's commit time, which is known to have reached head: while a log stands still, no other node can do better.
+// It may be called from any goroutine.
+func (h *Holder) Keeps(r event.Range, head event.Millis) bool {
+	s := h.standing.Load()
+	if s == nil || h.env.Uptime()-s.at > h.cluster.Lease {
+		return false
+	}
+	c, stands := s.Candidacy[r]
+	last := h.shards[r.LeaseShard(len(h.shards))].granted.Load()
+	_, given := last.steps[r] // unlike holdings, this outlasts a lapse
+	return stands && c.Fitness != Lagging && given && head-last.Stamp < event.Millis(h.cluster.Lease.Milliseconds())
+}
