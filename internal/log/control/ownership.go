@@ -180,6 +180,7 @@ func (o *Ownership) Grant(session uint64, commit event.Millis, muted bool) ledge
 	node, grant := o.Applied.Ownership().Grant(session)
 	grant.Stamp = int64(commit)
 	grant.Muted = muted
+	grant.Idle = o.Idle
 	grant.Leap = o.Applied.Leap()
 	o.shorten(grant)
 	o.hearing.Sent(grant, o.Uptime())

@@ -86,6 +86,7 @@ type View struct {
 
 	Disk    *Disk
 	Readers *feed.Tracker // the progress of the region's ranges
+	Idle    bool          // the log commits only at each timing.IdleBeat
 }
 
 // Disk is a replica's last measure of its disk.

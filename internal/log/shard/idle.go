@@ -58,6 +58,7 @@ func (l *leader) judgeIdleness() {
 		l.busyAt = l.env.Uptime()
 	}
 	l.group.SetIdle(l.env.Uptime()-l.busyAt > idleAfter && lease.RenewalWait(l.Cluster.Lease) >= timing.IdleBeat)
+	l.shared.Idle = l.group.Idle()
 }
 
 // bringsWork reports whether a message wants an entry sooner than an idle log would make one.

@@ -85,6 +85,7 @@ type tenancy struct {
 	granted atomic.Pointer[granted]
 
 	leader   string
+	idle     bool // the log was, at the last grant
 	seq      uint64
 	asked    [checksPerLease]moment // when each recent seq was sent
 	answered uint64                 // the seq of the last grant
@@ -186,7 +187,7 @@ func (h *Holder) check() {
 		ranges = slices.DeleteFunc(ranges, func(r event.Range) bool { return h.defers(t, r) })
 		age := h.env.Uptime() - t.asked[t.seq%checksPerLease].uptime
 		patience := RenewalWait(h.cluster.Lease) - h.cluster.Lease/checksPerLease/2
-		if t.leader != "" { // which may be idle, and then takes the whole wait
+		if t.leader != "" && t.idle { // which takes the whole wait
 			patience += h.cluster.Lease / checksPerLease
 		}
 		overdue := t.answered != t.seq && age >= patience
@@ -295,6 +296,7 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 		}
 	}
 	t.leader, t.answered, t.yield = from.Node, g.Seq, g.Yield
+	t.idle = g.Idle
 	t.granted.Store(&next)
 	if news {
 		h.env.Send(h.env.Self().Sibling(actor.State, 0), Awaited{from.Shard, stamp})

@@ -269,7 +269,9 @@ type Grant struct {
 	// As in the Table.
 	FromVersionOne bool `protobuf:"varint,11,opt,name=from_version_one,json=fromVersionOne,proto3" json:"from_version_one,omitempty"`
 	// Set while the log's time is in doubt.
-	Leap          *Leap `protobuf:"bytes,20,opt,name=leap,proto3" json:"leap,omitempty"`
+	Leap *Leap `protobuf:"bytes,20,opt,name=leap,proto3" json:"leap,omitempty"`
+	// The log is idle, so the next renewal may wait longer for an entry.
+	Idle          bool `protobuf:"varint,31,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +388,13 @@ func (x *Grant) GetLeap() *Leap {
 		return x.Leap
 	}
 	return nil
+}
+
+func (x *Grant) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
 }
 
 // Leap is commit time that no running clock saw pass, and that neither the senders nor another log has confirmed.
@@ -2407,7 +2416,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x06priced\x18\x04 \x01(\x03R\x06priced\x12\x1f\n" +
 	"\vown_through\x18\a \x01(\x03R\n" +
 	"ownThrough\x12!\n" +
-	"\ftwin_through\x18\b \x01(\x03R\vtwinThroughJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x9e\x03\n" +
+	"\ftwin_through\x18\b \x01(\x03R\vtwinThroughJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xb2\x03\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -2421,7 +2430,8 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\bshort_ms\x18\n" +
 	" \x01(\rR\ashortMs\x12(\n" +
 	"\x10from_version_one\x18\v \x01(\bR\x0efromVersionOne\x12)\n" +
-	"\x04leap\x18\x14 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\"I\n" +
+	"\x04leap\x18\x14 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12\x12\n" +
+	"\x04idle\x18\x1f \x01(\bR\x04idle\"I\n" +
 	"\x04Leap\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\x12\x13\n" +
