@@ -62,10 +62,12 @@ func (l *leader) judgeIdleness() {
 }
 
 // bringsWork reports whether a message wants an entry sooner than an idle log would make one.
-func bringsWork(msg any) bool {
+func (l *leader) bringsWork(msg any) bool {
 	switch msg := msg.(type) {
 	case *Append, *leasepb.Proposal, *leasepb.Recalled, *shardpb.Order:
 		return true
+	case *leasepb.Renewal:
+		return !l.ledger.Ownership().OnlyExtends(msg)
 	case *shardpb.Shipment:
 		return len(msg.Entries) > 0 || msg.Register != nil || msg.Probe
 	}
