@@ -37,3 +37,25 @@ Other load shared their cores at times. Afterwards 100 s of stampedes, and 100 s
 
 **Seeds.** 19,500 from 7100000 ran while the code changed, and seven failed. Five were faults of the system and are fixed, LOG-40 and JUDGE-6 among them; 7106077 is a takeover's exception, and 7112101 was the simulated operator's.
 2,500 from 7200000 ran at d68fc87d, and two failed: 7200265 was the judge's, and 7202101 is JUDGE-7.
+
+## Tracing those two
+
+**`stale` after `wrong_clock_cut`.** A log that has run ahead serves again once it leads by under 3 s, but its time stands still until then, so no price's date comes. Status called that healthy.
+The violation did not recur in three such rounds, but prices were 1.6 to 1.75 s old in two of them. Status is now degraded while the logs lead by over 1 s, and the oldest price was then 1.1 s.
+Three more runs had one CPU each, starved, and were stopped with violations of time.
+
+**`spread` in a stampede** recurred with that fault alone. No price was late. A read of many waited seconds for its slowest cell, and the first answers aged meanwhile. Each run is 150 s, with the same seed:
+
+| build | CPUs, shared with other work | violations |
+|---|--:|--:|
+| Before | 4, with little else | at least 5 |
+| Prices are renewed straight from their owners, and an overloaded node refuses what it has aged | 3 | 42 |
+| A peer's refusal counts as overload for 3 s, and a search then ends after 1 s | 3 | at least 5 |
+| An overloaded twin's silence is no cut | 4 | 32 |
+| Each relayed answer says whether its node is overloaded | 2 | 2, and none of a price |
+
+The wrong guess was that an overloaded node refuses its peers. It mostly delays them. The last two violations are sends whose connections the node had closed, 13 s into a stampede.
+The suspect is the 10 s that a new connection is given for its first request, in a race with a starved client. That is not proved, and not mended.
+
+**20 minutes with every fault**, seed 1640047991, on 3 CPUs: 1,481,523 events, and `narrow_cut`, `wrong_clock_cut` and `stampede` held. **It failed with 3 `stale`**, all at the start of two streams.
+A quiet range's snapshot was vouched for only by its last step. A snapshot now waits up to 0.5 s for the holders' reports. No long run has been made since, nor one with a witness.
