@@ -57,6 +57,9 @@ const (
 	candidacyLeases  = 2  // a publisher that is silent this long is taken to be stuck
 )
 
+// RenewalWait returns how long a renewal may wait for an entry, before its holder looks for another leader.
+func RenewalWait(lease time.Duration) time.Duration { return 2 * lease / checksPerLease }
+
 // headStart covers a round of the feed and a repeated renewal, by which two replicas that start together can differ.
 const headStart = timing.Silence * 3 / 4
 
@@ -82,6 +85,7 @@ type tenancy struct {
 	granted atomic.Pointer[granted]
 
 	leader   string
+	idle     bool // the log was, at the last grant
 	seq      uint64
 	asked    [checksPerLease]moment // when each recent seq was sent
 	answered uint64                 // the seq of the last grant
@@ -90,6 +94,9 @@ type tenancy struct {
 	// yield is left out of every renewal until one is answered. A bid that shared an
 	// entry with the release would hide it, and the range would never change hands.
 	yield []uint32
+	// outbid has the ranges that the last grant asked for. While handingOver, a timer will make them the yield.
+	outbid      []uint32
+	handingOver bool
 
 	firstGrantAt time.Duration
 }
@@ -182,7 +189,11 @@ func (h *Holder) check() {
 		}
 		ranges = slices.DeleteFunc(ranges, func(r event.Range) bool { return h.defers(t, r) })
 		age := h.env.Uptime() - t.asked[t.seq%checksPerLease].uptime
-		overdue := t.answered != t.seq && age >= h.cluster.Lease/checksPerLease*3/2
+		patience := RenewalWait(h.cluster.Lease) - h.cluster.Lease/checksPerLease/2
+		if t.leader != "" && t.idle { // which takes the whole wait
+			patience += h.cluster.Lease / checksPerLease
+		}
+		overdue := t.answered != t.seq && age >= patience
 		changed := len(ranges) != len(t.bids) || len(t.yield) > 0 ||
 			slices.ContainsFunc(ranges, func(r event.Range) bool { return t.bids[r].Load != h.candidacy[r].Load })
 		if overdue || t.seq-t.answered > 1 { // renewals that keep changing never grow old
@@ -199,7 +210,7 @@ func (h *Holder) renew(s event.Shard, ranges []event.Range) {
 	held := *t.granted.Load()
 	t.seq++
 	t.asked[t.seq%checksPerLease] = h.now()
-	renewal := &leasepb.Renewal{Session: h.session, Node: self.Node, Seq: t.seq, ZonesSeen: held.Digest, Heard: new(t.heard)}
+	renewal := &leasepb.Renewal{Session: h.session, Node: self.Node, Seq: t.seq, ZonesSeen: held.Digest, Heard: new(t.heard), HandsOver: len(t.yield) > 0}
 	bids := make(map[event.Range]bid, len(ranges))
 	for _, r := range ranges {
 		if slices.Contains(t.yield, uint32(r)) {
@@ -277,17 +288,19 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	next.holdings = make(map[event.Range]holding, len(g.Holdings))
 	next.steps = make(map[event.Range]uint64, len(g.Holdings))
 	news := next.Digest != last.Digest
-	for _, given := range g.Holdings {
+	for i, given := range g.Holdings {
 		r := event.Range(given.Range)
 		if g.Muted || !t.stillBids(r, given.Load, g.Seq) {
 			continue
 		}
 		next.steps[r] = given.Steps
 		if next.holdings[r] = last.holdings[r]; last.holdings[r].term != given.Term {
-			next.holdings[r], news = holding{given.Load, given.Term, stamp}, true
+			next.holdings[r], news = holding{given.Load, given.Term, settled(g, i)}, true
 		}
 	}
-	t.leader, t.answered, t.yield = from.Node, g.Seq, g.Yield
+	t.idle = g.Idle
+	t.leader, t.answered = from.Node, g.Seq
+	h.handOver(t, g.Yield)
 	t.granted.Store(&next)
 	if news {
 		h.env.Send(h.env.Self().Sibling(actor.State, 0), Awaited{from.Shard, stamp})
