@@ -207,3 +207,28 @@ func TestTheSummaryIsOfThePricesThatRequestsMet(t *testing.T) {
 		t.Errorf("the chart has %+v, %v", chart, err)
 	}
 }
+
+func TestThePastIsForgotten(t *testing.T) {
+	w := must(newWindows(new(settings.Default())))
+	defer w.Close()
+	var kept []int
+	for second := began.Second(); len(kept) < 4; second++ {
+		w.Advance(second, second)
+		for range 10 {
+			w.Apply([]event.Event{{Time: second.Millis(), Cell: centre, Kind: event.RideRequest, Actor: rand.Uint64()}})
+		}
+		if second%60 == 0 {
+			must(0, w.save())
+		}
+		if (second-began.Second())%3600 == 3599 {
+			size := int(w.UnsavedBytes())
+			for _, piece := range w.pieces {
+				size += len(piece)
+			}
+			kept = append(kept, size)
+		}
+	}
+	if kept[3] > kept[0]*3/2 {
+		t.Errorf("hour by hour, the past takes %v bytes", kept)
+	}
+}
