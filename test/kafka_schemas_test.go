@@ -129,7 +129,7 @@ func followAvroGuide(t *testing.T, b *broker, registry string) {
 		}
 	}()
 	followPage(t, avroGuide, "/tmp/twinsurge-avro", fmt.Sprintf("PATH='%s':$PATH BROKERS=%s REGISTRY=%s", filepath.Dir(binary), b.address, registry),
-		"localhost:9600", freeAddress(t), "source=$!", "source=$!; echo $source >'"+started+"'")
+		"sleep 15", "sleep 3", "localhost:9600", freeAddress(t), "source=$!", "source=$!; echo $source >'"+started+"'")
 }
 
 const hailProto = `syntax = "proto3"; package acme; import "google/protobuf/timestamp.proto";
@@ -204,6 +204,17 @@ actor: {from: kafka:key.trip, format: string}
 identity: {name: keyed, id: kafka:key.trip}
 where: [{from: kafka:header.x.test, in: [false]}, {from: kafka:schema, in: [acme.Hail]}]
 key_format: registry`)))
+		},
+		"a signal is declared as it runs": func(t *testing.T) {
+			r, write, _ := start(t)
+			source := r.source()
+			r.readBy(0, source)
+			c.run("signal", "add", "eta", "--keep", "sum")
+			for _, signal := range []string{"eta", "rain"} {
+				write(fmt.Appendf(nil, `{"time_ms": %d, "cell": %q, "signal": %q, "actor": 1, "value": 200}`, r.timeMs, r.cell, signal))
+			}
+			source.reports(`records_total\{outcome="accepted"`, 1)
+			source.reports(`records_total\{outcome="invalid"`, 1)
 		},
 		"the identities change": func(t *testing.T) {
 			r, write, jsonHail := start(t)
