@@ -57,7 +57,7 @@ Every run missed the gate for reads, whatever the hashing, so that one is still 
 
 - **A released Go client loses more than a hop.** Its benchmark recounted 28 million events rightly through a new cluster. But once it forgets cells, after about a million, it keeps one epoch for each zone and *old* range.
   It then takes a lower epoch from another real range for a stale answer, and returns an error: for 1,179 of 2,401 cells with `RememberedCells: 1000`, and for none with the default. No server can mend that without falsifying epochs.
-  By its code, the released Kafka sink also files cursors by the old hash. The changelog has the step.
+  The released Kafka sink files cursors by the old hash, and [is refused](bugs/KAFKA-2-an-earlier-sink-resumes-in-other-ranges.md). The changelog has the step.
 - **The console looked for traffic in the first 16 ranges**, and a small town now lies in one. It takes the fullest.
 - **Fault tests used a few adjacent cells to reach many ranges**, and would have gone on passing with one. Those in `test/` and `test/promises` now spread their cells. `chaos` and `test/outside` need neighbours in different ranges, and run with resolution 9.
   One minute of `chaos` at 7 had no violation. Nearly half of the simulator's seeds hash a parent.

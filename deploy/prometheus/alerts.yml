@@ -114,7 +114,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.node }} isn't completing checkpoints, so its ranges are a copy short. Check its disk."
+          summary: "{{ $labels.node }} isn't completing checkpoints, so its ranges are a copy short. Unless a log is dormant, check its disk."
           runbook: docs/guides/runbook.md#a-full-disk
 
       - alert: TwinsurgeDiskFilling

@@ -340,13 +340,22 @@ func startEmpty(nodes []*server) {
 	}
 }
 
-// saveDormantLife starts a node that has events to replay, at first with so little memory that its ranges save even what a dormant log gives them.
-func (n *server) saveDormantLife() {
+// saveDormantLife starts a node that has events of a cell to replay, at first with so little memory that it saves even what a dormant log gives it.
+func (n *server) saveDormantLife(cell event.Cell) {
 	r := n.region.run
 	r.pass(time.Second)
-	n.maxUnsaved = 1
+	n.maxUnsaved = 4 << 10
 	n.start()
-	r.pass(r.shape.checkpointEvery + 2*time.Second)
+	r.await(func() error {
+		r.readCell(n, cell, r.Now().Second()) // a few events are counted only once they are read
+		saved := func(c *apiv1.RangeCopy) bool {
+			return event.Range(c.Range) == r.shape.cluster.RangeOf(cell) && c.CheckpointWrittenBytes > 0
+		}
+		if !slices.ContainsFunc(n.ranges(), saved) {
+			return errors.New("the range has not saved the dormant life")
+		}
+		return nil
+	})
 	n.Kill()
 	n.maxUnsaved = 0
 	n.start()
@@ -359,11 +368,13 @@ func TestARangeThatFollowedAnotherHistoryIsNotVouchedForByThisOne(t *testing.T) 
 		cell, holders, log := east.apartFromTheLog(cells)
 		east.spared, r.clients.closing = true, true
 		holders[1].Kill()
+		r.newCrowd([]event.Cell{cell})(east)
+		r.pass(time.Second)
 		log[0].Kill()
 		r.crowd(east, cell, event.RideRequest)
 		r.pass(7 * time.Second)
 		east.goOnFrom(log, log[0])
-		holders[1].saveDormantLife()
+		holders[1].saveDormantLife(cell)
 		r.pass(5 * time.Second)
 		east.goOnFrom(log, log[1:]...)
 		east.awaitVerdict(func() { r.readHistory(holders[1], cell) })
@@ -472,7 +483,7 @@ func TestARangeThatMissedPricesInAnotherHistoryIsNotClearedByItsCounts(t *testin
 		r.pass(7 * time.Second)
 		heal := cutRegions(east, 0)
 		east.goOnFrom(log, log[0])
-		holders[1].saveDormantLife()
+		holders[1].saveDormantLife(cell)
 		r.pass(r.shape.checkpointEvery*2 + 3*time.Second)
 		holders[1].Kill() // a checkpoint must not forget it
 		east.goOnFrom(log, log[1:]...)
@@ -547,10 +558,12 @@ func TestARangeThatMissedPricesRemembersThatThroughARestart(t *testing.T) {
 		r.pass(7 * time.Second)
 		heal := cutRegions(east, 0)
 		east.goOnFrom(log, log[0])
-		holders[1].saveDormantLife()
+		holders[1].saveDormantLife(cell)
 		r.pass(r.shape.checkpointEvery*2 + 3*time.Second)
 		east.goOnFrom(log, log[1:]...)
 		startEmpty(log[:1])
+		r.pass(timing.Lapse + timing.Stuck)
+		east.resume(resumeOrder) // so that the range is saved
 		r.pass(r.shape.checkpointEvery*2 + 3*time.Second)
 		holders[1].Kill()
 		holders[1].start()
