@@ -17,8 +17,20 @@ import (
 // cut it asks the owning region itself, and fails with NotOwner if it can't
 // reach that region or is pinned to the other.
 func (c *Client) Multiplier(ctx context.Context, cell Cell) (*apiv1.Multiplier, error) {
+	var early *ticket[apiv1.Multiplier]
+	if owner, _ := c.zoneOwners.Load(cell.Zone()); owner == c.Region() {
+		var m *apiv1.Multiplier
+		n := c.best(c.table.Load().own, cellRoute(cell))
+		if m, early = tryShared(ctx, n, &n.shared.ownPrices, cell); m != nil && owner == m.OwnerRegion && c.admit(cell, m) {
+			return m, nil
+		}
+	}
+	return c.searchForMultiplier(ctx, cell, early)
+}
+
+func (c *Client) searchForMultiplier(ctx context.Context, cell Cell, early *ticket[apiv1.Multiplier]) (*apiv1.Multiplier, error) {
 	get := func(ctx context.Context, n *node) (*apiv1.Multiplier, error) {
-		return c.getMultiplier(ctx, n, cell)
+		return c.getMultiplier(ctx, n, cell, early)
 	}
 	var m *apiv1.Multiplier
 	err := c.retryRead(ctx, cellRoute(cell), func(targets []target) (err error) {

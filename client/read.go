@@ -41,8 +41,16 @@ func (o ReadOptions) wait() time.Duration {
 
 // Cell reads a cell's windows and totals.
 func (c *Client) Cell(ctx context.Context, cell Cell, o ReadOptions) (*apiv1.Cell, error) {
+	var early *ticket[apiv1.Cell]
+	if o == (ReadOptions{}) {
+		var got *apiv1.Cell
+		n := c.best(c.table.Load().own, cellRoute(cell))
+		if got, early = tryShared(ctx, n, &n.shared.cells, cell); got != nil {
+			return got, nil
+		}
+	}
 	req := &apiv1.GetCellRequest{Cell: cell.String(), Product: c.productOf(cell), WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
-	return read(ctx, c, cellRoute(cell), o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) { return c.getCell(ctx, n, cell, req) })
+	return read(ctx, c, cellRoute(cell), o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) { return c.getCell(ctx, n, cell, req, early) })
 }
 
 // Cells reads any number of cells, and returns them in order. Without a

@@ -125,25 +125,29 @@ func holderOverloaded(asked *node) *Error {
 // share gets a cell's answer in company if there is any. One sick range can
 // spoil a shared request, so if that fails, short of overload, the cell is
 // asked for alone, and gets an outcome of its own.
-func share[T any](ctx context.Context, n *node, q *gather.Queue[Cell, portion[T]], cell Cell, alone func() (*T, error)) (*T, error) {
-	if q.Alone() {
+func share[T any](ctx context.Context, n *node, q *gather.Queue[Cell, portion[T]], cell Cell, early *ticket[T], alone func() (*T, error)) (*T, error) {
+	answer := early.redeem(n)
+	if answer == nil && q.Alone() {
 		defer q.Back()
 		value, err := alone()
 		slowIfRefused(q, 1, err)
 		return value, err
+	} else if answer == nil {
+		answer = join(n, q, cell)
 	}
-	p, err := inCompany(ctx, n, q, cell)
-	switch {
-	case err != nil:
-		return nil, err
-	case p.value == nil && p.err == nil:
-		return askAlone(ctx, n, alone)
+	select {
+	case p := <-answer:
+		if p.value == nil && p.err == nil {
+			return askAlone(ctx, n, alone)
+		}
+		return p.value, p.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	return p.value, p.err
 }
 
-// inCompany waits for a cell's portion of the next shared request, or for ctx to end.
-func inCompany[T any](ctx context.Context, n *node, q *gather.Queue[Cell, portion[T]], cell Cell) (portion[T], error) {
+// join adds a cell to the next shared request, and returns where its portion will come.
+func join[T any](n *node, q *gather.Queue[Cell, portion[T]], cell Cell) chan portion[T] {
 	shared := make(chan portion[T], 1)
 	q.Ask([]Cell{cell}, func(portions []portion[T], err error) {
 		switch {
@@ -155,12 +159,7 @@ func inCompany[T any](ctx context.Context, n *node, q *gather.Queue[Cell, portio
 			shared <- portion[T]{}
 		}
 	})
-	select {
-	case p := <-shared:
-		return p, nil
-	case <-ctx.Done():
-		return portion[T]{}, ctx.Err()
-	}
+	return shared
 }
 
 // askAlone asks for a cell that a shared request failed to bring. Only a few do
@@ -183,17 +182,17 @@ func askAlone[T any](ctx context.Context, n *node, alone func() (*T, error)) (*T
 	}
 }
 
-func (c *Client) getCell(ctx context.Context, n *node, cell Cell, req *apiv1.GetCellRequest) (*apiv1.Cell, error) {
+func (c *Client) getCell(ctx context.Context, n *node, cell Cell, req *apiv1.GetCellRequest, early *ticket[apiv1.Cell]) (*apiv1.Cell, error) {
 	alone := func() (*apiv1.Cell, error) { return message(n.api().GetCell(ctx, connect.NewRequest(req))) }
 	if req.WindowEndMs != 0 || req.MinWatermarkMs != 0 {
 		return alone()
 	}
-	return share(ctx, n, &n.shared.cells, cell, alone)
+	return share(ctx, n, &n.shared.cells, cell, early, alone)
 }
 
 // getMultiplier shares a request once it has learned who owns the cell's zone.
 // That is only a hint, and every answer renews it.
-func (c *Client) getMultiplier(ctx context.Context, n *node, cell Cell) (m *apiv1.Multiplier, err error) {
+func (c *Client) getMultiplier(ctx context.Context, n *node, cell Cell, early *ticket[apiv1.Multiplier]) (m *apiv1.Multiplier, err error) {
 	req := &apiv1.GetMultiplierRequest{Cell: cell.String(), Product: c.productOf(cell)}
 	alone := func() (*apiv1.Multiplier, error) { return message(n.api().GetMultiplier(ctx, connect.NewRequest(req))) }
 	owner, known := c.zoneOwners.Load(cell.Zone())
@@ -201,9 +200,9 @@ func (c *Client) getMultiplier(ctx context.Context, n *node, cell Cell) (m *apiv
 	case !known:
 		m, err = alone()
 	case owner == c.Region():
-		m, err = share(ctx, n, &n.shared.ownPrices, cell, alone)
+		m, err = share(ctx, n, &n.shared.ownPrices, cell, early, alone)
 	default:
-		m, err = share(ctx, n, &n.shared.foreignPrices, cell, alone)
+		m, err = share(ctx, n, &n.shared.foreignPrices, cell, early, alone)
 	}
 	if err == nil && owner != m.OwnerRegion {
 		c.zoneOwners.Store(cell.Zone(), m.OwnerRegion)

@@ -127,7 +127,7 @@ func (c *Call) Close() error { return nil }
 // Answer ends a call whose body has been read.
 func (c *Call) Answer(m proto.Message) {
 	c.conn.SetWriteDeadline(time.Now().Add(c.SlowLimit))
-	c.failed = writeMessage(c.conn, answered, m)
+	c.failed = writeAnswer(c.conn, m)
 }
 
 // Refuse ends a call. The caller writes

@@ -41,9 +41,9 @@ type State interface {
 
 // Prices is this node's publisher.
 type Prices interface {
-	// Multiplier returns the cell's multiplier. It refuses with Elsewhere unless this
-	// node holds the range's lease, and with NotOwner if the other region prices the cell.
-	Multiplier(cell event.Cell) (board.Publication, error)
+	// Multipliers answers once for each cell, in any order, perhaps under a lock. It refuses with Elsewhere
+	// unless this node holds the range's lease, and with NotOwner if the other region prices the cell.
+	Multipliers(cells []event.Cell, answer func(i int, _ board.Publication, _ error))
 	// PriceHistory returns a range's, with the times up to which it has each region's publications. Any replica will do.
 	PriceHistory(r event.Range) (history.View, replica.Watermarks, error)
 }

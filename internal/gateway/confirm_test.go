@@ -100,7 +100,18 @@ type pricesBy struct {
 	multiplier func(event.Cell) (board.Publication, error)
 }
 
+func (p pricesBy) Multipliers(cells []event.Cell, answer func(int, board.Publication, error)) {
+	oneByOne(p.Multiplier, cells, answer)
+}
+
 func (p pricesBy) Multiplier(cell event.Cell) (board.Publication, error) { return p.multiplier(cell) }
+
+func oneByOne(multiplier func(event.Cell) (board.Publication, error), cells []event.Cell, answer func(int, board.Publication, error)) {
+	for i, cell := range cells {
+		p, err := multiplier(cell)
+		answer(i, p, err)
+	}
+}
 
 func pricingBy(multiplier func(cell event.Cell, now event.Millis) (board.Publication, error)) func(*Config) {
 	return func(c *Config) {

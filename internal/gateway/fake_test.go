@@ -300,6 +300,10 @@ func (n *node) PriceHistory(event.Range) (history.View, replica.Watermarks, erro
 	return history.View{}, replica.Watermarks{testNow, testNow}, nil
 }
 
+func (n *node) Multipliers(cells []event.Cell, answer func(int, board.Publication, error)) {
+	oneByOne(n.Multiplier, cells, answer)
+}
+
 func (n *node) Multiplier(cell event.Cell) (board.Publication, error) {
 	w := n.world
 	w.mu.Lock()

@@ -82,7 +82,7 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 // awaitReports gives the holders time to report before a snapshot is taken, which then has every step that the reports need.
 // A quiet range is otherwise vouched for only by its last step, and a healthy region's stream would begin partial.
 func awaitReports(ctx context.Context, f *watch.Follower) {
-	ctx, cancel := context.WithTimeout(ctx, timing.Silence/2)
+	ctx, cancel := context.WithTimeout(ctx, f.ReportsWithin())
 	defer cancel()
 	for !f.Reported() && ctx.Err() == nil {
 		select {

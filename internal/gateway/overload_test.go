@@ -55,6 +55,10 @@ func TestARegionThatIsLoadingSpendsLittleOnRefusingReads(t *testing.T) {
 // unpublished is the state of a node that has started in a cut, and waits for its twin.
 type unpublished struct{ Prices }
 
+func (s unpublished) Multipliers(cells []event.Cell, answer func(int, board.Publication, error)) {
+	oneByOne(s.Multiplier, cells, answer)
+}
+
 func (unpublished) Multiplier(event.Cell) (board.Publication, error) {
 	return board.Publication{}, errElsewhere
 }

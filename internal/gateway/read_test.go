@@ -235,6 +235,10 @@ type fadingPrices struct {
 	first, last atomic.Pointer[time.Time] // of its answers
 }
 
+func (s *fadingPrices) Multipliers(cells []event.Cell, answer func(int, board.Publication, error)) {
+	oneByOne(s.Multiplier, cells, answer)
+}
+
 func (s *fadingPrices) Multiplier(event.Cell) (board.Publication, error) {
 	now := time.Now()
 	if s.first.CompareAndSwap(nil, &now); now.Sub(*s.first.Load()) > 2*wanHedge {
@@ -283,6 +287,10 @@ type agingPrices struct {
 
 func (a agingPrices) Now() event.Millis     { return testNow + millis(a.Uptime()) }
 func (a agingPrices) Uptime() time.Duration { return time.Since(a.since) }
+
+func (a agingPrices) Multipliers(cells []event.Cell, answer func(int, board.Publication, error)) {
+	oneByOne(a.Multiplier, cells, answer)
+}
 
 func (a agingPrices) Multiplier(cell event.Cell) (board.Publication, error) {
 	if late := a.Uptime() >= time.Second; cell != testCell && !late || cell == testCell && late && a.once {

@@ -163,6 +163,10 @@ func (g *Gateway) snapshotHere(client admission.Client, id event.Range, area *ev
 // holders implements watch.Holders.
 type holders struct{ *Gateway }
 
+func (g holders) HasLog(s event.Shard) bool {
+	return slices.Contains(g.peers.Placement(g.Region).Shards[s].Planned, g.peers.Self)
+}
+
 func (g holders) Progress(ctx context.Context, region event.Region, ids []event.Range, note func(event.Range, board.Progress)) {
 	there := g.peers.Placement(region)
 	if there.Plan == nil {

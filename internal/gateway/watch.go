@@ -97,7 +97,9 @@ func (g logReplicas) Tail(attempt int, req *relaypb.TailRequest) *relaypb.TailRe
 }
 
 func (g *Gateway) tailHere(req *relaypb.TailRequest) *relaypb.TailResponse {
-	return watch.Answer(g.Log.History(event.Shard(req.Shard)), g.Cluster, req)
+	res := watch.Answer(g.Log.History(event.Shard(req.Shard)), g.Cluster, req)
+	res.Reports = g.watches.Reports(req)
+	return res
 }
 
 func (g *Gateway) parseWatched(ctx context.Context, req *apiv1.WatchMultipliersRequest) (*event.Area, *refusal.Error) {

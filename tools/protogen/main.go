@@ -36,6 +36,9 @@ func main() {
 			log.Fatalf("%s: %v", plugin, err)
 		}
 	}
+	if err := generate("protoc-gen-go-vtproto", forAnswers(request)); err != nil {
+		log.Fatalf("vtproto: %v", err)
+	}
 	if err := generateOpenAPI(request); err != nil {
 		log.Fatalf("OpenAPI: %v", err)
 	}

@@ -1042,7 +1042,9 @@ type TailRequest struct {
 	// A commit time, or zero for the log's present end.
 	After int64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Zero stands for every zone.
-	Zones         []uint64 `protobuf:"fixed64,3,rep,packed,name=zones,proto3" json:"zones,omitempty"`
+	Zones []uint64 `protobuf:"fixed64,3,rep,packed,name=zones,proto3" json:"zones,omitempty"`
+	// The regions whose holders' progress is wanted too.
+	ProgressOf    []uint32 `protobuf:"varint,4,rep,packed,name=progress_of,json=progressOf,proto3" json:"progress_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1098,6 +1100,13 @@ func (x *TailRequest) GetZones() []uint64 {
 	return nil
 }
 
+func (x *TailRequest) GetProgressOf() []uint32 {
+	if x != nil {
+		return x.ProgressOf
+	}
+	return nil
+}
+
 type TailResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where to go on from.
@@ -1108,7 +1117,9 @@ type TailResponse struct {
 	Trimmed bool `protobuf:"varint,3,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// With only the quotes of the zones that were asked for.
 	// Each claim among them has the quotes of all zones, and says what overrules it.
-	Steps         []*leasepb.Step `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
+	Steps []*leasepb.Step `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The latest that the replica has of each of the log's ranges.
+	Reports       []*TailResponse_Report `protobuf:"bytes,6,rep,name=reports,proto3" json:"reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1167,6 +1178,13 @@ func (x *TailResponse) GetTrimmed() bool {
 func (x *TailResponse) GetSteps() []*leasepb.Step {
 	if x != nil {
 		return x.Steps
+	}
+	return nil
+}
+
+func (x *TailResponse) GetReports() []*TailResponse_Report {
+	if x != nil {
+		return x.Reports
 	}
 	return nil
 }
@@ -1888,6 +1906,66 @@ func (x *ProgressResponse_Progress) GetWatermarkMs() int64 {
 	return 0
 }
 
+type TailResponse_Report struct {
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Range         uint32                     `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Region        uint32                     `protobuf:"varint,2,opt,name=region,proto3" json:"region,omitempty"`
+	Progress      *ProgressResponse_Progress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TailResponse_Report) Reset() {
+	*x = TailResponse_Report{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TailResponse_Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TailResponse_Report) ProtoMessage() {}
+
+func (x *TailResponse_Report) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TailResponse_Report.ProtoReflect.Descriptor instead.
+func (*TailResponse_Report) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *TailResponse_Report) GetRange() uint32 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *TailResponse_Report) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *TailResponse_Report) GetProgress() *ProgressResponse_Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 var File_twinsurge_relay_relay_proto protoreflect.FileDescriptor
 
 const file_twinsurge_relay_relay_proto_rawDesc = "" +
@@ -2006,16 +2084,23 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12,\n" +
 	"\x05zones\x18\x02 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x1b\n" +
 	"\tcommit_ms\x18\x03 \x01(\x03R\bcommitMs\x12!\n" +
-	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\"O\n" +
+	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\"p\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
-	"\x05zones\x18\x03 \x03(\x06R\x05zones\"\x89\x01\n" +
+	"\x05zones\x18\x03 \x03(\x06R\x05zones\x12\x1f\n" +
+	"\vprogress_of\x18\x04 \x03(\rR\n" +
+	"progressOf\"\xc9\x02\n" +
 	"\fTailResponse\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x03R\x04head\x12\x18\n" +
 	"\atrimmed\x18\x03 \x01(\bR\atrimmed\x12+\n" +
-	"\x05steps\x18\x04 \x03(\v2\x15.twinsurge.lease.StepR\x05stepsJ\x04\b\x05\x10\x06\"\xdd\x01\n" +
+	"\x05steps\x18\x04 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12>\n" +
+	"\areports\x18\x06 \x03(\v2$.twinsurge.relay.TailResponse.ReportR\areports\x1a~\n" +
+	"\x06Report\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\rR\x05range\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\rR\x06region\x12F\n" +
+	"\bprogress\x18\x03 \x01(\v2*.twinsurge.relay.ProgressResponse.ProgressR\bprogressJ\x04\b\x05\x10\x06\"\xdd\x01\n" +
 	"\rRecallRequest\x124\n" +
 	"\x02at\x18\x01 \x01(\v2\".twinsurge.v1.GetMultiplierRequestH\x00R\x02at\x12:\n" +
 	"\x04list\x18\x02 \x01(\v2$.twinsurge.v1.ListMultipliersRequestH\x00R\x04list\x126\n" +
@@ -2060,7 +2145,7 @@ func file_twinsurge_relay_relay_proto_rawDescGZIP() []byte {
 	return file_twinsurge_relay_relay_proto_rawDescData
 }
 
-var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*Refusal)(nil),                    // 0: twinsurge.relay.Refusal
 	(*PingRequest)(nil),                // 1: twinsurge.relay.PingRequest
@@ -2094,19 +2179,20 @@ var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*Surveys_Survey)(nil),             // 29: twinsurge.relay.Surveys.Survey
 	(*Snapshots_Snapshot)(nil),         // 30: twinsurge.relay.Snapshots.Snapshot
 	(*ProgressResponse_Progress)(nil),  // 31: twinsurge.relay.ProgressResponse.Progress
-	(*v1.Gap)(nil),                     // 32: twinsurge.v1.Gap
-	(*leasepb.Step)(nil),               // 33: twinsurge.lease.Step
-	(*v1.GetMultiplierRequest)(nil),    // 34: twinsurge.v1.GetMultiplierRequest
-	(*v1.ListMultipliersRequest)(nil),  // 35: twinsurge.v1.ListMultipliersRequest
-	(*v1.ScanHistoryRequest)(nil),      // 36: twinsurge.v1.ScanHistoryRequest
-	(*v1.Multiplier)(nil),              // 37: twinsurge.v1.Multiplier
-	(*v1.ListMultipliersResponse)(nil), // 38: twinsurge.v1.ListMultipliersResponse
-	(*v1.ScanHistoryResponse)(nil),     // 39: twinsurge.v1.ScanHistoryResponse
-	(*v1.ListBatchesRequest)(nil),      // 40: twinsurge.v1.ListBatchesRequest
-	(*v1.ListBatchesResponse)(nil),     // 41: twinsurge.v1.ListBatchesResponse
-	(*leasepb.Zones)(nil),              // 42: twinsurge.lease.Zones
-	(*v1.ScanRangeRequest)(nil),        // 43: twinsurge.v1.ScanRangeRequest
-	(*v1.ScanRangeResponse)(nil),       // 44: twinsurge.v1.ScanRangeResponse
+	(*TailResponse_Report)(nil),        // 32: twinsurge.relay.TailResponse.Report
+	(*v1.Gap)(nil),                     // 33: twinsurge.v1.Gap
+	(*leasepb.Step)(nil),               // 34: twinsurge.lease.Step
+	(*v1.GetMultiplierRequest)(nil),    // 35: twinsurge.v1.GetMultiplierRequest
+	(*v1.ListMultipliersRequest)(nil),  // 36: twinsurge.v1.ListMultipliersRequest
+	(*v1.ScanHistoryRequest)(nil),      // 37: twinsurge.v1.ScanHistoryRequest
+	(*v1.Multiplier)(nil),              // 38: twinsurge.v1.Multiplier
+	(*v1.ListMultipliersResponse)(nil), // 39: twinsurge.v1.ListMultipliersResponse
+	(*v1.ScanHistoryResponse)(nil),     // 40: twinsurge.v1.ScanHistoryResponse
+	(*v1.ListBatchesRequest)(nil),      // 41: twinsurge.v1.ListBatchesRequest
+	(*v1.ListBatchesResponse)(nil),     // 42: twinsurge.v1.ListBatchesResponse
+	(*leasepb.Zones)(nil),              // 43: twinsurge.lease.Zones
+	(*v1.ScanRangeRequest)(nil),        // 44: twinsurge.v1.ScanRangeRequest
+	(*v1.ScanRangeResponse)(nil),       // 45: twinsurge.v1.ScanRangeResponse
 }
 var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	5,  // 0: twinsurge.relay.Appends.requests:type_name -> twinsurge.relay.AppendRequest
@@ -2114,62 +2200,64 @@ var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	24, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
 	25, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
 	26, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
-	32, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
+	33, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
 	27, // 6: twinsurge.relay.ReadResponse.signals:type_name -> twinsurge.relay.ReadResponse.SignalsEntry
 	28, // 7: twinsurge.relay.Quotes.refusals:type_name -> twinsurge.relay.Quotes.RefusalsEntry
 	29, // 8: twinsurge.relay.Surveys.surveys:type_name -> twinsurge.relay.Surveys.Survey
 	30, // 9: twinsurge.relay.Snapshots.snapshots:type_name -> twinsurge.relay.Snapshots.Snapshot
 	31, // 10: twinsurge.relay.ProgressResponse.ranges:type_name -> twinsurge.relay.ProgressResponse.Progress
-	33, // 11: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
-	34, // 12: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
-	35, // 13: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
-	36, // 14: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
-	0,  // 15: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
-	37, // 16: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
-	38, // 17: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
-	39, // 18: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
-	40, // 19: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
-	0,  // 20: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
-	41, // 21: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
-	23, // 22: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
-	0,  // 23: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
-	0,  // 24: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 25: twinsurge.relay.Quotes.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 26: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
-	42, // 27: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
-	10, // 28: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
-	0,  // 29: twinsurge.relay.Snapshots.Snapshot.refusal:type_name -> twinsurge.relay.Refusal
-	33, // 30: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
-	42, // 31: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
-	0,  // 32: twinsurge.relay.ProgressResponse.Progress.refusal:type_name -> twinsurge.relay.Refusal
-	42, // 33: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
-	1,  // 34: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
-	3,  // 35: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
-	7,  // 36: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
-	9,  // 37: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	11, // 38: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
-	13, // 39: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
-	15, // 40: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
-	17, // 41: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
-	43, // 42: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	19, // 43: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
-	21, // 44: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
-	2,  // 45: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 46: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
-	8,  // 47: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	10, // 48: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	12, // 49: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
-	14, // 50: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
-	16, // 51: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
-	18, // 52: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
-	44, // 53: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	20, // 54: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
-	22, // 55: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
-	45, // [45:56] is the sub-list for method output_type
-	34, // [34:45] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	34, // 11: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
+	32, // 12: twinsurge.relay.TailResponse.reports:type_name -> twinsurge.relay.TailResponse.Report
+	35, // 13: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
+	36, // 14: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
+	37, // 15: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
+	0,  // 16: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
+	38, // 17: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
+	39, // 18: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
+	40, // 19: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
+	41, // 20: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
+	0,  // 21: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
+	42, // 22: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
+	23, // 23: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
+	0,  // 24: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 25: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 26: twinsurge.relay.Quotes.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 27: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
+	43, // 28: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
+	10, // 29: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
+	0,  // 30: twinsurge.relay.Snapshots.Snapshot.refusal:type_name -> twinsurge.relay.Refusal
+	34, // 31: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
+	43, // 32: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
+	0,  // 33: twinsurge.relay.ProgressResponse.Progress.refusal:type_name -> twinsurge.relay.Refusal
+	43, // 34: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
+	31, // 35: twinsurge.relay.TailResponse.Report.progress:type_name -> twinsurge.relay.ProgressResponse.Progress
+	1,  // 36: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
+	3,  // 37: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
+	7,  // 38: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
+	9,  // 39: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
+	11, // 40: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
+	13, // 41: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
+	15, // 42: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
+	17, // 43: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
+	44, // 44: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	19, // 45: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
+	21, // 46: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
+	2,  // 47: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 48: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
+	8,  // 49: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	10, // 50: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	12, // 51: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
+	14, // 52: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
+	16, // 53: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
+	18, // 54: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
+	45, // 55: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	20, // 56: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
+	22, // 57: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
+	47, // [47:58] is the sub-list for method output_type
+	36, // [36:47] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_relay_relay_proto_init() }
@@ -2188,7 +2276,7 @@ func file_twinsurge_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_relay_relay_proto_rawDesc), len(file_twinsurge_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

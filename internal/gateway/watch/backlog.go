@@ -33,9 +33,7 @@ func (h *Hub) Follow(area *event.Area, product event.Product) *Follower {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.start()
-	if len(h.backlog.followers) == 0 {
-		h.progress = h.pollProgress()
-	}
+	h.pollProgress()
 	f.progress = h.progress
 	f.next = h.backlog.first + len(h.backlog.steps)
 	h.backlog.followers = append(h.backlog.followers, f)
@@ -49,9 +47,7 @@ func (f *Follower) Close() {
 	defer h.mu.Unlock()
 	f.err = context.Canceled
 	h.backlog.followers = slices.DeleteFunc(h.backlog.followers, func(other *Follower) bool { return other == f })
-	if h.backlog.trim(); len(h.backlog.followers) == 0 {
-		h.progress.stop()
-	}
+	h.backlog.trim()
 	h.stopIfIdle()
 }
 

@@ -34,8 +34,9 @@ const maxWaitingCells = 1 << 22
 // Hub shares the reading of the logs among a node's streams. It has one tail
 // for each shard, which asks for the zones that any of them watches, and none if there are no streams.
 type Hub struct {
-	// Holders must be set before Follow is called.
+	// Holders and Life must be set before Follow or Reports is called.
 	Holders Holders
+	Life    context.Context
 
 	cluster  *settings.Cluster
 	logs     Logs
@@ -46,7 +47,7 @@ type Hub struct {
 	subscribers []*Subscriber
 	byZone      map[event.Cell][]*Subscriber
 	backlog     backlog
-	progress    *progress          // while there are followers
+	progress    *progress
 	stop        context.CancelFunc // ends the tails; nil if there are none
 	latest      *latest
 	// epochs has the highest seen for each zone and range. Within an epoch the log is in order,
@@ -80,7 +81,7 @@ type Publication struct {
 // NewHub returns a hub whose slow subscribers may hold maxBytes in all.
 func NewHub(cluster *settings.Cluster, logs Logs, maxBytes int64) *Hub {
 	return &Hub{cluster: cluster, logs: logs, budget: admission.NewBudget(streamMemory, maxBytes), maxCells: maxWaitingCells,
-		backlog: backlog{maxBytes: maxBytes / 4}, byZone: map[event.Cell][]*Subscriber{}, moved: map[event.Shard]time.Time{}}
+		progress: newProgress(cluster), backlog: backlog{maxBytes: maxBytes / 4}, byZone: map[event.Cell][]*Subscriber{}, moved: map[event.Shard]time.Time{}}
 }
 
 // Join opens a stream of one product in an area.

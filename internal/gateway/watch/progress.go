@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -24,45 +27,58 @@ const (
 type Holders interface {
 	// Progress passes note the reports that come before ctx ends.
 	Progress(ctx context.Context, region event.Region, ranges []event.Range, note func(event.Range, board.Progress))
+	// HasLog reports whether this node is to have a replica of a log.
+	HasLog(event.Shard) bool
 }
 
 // progress keeps the holders' latest reports. A log can't tell a range whose prices
 // stand still from one whose holder is dead, so a follower's watermark rests on these unless every range keeps stepping.
+//
+// Only a log's replicas ask the holders of its leases. Other nodes get the reports with
+// their tails' answers, so neither a holder's calls nor a follower's grow with the region.
 type progress struct {
-	stop    context.CancelFunc
-	stepped [][2]time.Time // by range and region: when its last whole step was delivered. It is guarded by the hub's lock
+	// These are guarded by the hub's lock.
+	polling  bool
+	stepped  [][2]time.Time // by range and region: when its last whole step was delivered
+	wantedAt [][2]time.Time // by shard and region: when another node's tail last asked for reports
 
 	mu      sync.RWMutex
 	reports [][2][]board.Progress // by range and region, the latest last
 	heard   [][2]time.Time        // likewise: when that one came
 }
 
-// pollProgress asks for reports on the followers' ranges until it is stopped.
-func (h *Hub) pollProgress() *progress {
-	life, stop := context.WithCancel(context.Background())
-	p := &progress{stop: stop, stepped: make([][2]time.Time, h.cluster.Ranges), reports: make([][2][]board.Progress, h.cluster.Ranges),
-		heard: make([][2]time.Time, h.cluster.Ranges)}
+func newProgress(cluster *settings.Cluster) *progress {
+	return &progress{stepped: make([][2]time.Time, cluster.Ranges), wantedAt: make([][2]time.Time, cluster.Shards),
+		reports: make([][2][]board.Progress, cluster.Ranges), heard: make([][2]time.Time, cluster.Ranges)}
+}
+
+// pollProgress asks for reports for as long as any are wanted. It is called with the hub's lock held.
+func (h *Hub) pollProgress() {
+	p := h.progress
+	if p.polling {
+		return
+	}
+	p.polling = true
 	go func() {
-		for life.Err() == nil {
-			ranges, quiet := h.followedRanges(p)
+		for due, wanted := h.rangesToPoll(); wanted; due, wanted = h.rangesToPoll() {
 			for region := range event.Region(2) {
-				if !quiet[region] {
+				if len(due[region]) == 0 {
 					continue
 				}
 				go func() { // a round may outlast the period
-					ctx, cancel := context.WithTimeout(life, timing.Silence)
+					ctx, cancel := context.WithTimeout(h.Life, timing.Silence)
 					defer cancel()
-					h.Holders.Progress(ctx, region, ranges, func(r event.Range, report board.Progress) { p.note(r, region, report) })
+					h.Holders.Progress(ctx, region, due[region], func(r event.Range, report board.Progress) { p.note(r, region, report) })
 					h.wakeFollowers()
 				}()
 			}
 			select {
 			case <-time.After(time.Until(time.Now().Truncate(progressPeriod).Add(progressPeriod))):
-			case <-life.Done():
+			case <-h.Life.Done():
+				return
 			}
 		}
 	}()
-	return p
 }
 
 func (h *Hub) wakeFollowers() {
@@ -73,30 +89,108 @@ func (h *Hub) wakeFollowers() {
 	}
 }
 
-// followedRanges also reports, by region, whether any of them is quiet. All are then asked about: it takes as many calls, and the others may be next.
-func (h *Hub) followedRanges(p *progress) (ranges []event.Range, quiet [2]bool) {
+// followedRanges also reports, by region, whether any of them is quiet. All are then asked about:
+// it takes as many calls, and the others may be next. It is called with the hub's lock held.
+func (h *Hub) followedRanges() (followed []bool, quiet [2]bool) {
+	followed = make([]bool, h.cluster.Ranges)
+	stepping := time.Now().Add(-steppingFor)
+	for r := range followed {
+		followed[r] = slices.ContainsFunc(h.backlog.followers, func(f *Follower) bool { return f.touches[r] })
+		for region, at := range h.progress.stepped[r] {
+			quiet[region] = quiet[region] || followed[r] && at.Before(stepping)
+		}
+	}
+	return followed, quiet
+}
+
+// rangesToPoll returns them by region. Once nobody wants any, it ends the polling.
+func (h *Hub) rangesToPoll() (due map[event.Region][]event.Range, wanted bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for r := range event.Range(h.cluster.Ranges) {
-		if slices.ContainsFunc(h.backlog.followers, func(f *Follower) bool { return f.touches[r] }) {
-			ranges = append(ranges, r)
-			for region, at := range p.stepped[r] {
-				quiet[region] = quiet[region] || time.Since(at) > steppingFor
+	due = map[event.Region][]event.Range{}
+	followed, quiet := h.followedRanges()
+	for r := range event.Range(len(followed)) {
+		s := r.LeaseShard(h.cluster.Shards)
+		for region := range event.Region(2) {
+			if followed[r] && quiet[region] && h.Holders.HasLog(s) || time.Since(h.progress.wantedAt[s][region]) < timing.Silence {
+				due[region] = append(due[region], r)
 			}
 		}
 	}
-	return ranges, quiet
+	h.progress.polling = len(due)+len(h.backlog.followers) > 0
+	return due, h.progress.polling
+}
+
+// reportsWanted returns the regions whose reports a shard's tail is to bring.
+func (h *Hub) reportsWanted(s event.Shard) (regions []uint32) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.backlog.followers) == 0 || h.Holders.HasLog(s) {
+		return nil
+	}
+	_, quiet := h.followedRanges()
+	for region := range uint32(len(quiet)) {
+		if quiet[region] {
+			regions = append(regions, region)
+		}
+	}
+	return regions
+}
+
+// Reports returns those that another node's tail asks for, and keeps them coming.
+func (h *Hub) Reports(req *relaypb.TailRequest) (reports []*relaypb.TailResponse_Report) {
+	p := h.progress
+	for region := range uint32(2) {
+		if !slices.Contains(req.ProgressOf, region) {
+			continue
+		}
+		h.mu.Lock()
+		p.wantedAt[req.Shard][region] = time.Now()
+		h.pollProgress()
+		h.mu.Unlock()
+
+		p.mu.RLock()
+		for r := range event.Range(len(p.reports)) {
+			if kept := p.reports[r][region]; time.Since(p.heard[r][region]) < steppingFor && r.LeaseShard(h.cluster.Shards) == event.Shard(req.Shard) {
+				last := kept[len(kept)-1]
+				reports = append(reports, &relaypb.TailResponse_Report{Range: uint32(r), Region: region, Progress: &relaypb.ProgressResponse_Progress{
+					Zones: lease.EncodeZones(last.Zones), CommitMs: int64(last.Commit), WatermarkMs: int64(last.Watermark)}})
+			}
+		}
+		p.mu.RUnlock()
+	}
+	return reports
+}
+
+// hearReports takes those that a tail has brought.
+func (h *Hub) hearReports(reports []*relaypb.TailResponse_Report) {
+	for _, r := range reports {
+		if m := r.Progress; int(r.Range) < h.cluster.Ranges && r.Region <= uint32(event.West) && m != nil {
+			h.progress.note(event.Range(r.Range), event.Region(r.Region),
+				board.Progress{Zones: lease.DecodeZones(m.Zones), Commit: event.Millis(m.CommitMs), Watermark: event.Millis(m.WatermarkMs)})
+		}
+	}
+	if len(reports) > 0 {
+		h.wakeFollowers()
+	}
 }
 
 func (p *progress) note(r event.Range, region event.Region, report board.Progress) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	kept := p.reports[r][region]
-	if len(kept) == progressKept {
+	if n := len(kept); n > 0 && kept[n-1].Commit == report.Commit && kept[n-1].Watermark == report.Watermark {
+		kept = kept[:n-1] // a tail brings each several times
+	} else if n == progressKept {
 		kept = slices.Delete(kept, 0, 1)
 	}
 	p.reports[r][region] = append(kept, report)
 	p.heard[r][region] = time.Now()
+}
+
+// ReportsWithin returns how long a healthy cluster takes to have Reported: a tail's poll that asks, a round of the holders, and a poll that fetches.
+func (f *Follower) ReportsWithin() time.Duration {
+	return progressPeriod + timing.Beat + 2*f.hub.tailPause()
 }
 
 // Reported reports whether both regions have lately spoken for each of the follower's ranges, by a report or a step.

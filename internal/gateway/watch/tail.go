@@ -56,8 +56,12 @@ type arrival struct {
 	logTime event.Millis
 }
 
+func (h *Hub) tailPause() time.Duration {
+	return max(timing.Poll, time.Duration(h.cluster.Shards)*time.Second/tailsPerSecond)
+}
+
 func (t *tail) run(life context.Context) {
-	pause := max(timing.Poll, time.Duration(t.cluster.Shards)*time.Second/tailsPerSecond)
+	pause := t.tailPause()
 	for t.movedAt = time.Now(); life.Err() == nil; {
 		if more := t.poll(life); !more {
 			select {
@@ -72,7 +76,8 @@ func (t *tail) run(life context.Context) {
 func (t *tail) poll(life context.Context) (more bool) {
 	defer t.atOnce(life, t.deliverDue)
 	zones, newcomers := t.wanted(t.shard)
-	res := t.logs.Tail(t.attempt, &relaypb.TailRequest{Shard: uint32(t.shard), After: int64(t.after), Zones: zones})
+	res := t.logs.Tail(t.attempt, &relaypb.TailRequest{Shard: uint32(t.shard), After: int64(t.after), Zones: zones, ProgressOf: t.reportsWanted(t.shard)})
+	t.hearReports(res.GetReports())
 	through := event.Millis(res.GetThrough())
 	if through <= t.after {
 		if through == 0 || time.Since(t.movedAt) > timing.Silence/2 { // a log closes time far more often than that

@@ -57,8 +57,9 @@ func (p *Publisher) Survey(id event.Range, q *board.Query) (board.Survey, error)
 	if q.Limit == 0 {
 		return s, nil
 	}
+	var at instant
 	for _, price := range p.rank(r, q, &s) {
-		if publication, err := p.multiplier(id, r, locked, tenure, &books, price.Cell); err != nil {
+		if publication, err := p.multiplier(id, r, locked, tenure, &books, &at, price.Cell); err != nil {
 			s.Unsettled = append(s.Unsettled, price.Cell)
 		} else {
 			s.Publications = append(s.Publications, publication)

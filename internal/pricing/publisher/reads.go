@@ -1,6 +1,8 @@
 package publisher
 
 import (
+	"slices"
+
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
@@ -27,22 +29,48 @@ var (
 	errAbstains   = refusal.New(refusal.Unsound, "the region that owns this cell has lost events, and gives no price until its zones are moved or it is rebuilt; see 'twinsurge status'")
 )
 
-// Multiplier implements gateway.Prices. The lease is checked under the range's lock, so there was a
-// moment during the call at which this node owned the cell and the answer was in force.
-func (p *Publisher) Multiplier(cell event.Cell) (board.Publication, error) {
-	id := p.Cluster.RangeOf(cell)
-	locked, served := p.State.Lock(id)
-	if !served {
-		return board.Publication{}, errNoLease
-	}
-	defer locked.Unlock()
-	r := locked.Prices().(*priced)
-	tenure := p.Leases.Tenure(id, r.load)
-	books := p.latestBooks().neededBy(r)
-	return p.multiplier(id, r, locked, tenure, &books, cell)
+// Multiplier is Multipliers for one cell.
+func (p *Publisher) Multiplier(cell event.Cell) (out board.Publication, err error) {
+	p.Multipliers([]event.Cell{cell}, func(_ int, got board.Publication, refused error) { out, err = got, refused })
+	return out, err
 }
 
-func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure, books *books, cell event.Cell) (board.Publication, error) {
+// Multipliers implements gateway.Prices. The lease is checked under the range's lock, so for each cell
+// there was a moment during the call at which this node owned the cell and the answer was in force.
+func (p *Publisher) Multipliers(cells []event.Cell, answer func(i int, _ board.Publication, _ error)) {
+	const indexBits = 32
+	order := make([]uint64, len(cells))
+	for i, cell := range cells {
+		order[i] = uint64(p.Cluster.RangeOf(cell))<<indexBits | uint64(i)
+	}
+	slices.Sort(order)
+	for len(order) > 0 {
+		id := event.Range(order[0] >> indexBits)
+		end, _ := slices.BinarySearch(order, (uint64(id)+1)<<indexBits)
+		same, served := order[:end], false
+		p.with(id, func(r *priced, locked replica.Locked) {
+			served = true
+			tenure, books := p.Leases.Tenure(id, r.load), p.latestBooks().neededBy(r)
+			var at instant
+			for _, key := range same {
+				got, err := p.multiplier(id, r, locked, tenure, &books, &at, cells[uint32(key)])
+				answer(int(uint32(key)), got, err)
+			}
+		})
+		for i := 0; i < len(same) && !served; i++ {
+			answer(int(uint32(same[i])), board.Publication{}, errNoLease)
+		}
+		order = order[end:]
+	}
+}
+
+// instant is what the clocks say for all the cells that are read under one hold of a range's lock. The first cell fills it in.
+type instant struct {
+	now, watermark, capsUntil event.Millis
+	capsFresh                 bool
+}
+
+func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure, books *books, at *instant, cell event.Cell) (board.Publication, error) {
 	zoneTerm, owned := p.owns(cell.Zone(), tenure)
 	switch {
 	case zoneTerm.Owner() != p.region && max(zoneTerm, r.ZoneTerm(cell.Zone())).Owner() != p.region: // the log may know better than a grant, or the lack of one
@@ -60,20 +88,24 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 		return board.Publication{}, errNoLease
 	}
 	locked.CountRead()
-	now := p.env.Now()
-	p.enter(id, r, locked, tenure)
-	q, next, known := r.inForce(cell, now)
+	if at.now == 0 {
+		at.now = p.env.Now()
+		p.enter(id, r, locked, tenure)
+		at.watermark = min(locked.Watermark(), tenure.Sure(p.env.Uptime()))
+		at.capsUntil, at.capsFresh = p.capsUntil(books, id)
+	}
+	q, next, known := r.inForce(cell, at.now)
 	if !known {
 		return board.Publication{}, errNotInForce
 	}
 	out := board.Publication{Quote: q.Quote, Receipt: q.Receipt, Epoch: lease.EpochOf(zoneTerm, tenure.Term),
-		Watermark: min(locked.Watermark(), edition.through, tenure.Sure(p.env.Uptime()))}
+		Watermark: min(at.watermark, edition.through)}
 	// A step that the range has yet to read is dated after its commit, and an upcoming one after the present.
 	out.AsOf = max(out.Published, p.read(id, locked), r.foreseen)
 	if next != nil {
 		out.Until = next.inForceBy()
 	}
-	out.UnlessStep, out.DraftUntil = r.draftTerms(cell, now)
+	out.UnlessStep, out.DraftUntil = r.draftTerms(cell, at.now)
 	out.NextStep = r.applied + 1
 	c := &window.Change{Cell: cell}
 	c.Distinct, c.Slot = locked.Windows().Distinct(cell)
@@ -89,8 +121,7 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 		ceiling = min(ceiling, books.For(cell).Ceiling)
 	}
 	if out.Value > rule.Par {
-		var fresh bool
-		if out.CapsUntil, fresh = p.capsUntil(books, id); !fresh {
+		if out.CapsUntil = at.capsUntil; !at.capsFresh {
 			return board.Publication{}, errCapUnheard
 		}
 		out.Heard = books.heard
