@@ -96,6 +96,7 @@ type node struct {
 	watermarks replica.Watermarks
 	lacking    bool // its region has lost entries
 	strayed    bool
+	waking     bool
 }
 
 func newWorld(t testing.TB, options ...func(*Config)) *world {
@@ -277,6 +278,9 @@ func (n *node) Read(cell event.Cell, end event.Second, into *replica.Reading) er
 	}
 	n.world.mu.Lock()
 	defer n.world.mu.Unlock()
+	if n.waking {
+		return refusal.New(refusal.Waking, "it is taking over")
+	}
 	if n.strayed {
 		return refusal.New(refusal.Unsound, "it has strayed")
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -77,6 +78,27 @@ func TestNoCursorPassesAHoleInTheHistory(t *testing.T) {
 		scan.Msg.ToMs = int64(testNow - 70_000)
 		if page, err := east.ScanHistory(t.Context(), scan); err != nil || page.Msg.FinalMs < scan.Msg.ToMs {
 			t.Errorf("a scan of a span before the hole: %v, %v", page, err)
+		}
+	})
+}
+
+func TestTheTwinAnswersForAWakingStandbyOnlyInFull(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		east, start := w.nodes[event.East], time.Now()
+		w.set(func() { east[1].waking, east[2].waking = true, true })
+		if east[0].cell(t, 0); time.Since(start) > readHedge {
+			t.Errorf("the twin's answer took %v", time.Since(start))
+		}
+
+		w.set(func() {
+			for _, n := range w.nodes[event.West] {
+				n.watermarks[event.East] = testNow - 5000
+			}
+		})
+		time.AfterFunc(time.Second, func() { w.set(func() { east[2].waking = false }) })
+		if got := east[0].cell(t, 0); got.Watermarks.East < int64(testNow-1000) {
+			t.Errorf("the read didn't wait for a whole answer: %v", got)
 		}
 	})
 }

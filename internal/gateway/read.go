@@ -165,14 +165,27 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		queries[i] = forward.Query{Cell: cell, End: end}
 	}
 	var refused *refusal.Error
+	twin := standIn{peers: g.peers, region: region}
 	s := search[forward.Query, forward.Reading]{Questions: queries, Hedge: readHedge, Patience: timing.Stuck,
-		Nodes: func(q forward.Query) []*forward.Peer { return g.replicas(region, g.Cluster.RangeOf(q.Cell)) },
+		Nodes: func(q forward.Query) []*forward.Peer {
+			id := g.Cluster.RangeOf(q.Cell)
+			return twin.after(g.replicas(region, id), id)
+		},
 		Ask: func(to *forward.Peer, queries []forward.Query, done func([]forward.Reading, error)) {
 			g.askRead(ctx, to, queries, live, minWatermark, done)
 		},
 		Settle: func(i int, from *forward.Peer, r *forward.Reading) bool {
+			if twin.is(from) { // this region will soon give a whole answer, so only such a one will do
+				if r.Refused == nil && good(&r.Reading) && !r.Lacking && !partial(r.Watermarks.Least(), g.Clock.Now()+timing.Late) {
+					best[i] = &r.Reading
+				}
+				return best[i] == &r.Reading
+			}
 			if r.Refused != nil {
-				if r.Refused.Reason == refusal.Elsewhere {
+				if r.Refused.Reason == refusal.Waking && live {
+					twin.callFor(g.Cluster.RangeOf(cells[i]))
+				}
+				if r.Refused.Reason == refusal.Elsewhere || r.Refused.Reason == refusal.Waking {
 					return false
 				}
 				if refused = r.Refused; refused.Reason == refusal.Overloaded {

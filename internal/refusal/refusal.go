@@ -33,6 +33,9 @@ const (
 // its lease. The gateway acts on it; a client never sees it.
 const Elsewhere Reason = "elsewhere"
 
+// Waking is Elsewhere from a passive standby that is taking its range over. The gateway asks the other region for the windows meanwhile.
+const Waking Reason = "waking"
+
 // Unsound means that entries which a log has lost could make this node's answer a wrong one.
 // The gateway asks the other region if that can answer; a client sees Unavailable.
 const Unsound Reason = "unsound"

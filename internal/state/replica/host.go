@@ -100,6 +100,7 @@ type Host struct {
 
 	servedElsewhere []atomic.Bool // by range
 	superseded      []atomic.Bool // by range: a log that is being refilled has turned its last load away
+	waking          []atomic.Bool // by range: it was passive, and has yet to serve
 	starting        atomic.Bool
 	lagging         atomic.Bool
 
@@ -123,6 +124,7 @@ func New(env actor.Env, cfg Config) *Host {
 		superseded: make([]atomic.Bool, cfg.Cluster.Ranges),
 		paces:      make([]pace, cfg.Cluster.Shards), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
 	h.sharedHeads = make([]atomic.Int64, cfg.Cluster.Shards)
+	h.waking = make([]atomic.Bool, cfg.Cluster.Ranges)
 	h.preloads = map[event.Range]*preload{}
 	h.recounts = newRecountSpace(&cfg)
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h), cfg.Rules)
@@ -197,6 +199,7 @@ func (h *Host) Bereft(id event.Range) bool {
 }
 
 func (h *Host) retire(id event.Range) {
+	h.waking[id].Store(false)
 	h.endLoad(id)
 	if r := h.slots[id].Load(); r != nil && !r.retired {
 		r.mu.Lock()

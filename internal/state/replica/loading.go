@@ -57,12 +57,12 @@ type parked struct {
 	windows *window.Range
 	prices  Prices
 	err     error
-	woken   bool // it was a passive standby
 }
 
 func (h *Host) load(m checkpoint.Load) {
 	h.wanted[m.Range], h.queued = m.Attempt, append(h.queued, m)
 	h.queuedAt[m.Range] = h.env.Uptime()
+	h.waking[m.Range].Store(h.preloads[m.Range] != nil)
 	h.follower.Loading(m.Range, m.At)
 	h.loadNext()
 }
@@ -115,7 +115,7 @@ func (h *Host) spans() window.Spans {
 }
 
 func (h *Host) startLoad(m checkpoint.Load, priority int) {
-	p, giveWay := parked{Load: m, woken: h.preloads[m.Range] != nil}, h.cfg.Background.While(h.canWait(m.Range))
+	p, giveWay := parked{Load: m}, h.cfg.Background.While(h.canWait(m.Range))
 	preloaded := h.takePreload(m.Range)
 	h.loading[priority]++
 	h.env.Go(func() {
@@ -146,7 +146,7 @@ func (h *Host) unpark() {
 			return false
 		}
 		h.loaded(p)
-		woken = woken || p.woken
+		woken = woken || h.waking[p.Range].Load()
 		return true
 	})
 	if woken {

@@ -39,7 +39,13 @@ func TestAPassiveStandbyIsPreloadedUnlessItsLoadIsShort(t *testing.T) {
 			t.Fatalf("with %v: %v, %d events counted, preloaded is %t: %v", coldLoad, err, g.replayed, preloaded != nil, g.host.Status())
 		}
 		silence()
-		g.Run(1200 * time.Millisecond)
+		g.speed = 0
+		g.Run(time.Second)
+		if _, err := g.read(); refusal.ReasonOf(err) != refusal.Waking {
+			t.Errorf("in the replay, a read got %v", err)
+		}
+		g.speed = 1000
+		g.Run(300 * time.Millisecond)
 		if g.checkLevel(); wantPreloaded && g.host.slots[id].Load().windows != preloaded {
 			t.Error("the takeover loaded the checkpoint again")
 		}

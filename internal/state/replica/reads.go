@@ -39,7 +39,10 @@ type Page struct {
 	ReadThrough event.Millis // of both regions' logs
 }
 
-var errNotServing = refusal.New(refusal.Elsewhere, "this node isn't serving the cell's range")
+var (
+	errNotServing = refusal.New(refusal.Elsewhere, "this node isn't serving the cell's range")
+	errWaking     = refusal.New(refusal.Waking, "this node is taking the cell's range over")
+)
 
 // lockServing returns the range locked, or nil if it isn't being served.
 func (h *Host) lockServing(id event.Range) *running {
@@ -82,7 +85,9 @@ func diskRefusal(id event.Range, err error) error {
 // Read implements gateway.State.
 func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
 	r := h.lockServing(h.cfg.Cluster.RangeOf(cell))
-	if r == nil {
+	if r == nil && h.waking[h.cfg.Cluster.RangeOf(cell)].Load() {
+		return errWaking
+	} else if r == nil {
 		return errNotServing
 	}
 	if r.strayed() {

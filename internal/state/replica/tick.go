@@ -41,6 +41,7 @@ func (h *Host) tick() {
 		r.measure(h.heads, uptime)
 		if r.serving && uptime-r.ratedAt >= timing.Report || !r.serving && r.mayStart(now, uptime) {
 			r.keepUp(uptime)
+			h.waking[r.id].Store(false)
 		}
 	}
 	h.noteStarting()
