@@ -57,6 +57,9 @@ const (
 	candidacyLeases  = 2  // a publisher that is silent this long is taken to be stuck
 )
 
+// RenewalWait returns how long a renewal may wait for an entry, before its holder looks for another leader.
+func RenewalWait(lease time.Duration) time.Duration { return 2 * lease / checksPerLease }
+
 // headStart covers a round of the feed and a repeated renewal, by which two replicas that start together can differ.
 const headStart = timing.Silence * 3 / 4
 
@@ -82,6 +85,7 @@ type tenancy struct {
 	granted atomic.Pointer[granted]
 
 	leader   string
+	idle     bool // the log was, at the last grant
 	seq      uint64
 	asked    [checksPerLease]moment // when each recent seq was sent
 	answered uint64                 // the seq of the last grant
@@ -185,7 +189,11 @@ func (h *Holder) check() {
 		}
 		ranges = slices.DeleteFunc(ranges, func(r event.Range) bool { return h.defers(t, r) })
 		age := h.env.Uptime() - t.asked[t.seq%checksPerLease].uptime
-		overdue := t.answered != t.seq && age >= h.cluster.Lease/checksPerLease*3/2
+		patience := RenewalWait(h.cluster.Lease) - h.cluster.Lease/checksPerLease/2
+		if t.leader != "" && t.idle { // which takes the whole wait
+			patience += h.cluster.Lease / checksPerLease
+		}
+		overdue := t.answered != t.seq && age >= patience
 		changed := len(ranges) != len(t.bids) || len(t.yield) > 0 ||
 			slices.ContainsFunc(ranges, func(r event.Range) bool { return t.bids[r].Load != h.candidacy[r].Load })
 		if overdue || t.seq-t.answered > 1 { // renewals that keep changing never grow old
@@ -290,6 +298,7 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 			next.holdings[r], news = holding{given.Load, given.Term, settled(g, i)}, true
 		}
 	}
+	t.idle = g.Idle
 	t.leader, t.answered = from.Node, g.Seq
 	h.handOver(t, g.Yield)
 	t.granted.Store(&next)
