@@ -56,7 +56,7 @@ func (r *round) placeRanges(ranges, logs []*group, duties []float64) {
 	r.balance(tier{groups: ranges, logs: logs, fixed: bulky, copies: true, to: replicas, swapTo: plan.Copies, overhead: others})
 	r.balance(tier{groups: ranges, logs: logs, copies: true, from: replicas, to: plan.Copies, swapTo: plan.Copies, light: true,
 		overhead: func(n *node, total float64) float64 { return duties[n.index] * total }})
-	if r.current.Version == 0 {
+	if r.current.Version == 0 && len(r.nodes) == plan.Copies { // where a takeover is largest
 		alternatePublishers(ranges)
 	}
 	r.balance(tier{groups: ranges, logs: logs, to: 1, swapTo: replicas, light: true})
