@@ -45,5 +45,5 @@ On real processes, 2 × 3 nodes shared two cores of a busy machine, with their d
 
 ## Not done
 
-- **A move still holds up its range for 100 to 250 ms.**
+- **A move still holds up its range for 100 to 250 ms.** That [has since been mended](reads-at-scale.md#handing-a-lease-over).
 - **Streams are still weighed above a fixed 50 a node, and not averaged.** Streams that come and go were not tried.

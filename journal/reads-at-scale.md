@@ -53,6 +53,7 @@ The planner gives a range to a node that votes in its lease log, or has other ra
 | Before | 2,088 | 19,601 | 1.9, 2.1 |
 | 1,000 messages a core | 1,213 | 1,645 | 29, 70 |
 | **1,500** | 1,313 | 2,164 | 19, 43 |
+| The same on 2 × 500, with 64 logs and 512 ranges | 908 | 1,849 | 31, 49 |
 
 **So a surge on one-core machines waits 19 ms where it waited 2**, while every node reads without pause. Two cores halve that. The tree, the pace and the placement were not counted one by one.
 
@@ -63,3 +64,44 @@ It is now asked for again after 50 ms and a backoff. While a node owes four such
 
 - One owed part would be too few to close the gate: forty nodes that each refuse 5% would by estimate let 30 reads a second through.
 - Asking the standby was not built for the Go client. A part's cells have many standbys, so one refused call would become several.
+
+## Mirrors of quiet ranges
+
+Each node with a mirror called every holder four times a second. Now only a log's replicas do, for that log's ranges, and other nodes get the reports with their tails' answers.
+That ages a quiet mirror's watermark by one more pause of its tail: 100 ms up to 10 logs, and 640 at 64, where it may then reach 2 s. No large region was run with mirrors.
+
+## Handing a lease over
+
+The release waited for an entry, a follower learned of that commit only with the next entry, and the successor pulled it a round later. A moving price then waited for the last step's date, or for the successor's first.
+
+- The holder lets go 90 ms into a tick, when its last step is in force and has reached the standby.
+- The leader commits the release at once.
+- The grant names the last step's commit time, and the successor needs to have read only that far.
+
+In the simulator, with a price that moves at every tick and syncs of 1 ms, ten handovers left it without a holder for 152 to 454 ms before, and 6 to 8 after. The three were not timed apart.
+A client also waits for the successor's first confirmation and one lap of a search. Having the old holder answer until its release is stored would close the rest, but two leases would then overlap, and only the quorum read would part them.
+
+## CPU
+
+Three changes were timed together: a range's cells are read under one hold of its lock and one reading of the clocks; `express` encodes and decodes answers with code from vtprotobuf; and the Go client gives a shared read 25 ms before it sets up its failover.
+By the profile before them, the publisher had 13% of a map's CPU, protobuf 6% of the nodes' under the standard reads, and decoding 13% of the client's.
+
+Six nodes had two cores of a very busy machine, and the client one. The builds ran in turn, twice.
+
+| | before | after |
+|---|---|---|
+| µs for each price of a map over HTTP, at 300 maps of 300 adjacent cells a second | 6.7, 6.2 | 5.2, 5.7 |
+| µs for a surge from the Go client, at 24,000 a second | The client never finished | 9.4, 10.8 |
+| `bench --scale 0.02 --reads 12`: the nodes' cores | 1.41, 1.34 | 1.34, 1.48 |
+| The client's | 0.69, 0.65 | 0.49, 0.55 |
+| A single read's p99, ms | 2,061, 1,408 | 37, 118 |
+
+So the nodes' gain under the standard reads is within the noise. Those tails are of cores that were nearly full.
+
+## The tail of a single read
+
+Beside `bench --scale 0.04` on the same two cores, `/healthz` had a p99 of 16 ms, a cell's windows 29, and a surge 67, with medians of 0.5, 0.6 and 3.1.
+In a calmer run, whose p99 was 22 ms, taking the prices had a p99 of 0.3 ms and confirming them 14.6, with a median of 0.9. None of 12,764 confirmations asked about a step, and no price was refused after one.
+So the tail is the wait for a core, which a price meets three times, and the client's beat of 5 ms. It is not locks, leases or steps.
+
+Hedging a probe after 2 ms gave p99s of 30 and 132 ms beside 37 and 118. It stays at 10.
