@@ -3,8 +3,12 @@ package main
 
 import (
 	"os"
+	"runtime"
 
 	"github.com/twinsurge/twinsurge/internal/cli"
 )
 
-func main() { os.Exit(cli.Main()) }
+func main() {
+	runtime.MemProfileRate = 8 << 20 // at Go's 512 KiB, sampling the heap takes 1% of a busy node's CPU
+	os.Exit(cli.Main())
+}

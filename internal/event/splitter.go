@@ -37,7 +37,7 @@ func (s *Splitter) Begin(p Partitioner, only []bool) {
 func (s *Splitter) Add(block []byte, origin Origin) error {
 	u := &s.unpacker
 	defer u.forget()
-	if touch(block); !u.open(block) {
+	if !u.open(block) {
 		return ErrBadBlock
 	}
 	n, withFare := len(s.events), 0
@@ -77,12 +77,12 @@ func (s *Splitter) pick(size, before, faresBefore int) (picked, withFare int) {
 	return picked, withFare
 }
 
-// touch brings a block into the cache in order, which costs less than a miss at the start of each column.
+// Touch brings blocks into the cache in order, which costs less than a miss at the start of each block and column.
 //
 //go:noinline
-func touch(block []byte) (sum byte) {
-	for i := 0; i < len(block); i += 64 {
-		sum += block[i]
+func Touch(blocks []byte) (sum byte) {
+	for i := 0; i < len(blocks); i += 64 {
+		sum += blocks[i]
 	}
 	return sum
 }

@@ -277,6 +277,7 @@ func (h *History) Read(closed event.Millis) (batches []feed.Batch, _ []*leasepb.
 		return nil, nil, err
 	}
 	collect := func(spans []byte, origin event.Origin, twinClosed int64) {
+		event.Touch(spans)
 		err = errors.Join(err, EachSpan(spans, func(s *event.Span) error {
 			if !IsReservation(s) {
 				batches = append(batches, feed.Batch{Origin: origin, TwinClosed: event.Millis(twinClosed), Block: s.Block})

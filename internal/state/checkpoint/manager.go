@@ -328,7 +328,7 @@ func (c *Manager) tellState(msg any) { c.env.Send(c.env.Self().Sibling(actor.Sta
 func (c *Manager) load(h *holding, m *Manifest) {
 	c.attempts++
 	h.attempt, h.live, h.inquiry, h.noRoom = c.attempts, nil, nil, false
-	c.tellState(Load{Manifest: m, Attempt: h.attempt, Disk: c.store})
+	c.tellState(Load{Manifest: m, Attempt: h.attempt, Disk: c.store, Orphaned: h.standby.publisher != "" && h.standby.beatsLeft == 0})
 }
 
 func (c *Manager) unload(h *holding) {

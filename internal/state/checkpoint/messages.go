@@ -13,6 +13,8 @@ type Load struct {
 	*Manifest
 	Attempt uint64 // named in the replies
 	Disk    window.Disk
+	// Orphaned says that the range's publisher has stopped sending heartbeats, which the plan may have yet to show.
+	Orphaned bool
 }
 
 // Unload says that a range no longer needs to be served here.

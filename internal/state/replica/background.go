@@ -26,11 +26,14 @@ func (h *Host) noteWhoServes() {
 		}
 		relieved := self.Slow != "" && slices.ContainsFunc(placed.Replicas, trusted)
 		elsewhere := relieved || (self.Warming || placed.Goal != nil) && slices.ContainsFunc(placed.Replicas, serves)
-		if was := h.servedElsewhere[id].Swap(elsewhere); relieved && !was {
+		if was := h.servedElsewhere[id].Swap(elsewhere && !h.takesOver(event.Range(id))); relieved && !was {
 			h.queuedAt[id] = h.env.Uptime()
 		}
 	}
 }
+
+// takesOver reports whether a passive standby is waking for a publisher that has fallen silent.
+func (h *Host) takesOver(id event.Range) bool { return h.orphaned[id] && h.waking[id].Load() }
 
 // awaited reports whether, by a plan made since this node's start, nobody serves the range.
 func (h *Host) awaited(id event.Range) bool { return h.warming() && !h.servedElsewhere[id].Load() }

@@ -101,6 +101,7 @@ type Host struct {
 	servedElsewhere []atomic.Bool // by range
 	superseded      []atomic.Bool // by range: a log that is being refilled has turned its last load away
 	waking          []atomic.Bool // by range: it was passive, and has yet to serve
+	orphaned        []bool        // by range: see checkpoint.Load
 	starting        atomic.Bool
 	lagging         atomic.Bool
 
@@ -125,6 +126,7 @@ func New(env actor.Env, cfg Config) *Host {
 		paces:      make([]pace, cfg.Cluster.Shards), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
 	h.sharedHeads = make([]atomic.Int64, cfg.Cluster.Shards)
 	h.waking = make([]atomic.Bool, cfg.Cluster.Ranges)
+	h.orphaned = make([]bool, cfg.Cluster.Ranges)
 	h.preloads = map[event.Range]*preload{}
 	h.recounts = newRecountSpace(&cfg)
 	h.follower = feed.NewFollower(env, cfg.Cluster, (*sink)(h), cfg.Rules)

@@ -63,6 +63,9 @@ func (h *Host) load(m checkpoint.Load) {
 	h.wanted[m.Range], h.queued = m.Attempt, append(h.queued, m)
 	h.queuedAt[m.Range] = h.env.Uptime()
 	h.waking[m.Range].Store(h.preloads[m.Range] != nil)
+	if h.orphaned[m.Range] = m.Orphaned; h.takesOver(m.Range) {
+		h.servedElsewhere[m.Range].Store(false)
+	}
 	h.follower.Loading(m.Range, m.At)
 	h.loadNext()
 }

@@ -89,7 +89,7 @@ func (h *Host) shelve(id event.Range, windows *window.Range) {
 	h.preloads[id].keep(windows)
 }
 
-// preloadNext drops the preloads that are of no more use, and brings one up to date if no load needs the cores.
+// preloadNext drops the preloads that are of no more use, and brings one up to date.
 func (h *Host) preloadNext() {
 	for id, p := range h.preloads {
 		if !p.busy && (h.reports[id].Role < checkpoint.Passive || h.active(id)) {
@@ -97,9 +97,10 @@ func (h *Host) preloadNext() {
 			delete(h.preloads, id)
 		}
 	}
-	if h.preloading || len(h.queued)+len(h.parked)+h.underWay() > 0 {
+	if h.preloading {
 		return
 	}
+	idle := len(h.queued)+len(h.parked)+h.underWay() == 0
 	var next *checkpoint.Report
 	for _, id := range slices.Sorted(maps.Keys(h.reports)) {
 		report := h.reports[id]
@@ -113,7 +114,7 @@ func (h *Host) preloadNext() {
 		case p.tried == report.Saved:
 		case p.windows == nil && h.leaveCold(report, p):
 			h.tellManager(checkpoint.Preloaded{Range: id})
-		case next == nil || p.windows != nil: // a whole load takes thirty times as long as one more checkpoint, so it goes last
+		case p.windows != nil || idle && next == nil: // a whole load takes thirty times as long as one more checkpoint, so it goes after all else
 			next = &report
 		}
 	}

@@ -51,3 +51,15 @@ func TestAPassiveStandbyIsPreloadedUnlessItsLoadIsShort(t *testing.T) {
 		}
 	}
 }
+
+func TestATakeoverDoesNotGiveWayThoughItsRangeIsMoving(t *testing.T) {
+	g, id := newRig(t), cluster.RangeOf(stadium)
+	silence := g.restartPassive()
+	moving := plan.Range{Replicas: []string{"b", "a"}, Keepers: []string{"c", "d"}, Goal: []string{"b", "a", "d"}}
+	g.Tell(addr(actor.State), &plan.View{Local: &plan.Plan{Members: []plan.Member{{Name: "b"}}, Ranges: []plan.Range{moving, moving, moving}}})
+	silence()
+	g.speed = 0
+	if g.Run(time.Second); (*sink)(g.host).CanWait(id) {
+		t.Error("the replay gives way, as if the publisher were alive")
+	}
+}

@@ -24,6 +24,7 @@ const (
 type round struct {
 	lines     [roundEvents]unsafe.Pointer // what the next stage reads
 	nextLines [roundEvents]unsafe.Pointer
+	lateLists [roundEvents]unsafe.Pointer
 	away      [roundEvents]uint16 // see findEntries
 	slots     [roundEvents]Slot   // by event
 
@@ -106,10 +107,9 @@ func (r *Range) count(all []event.Event) {
 	for events := range slices.Chunk(all, roundEvents) {
 		events = l.signals.keyed(b, events)
 		b.sighted, b.untimely = [event.Kinds]int{}, false
-		if l.untimely {
-			l.fetchLists(b, events)
-		}
+		lateLists := l.fetchLateLists(b, events)
 		away := l.cells.findEntries(b, events)
+		fetchEnds(lateLists)
 		others, fared := l.countUsual(b, events)
 		for _, i := range b.away[:away] {
 			l.cells.favour(events[i].Cell)
@@ -118,7 +118,7 @@ func (r *Range) count(all []event.Event) {
 			b.addFare(b.slots[i], &events[i])
 		}
 		r.countOthers(b, events, others)
-		if l.untimely = b.untimely; l.untimely {
+		if b.untimely {
 			l.exclude(b)
 		}
 		b.singles = l.countApart(piece.Singles, b.singles)
@@ -169,13 +169,27 @@ func (t *cellTable) findEntries(b *round, events []event.Event) (away int) {
 	return away
 }
 
-// fetchLists starts loading the ends of the events' lists. That pays only when they are of many seconds.
-func (l *live) fetchLists(b *round, events []event.Event) {
-	lines := b.lines[:len(events)]
-	for i := range lines {
-		lines[i] = l.events(events[i].Time.Second()).Next()
+// fetchLateLists starts loading the lists of the events that are late, which are surely not in the cache, and returns them.
+func (l *live) fetchLateLists(b *round, events []event.Event) []unsafe.Pointer {
+	recent, n := (l.present - sealAge).Millis(), 0
+	for i := range events {
+		b.others[n%roundEvents] = uint16(i)
+		n += oneIf[int](events[i].Time < recent)
 	}
-	arena.Prefetch(lines)
+	lists := b.lateLists[:n]
+	for j, i := range b.others[:n] {
+		lists[j] = unsafe.Pointer(l.events(events[i].Time.Second()))
+	}
+	arena.Prefetch(lists)
+	return lists
+}
+
+// fetchEnds starts loading where those lists will be written.
+func fetchEnds(lists []unsafe.Pointer) {
+	for i, list := range lists {
+		lists[i] = (*eventList)(list).Next()
+	}
+	arena.Prefetch(lists)
 }
 
 // countUsual counts the events whose cell is in memory, and whose second is on the wheel. It takes them in their

@@ -53,7 +53,6 @@ type live struct {
 	unsaved  eventLog
 
 	ridesWatched bool
-	untimely     bool // as in the last round of events
 
 	wheel      *wheel // nil until the first cell
 	eventBytes int64
