@@ -23,8 +23,6 @@ const (
 	blamelessShare, leastRate = 0.15, 0.02
 	// Reads have surged once they are surgeFactor times their mean over ordinaryMemory.
 	surgeFactor, ordinaryMemory = 1.3, time.Minute
-	// A surge is held to strictDelay from its start if it takes heavyRate cores. A lighter one is first allowed half of starvedDelay.
-	heavyRate = 5 * leastRate
 	// One late sample is enough if the spending has just jumped by jumpFactor.
 	jumpFactor = 2
 	// Writes may be writeSlack times what the logs take of them, so that the logs' queues stay full.
@@ -112,7 +110,7 @@ func (r *readLimit) observe(s Sample, u usage, period time.Duration) {
 		r.ordinary += (spent - r.ordinary) * period.Seconds() / r.calmFor.Seconds()
 	}
 	switch surged := surgeFactor * r.ordinary; {
-	case s.Lagging || r.limit > surged || r.limit == 0 && r.spent > max(surged, heavyRate):
+	case s.Lagging || r.limit > surged:
 		target = strictDelay
 	case r.limit == 0 && r.spent > surged:
 		target = starvedDelay / 2
