@@ -1,0 +1,24 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/known"
+)
+
+func TestTheStartOfAFloodOfReadsLeavesTheNodeOnTime(t *testing.T) {
+	const cost, capacity = 1900 * time.Microsecond, 200
+	bug := known.Bug(t, "FLOOD-4")
+	var worst time.Duration
+	onMachine(t, 0.5, func(m *machine) {
+		for _, factor := range []int{1, 3} {
+			m.ask(smallReader, cost, factor*capacity, 3, nil)
+			m.requests.Wait()
+		}
+		worst = time.Duration(m.worst.Load())
+	})
+	if worst >= starvedDelay {
+		bug.Errorf("each step of an ack waited up to %v", worst)
+	}
+}
