@@ -7,6 +7,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 |---|---|
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
+| [shared-beat](shared-beat.md) | What a node's logs share, how an idle log slows down, and what an extra shard costs |
 | [log-syncs](log-syncs.md) | What syncs, messages and ticks cost, and how a segment is reused safely |
 | [restart-rule](restart-rule.md) | How a replica returns on an old disk and loses nothing, and the flaws that modelling found |
 | [marks](marks.md) | How a crashed replica proves by its machine's memory that its disk is the latest |
@@ -42,6 +43,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [placement](placement.md) | How one function places 3 nodes or 500 |
 | [window-of-moves](window-of-moves.md) | Why a lost domain starts few moves, and what made its return dear |
 | [reads-at-scale](reads-at-scale.md) | How many nodes read the caps without crowding one log, and why a wide read is finished or not begun |
+| [catching-up](catching-up.md) | What a replay and a backlog are guaranteed, and what a partitioned domain still cost |
 | [reads-at-rest](reads-at-rest.md) | Why leases kept moving under a steady load of reads |
 | [probation](probation.md) | How a slow node is told from an overload, and loses its duties with nothing copied |
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |

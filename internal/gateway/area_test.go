@@ -21,6 +21,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -302,13 +303,32 @@ func TestAStreamsWatermarkWaitsForEveryRangesHolder(t *testing.T) {
 	})
 }
 
+func TestAnOverloadedTwinsSilenceIsNotTakenForACut(t *testing.T) {
+	for path, body := range map[string]string{
+		"/v1/multipliers:read":                             `{"cells":["` + testCell.String() + `"]}`,
+		"/v1/multipliers?area=" + testCell.Zone().String(): "",
+	} {
+		inMadeUpTime(t, func(t *testing.T) {
+			w, _ := newAreaWorld(t)
+			n := w.nodes[1][0]
+			n.peers.Overload.Note()
+			w.cut.Store(true)
+			if _, got := n.curl(t, path, body); !strings.Contains(got, `"overloaded"`) {
+				t.Errorf("%s gives %.300s", path, got)
+			}
+			time.Sleep(timing.Fresh) // for the calls that nobody waits for
+		})
+	}
+}
+
 // One holder's first report comes after the snapshot has been taken.
 func TestAStreamOfAQuietAreaDoesNotBeginPartial(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w, a := newAreaWorld(t)
+		w.each(func(n *node) { n.watermarks = replica.Watermarks{testNow, testNow} })
 		id := w.cluster.RangeOf(testCell)
 		w.set(func() { a.stuck[id] = true })
-		time.AfterFunc(snapshotWait+timing.Heartbeat, func() { w.set(func() { a.stuck[id] = false }) })
+		time.AfterFunc(timing.Heartbeat, func() { w.set(func() { a.stuck[id] = false }) })
 		ctx, hangUp := context.WithCancel(t.Context())
 		defer hangUp()
 		next := w.nodes[0][0].followed(ctx, t, testCell.Zone().String())

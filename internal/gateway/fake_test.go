@@ -72,7 +72,9 @@ type world struct {
 	commitTime event.Millis
 
 	steps           []*leasepb.Step
-	closed, trimmed event.Millis // of the logs that hold them
+	closed, trimmed event.Millis          // of the logs that hold them
+	signals         window.SignalReadings // of every cell
+	declared        settings.Changes      // which the logs take, whatever a gateway has heard
 }
 
 type identity struct {
@@ -126,6 +128,10 @@ func newWorld(t testing.TB, options ...func(*Config)) *world {
 		})
 	})
 	return w
+}
+
+func (w *world) grid() event.Grid {
+	return event.Grid{Resolution: w.cluster.Resolution, Products: slices.Concat(w.cluster.Products, w.declared.Products), Signals: w.declared.Signals}
 }
 
 func (w *world) each(fn func(*node)) {
@@ -238,7 +244,7 @@ func (n *node) commit(s event.Shard, spans []event.Span) (shard.Ack, error) {
 		}
 		w.blocks = append(w.blocks, span.Block)
 		for i, e := range events {
-			if !e.Cell.Valid() || e.Origin != 0 {
+			if !w.grid().Holds(e.Cell) || e.Origin != 0 {
 				panic(fmt.Sprintf("the log was given a bad event: %+v", e))
 			}
 			id := identity{span.Source, span.FirstSeq + uint64(i)}
@@ -275,8 +281,11 @@ func (n *node) Read(cell event.Cell, end event.Second, into *replica.Reading) er
 		return refusal.New(refusal.Unsound, "it has strayed")
 	}
 	*into = replica.Reading{Reading: madeUp(cell, end), Watermarks: n.watermarks, Lacking: n.lacking, Scope: testScope}
+	into.Signals = n.world.signals
 	return nil
 }
+
+func (n *node) Runs(event.Range) bool { return true }
 
 func (n *node) Await(ctx context.Context, _ event.Range, min event.Millis) {
 	var r replica.Reading

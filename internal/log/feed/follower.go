@@ -95,6 +95,17 @@ func (f *Follower) Follow(r event.Range, from []Position) {
 	f.ranges = slices.Insert(f.ranges, i, &followed{id: r, at: slices.Clone(from), pull: make([]uint64, len(from)), fed: make([]bool, len(from))})
 }
 
+// PullNow spares the ranges that have just been followed the wait for the next round of pulls.
+func (f *Follower) PullNow() {
+	for s := range f.shards {
+		for i, l := range f.shards[s].lanes {
+			if f.plan != nil && l.pull == nil && !l.resting {
+				f.startPull(event.Shard(s), i)
+			}
+		}
+	}
+}
+
 // FollowOnly stops asking any but the marked shards for r, until the next Follow.
 func (f *Follower) FollowOnly(r event.Range, shards []bool) {
 	if i, ok := f.find(r); ok {
@@ -115,7 +126,10 @@ func (f *Follower) Receive(from actor.Addr, msg any) {
 		f.setPlan(view.Local)
 	}
 	if awaited, ok := msg.(lease.Awaited); ok {
-		f.shards[awaited.Shard].awaited = awaited.Closed
+		src := &f.shards[awaited.Shard]
+		if src.awaited = awaited.Closed; f.plan != nil && src.lanes[0].pull == nil && !src.lanes[0].resting {
+			f.startPull(awaited.Shard, 0)
+		}
 	}
 	if from.Service != actor.Feed || from.Region != f.env.Self().Region || int(from.Shard) >= len(f.shards) {
 		return

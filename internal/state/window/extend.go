@@ -3,7 +3,6 @@ package window
 import (
 	"errors"
 	"fmt"
-	"math"
 	"runtime"
 	"unsafe"
 
@@ -44,10 +43,10 @@ func (r *Range) extend(pieces []stored, giveWay func()) error {
 	r.pieces = pieces
 	r.floor = last.Floor
 	r.Advance(last.Closed, last.Closed)
-	for stop := min(r.due, r.live.present+kept); r.live.present < stop; giveWay() {
-		r.live.advance(r.live.present + 1)
+	r.live.advance(r.due, giveWay)
+	if r.live.regulars.used > 0 { // of sightings that came early
+		r.live.sweepRegulars(r.live.present+near+1, r.live.present)
 	}
-	r.catchUp()
 
 	l := newLoader(r, giveWay)
 	defer l.release()
@@ -61,7 +60,7 @@ func (r *Range) extend(pieces []stored, giveWay func()) error {
 			rebased = true
 			r.forgetTotals()
 			err = l.loadBase(p)
-		case i >= uncovered || p.meta.Overlaps(r.live.present-kept+1, math.MaxInt64):
+		case i >= uncovered || p.inWindowsOf(r.live.present):
 			err = l.load(p, i >= uncovered)
 		}
 		if err != nil {
@@ -94,7 +93,7 @@ func continues(earlier, later []stored) bool {
 	for _, p := range earlier {
 		if len(later) > 0 && later[0].ID == p.ID {
 			later = later[1:]
-		} else if !p.meta.Empty() && p.meta.Sequence >= covered || p.meta.Overlaps(is.Closed-kept+1, math.MaxInt64) {
+		} else if !p.meta.Empty() && p.meta.Sequence >= covered || p.inWindowsOf(is.Closed) {
 			return false
 		}
 	}
@@ -105,7 +104,7 @@ func continues(earlier, later []stored) bool {
 func (r *Range) forgetTotals() {
 	cells := &r.live.cells
 	cells.used.each(func(s Slot) {
-		*cells.wide.At(uint32(s)) = wideTotals{}
+		cells.clearTotals(s)
 		cells.aside(s).partial = false
 	})
 	clear(cells.touched)

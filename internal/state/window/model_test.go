@@ -397,7 +397,6 @@ func (m *model) preload() {
 	}
 	m.reached["standby's eviction"] += max(cells-m.standby.CellCount(), 0)
 	m.reached["standby's returning cell"] += len(m.standby.partial)
-	m.reached["standby's regular"] += m.standby.live.regulars.used
 }
 
 // restart loads the last checkpoint, and replays the tail in another order.
@@ -525,6 +524,7 @@ func (m *model) pingSteadily() {
 				batch = append(batch, event.Event{Time: (m.present - age).Millis(), Cell: cell, Actor: uint64(actor) << (actor % 2 * 40)})
 			}
 		}
+		m.makeSomeSignals(batch)
 		m.r.Apply(batch)
 		m.events = append(m.events, batch...)
 		m.reached["regular"] += m.r.live.regulars.used
