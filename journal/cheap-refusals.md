@@ -63,4 +63,24 @@ Only the second run by HTTP on six cores had the final code; the others had the 
 
 ## Floods of events
 
-EVENTS
+| run | result |
+|---|---|
+| Three times the events, nine nodes on two cores beside a stronger twin, by the Go client | 137% of the 2.4M a second that a ramp had held; the east's own senders 126%. Reads were partial throughout, by up to 5.7 s |
+| `--excess-of events` by the Go client, with its own ramp | 865,000 a second: 101% of the 10 s before, and 71% of the ramp's 1.22M. That was never held again: a step of 5 s can miss the checkpoints |
+| By HTTP, from 500,000 a second to 1.5M | 71%. With refused bodies dropped 128 KiB at a time, and cores that others no longer shared, 205%. The two were not told apart |
+| By gRPC, from 400,000 to 1.2M | 227%. Both of these began far below the capacity, so neither was three times that |
+| `scripts/flood -both -rate 15e6 -duration 15s`, twice | 1 and 147 of about 890 reads partial, and 0 and 8 refused; watermarks up to 2.1 and 4.4 s; ack p99 0.75 and 1.3 s. [FLOOD-5](bugs/FLOOD-5-no-room-for-checkpoints.md) |
+| Steps from 600,000 to 12M a second, by the Go client | Level at 1.7M to 2.0M. The step to 1.2M got only 908,000, for a cause that was not found |
+
+## A run that never settled
+
+`bench --via http --scale 0.1 --sources 20`, with two cores for the nodes and two for the benchmark. Before these changes it took 144,000 of its 200,000 events a second, and acks took 14 s.
+With them it stayed overloaded from the fill until it was stopped after 270 s. It took about its rate of events, but watermarks were up to 20 s old, and about a tenth of the reads were answered.
+Its clients retry for 10 s or more, which made 10,000 refusals of reads a second and 1,100 of writes. All four cores were full. Whether the load would fit without those retries is not known.
+
+## Not done
+
+- **Fewer mechanisms.** The pacer's wait before each refusal is gone. Slow accepting and paced streams are new, and go by the same signal.
+- **Streams are paced with the reads**, and only a test in made-up time has shown it.
+- **What `fastpath` saves on an answer** was not measured.
+- **A client that opens a connection for each request** gains nothing here, and in an overload competes for connections with health checks and new senders.

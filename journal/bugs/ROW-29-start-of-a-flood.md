@@ -1,6 +1,6 @@
 # Row 29: The start of a flood makes other clients' reads partial
 
-**Fixed** by [a gentler gain, and no first step in a flood](../shedding.md), and by [accepting connections slowly](../cheap-refusals.md). What comes later in a flood is [FLOOD-5](FLOOD-5-no-room-for-checkpoints.md). First recorded in [admission](../admission.md). The refused write is [FLOOD-2](FLOOD-2-small-sender-refused.md), and late multipliers beside a greedy client were [FLOOD-1](FLOOD-1-prices-age-in-one-request.md). Both are fixed.
+**Fixed only in the throttle's model** by [a gentler gain, and no first step in a flood](../shedding.md). What real processes still show is open as [FLOOD-5](FLOOD-5-no-room-for-checkpoints.md). First recorded in [admission](../admission.md). The refused write is [FLOOD-2](FLOOD-2-small-sender-refused.md), and late multipliers beside a greedy client were [FLOOD-1](FLOOD-1-prices-age-in-one-request.md). Both are fixed.
 
 **How it shows.** `scripts/flood -both -rate 15e6`, with six nodes on two cores. In the flood's second and third seconds, 8 and 10 reads were partial in two runs, with watermarks up to 2.3 s old.
 On three quiet cores none was, in two runs, with 1.3 and 1.8 s. Acks take up to 1.6 s meanwhile.
