@@ -340,7 +340,11 @@ func (c *Manager) unload(h *holding) {
 
 func (c *Manager) loaded(m Loaded) {
 	if h := c.holding(m.Range); h != nil && h.attempt == m.Attempt {
-		h.live, h.hurry, h.bereft = m.Live, !h.sound(), false
+		h.live, h.hurry, h.bereft = m.Live, !h.sound() || h.standby.woken, false
+		if h.standby.woken {
+			h.standby.woken = false
+			c.writer.hurryAt = c.env.Uptime() + timing.Beat // for the ranges that woke with it
+		}
 		h.advancedAt = c.env.Uptime()
 		if h.sound() {
 			h.stuck = stuck{}

@@ -41,6 +41,7 @@ type standby struct {
 	beatsLeft   int // until the publisher counts as silent
 	activeUntil time.Duration
 	preloaded   bool // the state actor has loaded a checkpoint since the range turned passive
+	woken       bool // it saves as soon as it runs, as the publisher may have missed its turn
 
 	aloneBeats int // at the publisher: until the standby no longer counts as passive
 }
@@ -144,6 +145,7 @@ func (c *Manager) chooseStandbys() {
 		case c.whyActive(h) != "":
 			why = c.whyActive(h)
 			woken++
+			h.standby.woken = true
 			h.assume(Replica)
 			h.standby.activeUntil = now + neededIntervals*c.cfg.Interval
 		case !h.standby.preloaded:

@@ -49,6 +49,9 @@ func TestAPassiveStandbyIsPreloadedUnlessItsLoadIsShort(t *testing.T) {
 		if g.checkLevel(); wantPreloaded && g.host.slots[id].Load().windows != preloaded {
 			t.Error("the takeover loaded the checkpoint again")
 		}
+		if age := int64(g.TrueTime()) - g.host.Status()[id].CheckpointMs; age > 500 {
+			t.Errorf("after the takeover, the checkpoint is %d ms old", age)
+		}
 	}
 }
 

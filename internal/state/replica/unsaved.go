@@ -16,10 +16,16 @@ const (
 	smallUnsaved   = 288 << 20 // is allowed however little the ranges hold
 )
 
-// warnIfBehind has checkpoints start early enough to end on time.
+// warnIfBehind has checkpoints start early enough to end on time. No other replica saves a range whose standby is passive,
+// and a standby that is short of CPU replays slowly, so for such a range saturated cores are warning enough.
 func (h *Host) warnIfBehind(now event.Millis, uptime time.Duration) {
+	const saturated = 0.95
 	behind := func(r *running) bool { return r.serving && now-r.at.Least() > timing.Stale }
-	if uptime-h.warnedAt >= timing.Report && slices.ContainsFunc(h.running, behind) {
+	alone := func(r *running) bool { return h.reports[r.id].Alone }
+	if uptime-h.warnedAt < timing.Report {
+		return
+	}
+	if slices.ContainsFunc(h.running, behind) || slices.ContainsFunc(h.running, alone) && h.cfg.Busy.Share() > saturated {
 		h.warnedAt = uptime
 		h.tellManager(checkpoint.Behind{})
 	}
