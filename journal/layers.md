@@ -74,3 +74,25 @@ The trial's driver, at an eighth of the load on 16 ranges. Single runs on a shar
 - **Prefetching a whole array.** The processor drops most of it. Loads do it.
 - **Leaving a cell that is away from its home line for later.** The order of the log then depended on the table's secret, so a seed wouldn't have replayed. No test with few cells saw it.
 - **Decoding a whole stretch to find one cell** made reads one second ahead twice as slow as before. A scan that stops early is level.
+
+## Afterwards
+
+Old and new ran side by side in `BenchmarkCopy` or `BenchmarkSplit`, on a busy machine, in single runs. What is left is cache misses, in a flat profile.
+
+| change | before | after |
+|---|--:|--:|
+| The feed reads each block once, and sorts only the wanted events: ns for each event of the log, in spans of 50; of 500 | 20; 9.6 | 9.9; 6.6 |
+| Loads put small counts through a histogram, look a run up once, and expire one window at a time: ns an event on [a passive standby](passive-standby.md) | 52 | 42 |
+| The same, for a whole load of four full ranges, in CPU-seconds | 1.11 | 1.01 |
+| A cell's totals take one cache line, with a map for what passes 32 bits: bytes of memory an event | 2.52 | 2.42 |
+| A past read unpacks only its own cell's items, and a search of a layer skips eight tallies at a time: a past read, against the design before layers | 1.65 times | 1.1 |
+| The lists of late events are prefetched, however few they are: ns an event | | 2 to 4% less, within the noise |
+
+Against the design before layers, counting and saving now take 59 to 73% as long with the standard, flat, moving, harsh and early shapes, 83 to 89% with late events or a concert, and as long with a backlog or `-ping-life 60`.
+The disk is within 5% of what it was, but for a backlog (12% more) and a concert (41% less). **Quiet ranges are still slower**: by 17% at 300 events a second each, where a passive standby more than makes up for it,
+and by 19 to 44% at 16 a second, which is under a hundredth of a core in all. A read one second ahead takes 1 to 1.5 times as long.
+
+These failed:
+
+- **Patched columns**, which keep the low bits of counts, gaps and ages and list the outliers, saved 2 to 4% of the disk where I had reckoned 17%, and cost 6 to 12 ns.
+- **Counting a round's four frames together** saved 6% of the counting, and would have had the first read of each range wait for it.

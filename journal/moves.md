@@ -54,4 +54,4 @@ and found its windows equal in 100,000 reads. Three runs side by side on a share
 | Behind by | 0.1 s | up to 15 s |
 
 That saves about 70 ns in each region, or 0.3 of a core at the full load, and no memory. But such a standby can answer no read, and before it takes over it must replay up to 15 s of log: with three nodes, 5 million events on each survivor,
-or about a CPU-second. Prices are missing for 1.9 s of the 3 allowed already, and freshness has no second to spare. **So the standby counts.** The trial was not run in a cluster.
+or about a CPU-second. Prices are missing for 1.9 s of the 3 allowed already, and freshness has no second to spare. **So the standby counted**, until [it could wake sooner](passive-standby.md). The trial was not run in a cluster.

@@ -21,7 +21,7 @@ const (
 	DefaultPassiveFrom = 20_000
 
 	// A standby counts silence in its own beats, so a pause of its own wakes nothing.
-	silentBeats = int(timing.Silence/timing.Heartbeat) - 1
+	silentBeats = int(timing.Silence / timing.Heartbeat)
 	// A node counts as busy for this many intervals after it was, and a standby that was needed stays active for that many.
 	busyIntervals, neededIntervals = 20, 2
 	// turningAtOnce bounds the ranges that have stopped counting and have yet to preload. Each would need a whole load to take over.

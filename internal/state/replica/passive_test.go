@@ -40,7 +40,7 @@ func TestAPassiveStandbyIsPreloadedUnlessItsLoadIsShort(t *testing.T) {
 		}
 		silence()
 		g.speed = 0
-		g.Run(time.Second)
+		g.Run(1100 * time.Millisecond)
 		if _, err := g.read(); refusal.ReasonOf(err) != refusal.Waking {
 			t.Errorf("in the replay, a read got %v", err)
 		}
@@ -62,7 +62,7 @@ func TestATakeoverDoesNotGiveWayThoughItsRangeIsMoving(t *testing.T) {
 	g.Tell(addr(actor.State), &plan.View{Local: &plan.Plan{Members: []plan.Member{{Name: "b"}}, Ranges: []plan.Range{moving, moving, moving}}})
 	silence()
 	g.speed = 0
-	if g.Run(time.Second); (*sink)(g.host).CanWait(id) {
+	if g.Run(1100 * time.Millisecond); (*sink)(g.host).CanWait(id) {
 		t.Error("the replay gives way, as if the publisher were alive")
 	}
 }
