@@ -53,6 +53,8 @@ In the last row the benchmark offered only 60 to 85% of its reads, was up to 500
 Its own dials probably feed its lateness as they did the nodes'. That was not profiled, so the nodes' part is not ruled out.
 Only the second run by HTTP on six cores had the final code; the others had the stricter start that was taken back. Neither run by gRPC held its capacity beforehand.
 
+Nine nodes on two cores, at 1.4M events a second and with three times the Go readers that they had held, kept 100% of their intake in the worst 10 s. About half of a probe's reads of 128 cells got no answer meanwhile.
+
 ## The Go client
 
 - **Its throttle undid its gathering.** A read that the throttle refuses ends at once, so reads no longer overlap, and each call that passes carries one. A wide read then wins the draw at every node almost never.
