@@ -56,7 +56,23 @@ func (r *round) placeRanges(ranges, logs []*group, duties []float64) {
 	r.balance(tier{groups: ranges, logs: logs, fixed: bulky, copies: true, to: replicas, swapTo: plan.Copies, overhead: others})
 	r.balance(tier{groups: ranges, logs: logs, copies: true, from: replicas, to: plan.Copies, swapTo: plan.Copies, light: true,
 		overhead: func(n *node, total float64) float64 { return duties[n.index] * total }})
+	if r.current.Version == 0 && len(r.nodes) == plan.Copies { // where a takeover is largest
+		alternatePublishers(ranges)
+	}
 	r.balance(tier{groups: ranges, logs: logs, to: 1, swapTo: replicas, light: true})
+}
+
+// alternatePublishers has two nodes that share many ranges each publish half of them. Otherwise all of a node's standbys
+// are on one other node, which alone would replay the log for the passive ones, and then count twice as much as before.
+func alternatePublishers(ranges []*group) {
+	const few = 4
+	published := map[[replicas]*node]int{}
+	for _, g := range ranges {
+		if published[[replicas]*node(g.slots)]-published[[...]*node{g.slots[1], g.slots[0]}] >= few {
+			put(g.slots, 0, g.slots[1])
+		}
+		published[[replicas]*node(g.slots)]++
+	}
 }
 
 func anyChanged(groups []*group) bool {

@@ -39,9 +39,27 @@ func TestAPassiveStandbyIsPreloadedUnlessItsLoadIsShort(t *testing.T) {
 			t.Fatalf("with %v: %v, %d events counted, preloaded is %t: %v", coldLoad, err, g.replayed, preloaded != nil, g.host.Status())
 		}
 		silence()
-		g.Run(1200 * time.Millisecond)
+		g.speed = 0
+		g.Run(time.Second)
+		if _, err := g.read(); refusal.ReasonOf(err) != refusal.Waking {
+			t.Errorf("in the replay, a read got %v", err)
+		}
+		g.speed = 1000
+		g.Run(300 * time.Millisecond)
 		if g.checkLevel(); wantPreloaded && g.host.slots[id].Load().windows != preloaded {
 			t.Error("the takeover loaded the checkpoint again")
 		}
+	}
+}
+
+func TestATakeoverDoesNotGiveWayThoughItsRangeIsMoving(t *testing.T) {
+	g, id := newRig(t), cluster.RangeOf(stadium)
+	silence := g.restartPassive()
+	moving := plan.Range{Replicas: []string{"b", "a"}, Keepers: []string{"c", "d"}, Goal: []string{"b", "a", "d"}}
+	g.Tell(addr(actor.State), &plan.View{Local: &plan.Plan{Members: []plan.Member{{Name: "b"}}, Ranges: []plan.Range{moving, moving, moving}}})
+	silence()
+	g.speed = 0
+	if g.Run(time.Second); (*sink)(g.host).CanWait(id) {
+		t.Error("the replay gives way, as if the publisher were alive")
 	}
 }
