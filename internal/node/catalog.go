@@ -16,39 +16,40 @@ import (
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// catalog serves the calls about signals, products and settings, which the register keeps too.
-type catalog struct{ *pricing }
+// declarations serves the calls about signals, products and settings, which the register keeps too.
+type declarations struct{ *pricing }
 
-func (c catalog) PutSignal(ctx context.Context, r *connect.Request[apiv1.PutSignalRequest]) (*connect.Response[apiv1.Signal], error) {
+func (c declarations) PutSignal(ctx context.Context, r *connect.Request[apiv1.PutSignalRequest]) (*connect.Response[apiv1.Signal], error) {
 	current, err := c.declare(ctx, &registerpb.Declaration{What: &registerpb.Declaration_Signal{Signal: r.Msg}})
 	return respondWithNamed(current.Catalog().GetSignals(), r.Msg.Name, err)
 }
 
-func (c catalog) ListSignals(ctx context.Context, _ *connect.Request[apiv1.ListSignalsRequest]) (*connect.Response[apiv1.ListSignalsResponse], error) {
+func (c declarations) ListSignals(ctx context.Context, _ *connect.Request[apiv1.ListSignalsRequest]) (*connect.Response[apiv1.ListSignalsResponse], error) {
 	current, err := c.read(ctx)
 	return respond(&apiv1.ListSignalsResponse{Signals: current.Catalog().GetSignals()}, err)
 }
 
-func (c catalog) AddProduct(ctx context.Context, r *connect.Request[apiv1.AddProductRequest]) (*connect.Response[apiv1.Product], error) {
+func (c declarations) AddProduct(ctx context.Context, r *connect.Request[apiv1.AddProductRequest]) (*connect.Response[apiv1.Product], error) {
 	current, err := c.declare(ctx, &registerpb.Declaration{What: &registerpb.Declaration_Product{Product: r.Msg}})
 	return respondWithNamed(c.products(current), r.Msg.Name, err)
 }
 
-func (c catalog) ListProducts(ctx context.Context, _ *connect.Request[apiv1.ListProductsRequest]) (*connect.Response[apiv1.ListProductsResponse], error) {
+func (c declarations) ListProducts(ctx context.Context, _ *connect.Request[apiv1.ListProductsRequest]) (*connect.Response[apiv1.ListProductsResponse], error) {
 	current, err := c.read(ctx)
 	return respond(&apiv1.ListProductsResponse{Products: c.products(current)}, err)
 }
 
-func (c catalog) UpdateSettings(ctx context.Context, r *connect.Request[apiv1.UpdateSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
+func (c declarations) UpdateSettings(ctx context.Context, r *connect.Request[apiv1.UpdateSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
 	r.Msg.RequestId = cmp.Or(r.Msg.RequestId, rand.Uint64()|1)
 	current, err := c.declare(ctx, &registerpb.Declaration{What: &registerpb.Declaration_Settings{Settings: r.Msg}})
 	return respond(c.settings(current), err)
 }
 
-func (c catalog) GetSettings(ctx context.Context, _ *connect.Request[apiv1.GetSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
+func (c declarations) GetSettings(ctx context.Context, _ *connect.Request[apiv1.GetSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
 	current, err := c.read(ctx)
 	return respond(c.settings(current), err)
 }
@@ -66,21 +67,21 @@ func respondWithNamed[T any, P interface {
 	return connect.NewResponse((*T)(list[i])), nil
 }
 
-func (c catalog) products(current register.Copy) (all []*apiv1.Product) {
+func (c declarations) products(current register.Copy) (all []*apiv1.Product) {
 	for i, name := range c.node.Cluster.Products {
 		all = append(all, &apiv1.Product{Name: name, Number: uint32(i + 1)})
 	}
 	return append(all, current.Catalog().GetProducts()...)
 }
 
-func (c catalog) settings(current register.Copy) *apiv1.Settings {
+func (c declarations) settings(current register.Copy) *apiv1.Settings {
 	last := current.Catalog()
-	return &apiv1.Settings{Version: last.GetVersion(), Settings: current.Settings(c.node.Cluster).Values(),
+	return &apiv1.Settings{Version: last.GetVersion(), Settings: catalog.Settings(current.Register, c.node.Cluster).Values(),
 		CommitMs: last.GetCommitMs(), SetBy: last.GetSetBy(), SetIn: last.GetSetIn()}
 }
 
 // declare returns the register once both regions have a change.
-func (c catalog) declare(ctx context.Context, d *registerpb.Declaration) (register.Copy, error) {
+func (c declarations) declare(ctx context.Context, d *registerpb.Declaration) (register.Copy, error) {
 	if c.node.view.Load() == nil {
 		return register.Copy{}, gateway.ErrNoPlan
 	}
@@ -97,7 +98,7 @@ func (c catalog) declare(ctx context.Context, d *registerpb.Declaration) (regist
 }
 
 // follow keeps the settings current on a node that has no feed to do so, and warns of flags that they have outdated.
-func (c catalog) follow(ctx context.Context) {
+func (c declarations) follow(ctx context.Context) {
 	n := c.node
 	var checked *settings.Cluster
 	var warned string

@@ -19,6 +19,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 )
 
 // pricing serves the calls about caps and the policy, by way of the log that keeps them.
@@ -205,7 +206,7 @@ func (p *pricing) read(ctx context.Context) (register.Copy, error) {
 		if p.failure == nil && !p.copy.Update(reply.Update) {
 			p.copy, p.failure = register.Copy{}, errUnanswered
 		} else if p.failure == nil {
-			p.node.Cluster.Hear(p.copy.Settings(p.node.Cluster))
+			p.node.Cluster.Hear(catalog.Settings(p.copy.Register, p.node.Cluster))
 		}
 	}
 	return p.copy, p.failure

@@ -12,7 +12,7 @@ import (
 )
 
 // A cluster's founding settings never change: nodes store and compare those alone. What has been
-// changed since is in the log (see package register), and a node's Current settings are the two together.
+// changed since is in the log (see package catalog), and a node's Current settings are the two together.
 
 // Changeable names the settings that may be set on a running cluster. Products and signals may be added too.
 var Changeable = []string{"history", "price-history", "zone-home"}

@@ -12,6 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 )
 
 // declareSomething has both regions declare at once, and never waits for an answer.
@@ -47,7 +48,7 @@ func (r *run) declare(n *server, d *registerpb.Declaration) {
 		if err != nil || command.Reply.Reason != "" || d.GetSignal() == nil {
 			return
 		}
-		signals := register.Of(command.Reply.Update.GetRecords()).Settings(&r.shape.cluster).Signals
+		signals := catalog.Settings(register.Of(command.Reply.Update.GetRecords()), &r.shape.cluster).Signals
 		if signal, err := signals.Find(d.GetSignal().Name); err != nil || !slices.Equal(signals[signal-1].Keep.Names(), d.GetSignal().Keep) {
 			r.fail(fmt.Errorf("undeclared: %s acknowledged %v, and has %v", n.Name, d, signals))
 		}

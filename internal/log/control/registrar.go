@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -48,7 +49,7 @@ type Request struct {
 
 // NewRegistrar returns the Registrar of a new leader.
 func NewRegistrar(view *ledger.View) *Registrar {
-	return &Registrar{View: view, draft: view.Tip.Register(), archivist: register.NewArchivist(view.Applied.Archive(), view.Tip.Register().Settings(view.Cluster).ForPolicy())}
+	return &Registrar{View: view, draft: view.Tip.Register(), archivist: register.NewArchivist(view.Applied.Archive(), catalog.Settings(view.Tip.Register(), view.Cluster).ForPolicy())}
 }
 
 // Digest returns that of the register as the next entry will leave it.
@@ -58,7 +59,7 @@ func (r *Registrar) Digest() uint64 { return r.draft.Digest() }
 func (r *Registrar) redraft(next *register.Register, incoming *registerpb.Records) {
 	r.archivist.Keep(r.draft, incoming, next, r.Tip.Closed()+1)
 	if next.Catalog() != r.draft.Catalog() {
-		r.archivist.Follow(next.Settings(r.Cluster).ForPolicy())
+		r.archivist.Follow(catalog.Settings(next, r.Cluster).ForPolicy())
 	}
 	r.draft = next
 }
@@ -76,7 +77,7 @@ func (r *Registrar) Wants(order *shardpb.Order) bool {
 
 // Submit has an order that the Registrar Wants wait for an entry, or refuses it as invalid. now is the log's time.
 func (r *Registrar) Submit(from actor.Addr, order *shardpb.Order, now event.Millis) []ledger.Message {
-	if err := register.Screen(order.GetRegister(), r.draft.Settings(r.Cluster).ForPolicy()); err != nil {
+	if err := register.Screen(order.GetRegister(), catalog.Settings(r.draft, r.Cluster).ForPolicy()); err != nil {
 		reply := &registerpb.Reply{Reason: string(refusal.Invalid), Message: strings.ToValidUTF8(err.Error(), "?")}
 		return []ledger.Message{{To: from, Body: &shardpb.Outcome{Id: order.Id, Done: true, Reply: reply}}}
 	}
@@ -121,7 +122,7 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 		answerable = append(answerable, w)
 		return true
 	})
-	if proposed := r.draft.Propose(proposals, r.Cluster, at); proposed != r.draft {
+	if proposed := catalog.Propose(r.draft, proposals, r.Cluster, at); proposed != r.draft {
 		r.redraft(proposed, nil)
 	}
 	return answerable
@@ -129,7 +130,7 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 
 // outcome returns the reply to a declaration, or nil while it waits for the twin.
 func (r *Registrar) outcome(w *Request, at register.Stamp) *registerpb.Reply {
-	if reply := r.draft.Outcome(w.order.GetRegister().GetDeclare(), r.Cluster); reply != nil || at.Commit-w.came < timing.Backlog {
+	if reply := catalog.Outcome(r.draft, w.order.GetRegister().GetDeclare(), r.Cluster); reply != nil || at.Commit-w.came < timing.Backlog {
 		return reply
 	}
 	return &registerpb.Reply{Reason: string(refusal.Unavailable), Message: fmt.Sprintf(

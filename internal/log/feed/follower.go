@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -76,7 +77,7 @@ type choice struct {
 
 // NewFollower returns a Follower of no ranges yet. While it has any, it keeps rules at least as far along as they are.
 func NewFollower(env actor.Env, cluster *settings.Cluster, sink Sink, rules *rule.Source) *Follower {
-	f := &Follower{env: env, sink: sink, rules: register.NewReader(cluster, rules), shards: make([]source, cluster.Shards)}
+	f := &Follower{env: env, sink: sink, rules: catalog.NewReader(cluster, rules), shards: make([]source, cluster.Shards)}
 	f.reporter = newReporter(env, cluster)
 	f.pulls = env.Rand().Uint64() >> 1                       // so that an answer to an earlier life matches nothing
 	f.beats = int(xxhash.Sum64String(env.Self().Node) >> 48) // so that nodes started together pull apart

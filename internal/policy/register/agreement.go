@@ -41,6 +41,19 @@ func preferred(a, b *pb.Catalog) *pb.Catalog {
 	return a
 }
 
+// MayPropose reports whether no change is under way.
+func (r *Register) MayPropose() bool {
+	return r.orEmpty().agreement.GetProposed() == nil && r.Settled()
+}
+
+// Propose puts the next version of the Catalog to the twin.
+func (r *Register) Propose(next *pb.Catalog) *Register {
+	if !r.MayPropose() || next.Version != r.Catalog().GetVersion()+1 {
+		panic("register: a proposal is out of turn")
+	}
+	return r.Apply(&pb.Records{Agreement: &pb.Agreement{Proposed: next}})
+}
+
 // Agree takes the step that is a region's to take, if any.
 func (r *Register) Agree(here event.Region) *Register {
 	switch a := r.orEmpty().agreement; {
@@ -49,7 +62,7 @@ func (r *Register) Agree(here event.Region) *Register {
 			panic("register: a proposal doesn't follow the agreed catalog")
 		}
 		return r.Apply(&pb.Records{Agreement: &pb.Agreement{Agreed: a.Proposed}})
-	case a.GetAgreed().GetSetIn() == here.String() && !r.settled():
+	case a.GetAgreed().GetSetIn() == here.String() && !r.Settled():
 		return r.Apply(&pb.Records{Agreement: &pb.Agreement{Settled: a.Agreed.Version}})
 	}
 	return r
@@ -58,7 +71,8 @@ func (r *Register) Agree(here event.Region) *Register {
 // Catalog returns the agreed one, which is nil until there has been a change.
 func (r *Register) Catalog() *pb.Catalog { return r.orEmpty().agreement.GetAgreed() }
 
-func (r *Register) settled() bool {
+// Settled reports whether both regions' logs are known to have that Catalog.
+func (r *Register) Settled() bool {
 	return r.orEmpty().agreement.GetSettled() >= r.Catalog().GetVersion()
 }
 

@@ -8,7 +8,6 @@ import (
 	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/refusal"
-	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -65,10 +64,10 @@ func (c *Copy) NoSuchPolicy(version uint64, here event.Region) error {
 	return refusal.New(refusal.Invalid, "version: %s keeps no policy %d; an earlier one is sure to be kept only while a price in the history names it", here, version)
 }
 
-// Reader is a Copy that keeps a rule.Source and a node's settings up to date. A cap runs out by the
+// Reader is a Copy that keeps a rule.Source up to date. A cap runs out by the
 // log's time, so a node's wrong clock can't end it early.
 type Reader struct {
-	cluster *settings.Cluster
+	cluster func(*Register) *rule.Cluster
 	source  *rule.Source
 	copy    Copy
 
@@ -78,8 +77,8 @@ type Reader struct {
 	expires event.Millis // when the first of its caps runs out
 }
 
-// NewReader returns a Reader that has yet to be updated.
-func NewReader(cluster *settings.Cluster, source *rule.Source) *Reader {
+// NewReader returns a Reader that has yet to be updated. It calls cluster for the settings under each new Register.
+func NewReader(cluster func(*Register) *rule.Cluster, source *rule.Source) *Reader {
 	return &Reader{cluster: cluster, source: source}
 }
 
@@ -108,9 +107,7 @@ func (r *Reader) Update(u *pb.Update) (err error) {
 func (r *Reader) index(at event.Millis) (*rule.Book, error) {
 	known := r.targets
 	r.targets = targets{}
-	current := r.copy.Settings(r.cluster)
-	r.cluster.Hear(current)
-	return r.copy.bookBy(at, current.ForPolicy(), func(text string, freeDrivers bool, signals ...event.SignalSpec) (f *rule.Formula, err error) {
+	return r.copy.bookBy(at, r.cluster(r.copy.Register), func(text string, freeDrivers bool, signals ...event.SignalSpec) (f *rule.Formula, err error) {
 		if f = known[text]; f == nil {
 			f, err = formula.CompileStored(text, freeDrivers, signals...)
 		}

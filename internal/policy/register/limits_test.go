@@ -22,7 +22,7 @@ func TestAPolicyThatCostsTooMuchIsRefusedButStillPricedBy(t *testing.T) {
 			t.Errorf("a policy of %d rules: got %v, want a refusal", len(rules), err)
 		}
 		r, _ := (*Register)(nil).Amend(putPolicy(1, nil, rules...), Stamp{Commit: 100})
-		reader := NewReader(new(settings.Default()), new(rule.Source))
+		reader := NewReader(defaultCluster, new(rule.Source))
 		if err := reader.Update(r.UpdateFor(reader.Have(), 100, 100)); err != nil {
 			t.Errorf("a stored policy of %d rules: %v", len(rules), err)
 		}
@@ -38,7 +38,7 @@ func TestTheLeaderCompilesNoTarget(t *testing.T) {
 
 func TestACapHasNoTargetCompiledAgain(t *testing.T) {
 	source := new(rule.Source)
-	reader := NewReader(new(settings.Default()), source)
+	reader := NewReader(defaultCluster, source)
 	formulaOf := func(r *Register, closed event.Millis) *rule.Formula {
 		reader.Update(r.UpdateFor(reader.Have(), closed, closed))
 		book, _ := source.Current()

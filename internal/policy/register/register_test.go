@@ -151,7 +151,7 @@ func TestARequestThatCannotBeMarshalledIsRefused(t *testing.T) {
 func TestAReaderEndsACapByTheLogsTimeAndNeverGoesBack(t *testing.T) {
 	r, _ := (*Register)(nil).Amend(setCap(&apiv1.SetCapRequest{Id: CapID(7), Max: 1.5, Areas: []string{cell}, UntilMs: 300}), Stamp{Commit: 100})
 	source := new(rule.Source)
-	reader, at := NewReader(new(settings.Default()), source), event.Cell(0x892a100d2c3ffff)
+	reader, at := NewReader(defaultCluster, source), event.Cell(0x892a100d2c3ffff)
 	late := (*Register)(nil).UpdateFor(reader.Have(), 99, 99)
 	reader.Update(r.UpdateFor(reader.Have(), 100, 40))
 	capped, through := source.Current()
@@ -200,3 +200,5 @@ func TestOnlyAPolicyThatMaySmoothMoreCellsGetsAHeadStart(t *testing.T) {
 		t.Errorf("a policy whose successor is forgotten was in force through %d", got)
 	}
 }
+
+func defaultCluster(*Register) *rule.Cluster { return new(settings.Default()).ForPolicy() }

@@ -1,4 +1,5 @@
-package register
+// Package catalog turns declarations of signals, products and settings into versions of the Catalog that the regions agree on.
+package catalog
 
 import (
 	"maps"
@@ -8,13 +9,15 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
 	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 // Settings returns a cluster's founding settings as the agreed Catalog has changed them.
-func (r *Register) Settings(founding *settings.Cluster) *settings.Cluster {
+func Settings(r *register.Register, founding *settings.Cluster) *settings.Cluster {
 	catalog := r.Catalog()
 	if catalog == nil {
 		return founding
@@ -34,25 +37,34 @@ func (r *Register) Settings(founding *settings.Cluster) *settings.Cluster {
 	return amended
 }
 
+// NewReader returns a register.Reader that also has a node's settings Hear of each change.
+func NewReader(node *settings.Cluster, source *rule.Source) *register.Reader {
+	return register.NewReader(func(r *register.Register) *rule.Cluster {
+		current := Settings(r, node)
+		node.Hear(current)
+		return current.ForPolicy()
+	}, source)
+}
+
 // Outcome returns the reply to a declaration, or nil if the regions have yet to settle on a Catalog that decides it.
-func (r *Register) Outcome(d *pb.Declaration, founding *settings.Cluster) *pb.Reply {
-	trial := r.nextCatalog(Stamp{})
+func Outcome(r *register.Register, d *pb.Declaration, founding *settings.Cluster) *pb.Reply {
+	trial := nextCatalog(r, register.Stamp{})
 	madeAt, refused := declare(trial, d, founding)
 	switch {
 	case refused != nil:
 		return &pb.Reply{Reason: string(refused.Reason), Message: refusal.Printable(refused.Message)}
-	case madeAt < r.Catalog().GetCommitMs() || madeAt < trial.CommitMs && r.settled():
+	case madeAt < r.Catalog().GetCommitMs() || madeAt < trial.CommitMs && r.Settled():
 		return new(pb.Reply)
 	}
 	return nil
 }
 
 // Propose puts some requests' declarations to the twin, all in one Catalog, unless an earlier one is under way.
-func (r *Register) Propose(requests []*pb.Request, founding *settings.Cluster, at Stamp) *Register {
-	if len(requests) == 0 || r.orEmpty().agreement.GetProposed() != nil || !r.settled() {
+func Propose(r *register.Register, requests []*pb.Request, founding *settings.Cluster, at register.Stamp) *register.Register {
+	if len(requests) == 0 || !r.MayPropose() {
 		return r
 	}
-	next := r.nextCatalog(at)
+	next := nextCatalog(r, at)
 	changed := false
 	for _, request := range requests {
 		before := next.SetBy
@@ -67,11 +79,11 @@ func (r *Register) Propose(requests []*pb.Request, founding *settings.Cluster, a
 	if !changed {
 		return r
 	}
-	return r.Apply(&pb.Records{Agreement: &pb.Agreement{Proposed: next}})
+	return r.Propose(next)
 }
 
 // nextCatalog returns a copy of the agreed Catalog to change, under the next version and a later time.
-func (r *Register) nextCatalog(at Stamp) *pb.Catalog {
+func nextCatalog(r *register.Register, at register.Stamp) *pb.Catalog {
 	next := new(pb.Catalog)
 	proto.Merge(next, r.Catalog())
 	next.Version++

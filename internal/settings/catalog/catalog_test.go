@@ -1,4 +1,4 @@
-package register
+package catalog
 
 import (
 	"fmt"
@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
 	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
@@ -41,12 +42,12 @@ func TestNoVersionOfTheCatalogIsAgreedTwice(t *testing.T) {
 	founding, raced := new(settings.Default()), 0
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		logs, taken := [2][]*Register{{nil}, {nil}}, [2]int{}
-		tip := func(r event.Region) *Register { return logs[r][len(logs[r])-1] }
+		logs, taken := [2][]*register.Register{{nil}, {nil}}, [2]int{}
+		tip := func(r event.Region) *register.Register { return logs[r][len(logs[r])-1] }
 		agreed := map[uint64]*pb.Catalog{}
-		commit := func(r event.Region, next *Register) {
+		commit := func(r event.Region, next *register.Register) {
 			if follower := tip(r).Apply(next.Since(tip(r))); follower.Digest() != next.Digest() {
-				t.Fatalf("seed %d: a follower has %v, and its leader %v", seed, follower.agreement, next.agreement)
+				t.Fatalf("seed %d: a follower has %v, and its leader %v", seed, follower.Records().GetAgreement(), next.Records().GetAgreement())
 			}
 			logs[r] = append(logs[r], next)
 			if c := next.Catalog(); c != nil && agreed[c.Version] == nil {
@@ -61,8 +62,8 @@ func TestNoVersionOfTheCatalogIsAgreedTwice(t *testing.T) {
 			case 0, 1, 2:
 				now += event.Millis(100 * random.IntN(2))
 				name := fmt.Sprint("n", random.IntN(20))
-				commit(r, tip(r).Propose(requestsFor(signalNamed(name, "sum"), productNamed(name)), founding, Stamp{Region: r, Commit: now}))
-				if tip(r).orEmpty().agreement.GetProposed() != nil && tip(r.Twin()).orEmpty().agreement.GetProposed() != nil {
+				commit(r, Propose(tip(r), requestsFor(signalNamed(name, "sum"), productNamed(name)), founding, register.Stamp{Region: r, Commit: now}))
+				if tip(r).Records().GetAgreement().GetProposed() != nil && tip(r.Twin()).Records().GetAgreement().GetProposed() != nil {
 					raced++
 				}
 			case 3:
@@ -78,8 +79,8 @@ func TestNoVersionOfTheCatalogIsAgreedTwice(t *testing.T) {
 		for _, r := range slices.Repeat([]event.Region{event.East, event.West}, 3) {
 			commit(r, tip(r).Merge(tip(r.Twin()).Records()).Agree(r))
 		}
-		if east := tip(event.East); east.Digest() != tip(event.West).Digest() || !east.settled() || east.agreement.Proposed != nil {
-			t.Fatalf("seed %d: the regions end with %v and %v", seed, east.agreement, tip(event.West).agreement)
+		if east := tip(event.East); east.Digest() != tip(event.West).Digest() || !east.Settled() || east.Records().GetAgreement().Proposed != nil {
+			t.Fatalf("seed %d: the regions end with %v and %v", seed, east.Records().GetAgreement(), tip(event.West).Records().GetAgreement())
 		}
 	}
 	if raced == 0 {
@@ -90,20 +91,20 @@ func TestNoVersionOfTheCatalogIsAgreedTwice(t *testing.T) {
 func TestADeclarationIsAnsweredOnlyOnceBothRegionsHaveIt(t *testing.T) {
 	founding := new(settings.Default())
 	founding.Products = event.Products{"pool", "xl"}
-	var east, west *Register
+	var east, west *register.Register
 	declare := func(d *pb.Declaration) string {
-		if reply := east.Outcome(d, founding); reply != nil {
+		if reply := Outcome(east, d, founding); reply != nil {
 			return reply.Reason + ": " + reply.Message
 		}
 		before := east.Catalog()
-		east = east.Propose(requestsFor(d), founding, Stamp{Region: event.East, Commit: 5}).Agree(event.East)
+		east = Propose(east, requestsFor(d), founding, register.Stamp{Region: event.East, Commit: 5}).Agree(event.East)
 		west = west.Merge(east.Records()).Agree(event.West)
-		if east.Catalog() != before || east.Outcome(d, founding) != nil || west.Outcome(d, founding) != nil {
+		if east.Catalog() != before || Outcome(east, d, founding) != nil || Outcome(west, d, founding) != nil {
 			t.Fatalf("%v is used or answered too soon", d)
 		}
 		east = east.Merge(west.Records()).Agree(event.East)
 		west = west.Merge(east.Records()).Agree(event.West)
-		if !proto.Equal(east.Outcome(d, founding), new(pb.Reply)) || !proto.Equal(west.Outcome(d, founding), new(pb.Reply)) {
+		if !proto.Equal(Outcome(east, d, founding), new(pb.Reply)) || !proto.Equal(Outcome(west, d, founding), new(pb.Reply)) {
 			t.Fatalf("%v is never answered", d)
 		}
 		return "made"
@@ -134,7 +135,7 @@ func TestADeclarationIsAnsweredOnlyOnceBothRegionsHaveIt(t *testing.T) {
 			t.Errorf("%v: got %q, want %q", step.Declaration, got, step.want)
 		}
 	}
-	if got := west.Settings(founding); got.History != 2*time.Hour || len(got.ZoneHomes) != 2 || !slices.Equal(got.Products, event.Products{"pool", "xl", "moto"}) {
+	if got := Settings(west, founding); got.History != 2*time.Hour || len(got.ZoneHomes) != 2 || !slices.Equal(got.Products, event.Products{"pool", "xl", "moto"}) {
 		t.Errorf("the settings are %v", got.Values())
 	}
 	for i := 2; i <= event.MaxSignals+1; i++ {
