@@ -98,6 +98,21 @@ Six nodes had two cores of a very busy machine, and the client one. The builds r
 
 So the nodes' gain under the standard reads is within the noise. Those tails are of cores that were nearly full.
 
+Redis 7.0 took 18 µs for a GET at 25,000 a second, and 2.6 for each key of an MGET of 300, on the same cores a few minutes later.
+
+With four cores for the nodes and three for the client, once each:
+
+| `bench` | the nodes' cores | the client's | cells a second | a single read's p99, ms |
+|---|--:|--:|--:|--:|
+| `--scale 0.02 --reads 0` | 0.55 | | | |
+| `--reads 50`, before | 1.71 | 2.7 | 49,000 | Reads failed |
+| `--reads 50`, after | 1.83 | 1.3 | 100,000 | 58; the client began them up to 24 late |
+| `--scenario rush --scale 0.3` | 1.30 | 2.8 | 7,000 | Reads failed |
+
+**So the full reads add 1.3 cores, and the rush fails.** There the client collapsed, as it did at scale 0.05 on one core. The rush began before its new cluster took events, so reads had piled up from the start.
+A read that has missed its head start has a `route.Search`, which wakes for a lap every 10 to 100 ms: 41% of the client in the smaller run. In the larger, 38% was the collector's `adjustsudogs`, probably for goroutines that wait on one mutex.
+The next thing to try is to fail over a shared call as a whole, and no read by itself. A mirror's cost was not measured again.
+
 ## The tail of a single read
 
 Beside `bench --scale 0.04` on the same two cores, `/healthz` had a p99 of 16 ms, a cell's windows 29, and a surge 67, with medians of 0.5, 0.6 and 3.1.
