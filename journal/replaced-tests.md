@@ -140,3 +140,8 @@ Read again up to the freeze, with nothing weakened: the quorum reads' tests and 
 Seed 7200265 failed "not in force at its first read". A zone's term rose while a committed step waited for its date. A read gave the price in force under the new epoch, and the history has its successor under the old one, so the judge took that for earlier.
 The judge now orders by version within a region, if the successor is dated after the read's `as_of_ms`. That is looser for a first read, and stricter for a last. A second reading found no wrong answer, and added the condition on `as_of_ms`; it did not trace streams or mirrors.
 Promise 6 says that a new epoch may give the last publication, where here it gave the last that was in force.
+
+## An elector that was started again
+
+`TestALogGoesOnWithoutALaterHistoryThatHasNoEntries` required the elector to be down at the instant when a leader was first seen. The simulated operator starts it again as soon as the command ends, which can be up to 250 ms before the script looks.
+The script now requires that the elector was seen stopped before then. Its check of who leads, and its limit, are unchanged.
