@@ -52,7 +52,7 @@ type strain struct {
 	busy            float64
 	lag, commitWait time.Duration
 	broadLag        time.Duration // see feed.Lag
-	least           float64       // bytes a second
+	live, least     float64       // bytes a second: both regions' live traffic, and a backlog's guaranteed share
 	behind          time.Duration // the age of what has been merged
 	queued          bool
 }
@@ -68,9 +68,9 @@ func (b *backlog) beat(period time.Duration, s strain) {
 	}
 	b.stall = max(b.stall-b.stall*period/retreatSpan, min(s.commitWait, retreatSpan))
 	if room := s.room(b.stall); room < 0 {
-		b.rate *= math.Exp(room * period.Seconds() / retreatSpan.Seconds())
+		b.scaleLoad(s.live, room*period.Seconds()/retreatSpan.Seconds())
 	} else if b.short { // a rate that isn't used must not grow, or a cut in it would not be felt
-		b.rate *= math.Exp(room * period.Seconds() / growthSpan.Seconds())
+		b.scaleLoad(s.live, room*period.Seconds()/growthSpan.Seconds())
 	}
 	b.rate = max(b.rate, s.least)
 	switch {
@@ -85,6 +85,12 @@ func (b *backlog) beat(period time.Duration, s strain) {
 	b.gained = b.gained*fade + (b.behind - s.behind).Seconds()
 	b.over = b.over*fade + period.Seconds()
 	b.behind = s.behind
+}
+
+// scaleLoad changes the backlog's rate so that the whole load, live traffic included, is multiplied by e to the exponent.
+// The room is a share of the whole load too. To scale the backlog's rate alone would leave a small one near its floor for half a minute.
+func (b *backlog) scaleLoad(live, exponent float64) {
+	b.rate = (b.rate+live)*math.Exp(exponent) - live
 }
 
 // allows reports whether another of the twin's entries may be merged now.
@@ -109,7 +115,7 @@ func (m *Merger) PaceBacklog(delay ledger.Delay) {
 	m.liveWeight -= m.liveWeight * timing.Beat.Seconds() / ledger.UsualSpan.Seconds()
 	usual := (float64(m.UsualBytes()) + m.liveWeight) / ledger.UsualSpan.Seconds()
 	s := strain{lag: time.Duration(delay.WorstLag) * time.Millisecond, broadLag: time.Duration(delay.Lag) * time.Millisecond,
-		commitWait: delay.CommitWait, least: max(leastShare*usual, leastDrain/float64(m.Cluster.Shards)),
+		commitWait: delay.CommitWait, live: usual, least: max(leastShare*usual, leastDrain/float64(m.Cluster.Shards)),
 		behind: time.Duration(m.Tip.Closed()-m.Tip.TwinClosed()) * time.Millisecond, queued: len(m.queue) > 0}
 	if m.backlog.draining {
 		s.busy = max(m.Readers.Busy(), m.config.Busy.Share())
