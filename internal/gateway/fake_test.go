@@ -96,6 +96,7 @@ type node struct {
 	watermarks replica.Watermarks
 	lacking    bool // its region has lost entries
 	strayed    bool
+	waking     bool
 }
 
 func newWorld(t testing.TB, options ...func(*Config)) *world {
@@ -277,6 +278,9 @@ func (n *node) Read(cell event.Cell, end event.Second, into *replica.Reading) er
 	}
 	n.world.mu.Lock()
 	defer n.world.mu.Unlock()
+	if n.waking {
+		return refusal.New(refusal.Waking, "it is taking over")
+	}
 	if n.strayed {
 		return refusal.New(refusal.Unsound, "it has strayed")
 	}
@@ -300,6 +304,10 @@ func (n *node) PriceHistory(event.Range) (history.View, replica.Watermarks, erro
 		return history.View{Lacking: true}, n.watermarks, nil
 	}
 	return history.View{}, replica.Watermarks{testNow, testNow}, nil
+}
+
+func (n *node) Multipliers(cells []event.Cell, answer func(int, board.Publication, error)) {
+	oneByOne(n.Multiplier, cells, answer)
 }
 
 func (n *node) Multiplier(cell event.Cell) (board.Publication, error) {
