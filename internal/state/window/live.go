@@ -50,6 +50,7 @@ type live struct {
 	returns []earlierNote // on their way there, if it is ever asked
 
 	regulars regulars
+	bands    []*band
 	unsaved  eventLog
 
 	ridesWatched bool
@@ -116,6 +117,7 @@ func (l *live) waitingFor(at event.Second) *waiting {
 
 // advance moves the present forward, and calls giveWay between short steps of the work.
 func (l *live) advance(to event.Second, giveWay func()) {
+	l.flushBandsFor(to + near)
 	if to-l.regulars.floor >= maxFloorAge {
 		l.sweepRegulars(to-regularGap, to)
 	}
@@ -277,6 +279,9 @@ func (l *live) reaches(slot Slot, last event.Second) bool {
 
 // windows returns a cell's windows with a last second that memory reaches.
 func (l *live) windows(slot Slot, last event.Second) [len(Lengths)]sums {
+	if last > l.present+near {
+		l.flushBandsFor(last)
+	}
 	if last-shortest >= l.regulars.floor && l.regulars.used > 0 { // some may leave a window by then, so they need their tallies
 		l.sweepRegulars(l.present+near+1, l.present)
 	}
@@ -338,6 +343,9 @@ func (l *live) close() {
 	}
 	l.unsaved.drop(len(l.unsaved.volumes))
 	l.regulars.table.Free()
+	for _, d := range l.bands {
+		d.table.Free()
+	}
 	l.cells.close()
 	l.signals.lasts.bySlot.Free()
 	l.forgetActors()

@@ -208,7 +208,9 @@ func (r *Range) MemoryBytes() int64 {
 }
 
 // UnsavedBytes returns the part of MemoryBytes that only a saved Cut frees.
-func (r *Range) UnsavedBytes() int64 { return r.live.unsaved.bytes() + r.live.eventBytes }
+func (r *Range) UnsavedBytes() int64 {
+	return r.live.unsaved.bytes() + r.live.eventBytes + r.live.bandBytes()
+}
 
 // Close frees the range's memory. Functions that it has returned, and an open
 // Cut's Encode, may still run; Saved and Abandon then only end the Cut.

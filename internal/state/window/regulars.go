@@ -31,6 +31,8 @@ type regular struct {
 	from, to uint8
 }
 
+func (u *regular) widen(at uint8) { u.from, u.to = min(u.from, at), max(u.to, at) }
+
 // regularLine is a cache line.
 type regularLine [4]regular
 
@@ -59,8 +61,21 @@ func (line *regularLine) find(slot Slot, actor uint64) *regular {
 	return &line[(is(1)+2*is(2)+3*is(3))&3]
 }
 
+// free returns an empty entry, or nil.
+func (line *regularLine) free() *regular {
+	for i := range line {
+		if line[i].slot == 0 {
+			return &line[i]
+		}
+	}
+	return nil
+}
+
 // sightAll takes in sightings of any age, and logs them if they are new. It uses the slice as scratch space.
 func (l *live) sightAll(b *round, role int, all []sighting, isNew bool) {
+	if role == drivers && isNew {
+		all = l.absorbBacklog(b, all)
+	}
 	if role == drivers && l.regulars.used > 0 {
 		all = l.extendRegulars(b, all, isNew)
 	}
@@ -95,7 +110,7 @@ func (l *live) extendRegulars(b *round, all []sighting, isNew bool) []sighting {
 		switch {
 		case found && uint64(at) <= span:
 			if u.last = max(u.last, uint8(at)); isNew {
-				u.from, u.to = min(u.from, uint8(at)), max(u.to, uint8(at))
+				u.widen(uint8(at))
 			}
 		case !found || at > 0: // one that is too early waits, and touches no stamp
 			all[rest] = *s
@@ -110,22 +125,28 @@ func (l *live) extendRegulars(b *round, all []sighting, isNew bool) []sighting {
 // promote makes a driver a regular, if it is one by its stamp and there is room.
 func (l *live) promote(s *sighting, seen *stamp) {
 	t := &l.regulars
-	if lines := t.table.Len(); t.used >= int(lines)*len(regularLine{})*45/100 && lines < maxRegularLines {
+	if t.crowded() {
 		t.grow()
 	}
 	line := t.line(s.Slot, s.Actor)
-	free := slices.IndexFunc(line[:], func(u regular) bool { return u.slot == 0 })
-	if u := line.find(s.Slot, s.Actor); free < 0 || u.actor == s.Actor && u.slot == s.Slot {
+	free := line.free()
+	if u := line.find(s.Slot, s.Actor); free == nil || u.actor == s.Actor && u.slot == s.Slot {
 		return
 	}
 	if seen.New() {
 		panic("window: a driver who has just been seen has no stamp")
 	}
 	if last := lastOf(*seen, l.present); last >= t.floor && last-runOf(*seen) <= l.present-near {
-		line[free] = regular{actor: s.Actor, slot: s.Slot, from: allSaved, last: uint8(last - t.floor)}
+		*free = regular{actor: s.Actor, slot: s.Slot, from: allSaved, last: uint8(last - t.floor)}
 		t.used++
 		l.record(last, actorTally(s.Slot, drivers, -1))
 	}
+}
+
+// crowded reports whether the table should grow.
+func (t *regulars) crowded() bool {
+	lines := t.table.Len()
+	return t.used >= int(lines)*len(regularLine{})*45/100 && lines < maxRegularLines
 }
 
 // grow doubles the table. Each line splits in two, so every regular finds room.
@@ -158,10 +179,10 @@ func (t *regulars) each(fn func([]*regular)) {
 	}
 }
 
-// logRegular puts the sightings of a regular in the unsaved log.
-func (l *live) logRegular(log []logEntry, u *regular) []logEntry {
+// logInterval puts the sightings of a regular in the unsaved log.
+func (t *regulars) logInterval(log []logEntry, u *regular) []logEntry {
 	n := len(log)
-	log[:n+1][n] = logEntry{value: u.actor, at: uint32(l.regulars.floor) + uint32(u.to), tag: uint32(u.slot)<<tagBits | uint32(u.to-u.from)%(1<<tagBits)}
+	log[:n+1][n] = logEntry{value: u.actor, at: uint32(t.floor) + uint32(u.to), tag: uint32(u.slot)<<tagBits | uint32(u.to-u.from)%(1<<tagBits)}
 	n += oneIf[int](u.from != allSaved)
 	u.from, u.to = allSaved, 0
 	return log[:n]
@@ -173,7 +194,7 @@ func (l *live) logRegularsOf(slot Slot) {
 		all := unsafe.Slice(&page[0][0], len(page)*len(page[0]))
 		for i := range all {
 			if all[i].slot == slot {
-				l.unsaved.commit(drivers, l.logRegular(l.unsaved.reserve(drivers, 1), &all[i]))
+				l.unsaved.commit(drivers, l.regulars.logInterval(l.unsaved.reserve(drivers, 1), &all[i]))
 			}
 		}
 	}
@@ -189,7 +210,7 @@ func (l *live) sweepRegulars(before, coming event.Second) {
 		for part := range slices.Chunk(all, batchEvents) {
 			log := l.unsaved.reserve(drivers, len(part))
 			for _, u := range part {
-				if log = l.logRegular(log, u); u.last < rise {
+				if log = t.logInterval(log, u); u.last < rise {
 					silent = append(silent, sighting{Actor: u.actor, Slot: u.slot, At: uint32(t.floor) + uint32(u.last)})
 					*u = regular{}
 				} else {

@@ -127,6 +127,7 @@ func (c *scratch) addUp(events *eventList, words int) []layer.Tally {
 
 // logAll puts every event in the unsaved log. It seals the seconds that have enough to pay for it.
 func (l *live) logAll() {
+	l.flushBands()
 	for i := 0; l.wheel != nil && i < len(l.wheel.unsealed); i++ {
 		for set := l.wheel.unsealed[i]; set != 0; set &= set - 1 {
 			newest := l.present + maxAhead
