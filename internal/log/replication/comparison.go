@@ -20,6 +20,7 @@ type comparison struct {
 	spans  []twinSpan
 	looked int     // so many of spans have been looked up
 	sorted bool    // the others are in order of page
+	met    bool    // some span shares a seq with this log
 	todo   []match // in order of this log, once all have been
 
 	index   ledger.SeqSet // of the first spans, made only if it is asked for
@@ -109,6 +110,7 @@ func (rc *reconciler) lookUp(s *twinSpan, known event.Millis) {
 	if len(overlaps) == 0 {
 		return
 	}
+	rc.comparison.met = true
 	s.events, _ = event.DecodeBlock(nil, s.Block)
 	s.contested = make([]dedupe.Verdict, s.Count)
 	rc.work -= s.Count

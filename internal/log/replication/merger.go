@@ -221,7 +221,7 @@ func (m *Merger) Merge(e *shardpb.Entry, steps []*leasepb.Step) (merged *shardpb
 
 	e.TwinClosed = theirs.Closed
 	e.TwinSaw = max(e.TwinSaw, theirs.Saw)
-	merged = &shardpb.Merged{Closed: theirs.Closed, Fresh: make([]byte, 0, len(theirs.Spans)), Steps: steps}
+	merged = &shardpb.Merged{Closed: theirs.Closed, Steps: steps}
 	if theirs.Salvaged {
 		merged.Closed = 0 // or a range that stands at the twin's offset would pass over it
 	}

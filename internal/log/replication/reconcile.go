@@ -43,15 +43,24 @@ func (rc *reconciler) forget() {
 
 // reconcile adds the spans of the twin's entry to merged, once its comparison is complete.
 func (rc *reconciler) reconcile(e *shardpb.Entry, merged *shardpb.Merged) {
-	for i := range rc.comparison.spans {
-		s := &rc.comparison.spans[i]
+	c := rc.comparison
+	rc.comparison = nil
+	if !c.met { // every span is new, so the twin's bytes serve as they are
+		for i := range c.spans {
+			rc.Applied.Add(c.spans[i].key, &c.spans[i].Span, rc.Region.Twin(), event.Millis(e.Closed))
+		}
+		merged.Fresh = c.theirs.Spans
+		return
+	}
+	merged.Fresh = make([]byte, 0, len(c.theirs.Spans))
+	for i := range c.spans {
+		s := &c.spans[i]
 		clashes := e.Clashes
 		rc.reconcileSpan(e, merged, s)
 		if e.Clashes > clashes {
 			merged.ClashesWith = max(merged.ClashesWith, int64(s.latest))
 		}
 	}
-	rc.comparison = nil
 }
 
 func (rc *reconciler) reconcileSpan(e *shardpb.Entry, merged *shardpb.Merged, s *twinSpan) {
