@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/ledger/ledgertest"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -210,6 +212,26 @@ func TestABacklogBacksOffFromADiskThatStalls(t *testing.T) {
 	}
 	if share := merged / 120 / capacity; stalled > 24*time.Second || share < 0.7 {
 		t.Errorf("it used %.2f of the disk, which stalled for %v", share, stalled)
+	}
+}
+
+func TestABacklogSoonTakesTheSpareCoresAndNoMore(t *testing.T) {
+	const period, live, liveShare = 50 * time.Millisecond, 1e6, 0.4
+	const reportDelay = 1500 * time.Millisecond
+	for _, fits := range []float64{1, 2, 5} { // times the live rate
+		var b backlog
+		reports := slices.Repeat([]float64{liveShare}, int(reportDelay/period))
+		for elapsed := period; elapsed < time.Minute; elapsed += period {
+			b.beat(period, strain{busy: reports[0], live: live, least: leastShare * live, behind: time.Hour, queued: true})
+			for b.allows() {
+				b.spend(1000)
+			}
+			used := b.rate / (fits * live)
+			reports = append(reports[1:], liveShare+(actor.BusyEnough-liveShare)*used)
+			if used > 1.3 || used < 0.85 && elapsed > 12*time.Second {
+				t.Fatalf("with room for %v times the live rate, it takes %.2f of that after %v", fits, used, elapsed)
+			}
+		}
 	}
 }
 
