@@ -69,10 +69,13 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [client-overload](client-overload.md) | Why an overload waits in the client |
 | [input](input.md) | Why missing and unknown fields are refused, how mappings work, and how window counts pass 32 bits |
 | [files](files.md) | How files are read as they are really saved, without changing what an identity holds |
+| [topics](topics.md) | How Avro, Protobuf and a registry are read; identities from fields; what a record costs |
+| [backtest](backtest.md) | What stands in for the cluster, how cores share the work, and where the time goes |
 | [kafka-identity](kafka-identity.md) | What names a Kafka record, and how an upgrade keeps the earlier names |
 | [overload](overload.md) | How the nodes refuse before it is too late, and before a flood outruns the twin |
 | [admission](admission.md) | Fair shares: why the client that asks too much is the one refused |
 | [shedding](shedding.md) | One signal of overload, and why reads are paced before intake is |
+| [cheap-refusals](cheap-refusals.md) | Refusing below `net/http`, and why an overloaded node accepts connections slowly |
 | [budgets](budgets.md) | Who is refused when memory or disk runs short, and how a leader knows that a cell is new |
 | [recovery](recovery.md) | Why a restart, a rebuild and a change of leader were slow under load, and what a node syncs as it starts |
 | [history](history.md) | Where every publication is kept, and what that costs |
