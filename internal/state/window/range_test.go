@@ -346,3 +346,17 @@ func TestUnsavedEventsOutlastTheirRangeForThoseWhoBorrowedThem(t *testing.T) {
 		t.Errorf("the checkpoint holds\n     %+v\nwant %+v", got, want)
 	}
 }
+
+func TestAScanIsNotCutShortByCellsThatWereOnlyAdmitted(t *testing.T) {
+	const admitted, counted = 100, 300
+	r := mustLoad(t, nil, newMemoryDisk())
+	r.Advance(testStart, testStart)
+	for n := range admitted + counted {
+		if r.Admit(testCell(n)); n >= admitted {
+			r.Apply([]event.Event{{Time: testStart.Millis(), Cell: testCell(n)}})
+		}
+	}
+	if rows, err := r.Scan(0, 200)(); err != nil || len(rows) != 200 {
+		t.Errorf("a page of 200 has %d of %d rows: %v", len(rows), counted, err)
+	}
+}

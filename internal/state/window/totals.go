@@ -222,12 +222,13 @@ func (r *Range) Scan(after event.Cell, limit int) func() ([]Row, error) {
 	}
 }
 
-// firstAfter copies the totals of at least the limit least cells after one.
+// firstAfter copies the totals of at least the limit least cells after one. It leaves out those that were only admitted:
+// they give no row, so a scan would run on past the last cell copied.
 func (t *cellTable) firstAfter(after event.Cell, limit int) []heldTotals {
 	var keys []cellKey
 	greatest := event.Cell(math.MaxUint64)
 	t.used.each(func(s Slot) {
-		if cell := t.ids[s]; cell > after && cell <= greatest {
+		if cell := t.ids[s]; cell > after && cell <= greatest && t.totals(s) != (piece.Totals{}) {
 			if keys = append(keys, cellKey{cell, uint32(s)}); len(keys)/2 >= max(limit, 128) {
 				sortCells(keys)
 				keys, greatest = keys[:limit], keys[limit-1].cell
