@@ -176,7 +176,7 @@ func (h *Host) loaded(p parked) {
 		at: slices.Clone(m.At), integrity: make([]feed.Integrity, len(m.At)), unheard: slices.Repeat([]bool{true}, len(m.At)),
 		tentative: make([]bool, len(m.At))}
 	r.meter = digest.NewMeter(r.id, h.region, len(r.at), p.windows.Loaded())
-	r.progress.awaited = h.awaited(r.id)
+	r.progress.awaited = h.awaited(r.id) || h.takesOver(r.id)
 	h.slots[r.id].Store(r)
 	h.running = append(h.running, r)
 	h.follower.Follow(r.id, slices.Clone(m.At))

@@ -17,7 +17,7 @@ import (
 // DefaultColdLoad leaves cold the standbys of a lightly loaded node. With all of them cold the windows take half the memory, and the cluster
 // a twentieth less CPU, but the full load's takeover needs 13 CPU-seconds, and misses timing.Failover. Raise it where
 // that matters less than the memory (journal/passive-standby.md).
-const DefaultColdLoad = timing.Poll
+const DefaultColdLoad = timing.Poll / 4
 
 // preload keeps a passive standby's windows level with its checkpoint, so that a takeover has only the log's tail to count.
 // Nothing reads them until a load takes them over.

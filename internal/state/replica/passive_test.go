@@ -66,3 +66,13 @@ func TestATakeoverDoesNotGiveWayThoughItsRangeIsMoving(t *testing.T) {
 		t.Error("the replay gives way, as if the publisher were alive")
 	}
 }
+
+func TestATakeoverServesThoughTheNodeLagsALittle(t *testing.T) {
+	g := newRig(t)
+	g.restartPassive()()
+	g.hidden = g.TrueTime() + 600
+	g.Run(1400 * time.Millisecond)
+	if _, err := g.read(); err != nil {
+		t.Error(err)
+	}
+}
