@@ -36,8 +36,13 @@ func main() {
 			log.Fatalf("%s: %v", plugin, err)
 		}
 	}
-	if err := generate("protoc-gen-go-vtproto", forAnswers(request)); err != nil {
-		log.Fatalf("vtproto: %v", err)
+	for _, hot := range []*pluginpb.CodeGeneratorRequest{
+		forMessages(request, "twinsurge/v1/surge.proto", "marshal+unmarshal+size", "ReadCellsResponse", "ReadMultipliersResponse"),
+		forMessages(request, "twinsurge/board/board.proto", "marshal+unmarshal_unsafe+size", "Step"),
+	} {
+		if err := generate("protoc-gen-go-vtproto", hot); err != nil {
+			log.Fatalf("vtproto: %v", err)
+		}
 	}
 	if err := generateOpenAPI(request); err != nil {
 		log.Fatalf("OpenAPI: %v", err)

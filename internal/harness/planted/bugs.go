@@ -92,7 +92,7 @@ var Bugs = []Bug{
 	{"a checkpoint leaves out the neighbours' targets", "pricing/board/rings.go",
 		"Rows: rows,", "Rows: rows[:0],", "price went astray:"},
 	{"a quote forgets its earlier moves", "pricing/board/rows.go",
-		"q.earlier[i] = 0; ticks&1 != 0 {\n\t\t\t\t\tq.earlier[i] = rule.Tenths(in.unsigned())", "q.earlier[i] = 0; ticks&1 != 0 {\n\t\t\t\t\tin.unsigned()", "price moved too fast:"},
+		"q.earlier[i] = rule.Tenths(in.unsigned())", "q.earlier[i] = 0 * rule.Tenths(in.unsigned())", "price moved too fast:"},
 	{"a zone overtakes its last price", "log/control/terms.go",
 		"min(o.Tip.TwinClosed(), o.Tip.Closed()) < event.Millis(g.ZonesAt)", "false", "price reset:"},
 	{"a claim leaves the other region's prices in place", "pricing/board/board.go",

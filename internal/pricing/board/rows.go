@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
+	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -77,33 +78,67 @@ func appendRow(row []byte, q *numbers, gap int64, first event.Millis) []byte {
 
 // unpack passes fn each quote, which it may not keep.
 func unpack(packed []*boardpb.Quotes, fn func(*Dated)) error {
+	var q Dated
 	for _, g := range packed {
-		q := Dated{Quote{numbers{Cell: event.Cell(g.FirstCell)}, Basis{g.PolicyVersion, g.Cap}}, zone.Term(g.ZoneTerm), ""}
-		var rows rule.Receipt // for all the receipts to share
-		if g.Receipts {
-			rows = rule.Receipt(g.Rows)
-		}
-		for in := (reader{bytes: g.Rows}); in.left() > 0; {
-			q.Cell += event.Cell(in.signed() << (g.Shift % 64))
-			ticks := in.signed()
-			q.Published = event.Millis(g.FirstPublishedMs) + event.Millis(ticks>>1)*Tick
-			q.Value, q.Previous = rule.Tenths(in.unsigned()), rule.Tenths(in.unsigned())
-			q.Demand, q.Supply, q.Version = in.unsigned(), in.unsigned(), in.unsigned()
-			for i := range q.earlier {
-				if q.earlier[i] = 0; ticks&1 != 0 {
-					q.earlier[i] = rule.Tenths(in.unsigned())
-				}
-			}
-			if g.Receipts {
-				q.Receipt = in.receipt(rows)
-			}
-			if in.short {
+		for in := rowsOf(g); in.left() > 0; fn(&q) {
+			if in.read(&q); in.short {
 				return errMalformed
 			}
-			fn(&q)
 		}
 	}
 	return nil
+}
+
+// unpackList adds the quotes to a list.
+func unpackList(packed []*boardpb.Quotes, list *[]Dated) error {
+	for _, g := range packed {
+		in, quotes := rowsOf(g), *list
+		for in.left() > 0 && !in.short {
+			quotes = slices.Grow(quotes, 1)[:len(quotes)+1]
+			in.read(&quotes[len(quotes)-1])
+		}
+		if in.short {
+			return errMalformed
+		}
+		*list = quotes
+	}
+	return nil
+}
+
+type rowReader struct {
+	reader
+	group *boardpb.Quotes
+	cell  event.Cell   // of the last row
+	rows  rule.Receipt // for all the receipts to share
+}
+
+func rowsOf(g *boardpb.Quotes) rowReader {
+	in := rowReader{reader: reader{bytes: g.Rows}, group: g, cell: event.Cell(g.FirstCell)}
+	if g.Receipts {
+		in.rows = rule.Receipt(g.Rows)
+	}
+	return in
+}
+
+// read sets every field of q.
+func (in *rowReader) read(q *Dated) {
+	g := in.group
+	in.cell += event.Cell(in.signed() << (g.Shift % 64))
+	q.Cell = in.cell
+	q.Basis = Basis{g.PolicyVersion, g.Cap}
+	q.ZoneTerm = zone.Term(g.ZoneTerm)
+	ticks := in.signed()
+	q.Published = event.Millis(g.FirstPublishedMs) + event.Millis(ticks>>1)*Tick
+	q.Value, q.Previous = rule.Tenths(in.unsigned()), rule.Tenths(in.unsigned())
+	q.Demand, q.Supply, q.Version = in.unsigned(), in.unsigned(), in.unsigned()
+	if clear(q.earlier[:]); ticks&1 != 0 {
+		for i := range q.earlier {
+			q.earlier[i] = rule.Tenths(in.unsigned())
+		}
+	}
+	if q.Receipt = ""; g.Receipts {
+		q.Receipt = in.receipt(in.rows)
+	}
 }
 
 type reader struct {

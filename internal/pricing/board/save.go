@@ -24,7 +24,8 @@ func (b *Board) Edition() int { return b.edition }
 func (b *Board) snapshot(entries []entry, receipts receipts) (encode func() []byte) {
 	entries, receipts = slices.Clone(entries), slices.Clone(receipts)
 	bases := slices.Clone(b.bases)
-	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor, Rings: b.Rings.encode(), Overruled: packList(b.listOverruled())}
+	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor, QuoteCount: uint32(len(entries)),
+		Rings: b.Rings.encode(), Overruled: packList(b.listOverruled())}
 	for r, l := range b.last {
 		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term, Node: l.node, KeptMs: convert[int64](b.Kept[r])})
 	}
@@ -51,6 +52,7 @@ func (b *Board) Restore(saved []byte) error {
 		b.last[r], b.Kept[r] = last{event.Millis(l.CommitMs), l.Term, l.Node}, convert[event.Millis](l.KeptMs)
 	}
 	clear(b.overruled)
+	b.reserve(min(int(pb.QuoteCount), len(saved)))
 	return errors.Join(b.Rings.restore(pb.Rings), unpack(pb.Quotes, b.put), unpack(pb.Overruled, func(q *Dated) { b.noteOverruled(q.numbers) }))
 }
 

@@ -3,8 +3,7 @@ package board
 import (
 	"errors"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
+	"strings"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
@@ -70,12 +69,19 @@ func (s *Step) Date() (latest event.Millis) {
 }
 
 // Publication returns one of the step's quotes as it was given out.
-func (s *Step) Publication(q *Dated) Publication {
-	watermark := s.Watermark
-	if q.Policy == s.Policy {
-		watermark = max(watermark, s.PolicyWatermark)
+func (s *Step) Publication(q *Dated) (p Publication) {
+	s.Describe(q, &p)
+	return p
+}
+
+// Describe is Publication in place. It leaves alone the fields that only a read's answer has.
+func (s *Step) Describe(q *Dated, p *Publication) {
+	p.Quote = q.Quote
+	p.Epoch = lease.EpochOf(q.ZoneTerm, s.Term)
+	p.Receipt = q.Receipt
+	if p.Watermark = s.Watermark; q.Policy == s.Policy {
+		p.Watermark = max(s.Watermark, s.PolicyWatermark)
 	}
-	return Publication{Quote: q.Quote, Epoch: lease.EpochOf(q.ZoneTerm, s.Term), Watermark: watermark, Receipt: q.Receipt}
 }
 
 // Body returns the step as the log holds it. It is shortest if the quotes are in order of cell.
@@ -85,21 +91,23 @@ func (s *Step) Body() []byte {
 	if len(s.Claim) > 0 {
 		pb.Claim = lease.EncodeZones(s.Claim)
 	}
-	return appendTo(nil, pb)
+	return extended(nil, pb)
 }
 
 // DateAfter returns a step's body with its publications postponed past the time at which the log accepts it.
 // So whoever has read a log up to some time has every publication that is dated by then.
 func DateAfter(body []byte, commit event.Millis) []byte {
-	return appendTo(slices.Clip(body), &boardpb.Step{DatedAfterMs: int64(commit)})
+	return extended(body, &boardpb.Step{DatedAfterMs: int64(commit)})
 }
 
-func appendTo(body []byte, pb *boardpb.Step) []byte {
-	body, err := proto.MarshalOptions{}.MarshalAppend(body, pb)
-	if err != nil {
+// extended returns a copy of a body, followed by more fields.
+func extended(body []byte, pb *boardpb.Step) []byte {
+	size := pb.SizeVT()
+	out := slices.Grow(slices.Clip(body), size)[:len(body)+size]
+	if _, err := pb.MarshalToSizedBufferVT(out); err != nil {
 		panic(err)
 	}
-	return body
+	return out
 }
 
 func packList(list []Dated) []*boardpb.Quotes {
@@ -111,26 +119,27 @@ func packList(list []Dated) []*boardpb.Quotes {
 // Parse fills s from a step in the log, and uses the memory of its lists again.
 func (s *Step) Parse(in *leasepb.Step) error {
 	pb := new(boardpb.Step)
-	if err := proto.Unmarshal(in.Body, pb); err != nil || in.Region > uint32(event.West) {
+	if err := pb.UnmarshalVTUnsafe(in.Body); err != nil || in.Region > uint32(event.West) {
 		return errMalformed
 	}
-	*s = Step{Region: event.Region(in.Region), Node: pb.Node, Term: in.Term, Commit: event.Millis(in.CommitMs),
+	if s.Node != pb.Node {
+		s.Node = strings.Clone(pb.Node) // pb points into the body
+	}
+	*s = Step{Region: event.Region(in.Region), Node: s.Node, Term: in.Term, Commit: event.Millis(in.CommitMs),
 		Watermark: event.Millis(pb.WatermarkMs), Whole: pb.Whole, Afresh: pb.Afresh, Published: s.Published[:0],
 		Policy: pb.PolicyVersion, PolicyWatermark: event.Millis(pb.PolicyWatermarkMs)}
 	if pb.Claim != nil {
 		s.Claim = lease.DecodeZones(pb.Claim)
 	}
-	publish := func(q *Dated) {
-		s.Published = append(s.Published, *q)
-		if pb.DatedAfterMs != 0 {
-			s.Published[len(s.Published)-1].postpone(NextTick(event.Millis(pb.DatedAfterMs)))
+	err := errors.Join(unpackList(pb.Published, &s.Published), unpackList(pb.Restated, &s.Restated),
+		unpackList(pb.Carried, &s.Carried), unpackList(pb.Reaffirmed, &s.Reaffirmed))
+	if pb.DatedAfterMs != 0 {
+		date := NextTick(event.Millis(pb.DatedAfterMs))
+		for i := range s.Published {
+			s.Published[i].postpone(date)
 		}
 	}
-	return errors.Join(
-		unpack(pb.Published, publish),
-		unpack(pb.Restated, func(q *Dated) { s.Restated = append(s.Restated, *q) }),
-		unpack(pb.Carried, func(q *Dated) { s.Carried = append(s.Carried, *q) }),
-		unpack(pb.Reaffirmed, func(q *Dated) { s.Reaffirmed = append(s.Reaffirmed, *q) }))
+	return err
 }
 
 // Quoteless reports whether a step in the log is sound, and holds no quote of any kind.

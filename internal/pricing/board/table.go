@@ -3,6 +3,7 @@ package board
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -54,27 +55,37 @@ func (t *table[E]) find(cell event.Cell) (e *E) {
 
 // claim returns a cell's entry, which is blank if it had none.
 func (t *table[E]) claim(cell event.Cell) *E {
-	if old := t.find(cell); old != nil {
-		return old
+	if 2*(len(t.entries)+1) > len(t.index) {
+		t.reindex(len(t.entries) + 1)
 	}
-	t.entries = append(t.entries, *new(E))
-	if *cellOf(&t.entries[len(t.entries)-1]) = cell; 2*len(t.entries) > len(t.index) {
-		t.reindex()
-	} else {
-		t.enter(len(t.entries) - 1)
+	element, e := t.probe(cell)
+	if e == nil {
+		t.entries = append(t.entries, *new(E))
+		e = &t.entries[len(t.entries)-1]
+		*cellOf(e) = cell
+		*element = t.elementFor(len(t.entries) - 1)
 	}
-	return &t.entries[len(t.entries)-1]
+	return e
 }
 
-func (t *table[E]) enter(i int) {
-	element, _ := t.probe(*cellOf(&t.entries[i]))
-	*element = hashOf(*cellOf(&t.entries[i]))&^uint32(len(t.index)-1) | uint32(i+1)
+func (t *table[E]) elementFor(i int) uint32 {
+	return hashOf(*cellOf(&t.entries[i]))&^uint32(len(t.index)-1) | uint32(i+1)
 }
 
-func (t *table[E]) reindex() {
-	t.index = make([]uint32, 2<<bits.Len(uint(len(t.entries))))
+// reserve makes room for n more entries, and for the few that are likely to follow.
+func (t *table[E]) reserve(n int) {
+	if n > 0 {
+		t.entries = slices.Grow(t.entries, n+n/8)
+		t.reindex(len(t.entries) + n)
+	}
+}
+
+// reindex makes an index that has room for n entries.
+func (t *table[E]) reindex(n int) {
+	t.index = make([]uint32, 2<<bits.Len(uint(n)))
 	for i := range t.entries {
-		t.enter(i)
+		element, _ := t.probe(*cellOf(&t.entries[i]))
+		*element = t.elementFor(i)
 	}
 }
 
@@ -89,7 +100,7 @@ func (t *table[E]) drop(unwanted func(*E) bool) {
 		if t.entries = kept; len(kept) < cap(kept)/2 {
 			t.entries = append([]E(nil), kept...)
 		}
-		t.reindex()
+		t.reindex(len(kept))
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	// That is also how much expires at once, since each time costs a new base.
 	parts = 8
 	// Nor is one rewritten that would be larger than this. It is built in memory.
-	maxSegmentBytes = 16 << 20
+	maxSegmentBytes = 8 << 20
 )
 
 // Cut is the History's part of a checkpoint in the making.
@@ -157,6 +157,7 @@ func (c *Cut) fold(to int) error {
 	for i := range to {
 		p := c.partOf(&c.segments[i], base.last)
 		base.join(c.segments[i].extent)
+		var last *Record // in one of the maps: a cell's records mostly come together
 		if err := p.each(anyCell, func(r *Record) {
 			if r.Reaffirmed {
 				return
@@ -165,8 +166,12 @@ func (c *Cut) fold(to int) error {
 			if r.Restated {
 				highest = restated
 			}
-			if last := highest[r.Cell]; last == nil {
-				highest[r.Cell] = new(*r)
+			if last == nil || last.Cell != r.Cell || last.Restated != r.Restated {
+				last = highest[r.Cell]
+			}
+			if last == nil {
+				last = new(*r)
+				highest[r.Cell] = last
 			} else if r.outranks(last) {
 				*last = *r
 			}

@@ -5,27 +5,19 @@ import (
 	"cmp"
 	"encoding/binary"
 	"io"
-	"math/bits"
 	"slices"
-	"unsafe"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
-	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history/historypb"
 	"github.com/twinsurge/twinsurge/internal/state/window"
-	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 )
 
-const (
-	anyCell      event.Cell = 0
-	blockBytes              = 4 << 10
-	queueRecords            = 64
-)
+const anyCell event.Cell = 0
 
 // origin is what the records of one step have in common, as a rule.
 type origin struct {
@@ -36,170 +28,6 @@ type origin struct {
 	region                       event.Region
 	restated, reaffirmed         bool
 	receipts                     bool // each row ends with one
-}
-
-// row is the rest of a record. It is written as its difference from the cell's last.
-type row struct {
-	origin                  int64
-	demand, supply, version uint64
-	value                   rule.Tenths
-}
-
-// A row has these flags unless it merely goes on from the last, at its origin's time.
-const (
-	flagBreak = 1 << iota
-	flagTime
-	flagBits = iota
-)
-
-// writer makes a segment that is in order of cell. A cell's records keep their order.
-type writer struct {
-	nodes   []string
-	origins []origin
-	places  map[origin]int64 // in origins; by all but published
-	last    origin
-	place   int64 // of last
-
-	slots map[event.Cell]int32
-	cells []cellRows
-	queue []queued
-}
-
-type cellRows struct {
-	cell event.Cell
-	last row
-	rows []byte
-}
-
-func newWriter() *writer {
-	return &writer{places: map[origin]int64{}, slots: map[event.Cell]int32{}}
-}
-
-func (w *writer) placeOf(r *Record) int64 {
-	o := origin{Basis: r.Basis, epoch: r.Epoch, commit: r.Commit, watermark: r.Watermark, node: w.last.node, region: r.Region, restated: r.Restated,
-		reaffirmed: r.Reaffirmed, receipts: r.Receipt != ""}
-	if len(w.nodes) == 0 || w.nodes[o.node] != r.Node {
-		if !slices.Contains(w.nodes, r.Node) {
-			w.nodes = append(w.nodes, r.Node)
-		}
-		o.node = uint32(slices.Index(w.nodes, r.Node))
-	}
-	if o != w.last {
-		var known bool
-		w.last = o
-		if w.place, known = w.places[o]; !known {
-			w.place, w.places[o] = int64(len(w.origins)), int64(len(w.origins))
-			o.published = r.Published
-			w.origins = append(w.origins, o)
-		}
-	}
-	return w.place
-}
-
-// queued is a record on its way to its cell's rows.
-type queued struct {
-	row
-	cell     event.Cell
-	slot     int32
-	previous rule.Tenths
-	late     event.Millis // after its origin's time
-	receipt  rule.Receipt
-}
-
-func (w *writer) add(r *Record) {
-	w.queue = append(w.queue, queued{})
-	q := &w.queue[len(w.queue)-1]
-	q.origin, q.demand, q.supply, q.version, q.value = w.placeOf(r), r.Demand, r.Supply, r.Version, r.Value
-	q.cell, q.previous, q.late, q.receipt = r.Cell, r.Previous, r.Published-w.origins[q.origin].published, r.Receipt
-	if len(w.queue) == queueRecords {
-		w.flush()
-	}
-}
-
-// flush takes the queue through each stage together, so that the cache misses overlap.
-func (w *writer) flush() {
-	var lines [queueRecords]unsafe.Pointer
-	for i := range w.queue {
-		w.queue[i].slot = w.slotFor(w.queue[i].cell)
-	}
-	for i := range w.queue {
-		rows := w.cells[w.queue[i].slot].rows
-		lines[i] = unsafe.Add(unsafe.Pointer(unsafe.SliceData(rows)), max(len(rows)-1, 0))
-	}
-	arena.Prefetch(lines[:len(w.queue)])
-	for i := range w.queue {
-		w.cells[w.queue[i].slot].add(&w.queue[i])
-	}
-	w.queue = w.queue[:0]
-}
-
-func (w *writer) slotFor(cell event.Cell) int32 {
-	slot, known := w.slots[cell]
-	if !known {
-		const usualBytes = 48
-		slot = int32(len(w.cells))
-		w.slots[cell], w.cells = slot, append(w.cells, cellRows{cell: cell, rows: make([]byte, 0, usualBytes)})
-	}
-	return slot
-}
-
-func (c *cellRows) add(q *queued) {
-	head := (q.origin - c.last.origin) << flagBits
-	if q.previous != c.last.value || q.version != c.last.version+1 {
-		head |= flagBreak
-	}
-	if q.late != 0 {
-		head |= flagTime
-	}
-	rows := binary.AppendUvarint(binary.AppendVarint(c.rows, head), uint64(q.value))
-	rows = binary.AppendVarint(binary.AppendVarint(rows, int64(q.demand-c.last.demand)), int64(q.supply-c.last.supply))
-	if head&flagBreak != 0 {
-		rows = binary.AppendUvarint(binary.AppendUvarint(rows, uint64(q.previous)), q.version)
-	}
-	if head&flagTime != 0 {
-		rows = binary.AppendVarint(rows, int64(q.late))
-	}
-	if q.receipt != "" {
-		rows = append(binary.AppendUvarint(rows, uint64(len(q.receipt))), q.receipt...)
-	}
-	c.rows, c.last = rows, q.row
-}
-
-func (w *writer) finish() []byte {
-	w.flush()
-	order := make([]event.Cell, len(w.cells))
-	var differing uint64
-	size := 0
-	for i := range w.cells {
-		order[i] = w.cells[i].cell
-		differing, size = differing|uint64(w.cells[i].cell^w.cells[0].cell), size+len(w.cells[i].rows)+8
-	}
-	index := &historypb.Index{Origins: packOrigins(w.origins), Nodes: w.nodes, Shift: uint32(bits.TrailingZeros64(differing)) % 64}
-	for place, o := range w.origins {
-		if o.reaffirmed {
-			index.Reaffirmed = append(index.Reaffirmed, uint32(place))
-		}
-	}
-	blocks, start := make([]byte, 0, size), 0
-	slices.Sort(order)
-	for i, cell := range order {
-		c := &w.cells[w.slots[cell]]
-		var gap uint64
-		if len(blocks) == start {
-			index.FirstCells = append(index.FirstCells, uint64(c.cell))
-		} else {
-			gap = uint64(cell-order[i-1]) >> index.Shift
-		}
-		blocks = append(binary.AppendUvarint(binary.AppendUvarint(blocks, gap), uint64(len(c.rows))), c.rows...)
-		if len(blocks)-start >= blockBytes || i == len(w.cells)-1 {
-			start, index.Ends = len(blocks), append(index.Ends, uint32(len(blocks)))
-		}
-	}
-	head, err := proto.Marshal(index)
-	if err != nil {
-		panic(err)
-	}
-	return slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(head))), head, blocks)
 }
 
 func packOrigins(origins []origin) (packed []byte) {
@@ -224,6 +52,8 @@ func packOrigins(origins []origin) (packed []byte) {
 func unpackOrigins(index *historypb.Index) (origins []origin, _ error) {
 	var o origin
 	in := reader{rest: index.Origins}
+	const usualOriginBytes = 9
+	origins = make([]origin, 0, len(in.rest)/usualOriginBytes)
 	for len(in.rest) > 0 {
 		who := in.signed()
 		o.node, o.region, o.restated, o.receipts = uint32(who>>3), event.Region(who>>1&1), who&1 != 0, who&4 != 0
@@ -277,7 +107,8 @@ func eachInSteps(steps []*leasepb.Step, only event.Cell, fn func(*Record)) error
 		for i, list := range [...][]board.Dated{step.Restated, step.Published, step.Reaffirmed} {
 			for j := range list {
 				if q := &list[j]; only == anyCell || q.Cell == only {
-					r.Publication, r.Restated, r.Reaffirmed = step.Publication(q), i != 1, i == 2
+					step.Describe(q, &r.Publication)
+					r.Restated, r.Reaffirmed = i != 1, i == 2
 					fn(&r)
 				}
 			}
@@ -329,56 +160,21 @@ func (s *segment) eachByCell(file io.ReaderAt, only event.Cell, fn func(*Record)
 	if err != nil {
 		return err
 	}
-	origins, err := unpackOrigins(index)
+	in := &blockReader{index: index, only: only, fn: fn}
+	in.origins, err = unpackOrigins(index)
 	from, to := 0, len(index.Ends)
 	if only != anyCell {
 		to, _ = slices.BinarySearch(index.FirstCells, uint64(only)+1)
 		from = max(to-1, 0)
 	}
 	ends := append([]uint32{0}, index.Ends...)
-	var r Record
 	for b := from; b < to && err == nil; b++ {
-		var in reader
-		in.rest, in.err = s.read(file, start+int64(ends[b]), start+int64(ends[b+1]))
-		for r.Cell = event.Cell(index.FirstCells[b]); len(in.rest) > 0 && in.err == nil; {
-			r.Cell += event.Cell(in.unsigned() << (index.Shift % 64))
-			if rows := in.bytes(); only == anyCell || r.Cell == only {
-				in.err = cmp.Or(in.err, eachRow(rows, origins, index.Nodes, &r, fn))
-			}
+		var block []byte
+		if block, err = s.read(file, start+int64(ends[b]), start+int64(ends[b+1])); err == nil {
+			err = in.read(block, event.Cell(index.FirstCells[b]))
 		}
-		err = in.err
 	}
 	return err
-}
-
-func eachRow(rows []byte, origins []origin, nodes []string, r *Record, fn func(*Record)) error {
-	var place int64
-	r.Value, r.Demand, r.Supply, r.Version = 0, 0, 0, 0
-	for in := (reader{rest: rows}); len(in.rest) > 0; {
-		head := in.signed()
-		if place += head >> flagBits; uint64(place) >= uint64(len(origins)) {
-			return errMalformed
-		}
-		o := &origins[place]
-		r.Basis, r.Epoch, r.Watermark, r.Published = o.Basis, o.epoch, o.watermark, o.published
-		r.Region, r.Node, r.Commit, r.Restated, r.Reaffirmed = o.region, nodes[o.node], o.commit, o.restated, o.reaffirmed
-		r.Previous, r.Value, r.Version = r.Value, rule.Tenths(in.unsigned()), r.Version+1
-		r.Demand, r.Supply = r.Demand+uint64(in.signed()), r.Supply+uint64(in.signed())
-		if head&flagBreak != 0 {
-			r.Previous, r.Version = rule.Tenths(in.unsigned()), in.unsigned()
-		}
-		if head&flagTime != 0 {
-			r.Published += event.Millis(in.signed())
-		}
-		if r.Receipt = ""; o.receipts {
-			r.Receipt = rule.Receipt(in.bytes())
-		}
-		if in.err != nil {
-			return in.err
-		}
-		fn(r)
-	}
-	return nil
 }
 
 // reader reads varints. After an error it has nothing left.
@@ -397,10 +193,7 @@ func (r *reader) unsigned() uint64 {
 	return v
 }
 
-func (r *reader) signed() int64 {
-	v := r.unsigned()
-	return int64(v>>1) ^ -int64(v&1)
-}
+func (r *reader) signed() int64 { return unzigzag(r.unsigned()) }
 
 func (r *reader) millis() event.Millis { return event.Millis(r.unsigned()) }
 

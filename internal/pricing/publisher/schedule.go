@@ -24,7 +24,8 @@ type schedule struct {
 	moving     []event.Cell
 	movingFrom event.Millis
 
-	upcoming []upcoming // the oldest first
+	upcoming []upcoming    // the oldest first
+	spare    []board.Dated // the memory of the last outgoing list to be forgotten
 
 	// inherited has the cells whose publication, from a predecessor or a claim, may be dated after the present.
 	// The list is made on demand, and inheritedAt is then one more than Board.Claims.
@@ -46,7 +47,12 @@ func (u *upcoming) inForceBy() event.Millis { return u.date + timing.Lagging }
 // advance moves the present on, and forgets what is no longer in force.
 func (s *schedule) advance(to event.Millis) {
 	s.present = max(s.present, to)
-	s.upcoming = slices.DeleteFunc(s.upcoming, func(u upcoming) bool { return u.date <= s.present })
+	s.upcoming = slices.DeleteFunc(s.upcoming, func(u upcoming) bool {
+		if u.date <= s.present {
+			s.spare = u.outgoing[:0]
+		}
+		return u.date <= s.present
+	})
 }
 
 // expire brings the committed steps into force once Uptime shows that their dates have come, though a slow clock may have stopped the log's time.
@@ -109,7 +115,7 @@ func (r *priced) keepOutgoing(s *board.Step) {
 	if s.Claims() || len(s.Published) == 0 {
 		return
 	}
-	step := upcoming{outgoing: make([]board.Dated, 0, len(s.Published)), checked: r.checked, checkAt: r.checkedAt}
+	step := upcoming{outgoing: r.schedule.room(len(s.Published)), checked: r.checked, checkAt: r.checkedAt}
 	r.Prefetch(len(s.Published), func(i int) event.Cell { return s.Published[i].Cell })
 	for i := range s.Published {
 		if q := &s.Published[i].Quote; r.schedule.awaits(q) {
@@ -118,6 +124,15 @@ func (r *priced) keepOutgoing(s *board.Step) {
 		}
 	}
 	r.schedule.upcoming = append(r.schedule.upcoming, step)
+}
+
+// room returns an empty list for n outgoing quotes. The memory of a far larger step is let go.
+func (s *schedule) room(n int) []board.Dated {
+	list := s.spare
+	if s.spare = nil; cap(list) < n || cap(list) > 8*n {
+		return make([]board.Dated, 0, n+n/4)
+	}
+	return list
 }
 
 // inheritedAhead returns the cells for which the Board may be ahead of the prices in force, though no upcoming step has them.

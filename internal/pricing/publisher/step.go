@@ -198,7 +198,21 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 			}
 		}
 	})
-	slices.SortFunc(s.Published, byCell)
+	p.sortPublished(s)
+}
+
+// sortPublished sorts keys, and then moves each quote once.
+func (p *Publisher) sortPublished(s *board.Step) {
+	p.keys = p.keys[:0]
+	for i := range s.Published {
+		p.keys = append(p.keys, window.CellKey{Cell: s.Published[i].Cell, Index: uint32(i)})
+	}
+	window.SortCells(p.keys)
+	sorted := p.spare[:0]
+	for _, key := range p.keys {
+		sorted = append(sorted, s.Published[key.Index])
+	}
+	s.Published, p.spare = sorted, s.Published
 }
 
 // approach adds a cell's next publication to a step if one is due, and reports whether the price is off its goal.

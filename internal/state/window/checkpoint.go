@@ -157,16 +157,16 @@ func (c *Cut) fetchPartial(putFunc) error {
 	if len(c.partial) == 0 {
 		return nil
 	}
-	order := make([]cellKey, len(c.partial))
+	order := make([]CellKey, len(c.partial))
 	for i, slot := range c.partial {
-		order[i] = cellKey{c.ids[slot], uint32(i)}
+		order[i] = CellKey{c.ids[slot], uint32(i)}
 	}
-	sortCells(order)
+	SortCells(order)
 	c.fetched = make([]piece.Totals, len(order))
 	base := c.oldBase.cursor(c.disk)
 	for _, key := range order {
-		if base.Find(key.cell) {
-			c.fetched[key.index] = base.Totals()
+		if base.Find(key.Cell) {
+			c.fetched[key.Index] = base.Totals()
 		}
 	}
 	return base.Err()

@@ -13,7 +13,7 @@ import (
 // A cell's rank is its place among the piece's. The fields are scratch space.
 type encoder struct {
 	floor  uint32
-	cells  []cellKey // by rank
+	cells  []CellKey // by rank
 	ranks  []uint32  // by slot
 	starts []uint32  // the first rank of each group, and then the end
 
@@ -39,10 +39,10 @@ func encodeLog(log contents, ids []event.Cell, meta piece.Meta) *piece.Writer {
 		cells := e.cells[from:e.starts[i+1]]
 		e.group.Cells = e.group.Cells[:0]
 		for _, key := range cells {
-			e.group.Cells = append(e.group.Cells, key.cell)
+			e.group.Cells = append(e.group.Cells, key.Cell)
 		}
 		for set := range piece.Sets {
-			end := e.next[set][cells[len(cells)-1].index]
+			end := e.next[set][cells[len(cells)-1].Index]
 			e.fillItems(set, e.sorted[set][done[set]:end], from)
 			done[set] = end
 		}
@@ -74,25 +74,25 @@ func (e *encoder) survey(log contents, ids []event.Cell) {
 	e.cells = resized(e.cells, len(ids)+1)
 	n := 0
 	for slot, total := range totals {
-		e.cells[n].index = uint32(slot)
+		e.cells[n].Index = uint32(slot)
 		n += oneIf[int](total != 0)
 	}
 	e.cells = e.cells[:n]
 	for i := range e.cells {
-		e.cells[i].cell = ids[e.cells[i].index]
+		e.cells[i].Cell = ids[e.cells[i].Index]
 	}
-	sortCells(e.cells)
+	SortCells(e.cells)
 
 	e.starts = e.starts[:0]
 	cells, items := 0, 0
 	for rank, key := range e.cells {
-		more := int(totals[key.index])
+		more := int(totals[key.Index])
 		if rank == 0 || !piece.Fits(cells, items, more) {
 			e.starts, cells, items = append(e.starts, uint32(rank)), 0, 0
 		}
 		cells++
 		items += more
-		e.ranks[key.index] = uint32(rank)
+		e.ranks[key.Index] = uint32(rank)
 	}
 	e.starts = append(e.starts, uint32(n))
 }
@@ -102,7 +102,7 @@ func (e *encoder) sort(log contents) (entries int) {
 	for set, next := range e.next {
 		total := uint32(0)
 		for _, key := range e.cells {
-			next[key.index], total = total, total+next[key.index]
+			next[key.Index], total = total, total+next[key.Index]
 		}
 		sorted := resized(e.sorted[set], int(total))
 		clear(sorted) // brings it into the cache in order, for less than the scattered writes would

@@ -133,23 +133,23 @@ func (t *cellTable) held(s Slot) heldTotals {
 // mergeTotals passes yield the whole totals of the cells from first on, in
 // order, until it returns false. held has no cell before first; base may be nil.
 func mergeTotals(held []heldTotals, base *stored, disk Disk, first event.Cell, yield func(event.Cell, *piece.Totals) bool) error {
-	order := make([]cellKey, len(held))
+	order := make([]CellKey, len(held))
 	for i := range held {
-		order[i] = cellKey{held[i].cell, uint32(i)}
+		order[i] = CellKey{held[i].cell, uint32(i)}
 	}
-	sortCells(order)
+	SortCells(order)
 	older := base.cursor(disk)
 	var totals piece.Totals
 	for more := older.Seek(first); more || len(order) > 0; {
 		var cell event.Cell
-		if totals = (piece.Totals{}); more && (len(order) == 0 || older.Cell() <= order[0].cell) {
+		if totals = (piece.Totals{}); more && (len(order) == 0 || older.Cell() <= order[0].Cell) {
 			cell, totals = older.Cell(), older.Totals()
 			more = older.Next()
 		} else {
-			cell = order[0].cell
+			cell = order[0].Cell
 		}
-		if len(order) > 0 && order[0].cell == cell {
-			if h := &held[order[0].index]; h.partial {
+		if len(order) > 0 && order[0].Cell == cell {
+			if h := &held[order[0].Index]; h.partial {
 				totals.Add(&h.totals)
 			} else {
 				totals = h.totals
@@ -163,38 +163,38 @@ func mergeTotals(held []heldTotals, base *stored, disk Disk, first event.Cell, y
 	return older.Err()
 }
 
-// cellKey stands for something large while it is sorted by cell.
-type cellKey struct {
-	cell  event.Cell
-	index uint32
+// CellKey stands for something large while it is sorted by cell.
+type CellKey struct {
+	Cell  event.Cell
+	Index uint32
 }
 
-// sortCells is a radix sort that skips the bits in which all cells agree,
+// SortCells is a radix sort that skips the bits in which all cells agree,
 // which in nearby cells is most of them.
-func sortCells(keys []cellKey) {
-	from, to := keys, make([]cellKey, len(keys))
+func SortCells(keys []CellKey) {
+	from, to := keys, make([]CellKey, len(keys))
 	for differ := differingBits(keys); differ != 0; from, to = to, from {
 		shift := uint(bits.TrailingZeros64(differ)) % 64
 		differ &^= math.MaxUint8 << shift
 		var next [256]uint32
 		for _, key := range from {
-			next[uint8(key.cell>>shift)]++
+			next[uint8(key.Cell>>shift)]++
 		}
 		total := uint32(0)
 		for digit, n := range &next {
 			next[digit], total = total, total+n
 		}
 		for _, key := range from {
-			to[next[uint8(key.cell>>shift)]] = key
-			next[uint8(key.cell>>shift)]++
+			to[next[uint8(key.Cell>>shift)]] = key
+			next[uint8(key.Cell>>shift)]++
 		}
 	}
 	copy(keys, from)
 }
 
-func differingBits(keys []cellKey) (differ uint64) {
+func differingBits(keys []CellKey) (differ uint64) {
 	for _, key := range keys {
-		differ |= uint64(key.cell ^ keys[0].cell)
+		differ |= uint64(key.Cell ^ keys[0].Cell)
 	}
 	return differ
 }
@@ -224,19 +224,19 @@ func (r *Range) Scan(after event.Cell, limit int) func() ([]Row, error) {
 
 // firstAfter copies the totals of at least the limit least cells after one.
 func (t *cellTable) firstAfter(after event.Cell, limit int) []heldTotals {
-	var keys []cellKey
+	var keys []CellKey
 	greatest := event.Cell(math.MaxUint64)
 	t.used.each(func(s Slot) {
 		if cell := t.ids[s]; cell > after && cell <= greatest {
-			if keys = append(keys, cellKey{cell, uint32(s)}); len(keys)/2 >= max(limit, 128) {
-				sortCells(keys)
-				keys, greatest = keys[:limit], keys[limit-1].cell
+			if keys = append(keys, CellKey{cell, uint32(s)}); len(keys)/2 >= max(limit, 128) {
+				SortCells(keys)
+				keys, greatest = keys[:limit], keys[limit-1].Cell
 			}
 		}
 	})
 	held := make([]heldTotals, len(keys))
 	for i, key := range keys {
-		held[i] = t.held(Slot(key.index))
+		held[i] = t.held(Slot(key.Index))
 	}
 	return held
 }

@@ -280,7 +280,9 @@ type Board struct {
 	Quotes       []*Quotes     `protobuf:"bytes,5,rep,name=quotes,proto3" json:"quotes,omitempty"`
 	Rings        *Rings        `protobuf:"bytes,6,opt,name=rings,proto3" json:"rings,omitempty"`
 	// See board.Board.Contradicted.
-	Overruled     []*Quotes `protobuf:"bytes,7,rep,name=overruled,proto3" json:"overruled,omitempty"`
+	Overruled []*Quotes `protobuf:"bytes,7,rep,name=overruled,proto3" json:"overruled,omitempty"`
+	// How many rows quotes has, so that a load allocates once. From cluster version 4.
+	QuoteCount    uint32 `protobuf:"varint,8,opt,name=quote_count,json=quoteCount,proto3" json:"quote_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +357,13 @@ func (x *Board) GetOverruled() []*Quotes {
 		return x.Overruled
 	}
 	return nil
+}
+
+func (x *Board) GetQuoteCount() uint32 {
+	if x != nil {
+		return x.QuoteCount
+	}
+	return 0
 }
 
 // The own targets that a region has announced for a range's cells, and for their neighbours.
@@ -545,14 +554,16 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x12first_published_ms\x18\x05 \x01(\x03R\x10firstPublishedMs\x12\x14\n" +
 	"\x05shift\x18\x06 \x01(\rR\x05shift\x12\x12\n" +
 	"\x04rows\x18\a \x01(\fR\x04rows\x12\x1a\n" +
-	"\breceipts\x18\b \x01(\bR\breceipts\"\x87\x03\n" +
+	"\breceipts\x18\b \x01(\bR\breceipts\"\xa8\x03\n" +
 	"\x05Board\x12,\n" +
 	"\x05zones\x18\x01 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12/\n" +
 	"\x04last\x18\x02 \x03(\v2\x1b.twinsurge.board.Board.LastR\x04last\x12#\n" +
 	"\rversion_floor\x18\x04 \x01(\x04R\fversionFloor\x12/\n" +
 	"\x06quotes\x18\x05 \x03(\v2\x17.twinsurge.board.QuotesR\x06quotes\x12,\n" +
 	"\x05rings\x18\x06 \x01(\v2\x16.twinsurge.board.RingsR\x05rings\x125\n" +
-	"\toverruled\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\toverruled\x1ad\n" +
+	"\toverruled\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\toverruled\x12\x1f\n" +
+	"\vquote_count\x18\b \x01(\rR\n" +
+	"quoteCount\x1ad\n" +
 	"\x04Last\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +

@@ -79,7 +79,9 @@ type Index struct {
 	// How many low bits all the cells share.
 	Shift uint32 `protobuf:"varint,5,opt,name=shift,proto3" json:"shift,omitempty"`
 	// The places of the origins whose records are reaffirmed. From cluster version 3.
-	Reaffirmed    []uint32 `protobuf:"varint,6,rep,packed,name=reaffirmed,proto3" json:"reaffirmed,omitempty"`
+	Reaffirmed []uint32 `protobuf:"varint,6,rep,packed,name=reaffirmed,proto3" json:"reaffirmed,omitempty"`
+	// Whether the blocks are compressed columns. From cluster version 4.
+	Columnar      bool `protobuf:"varint,7,opt,name=columnar,proto3" json:"columnar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,13 +158,20 @@ func (x *Index) GetReaffirmed() []uint32 {
 	return nil
 }
 
+func (x *Index) GetColumnar() bool {
+	if x != nil {
+		return x.Columnar
+	}
+	return false
+}
+
 var File_twinsurge_history_history_proto protoreflect.FileDescriptor
 
 const file_twinsurge_history_history_proto_rawDesc = "" +
 	"\n" +
 	"\x1ftwinsurge/history/history.proto\x12\x11twinsurge.history\x1a\x1btwinsurge/lease/lease.proto\"4\n" +
 	"\x05Steps\x12+\n" +
-	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xa2\x01\n" +
+	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xbe\x01\n" +
 	"\x05Index\x12\x18\n" +
 	"\aorigins\x18\x01 \x01(\fR\aorigins\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x1f\n" +
@@ -172,7 +181,8 @@ const file_twinsurge_history_history_proto_rawDesc = "" +
 	"\x05shift\x18\x05 \x01(\rR\x05shift\x12\x1e\n" +
 	"\n" +
 	"reaffirmed\x18\x06 \x03(\rR\n" +
-	"reaffirmedBCZAgithub.com/twinsurge/twinsurge/internal/pricing/history/historypbb\x06proto3"
+	"reaffirmed\x12\x1a\n" +
+	"\bcolumnar\x18\a \x01(\bR\bcolumnarBCZAgithub.com/twinsurge/twinsurge/internal/pricing/history/historypbb\x06proto3"
 
 var (
 	file_twinsurge_history_history_proto_rawDescOnce sync.Once

@@ -9,10 +9,9 @@ import (
 	"google.golang.org/protobuf/types/pluginpb"
 )
 
-// forAnswers asks for code that encodes the answers to reads without reflection.
+// forMessages asks for code that handles some of a file's messages without reflection.
 // The plugin takes whole files, so it is shown one that has only those messages.
-func forAnswers(all *pluginpb.CodeGeneratorRequest) *pluginpb.CodeGeneratorRequest {
-	const name = "twinsurge/v1/surge.proto"
+func forMessages(all *pluginpb.CodeGeneratorRequest, name, features string, messages ...string) *pluginpb.CodeGeneratorRequest {
 	at := slices.IndexFunc(all.ProtoFile, func(f *descriptorpb.FileDescriptorProto) bool { return f.GetName() == name })
 	file, needed := proto.CloneOf(all.ProtoFile[at]), map[string]bool{}
 	var need func(string)
@@ -28,11 +27,12 @@ func forAnswers(all *pluginpb.CodeGeneratorRequest) *pluginpb.CodeGeneratorReque
 			}
 		}
 	}
-	need("ReadCellsResponse")
-	need("ReadMultipliersResponse")
+	for _, message := range messages {
+		need(message)
+	}
 	file.MessageType = slices.DeleteFunc(file.MessageType, func(m *descriptorpb.DescriptorProto) bool { return !needed[m.GetName()] })
 	file.Service = nil
 	file.SourceCodeInfo = nil
-	return &pluginpb.CodeGeneratorRequest{Parameter: new(all.GetParameter() + ",features=marshal+unmarshal+size"),
+	return &pluginpb.CodeGeneratorRequest{Parameter: new(all.GetParameter() + ",features=" + features),
 		FileToGenerate: []string{name}, ProtoFile: append(all.ProtoFile[:at:at], file)}
 }
