@@ -21,7 +21,7 @@ const (
 	DefaultPassiveFrom = 20_000
 
 	// A standby counts silence in its own beats, so a pause of its own wakes nothing.
-	silentBeats = int(timing.Silence/timing.Heartbeat) - 1
+	silentBeats = int(timing.Silence / timing.Heartbeat)
 	// A node counts as busy for this many intervals after it was, and a standby that was needed stays active for that many.
 	busyIntervals, neededIntervals = 20, 2
 	// turningAtOnce bounds the ranges that have stopped counting and have yet to preload. Each would need a whole load to take over.
@@ -41,6 +41,7 @@ type standby struct {
 	beatsLeft   int // until the publisher counts as silent
 	activeUntil time.Duration
 	preloaded   bool // the state actor has loaded a checkpoint since the range turned passive
+	woken       bool // it saves as soon as it runs, as the publisher may have missed its turn
 
 	aloneBeats int // at the publisher: until the standby no longer counts as passive
 }
@@ -144,6 +145,7 @@ func (c *Manager) chooseStandbys() {
 		case c.whyActive(h) != "":
 			why = c.whyActive(h)
 			woken++
+			h.standby.woken = true
 			h.assume(Replica)
 			h.standby.activeUntil = now + neededIntervals*c.cfg.Interval
 		case !h.standby.preloaded:
