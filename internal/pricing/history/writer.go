@@ -16,7 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
-// A block ends with the cell that brings it to so many rows. Its Huffman tables are then about 2% of it.
+// A block ends with the cell that brings it to so many rows. Each has Huffman tables of its own, and a read of one cell decodes a whole block.
 const blockRows = 8192
 
 // writer makes a segment that is in order of cell. A cell's records keep their order.
