@@ -109,10 +109,13 @@ const prefetchCells = 128
 
 // Prefetch starts loading the entries of n cells, which makes a look at each much cheaper.
 func (t *table[E]) Prefetch(n int, cell func(i int) event.Cell) {
+	if n == 0 || len(t.entries) == 0 { // before the arrays are cleared
+		return
+	}
 	var hashes [prefetchCells]uint32
 	var lines [2 * prefetchCells]unsafe.Pointer
 	mask := uint32(len(t.index) - 1)
-	for from := 0; from < n && len(t.entries) > 0; from += prefetchCells {
+	for from := 0; from < n; from += prefetchCells {
 		hashes := hashes[:min(n-from, prefetchCells)]
 		for i := range hashes {
 			hashes[i] = hashOf(cell(from + i))
