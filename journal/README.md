@@ -25,6 +25,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [layers](layers.md) | How the windows became lists, layers and open intervals, and why the checkpoint is not the state |
 | [formats-for-signals-and-parents](formats-for-signals-and-parents.md) | Where signals, live products and parent cells will go in the stored bytes |
 | [cost-of-an-event](cost-of-an-event.md) | What was taken off the CPU for each event, and why the target is still missed |
+| [cost-of-prices](cost-of-prices.md) | How the history of prices was halved, and what pricing and loading prices still cost |
 | [past-seconds](past-seconds.md) | Whether past seconds go in Pebble or in immutable pieces |
 | [checkpoints](checkpoints.md) | How a checkpoint gets to three slow disks, and stays there |
 | [ownership](ownership.md) | Why leases live in the log and not in etcd, and how a new owner carries on from the last |
