@@ -17,6 +17,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [identity](identity.md) | What is remembered so that an event counts once |
 | [watermarks](watermarks.md) | Why commit time is both the position and the watermark |
 | [backlog](backlog.md) | Whether to drain a cut by replay, by pieces or own cells first, and how fast |
+| [drain-speed](drain-speed.md) | What a backlog's event costs, why replay misses a minute, and what sealed layers would need |
 | [changing-leader](changing-leader.md) | Why a rescale paused on real machines and not on one |
 | **State and prices** | |
 | [state-layout](state-layout.md) | How exact windows are laid out in memory, and what that costs |

@@ -21,7 +21,7 @@ A share of CPU time was the other option. It guarantees no progress, as the firs
 | 0.025, which keeps the CPU 90% busy | Fresh 39 s after the restart | 33 s |
 | 0.05, which is more than it can take | 45 s behind when stopped, after 80 s | **99 s behind** |
 
-The second row was not traced. A load of a checkpoint still gets only an eighth of its fair share.
+The second row [did not repeat](drain-speed.md#over-capacity). A load of a checkpoint still gets only an eighth of its fair share.
 
 ## A partitioned domain
 

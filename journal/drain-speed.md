@@ -1,0 +1,91 @@
+# How fast replay can drain
+
+Ten minutes in one means merging at 11 times real time, the twin's live events included. At the full load a minute's cut drained at 2.3. **The target is still missed**, and by the arithmetic below replay can't reach it at scale 0.3.
+Every run here shared its machine with heavy builds and tests, and kept its data in memory. None was at the full load. No recount was wrong.
+
+## Pace or CPU
+
+Each leader logged its rate, room and queue twice a second, at scale 0.3 on four CPUs.
+
+| suspect | finding |
+|---|---|
+| The harness's link | No: it carries 400 MB/s on each connection |
+| The shipper's window | No: the merger's queue was never empty. In simulated time, with a round trip of 80 ms, 3 s of log allow 30 times real time |
+| The ranges' lag, and commits | No: 50 to 100 ms and under 20, as a rule |
+| **The ramp** | Yes, at first. The backlog's rate grew by the room, from a floor that is a quarter of the whole load |
+| **Four fifths of the cores** | Yes, from then on |
+| Admission | A node that it finds overloaded counts as full. While other programs kept the nodes from running, that held the drain at its floor |
+
+## The roofline
+
+In a cut at 0.3, live traffic takes 1.5 to 1.7 CPUs, which leaves 1.6 of the 3.2. To merge 6.6 million events a second, each may cost **240 ns**.
+At the full load 22 million must fit in about 5.5 of 12 cores: 250 ns. The hardware's floor is about 80: five prefetched misses, three logs' checksums and writes, and three hops.
+
+The table is six nodes' profiles over 15 s of the drain of an 88 s cut, less 15 s of the cut, for each event merged. One run each; the second also merged half as much again, in larger batches.
+
+| ns an event | without bands | with |
+|---|--:|--:|
+| Shipping, checking, comparing and merging | 39 | 32 |
+| Three logs: writes, identities and Raft | 72 | 51 |
+| Messages | 48 | 13 |
+| Budgets' samples, and digests | 21 | 26 |
+| The feed, in which three nodes scan every block | 57 | 47 |
+| Counting | 199 | 140 |
+| Checkpoints, their copies and standbys | 87 | 51 |
+| Making memory resident | 37 | 35 |
+| The twin's prices, and pricing | 25 | 18 |
+| The collector | 63 | 47 |
+| **Those stages** | **648** | **460** |
+| Requests and the scheduler, whose change is mostly noise | 71 | -65 |
+
+About 21 ns of the writes is `fallocate` in memory. With ten minutes in the windows, standbys took 1 and 58 ns in two profiles. Within the stages the profile is flat: no other function takes over 20 ns, but for making memory resident.
+
+## What changed
+
+| change | by itself |
+|---|---|
+| The room scales the whole load, and the backlog gets the difference | With room for five times the live rate, it takes over 85% of that after 12 s, against 65%, in the controller's test. On real processes, 15 s after the heal it had gained 26 s, against 11, though with the other meter that is described below |
+| **Bands**: a driver's first ping in up to a minute of the past is applied, and the rest widen an interval until a window's edge comes near, or a checkpoint | `BenchmarkBacklog`, three times in turn: 178, 192, 177 ns became 150, 154, 165, and counting alone 133, 129, 125 became 106, 104, 102. The live shapes differed by up to a fifth either way, as equal runs do |
+| An entry of the twin's that meets nothing is merged without a copy | About 5 ns, by the profile. Not timed alone |
+
+    go test ./internal/state/window -run - -bench Backlog -benchtime 60x -scale 0.03125 -ranges 4 -fill 60
+
+An 88 s cut at 0.3 on four CPUs, one run each. The last two counted only the six nodes' own CPU time as busy, since other programs' work had held the second at its floor.
+
+| | behind, 30 s after the heal | ack; single read; fresh, in the worst 10 s |
+|---|--:|--:|
+| Before | 49 s | 96; 54; 222 ms |
+| The ramp, with the real meter | 71 s | Stopped early, with no recount |
+| The ramp | 28 s | 99; 67; 312 |
+| The ramp and bands | 6 s, and drained in 31 | 76; 40; 234 |
+
+Single reads missed their 20 ms in every drain, and in much of each cut as well.
+
+## Ten minutes, at 0.3 on four CPUs
+
+**At f83456c8 it had not drained 170 s after the heal**, when the load ended. Reads had stalled for 1.5 s before the heal. For a minute after it the nodes used under 2 CPUs on a machine with a load average near 140,
+admission found them overloaded, and acks took up to 10.7 s. Two sends were refused, and none was shed. We take other programs for the cause, but didn't prove it.
+Then the east drained its 575 s in 93 s, at about 7 times real time. The west, on the same CPUs, stayed near its floor until then, and reached 12 times only in the last seconds.
+In the last minute acks took up to 67 ms, single reads 33, and freshness 210.
+
+## What was not built
+
+- **The newest minute first.** A range has one watermark for each of the twin's logs, and a log one offset. Both would need a second, with its own rules for trimming and for a change of leader.
+- **More than four fifths of the cores.** Nine tenths would add a quarter to the speed, but reads already miss.
+- **Equal speeds.** Shards, and regions that share cores, keep whatever ratio chance gives them, so the slowest ends alone, and can't go faster than its window.
+
+## Shipping sealed layers
+
+A cut's pieces hold only their own region's events, at 1.4 bytes each against 10.8. A standby takes them in for 30 to 38 ns an event.
+Two copies, storing (10), identities (35) and the twin's prices (20) make **about 140 ns**. That is 170 CPU-seconds for ten minutes at the full load, or 30 s on 5.5 cores. It needs:
+
+1. An exchange of identities first, and the spans that both regions took, to be subtracted as echoes.
+2. A checkpoint at the last entry that was merged before the cut, and another at the heal, since any other piece mixes the regions.
+3. `Extend` for a range that is serving, in steps short enough for its readers. An [earlier trial](backlog.md#replay-pieces-or-the-receivers-own-cells-first) stalled them for 3 s.
+4. An entry that moves the twin's offset past events which the log never held, once three disks have each range's pieces. Digests, moves and rebuilds all replay the log, and must learn of that.
+
+## Over capacity
+
+[One pair of runs](catching-up.md#a-guaranteed-share) had suggested that the guaranteed share made a restarted region fall further behind: 99 s against 45. That did not repeat.
+With scale 0.05, six nodes and the load on one CPU, the old code was 103 and 110 s behind, 87 s after the restart. The new was 112 s behind then, and in a second run 95 s at its last answer, after 72 s.
+So neither merges anything there: the nodes are so starved that logs lose their quorums for 30 s and begin new lives. Those runs were stopped without a recount.
