@@ -51,7 +51,16 @@ func (m *model) drain() {
 func TestABacklogEqualsBruteForce(t *testing.T) {
 	reached := map[string]int{}
 	for seed := range uint64(*modelSeeds / 4) {
-		runModel(t, seed, reached, (*model).drain, (*model).drain)
+		actions := []func(*model){(*model).drain, (*model).drain}
+		switch seed % 4 {
+		case 1:
+			actions = append(actions, (*model).checkSignals)
+		case 2:
+			actions = append(actions, func(m *model) { m.passive = true; m.restart() })
+		case 3:
+			actions = append(actions, (*model).pingSteadily)
+		}
+		runModel(t, seed, reached, actions...)
 	}
 	if reached["band"] == 0 {
 		t.Error("no backlog opened a band")
