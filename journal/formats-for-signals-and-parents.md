@@ -4,6 +4,8 @@ Three features are planned that touch stored or sent bytes: up to 32 declared si
 products that are added to a live cluster, and ranges that are chosen by a parent cell. None is built. This page fixes their bytes now, so that no existing byte
 changes its meaning later, and nothing has to be converted twice.
 
+Signals were later built without pieces of their own: see [signals](signals.md).
+
 ## The block
 
 | tag bits | today | with signals |
