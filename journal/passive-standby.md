@@ -19,7 +19,7 @@ Cold was the plan, with a load that is nearly free. **That load was not built**,
 That is 60 ms at the very best, against 250 now, or 2.6 CPU-seconds for a node's ranges, and twice that with harsh traffic. Mapping the layers would spare only the counts, and not the actors.
 Worse, the cost goes by the load and the spare cores don't. A region at half of its capacity would need over 5 s, and more with every gain in efficiency. What a passive standby replays is a fixed 15 s of the work that it has saved.
 
-So the standby is passive, and **cold only as far as a takeover could load in 100 ms** on each core. That is all of them at a tenth of the full load on a large machine, and a tenth of them at the full load.
+So the standby is passive, and **cold only as far as a takeover could load in 25 ms** on each core. That is a third of them at a tenth of the full load on a large machine, and none at the full load.
 `--cold-standby-load 1h` makes all cold. Below 20,000 events a second on a node standbys stay active, since that costs under 1% of a core and lets reads fail over at once.
 
 [An earlier trial](moves.md#a-standby-that-is-fed-with-pieces) of the same idea was dropped because freshness had no second to spare. Two things changed that. The standby wakes after 0.8 to 1 s of silence, so its replay overlaps the lease.
@@ -36,7 +36,30 @@ The planner marks a node down after 2.5 s, which is too late, and may be the nod
 
 ## The result
 
-See the runs below.
+All runs had the nodes and the senders on the same four cores of a busy machine, with their data in memory. Every recount was right.
+
+At scale 0.3 without reads, with under a minute in the windows, in turn:
+
+| | active | passive | cold |
+|---|--:|--:|--:|
+| Events per CPU-second, thousands | 474, 423, 412 | 479, 493, 503 | 499 |
+| Feeding, counting, saving and preloading, ns an event | 685, 756, 673 | 520, 476, 449 | 383 |
+| Memory, GB | 3.6, 3.7, 3.8 | 3.1, 3.1, 3.0 | 2.6 |
+
+That is an eighth less CPU, and not the third that was hoped for: counting had become cheaper meanwhile, and every node still reads every block.
+
+| with passive standbys | scale | fresh p99, ms | longest without a multiplier, ms | |
+|---|--:|--:|--:|---|
+| `kill-node` | 0.3 | 1,338 | 1,971 | |
+| `freeze-node` | 0.25 | 1,677 | 2,214 | |
+| `kill-node --shape harsh` | 0.2 | 1,843, 1,626 | 2,317, 2,432 | The second with the twin's answers |
+| `kill-node`, full windows | 0.15 | **2,214** | **3,046** | Acks too had stopped for 1.8 s. A takeover could then spend 100 ms on cold loads, and served only within 250 ms of the clock |
+| The same, with both mended | 0.15 | **12,288** | **6,810** | By mistake, a second cluster and its senders ran on the same cores |
+| `kill-domain`, 18 nodes | 0.08 | | 2,010 | Nothing late or shed |
+| `concert` | 0.15 | 331 | 328 | A read's p99 was **91 ms**. With active standbys it was 162, and the pause 890 |
+
+After `kill-region` at 0.2, every cell was served in 11.5 and 13.3 s. The ranges were level after about 6; the rest was reads being refused on full cores.
+Standbys woke for no visible reason about once in a run, when 0.6 s of silence could do it. That was not traced.
 
 ## What broke on the way
 
