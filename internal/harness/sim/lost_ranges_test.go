@@ -143,3 +143,40 @@ func TestTheStormSparesALaterDiskUntilItsRangesHaveBeenCopied(t *testing.T) {
 		}
 	})
 }
+
+// A later disk's log wins, and that node then gets a disk that is later still. Its checkpoints are past the trimmed
+// entries, but at none that the log has. The restore must be done again, and that would forget whatever the log acknowledged.
+func TestNoOrderOpensALogWhoseOnlyRecentCheckpointsAreOfAnotherHistory(t *testing.T) {
+	scenario(t, 2, trimmedLogs(3), func(r *run, east, _ *region) {
+		n := east.nodes[0]
+		var later diskCopy
+		r.After(5*time.Second, func() { later = n.copyDisk() })
+		latest := east.restoreAfter(10 * time.Second)[n]
+		backup := east.copyEveryDisk()
+		east.bad = n
+		east.unattended = true
+		n.restore(later)
+		n.boot()
+		r.fail(n.FS().Remove("/checkpoints")) // as if the disk were replaced before they could be copied
+		n.Kill()
+		r.await(east.leaderless)
+		r.pass(time.Second)
+		n.restore(latest)
+		n.start()
+		for range 10 {
+			r.pass(orderTimeout)
+			east.order(rebuildTwinOrder, func(error) {})
+		}
+		if r.pass(orderTimeout); !east.status().Dormant {
+			r.fail(fmt.Errorf("the log has opened: %v", east.status().Problems))
+		}
+		for _, n := range east.nodes {
+			n.restore(backup[n])
+		}
+		r.pass(time.Second)
+		for _, n := range east.nodes {
+			n.start()
+		}
+		east.unattended = false
+	})
+}

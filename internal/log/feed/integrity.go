@@ -83,9 +83,17 @@ func (e *Extent) contests(at Position) bool {
 	return at.Closed != 0 && at.Incarnation == e.Head.Incarnation && neverHad
 }
 
-// astray reports whether a position in this log is at an entry that it has gone on without.
+// locate reports whether a position is at an entry that the log doesn't have, and whether the log refuses to go on from there.
+func (e *Extent) locate(log Log, at Position) (astray, stranded bool) {
+	astray = wentOnWithout(log, at) || e.contests(at)
+	elsewhere := astray || at.Foreseen != 0 && wentOnWithout(log, Position{Incarnation: at.Incarnation, Closed: at.Foreseen})
+	at.Foreseen = 0
+	return astray, !e.continues(at) || elsewhere && e.Whole
+}
+
+// wentOnWithout reports whether a position in a log is at an entry that the log has gone on without.
 // Replicas that an override left out may have closed the same commit times, while they were dormant.
-func (s *Server) astray(at Position) bool {
-	next, ok := s.log.Next(at.Closed - 1)
+func wentOnWithout(log Log, at Position) bool {
+	next, ok := log.Next(at.Closed - 1)
 	return ok && at.Incarnation == next.Incarnation && (next.Closed != at.Closed || at.Overridden != 0 && next.Overridden != at.Overridden)
 }

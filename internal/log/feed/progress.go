@@ -210,15 +210,17 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag Lag, checkp
 }
 
 // Strands reports whether some range has no copy, of those lately reported, that a log can go on from.
-func (t *Tracker) Strands(log Extent, now time.Duration) bool {
-	if log.Rebuilding || log.continues(Position{}) { // its ranges start from the twin's checkpoints, or need none
+func (t *Tracker) Strands(log Log, now time.Duration) bool {
+	extent := log.Extent()
+	if extent.Rebuilding || extent.continues(Position{}) { // its ranges start from the twin's checkpoints, or need none
 		return false
 	}
 	follows := make([]bool, t.ranges)
 	for _, h := range t.nodes {
 		for _, cursor := range slices.Concat(h.Saved, h.Loading, h.Applied) {
+			_, stranded := extent.locate(log, positionOf(cursor.At))
 			for _, r := range cursor.Ranges {
-				if int(r) < t.ranges && now <= h.until && log.continues(positionOf(cursor.At)) {
+				if int(r) < t.ranges && now <= h.until && !stranded {
 					follows[r] = true
 				}
 			}

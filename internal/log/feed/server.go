@@ -234,13 +234,12 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []
 	readers := s.scratch[:0]
 	for _, cursor := range pull.Cursors {
 		at := positionOf(cursor.At)
-		astray := s.astray(at) || extent.contests(at)
-		elsewhere := astray || at.Foreseen != 0 && s.astray(Position{Incarnation: at.Incarnation, Closed: at.Foreseen})
+		astray, stranded := extent.locate(s.log, at)
 		at.Foreseen = 0
 		for _, r := range cursor.Ranges {
 			switch {
 			case int(r) >= s.cluster.Ranges || len(readers) >= s.cluster.Ranges:
-			case !extent.continues(at) || elsewhere && extent.Whole:
+			case stranded:
 				if !extent.Dated || at == (Position{}) { // or it may be this disk that is wrong, and a sound checkpoint would be given up
 					answer.stranded = append(answer.stranded, r)
 				}

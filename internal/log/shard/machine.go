@@ -100,7 +100,7 @@ func (s *Shard) ReplacedAt() int64 {
 
 // StrandsReaders implements quorum.Machine. In a region of three, this node has its own copy of every range.
 func (s *Shard) StrandsReaders() bool {
-	return len(s.view.Local.Members) > plan.Copies && s.ranges.Strands(s.history.Extent(), s.env.Uptime()) && !s.willStartOver()
+	return len(s.view.Local.Members) > plan.Copies && s.ranges.Strands(s.history, s.env.Uptime()) && !s.willStartOver()
 }
 
 // willStartOver reports whether the log starts over in an entry that this replica has yet to apply.
