@@ -29,6 +29,10 @@ const (
 	safetyFactor  = 8    // of the margin over the measured error; 3 would do if the error were nowhere greater than at the centres
 	metresADegree = 111_195
 
+	// H3 takes an arc cosine of nearly 1 at the centre of each face of the icosahedron.
+	// In finer cells than these, its rounding there moves an edge by more than the least margin.
+	finestCached = 12
+
 	// The cache is direct-mapped, so tiles within 300 km of each other at resolution 9 never meet. Full, it has 34 MB.
 	cacheRows, cacheColumns = 64, 64
 )
@@ -69,6 +73,9 @@ func (b *bend) at(i, j float64) float64 { return (b.ii*i+b.ij*j)*i + b.jj*j*j }
 
 // lookUp returns zero if it isn't sure.
 func lookUp(lat, lng float64, resolution int) event.Cell {
+	if resolution > finestCached {
+		return 0
+	}
 	scale := tilesADegree[resolution]
 	at := tile{uint32(resolution), uint32((lat + 90) * scale), uint32((lng + 180) * scale)}
 	slot := &cache[at.row%cacheRows*cacheColumns+at.column%cacheColumns]

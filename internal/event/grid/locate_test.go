@@ -11,7 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-var spots = flag.Int("spots", 100, "how many places TestCellAtAgreesWithH3 tries")
+var spots = flag.Int("spots", 100, "how many places each test of CellAt tries")
 
 // The spots are pentagons, points between two of those (where the icosahedron's edges are), the poles, the 180th meridian, and anywhere.
 func TestCellAtAgreesWithH3(t *testing.T) {
@@ -45,6 +45,44 @@ func TestCellAtAgreesWithH3(t *testing.T) {
 	}
 	if t.Logf("sure of %d points in %d", sure, asked); sure < asked/10 {
 		t.Error("the tables were hardly tried")
+	}
+}
+
+// Random points seldom come near an edge. These are the last that a table is sure of, at the centre or on an edge of a face of the icosahedron.
+func TestCellAtAgreesWithH3AtItsMargin(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	faceCentre := h3.LatLngToCell(h3.NewLatLng(28.17, 23.03), 0).LatLng()
+	corners := h3.Pentagons(0)
+	tried := 0
+	for n := range *spots {
+		resolution, spot := h3.MaxResolution-n/2%10, faceCentre
+		if n%2 == 1 {
+			spot = between(corners[0].LatLng(), corners[1].LatLng(), 0.5+0.05*random.NormFloat64())
+		}
+		nearby := func() h3.LatLng {
+			return h3.NewLatLng(spot.Lat+(random.Float64()-0.5)/tilesADegree[resolution], spot.Lng+(random.Float64()-0.5)/tilesADegree[resolution])
+		}
+		for range 4 * worthATable {
+			inside, outside := nearby(), nearby()
+			got := lookUp(inside.Lat, inside.Lng, resolution)
+			if got == 0 {
+				continue
+			}
+			for range 30 {
+				if middle := h3.NewLatLng((inside.Lat+outside.Lat)/2, (inside.Lng+outside.Lng)/2); lookUp(middle.Lat, middle.Lng, resolution) == got {
+					inside = middle
+				} else {
+					outside = middle
+				}
+			}
+			tried++
+			if want := event.Cell(h3.LatLngToCell(inside, resolution)); got != want {
+				t.Fatalf("%v,%v is in %v, not %v", inside.Lat, inside.Lng, want, got)
+			}
+		}
+	}
+	if tried < 100**spots {
+		t.Errorf("only %d points were tried", tried)
 	}
 }
 
