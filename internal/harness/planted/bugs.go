@@ -79,6 +79,8 @@ var Bugs = []Bug{
 		"r.holding = holding{term: tenure.Term}", "r.holding, r.Board = holding{term: tenure.Term}, board.New(p.Cluster)", "price reset:"},
 	{"a new holder doesn't read as far as its grant", "ownership/lease/holder.go",
 		"holding{given.Load, given.Term, settled(g, i)}", "holding{given.Load, given.Term, 0 * settled(g, i)}", "price reset:"},
+	{"a checkpoint doesn't note the step that its holder took early", "state/replica/running.go",
+		"leased.Foreseen = foreseen", "", "no log holds that price"},
 	{"a handover's grant overlooks the last step", "log/control/ownership.go",
 		"max(o.stepped[held.Range], ", "max(0*o.stepped[held.Range], ", "price reset:"},
 	{"the log takes a deposed holder's step", "ownership/lease/table.go",

@@ -51,6 +51,8 @@ var scenarios = map[string]string{
 	"a new holder doesn't read as far as its grant":       "ASuccessorThatTrailsWaitsForTheLastStep",
 	"a relay answers from what it last heard of the caps": "RelaysOfTheCapsHoldUpNoSurgeAndHideNoCap",
 
+	"a checkpoint doesn't note the step that its holder took early": "APriceFromAfterTheBackupDoesNotReturnInACheckpoint",
+
 	"ack before fsync":                        "APowerCutInACutLosesNothing",
 	"a new life opens at once":                "AnOverrideInACutCommitsPastEveryWatermark",
 	"every election continues the life":       "AbandonedNodesThatReturnApartAcknowledgeNothing",

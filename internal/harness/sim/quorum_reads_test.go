@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -147,6 +148,17 @@ func (n *server) expectSurges(cell event.Cell, while string) {
 func TestRelaysOfTheCapsHoldUpNoSurgeAndHideNoCap(t *testing.T) {
 	farFromTheCaps(t, func(r *run, east *region, cell event.Cell, relays []*server) {
 		holder := east.holderOf(cell)
+		voter := func(m *world.Machine) bool { return slices.Contains(east.plan.LogNodes(0), m.Name) }
+		heal := r.Network.Sever(func(from, to *world.Machine) bool { return from == holder.Machine && voter(to) })
+		holder.expectSurges(cell, "with no way to the caps' log")
+		heal()
+		r.pass(time.Second)
+		r.await(func() error { // the holder could read none of that log's events either, so its standby has relieved it
+			if holders := east.holders(east.rangeOf(cell)); !slices.Equal(holders, []string{holder.Name}) {
+				return fmt.Errorf("the lease stays with %v", holders)
+			}
+			return nil
+		})
 		for _, relay := range relays {
 			relay.Stall(actor.Reads, 1500*ms)
 			r.pass(500 * ms)
