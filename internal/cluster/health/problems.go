@@ -108,7 +108,8 @@ func (a *assessment) checkHistories() {
 	a.add(severity, fmt.Sprintf("%s: the disks hold two histories of the log, and both are kept: one on %s, and one that was restored, founded or overridden later on %s%s",
 		named, list(split[0].EarlierHistoryOn), list(split[0].LaterHistoryOn), a.withoutEntries(split[0])),
 		"before anything else, give each node its own, latest disk: look for a volume that isn't mounted, or one that was once replaced; "+
-			"to go on without one side, stop its nodes and start them on empty directories, and keep the old ones")
+			"to go on without one side, have senders resend what it acknowledged, or let it hand that to the other region (\"Two histories\" in the runbook); "+
+			"then stop its nodes and start them on empty directories, and keep the old ones")
 }
 
 // withoutEntries names the nodes that only know of the later history, so that nobody gives up the one log that there is for theirs.

@@ -250,8 +250,8 @@ func TestAbandonedNodesThatWentOnKeepTheirLogBesideAFurtherOverride(t *testing.T
 	}
 }
 
-func TestAnAbandonedNodeThatMissedAnEventWaitsForTheOthersThatWentOn(t *testing.T) {
-	t.Parallel()
+// newTwoLogsWithANodeBehind has the abandoned nodes acknowledge ten events in a cut, while the last of them is down.
+func newTwoLogsWithANodeBehind(t *testing.T) *twoLogs {
 	w := newTwoLogs(t, 1, true)
 	w.kill(w.survivor)
 	w.goOnAlone(w.survivor)
@@ -259,6 +259,12 @@ func TestAnAbandonedNodeThatMissedAnEventWaitsForTheOthersThatWentOn(t *testing.
 	w.on(w.abandoned, func() { w.resume(east) })
 	w.kill(w.abandoned[2])
 	w.sendTo(w.abandoned, span("s", 0, 10))
+	return w
+}
+
+func TestAnAbandonedNodeThatMissedAnEventWaitsForTheOthersThatWentOn(t *testing.T) {
+	t.Parallel()
+	w := newTwoLogsWithANodeBehind(t)
 	w.restartAbandoned()
 	w.apart = false
 	w.Run(10 * time.Second)
