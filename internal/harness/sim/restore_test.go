@@ -259,10 +259,11 @@ func TestAPriceFromAfterTheBackupDoesNotReturnInACheckpoint(t *testing.T) {
 		stray.restore(later[stray])
 		stray.start()
 		r.pass(15 * time.Second)
-		v, _, err := stray.Prices.PriceHistory(east.rangeOf(cell))
-		if r.fail(err); err == nil {
+		for _, name := range east.replicasOf(cell) { // the planner may have left the stray node only a checkpoint, for others to copy
+			v, _, err := east.find(name).Prices.PriceHistory(east.rangeOf(cell))
+			r.fail(err)
 			if given, _ := v.Between(cell, backedUp+200, backedUp+700, 10); len(given) > 0 {
-				r.fail(fmt.Errorf("no log holds that price, and %s lists %+v", stray.Name, given[0]))
+				r.fail(fmt.Errorf("no log holds that price, and %s lists %+v", name, given[0]))
 			}
 		}
 	})
