@@ -59,6 +59,8 @@ type Config struct {
 	// Witness gives the cluster one, and adds the faults that need it. Naming one of those does too.
 	Witness bool
 	Passive bool // standbys are, however few the events
+	// DefaultRanges keeps neighbours in one range. The run's six patches of cells then lie in about a dozen ranges, and not in all.
+	DefaultRanges bool
 	// Dir takes the cluster, its logs and the record, and is kept. If it is empty,
 	// a temporary directory does, and is kept only if the run fails.
 	Dir    string
@@ -157,14 +159,19 @@ func (r *run) attack(ctx context.Context) error {
 			r.MaxAge = shortMaxAge
 		}
 	}
-	// The run's cells are six small patches, which by default would lie in about a dozen ranges.
-	flags := []string{"--max-age", r.MaxAge.String(), "--range-resolution", "9"}
+	flags := []string{"--max-age", r.MaxAge.String()}
+	if !r.DefaultRanges {
+		flags = append(flags, "--range-resolution", "9")
+	}
 	if r.Seed%2 == 1 { // the other half of all runs keep to the default
 		r.products, r.pingLife = true, shortPingLife
 		flags = append(flags, "--products", strings.Join(record.Products, ","), "--ping-life", r.pingLife.String())
 	}
 	if r.Passive {
 		flags = append(flags, "--passive-standby-from", "0")
+		if r.Seed/2%2 == 1 { // so small a standby would otherwise always be cold
+			flags = append(flags, "--cold-standby-load", "0")
+		}
 	}
 	starting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
