@@ -49,7 +49,7 @@ type Config struct {
 	Patience time.Duration
 	// GatherWrites is the beat on which writes leave, unless they are large. It
 	// goes by the time of day, so that all Clients' writes share a commit and its
-	// fsyncs. Under a heavy load they leave on the half beats too. The default is 50 ms.
+	// fsyncs. The default is 50 ms.
 	GatherWrites time.Duration
 	// GatherReads is the same for single reads that overlap. The default is 5 ms.
 	// A read that has no company leaves at once.

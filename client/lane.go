@@ -14,9 +14,7 @@ const (
 	// A request counts for at least this. Many small ones, each being refused and
 	// sent again, would swamp a node; held back, they become a few large ones.
 	leastRequestWeight = maxRequestEvents / 8
-	// This much is worth a commit of its own: its events cost several times what the commit does.
-	plenty     = 3000
-	staleAfter = 4 * timing.Beat
+	staleAfter         = 4 * timing.Beat
 	// The bounds of the window. The least lets one full request out at a time.
 	leastWindow, firstWindow, greatestWindow = maxRequestEvents, 2 * maxRequestEvents, 32 * maxRequestEvents
 )
@@ -27,8 +25,7 @@ const (
 // So a lane lets one request leave on each beat of Config.GatherWrites, unless it
 // is full. The beat goes by the time of day: every lane of every Client shares it,
 // so each log commits once for all of them, and each node wakes once. A wrong
-// clock costs only that saving. The saving is small beside plenty of events, so
-// those leave on a half beat too, and their acks come sooner.
+// clock costs only that saving.
 //
 // It also keeps what is unanswered within a window, which halves when answers
 // are slow and grows when they are quick. So an overload waits here, where
@@ -38,15 +35,14 @@ const (
 // If pieces with deadlines wait in order, each leaves just in time to be given up.
 // So once the oldest has waited for staleAfter, the newest leave first.
 type lane struct {
-	mu      sync.Mutex
-	pieces  []piece
-	queued  int       // the weight of pieces
-	out     int       // and of those that have left, and aren't settled
-	window  int       // no request leaves while out is at or above it
-	shrunk  time.Time // when it last halved
-	timed   bool      // a timer will call dispatch on the next beat
-	hurried bool      // and another on the half beat before it
-	due     bool      // a beat has passed since the last request left, with pieces waiting
+	mu     sync.Mutex
+	pieces []piece
+	queued int       // the weight of pieces
+	out    int       // and of those that have left, and aren't settled
+	window int       // no request leaves while out is at or above it
+	shrunk time.Time // when it last halved
+	timed  bool      // a timer will call dispatch on the next beat
+	due    bool      // a beat has passed since the last request left, with pieces waiting
 }
 
 func (p piece) weight() int { return p.events + pieceWeight + p.surcharge }
@@ -78,27 +74,16 @@ func (c *Client) dispatch(l *lane) {
 	for len(l.pieces) > 0 && l.out < l.window && (l.due || l.queued >= maxRequestEvents) {
 		go c.deliver(l.take(), newBackoff())
 	}
-	if len(l.pieces) == 0 || l.due {
+	if len(l.pieces) == 0 || l.due || l.timed {
 		return
 	}
+	l.timed = true
 	beat := c.cfg.GatherWrites
-	wait := beat - time.Duration(time.Now().UnixNano())%beat
-	c.dispatchAfter(l, &l.timed, wait, 1)
-	if wait > beat/2 && l.queued >= plenty {
-		c.dispatchAfter(l, &l.hurried, wait-beat/2, plenty)
-	}
-}
-
-// dispatchAfter starts one of a lane's timers, unless it is running. A request is due then if least is queued.
-func (c *Client) dispatchAfter(l *lane, running *bool, wait time.Duration, least int) {
-	if *running {
-		return
-	}
-	*running = true
-	time.AfterFunc(wait, func() {
+	time.AfterFunc(beat-time.Duration(time.Now().UnixNano())%beat, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		*running, l.due = false, l.due || l.queued >= least
+		l.timed = false
+		l.due = l.due || l.queued > 0
 		c.dispatch(l)
 	})
 }
