@@ -66,17 +66,7 @@ func TestClientsWriteOnOneBeat(t *testing.T) {
 	const beat = 2 * time.Second
 	ctx, _, c := dial(t, client.Config{Patience: time.Minute, GatherWrites: beat})
 	next := client.Millis(time.Now().UnixMilli()/beat.Milliseconds()+1) * client.Millis(beat.Milliseconds())
-	if ack := must(c.Send(ctx, client.Batch{Source: "s", Events: someEvents(1)})); ack.Commit < next-1 {
+	if ack := must(c.Send(ctx, client.Batch{Source: "s", Events: someEvents(5000)})); ack.Commit < next-1 {
 		t.Errorf("a write came %d ms before the beat", next-ack.Commit)
-	}
-}
-
-func TestPlentyOfEventsLeaveOnTheHalfBeat(t *testing.T) {
-	const beat = 4 * time.Second
-	ctx, _, c := dial(t, client.Config{Patience: time.Minute, GatherWrites: beat})
-	time.Sleep(beat - time.Duration(time.Now().UnixNano())%beat)
-	ack := must(c.Send(ctx, client.Batch{Source: "s", Events: someEvents(5000)}))
-	if phase := time.Duration(ack.Commit+1) * time.Millisecond % beat; phase < beat/2 {
-		t.Errorf("the write came %v after a beat", phase)
 	}
 }

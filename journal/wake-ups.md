@@ -104,6 +104,18 @@ So a lane that has 3,000 leaves on the half beat too (`6d052c2`), and `--commit-
 
 That is about 0.2 of a core, or 4% of the full load. Each client judges by its own lanes, so a heavy load from many light clients still waits for whole beats.
 
+**It was removed from the client** once the gate on separate machines had become 250 ms, and an event had become cheaper beside a commit. The full load with its reads on 6 cores, at 9e6c264c, in turn on a machine that ran nothing else:
+
+    scripts/on-cores 6 DIR --scale 1 --fill 1m --settle 20s --duration 40s
+
+| | thousand events per CPU-second | ack p99, ms | single read p99, ms | the busiest node's messages a second |
+|---|---|---|---|---|
+| With half beats | 492, 481, 535 | 41, 49, 38 | 17.6, **22.6**, 14.8 | 2,020, 2,425, 1,999 |
+| Without | 526, 490, 515 | 65, 67, 65 | 12.6, 15.8, 12.2 | 1,794, 1,783, 1,719 |
+
+The gain in CPU, 5% by the medians, is within the runs' range. It decided the matter that acks have room under their gate and reads had none. Every recount was right.
+A gateway still lets plain clients' writes go on a half beat, which was not measured again.
+
 The 5 ms for which reads gathered stayed at that time, on arithmetic alone. [Measured later](read-tail.md), 2 ms was better.
 
 ## A step between one thread and all
