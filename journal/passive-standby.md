@@ -54,7 +54,8 @@ That is an eighth less CPU, and not the third that was hoped for: counting had b
 | `freeze-node` | 0.25 | 1,677 | 2,214 | |
 | `kill-node --shape harsh` | 0.2 | 1,843, 1,626 | 2,317, 2,432 | The second with the twin's answers |
 | `kill-node`, full windows | 0.15 | **2,214** | **3,046** | Acks too had stopped for 1.8 s. A takeover could then spend 100 ms on cold loads, and served only within 250 ms of the clock |
-| The same, with both mended | 0.15 | **12,288** | **6,810** | By mistake, a second cluster and its senders ran on the same cores |
+| The same, with both mended | 0.15 | **12,288** | **6,810** | By mistake, a second cluster and its senders ran on the same cores. That one was all cold, and took **13,312** and **9,421** |
+| The same, alone | 0.15 | 1,114 | 2,125 | It held 6.2 GB, so the full load will **miss** its 18 GiB |
 | `kill-domain`, 18 nodes | 0.08 | | 2,010 | Nothing late or shed |
 | `concert` | 0.15 | 331 | 328 | A read's p99 was **91 ms**. With active standbys it was 162, and the pause 890 |
 
