@@ -116,6 +116,7 @@ type Client struct {
 	deferred    deferred
 	stuck       atomic.Int64  // requests that are resting after a long failure
 	stuckRounds chan struct{} // a slot for each such read that isn't
+	racingReads atomic.Int64  // see maxRacingReads
 
 	zoneOwners sync.Map // the region that last answered for each zone, of which there are 41,162
 

@@ -54,8 +54,18 @@ func read[T any](ctx context.Context, c *Client, via choice, wait time.Duration,
 	return value, err
 }
 
-// retryRead sits out the rounds in which no node would answer. In an outage reads pile up, and those would take the CPU that writes need.
 func (c *Client) retryRead(ctx context.Context, via choice, round func([]target) error) error {
+	return c.retryInTurn(ctx, func(failing time.Duration) error {
+		targets, err := c.planRead(via, failing)
+		if err != nil {
+			return err
+		}
+		return round(targets)
+	})
+}
+
+// retryInTurn is retry, within maxStuckRounds.
+func (c *Client) retryInTurn(ctx context.Context, round func(failing time.Duration) error) error {
 	began := time.Now()
 	return c.retry(ctx, func(failing time.Duration) error {
 		if time.Since(began) > twinAfter {
@@ -66,25 +76,50 @@ func (c *Client) retryRead(ctx context.Context, via choice, round func([]target)
 				return c.whyEnded(ctx)
 			}
 		}
-		targets, why := c.plan(via, failing), errNoAnswer
-		for _, t := range targets {
-			if refusal := t.resting(); refusal != nil {
-				why = refusal
-			} else if t.Reachable() {
-				return round(targets)
-			}
-		}
-		return why
+		return round(failing)
 	})
+}
+
+// planRead sits out the rounds in which no node would answer. In an outage reads pile up, and those would take the CPU that writes need.
+func (c *Client) planRead(via choice, failing time.Duration) ([]target, error) {
+	targets, why := c.plan(via, failing), errNoAnswer
+	for _, t := range targets {
+		if refusal := t.resting(); refusal != nil {
+			why = refusal
+		} else if t.Reachable() {
+			return targets, nil
+		}
+	}
+	return nil, why
 }
 
 // plan lists the targets of a request that has found no service for so long.
 func (c *Client) plan(via choice, failing time.Duration) []target {
+	first, second := c.regionsInTurn(failing)
+	return c.targets(via, first, second)
+}
+
+// firstTrusted returns the first target of the plan, if that one is trusted, without making the list.
+func (c *Client) firstTrusted(via choice, failing time.Duration) (target, bool) {
+	first, second := c.regionsInTurn(failing)
+	for _, r := range []*region{first, second} {
+		if r == nil {
+			continue
+		}
+		if n := c.best(r, via); n.trusted() {
+			return target{n, r.name}, true
+		}
+	}
+	return target{}, false
+}
+
+// regionsInTurn may return nil for the twin.
+func (c *Client) regionsInTurn(failing time.Duration) (first, second *region) {
 	t := c.table.Load()
 	if failing/twinAfter%2 == 1 { // take turns: the twin may be no better off
-		return c.targets(via, t.twin, t.own)
+		return t.twin, t.own
 	}
-	return c.targets(via, t.own, t.twin)
+	return t.own, t.twin
 }
 
 // retry calls round until it returns nil or a refusal that waiting won't cure.
@@ -175,12 +210,17 @@ type outcome[T any] struct {
 // race is one round. It asks each target at most once: the next when the last has failed, gone
 // silent or been slow for long. Earlier attempts keep running, and the first success wins.
 func race[T any](ctx context.Context, c *Client, targets []target, wait time.Duration, do call[T]) (value T, from target, err error) {
+	return resumeRace(ctx, c, targets, wait, 0, do)
+}
+
+// resumeRace is a race whose first target was asked headStart ago.
+func resumeRace[T any](ctx context.Context, c *Client, targets []target, wait, headStart time.Duration, do call[T]) (value T, from target, err error) {
 	attempts, cancel := context.WithTimeout(ctx, raceLimit+wait)
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
 	won, asked, failure := false, 0, errNoAnswer
 	s := route.Search[target, []target, outcome[T]]{Questions: [][]target{targets}, Nodes: withinRegion, Once: true, Budget: &c.hedges,
-		Hedge: c.cfg.Patience / 3, Restraint: max(slowHedge, c.cfg.Patience) + wait, Patience: raceLimit + wait,
+		Hedge: c.cfg.Patience / 3, Restraint: max(slowHedge, c.cfg.Patience) + wait, Patience: raceLimit + wait, HeadStart: headStart,
 		Ask: func(to target, _ [][]target, done func([]outcome[T], error)) {
 			if asked++; asked == 2 {
 				c.doubtRoutes()

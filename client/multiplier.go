@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/platform/gather"
 	"github.com/twinsurge/twinsurge/internal/route"
 )
 
@@ -17,30 +19,31 @@ import (
 // cut it asks the owning region itself, and fails with NotOwner if it can't
 // reach that region or is pinned to the other.
 func (c *Client) Multiplier(ctx context.Context, cell Cell) (*apiv1.Multiplier, error) {
-	var early *ticket[apiv1.Multiplier]
-	if owner, _ := c.zoneOwners.Load(cell.Zone()); owner == c.Region() {
-		var m *apiv1.Multiplier
-		n := c.best(c.table.Load().own, cellRoute(cell))
-		if m, early = tryShared(ctx, n, &n.shared.ownPrices, cell); m != nil && owner == m.OwnerRegion && c.admit(cell, m) {
-			return m, nil
+	// Only a read whose zone's owner is known shares a request. That is only a hint, and every answer renews it.
+	queue := func(n *node) *gather.Queue[Cell, portion[apiv1.Multiplier]] {
+		switch owner, known := c.zoneOwners.Load(cell.Zone()); {
+		case !known:
+			return nil
+		case owner == c.Region():
+			return &n.shared.ownPrices
 		}
+		return &n.shared.foreignPrices
 	}
-	return c.searchForMultiplier(ctx, cell, early)
-}
-
-func (c *Client) searchForMultiplier(ctx context.Context, cell Cell, early *ticket[apiv1.Multiplier]) (*apiv1.Multiplier, error) {
-	get := func(ctx context.Context, n *node) (*apiv1.Multiplier, error) {
-		return c.getMultiplier(ctx, n, cell, early)
-	}
+	single := singleRead[apiv1.Multiplier]{cell, queue, func(ctx context.Context, n *node) (*apiv1.Multiplier, error) {
+		return message(n.api().GetMultiplier(ctx, connect.NewRequest(&apiv1.GetMultiplierRequest{Cell: cell.String(), Product: c.productOf(cell)})))
+	}}
 	var m *apiv1.Multiplier
-	err := c.retryRead(ctx, cellRoute(cell), func(targets []target) (err error) {
+	err := c.retryInTurn(ctx, func(failing time.Duration) (err error) {
 		var from target
-		m, from, err = race(ctx, c, targets, 0, get)
+		m, from, err = single.round(ctx, c, failing)
 		if ReasonOf(err) == NotOwner || err == nil && !c.admit(cell, m) {
-			m, err = c.askOtherRegion(ctx, cell, from, err, get)
+			m, err = c.askOtherRegion(ctx, cell, from, err, single.attempt(nil))
 		}
 		return err
 	})
+	if owner, _ := c.zoneOwners.Load(cell.Zone()); err == nil && owner != m.OwnerRegion {
+		c.zoneOwners.Store(cell.Zone(), m.OwnerRegion)
+	}
 	return m, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/platform/gather"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -41,16 +42,20 @@ func (o ReadOptions) wait() time.Duration {
 
 // Cell reads a cell's windows and totals.
 func (c *Client) Cell(ctx context.Context, cell Cell, o ReadOptions) (*apiv1.Cell, error) {
-	var early *ticket[apiv1.Cell]
-	if o == (ReadOptions{}) {
-		var got *apiv1.Cell
-		n := c.best(c.table.Load().own, cellRoute(cell))
-		if got, early = tryShared(ctx, n, &n.shared.cells, cell); got != nil {
-			return got, nil
-		}
+	get := func(ctx context.Context, n *node) (*apiv1.Cell, error) {
+		req := &apiv1.GetCellRequest{Cell: cell.String(), Product: c.productOf(cell), WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
+		return message(n.api().GetCell(ctx, connect.NewRequest(req)))
 	}
-	req := &apiv1.GetCellRequest{Cell: cell.String(), Product: c.productOf(cell), WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
-	return read(ctx, c, cellRoute(cell), o.wait(), func(ctx context.Context, n *node) (*apiv1.Cell, error) { return c.getCell(ctx, n, cell, req, early) })
+	if o != (ReadOptions{}) {
+		return read(ctx, c, cellRoute(cell), o.wait(), get)
+	}
+	single := singleRead[apiv1.Cell]{cell, func(n *node) *gather.Queue[Cell, portion[apiv1.Cell]] { return &n.shared.cells }, get}
+	var got *apiv1.Cell
+	err := c.retryInTurn(ctx, func(failing time.Duration) (err error) {
+		got, _, err = single.round(ctx, c, failing)
+		return err
+	})
+	return got, err
 }
 
 // Cells reads any number of cells, and returns them in order. Without a

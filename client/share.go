@@ -181,31 +181,3 @@ func askAlone[T any](ctx context.Context, n *node, alone func() (*T, error)) (*T
 		return nil, ctx.Err()
 	}
 }
-
-func (c *Client) getCell(ctx context.Context, n *node, cell Cell, req *apiv1.GetCellRequest, early *ticket[apiv1.Cell]) (*apiv1.Cell, error) {
-	alone := func() (*apiv1.Cell, error) { return message(n.api().GetCell(ctx, connect.NewRequest(req))) }
-	if req.WindowEndMs != 0 || req.MinWatermarkMs != 0 {
-		return alone()
-	}
-	return share(ctx, n, &n.shared.cells, cell, early, alone)
-}
-
-// getMultiplier shares a request once it has learned who owns the cell's zone.
-// That is only a hint, and every answer renews it.
-func (c *Client) getMultiplier(ctx context.Context, n *node, cell Cell, early *ticket[apiv1.Multiplier]) (m *apiv1.Multiplier, err error) {
-	req := &apiv1.GetMultiplierRequest{Cell: cell.String(), Product: c.productOf(cell)}
-	alone := func() (*apiv1.Multiplier, error) { return message(n.api().GetMultiplier(ctx, connect.NewRequest(req))) }
-	owner, known := c.zoneOwners.Load(cell.Zone())
-	switch {
-	case !known:
-		m, err = alone()
-	case owner == c.Region():
-		m, err = share(ctx, n, &n.shared.ownPrices, cell, early, alone)
-	default:
-		m, err = share(ctx, n, &n.shared.foreignPrices, cell, early, alone)
-	}
-	if err == nil && owner != m.OwnerRegion {
-		c.zoneOwners.Store(cell.Zone(), m.OwnerRegion)
-	}
-	return m, err
-}

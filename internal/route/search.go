@@ -28,6 +28,8 @@ type Search[N Node, Q, A any] struct {
 	// Restraint spaces the hedges of a question that is out at a node which still
 	// answers probes. Costly questions need it, or they would feed an overload.
 	Restraint time.Duration
+	// HeadStart is how much of the first wave's Restraint has passed before Run.
+	HeadStart time.Duration
 	// Budget, if set, limits those hedges too.
 	Budget *Budget
 	// Once asks no node the same question twice, for a caller that retries by itself.
@@ -81,7 +83,7 @@ func (s *Search[N, Q, A]) Run(ctx context.Context) {
 	defer s.timer.Stop()
 	s.Budget.earn()
 	start := time.Now()
-	hedged := start
+	hedged := start.Add(-s.HeadStart)
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		restrained := time.Since(hedged) < s.Restraint
 		if !restrained {
@@ -155,13 +157,14 @@ func (s *Search[N, Q, A]) launch(restrained bool) bool {
 			}
 			at := s.attemptAt(q.route[0])
 			if at < 0 {
-				at, s.busy = len(s.busy), append(s.busy, &attempt[N, Q, A]{to: q.route[0], left: time.Now()})
+				at, s.busy = len(s.busy), append(s.busy, &attempt[N, Q, A]{to: q.route[0], left: time.Now().Add(-s.HeadStart)})
 			}
 			if e := s.busy[at]; at >= earlier {
 				e.indexes, e.questions, asked = append(e.indexes, i), append(e.questions, s.Questions[i]), true
 			}
 		}
 	}
+	s.HeadStart = 0
 	for _, e := range s.busy[earlier:] {
 		s.Ask(e.to, e.questions, func(answers []A, err error) {
 			s.mu.Lock()
