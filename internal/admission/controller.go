@@ -55,6 +55,7 @@ type Controller struct {
 	cores         int
 	reads, writes pacer
 	overloaded    atomic.Bool
+	backoff       backoff
 
 	mu              sync.Mutex
 	readLimit       readLimit
@@ -146,7 +147,9 @@ func (c *Controller) Observe(s Sample) {
 	period := max(now.Sub(c.observedAt), timing.Beat)
 	c.observedAt = now
 	c.delay = s.Delay
-	c.readLimit.observe(s, c.reads.drain(), period)
+	reads := c.reads.drain()
+	c.backoff.observe(reads, period)
+	c.readLimit.observe(s, reads, period)
 	c.reads.limit(c.readLimit.limit)
 	c.writeLimit.observe(s, c.writes.drain(), period)
 	c.writes.limit(c.writeLimit.limit)

@@ -38,13 +38,16 @@ type pacer struct {
 	earnedAt time.Time
 	clients  Fair[backlog]
 	due      time.Time // when a timer should call release, unless zero
-	heldBack bool      // some request was turned away since the last call of drain
+	// Requests since the last call of drain, under a limit.
+	admitted, turnedAway int
 }
 
 // usage is what a pacer has seen in one period.
 type usage struct {
 	spent, wasted time.Duration
 	binding       bool // the limit has held some request back
+
+	admitted, turnedAway int
 }
 
 // await reports whether a request may start, once it is its turn.
@@ -94,17 +97,18 @@ func (p *pacer) overflows(f Flow) bool {
 		return false
 	}
 	l.overflowed = true
-	p.heldBack = true
+	p.turnedAway++
 	return true
 }
 
 func (p *pacer) admit(f Flow, cost time.Duration) {
+	p.admitted++
 	p.spent.Add(int64(cost))
 	p.debit(f, cost)
 }
 
 func (p *pacer) turnAway(w *waiter) {
-	p.heldBack = true
+	p.turnedAway++
 	close(w.slot)
 }
 
@@ -200,7 +204,9 @@ func (p *pacer) drain() usage {
 			waiting = waiting || len(l.waiters) > 0
 		}
 	}
-	u := usage{spent: time.Duration(p.spent.Swap(0)), wasted: time.Duration(p.wasted.Swap(0)), binding: waiting || p.heldBack}
-	p.heldBack = false
+	u := usage{spent: time.Duration(p.spent.Swap(0)), wasted: time.Duration(p.wasted.Swap(0)), binding: waiting || p.turnedAway > 0,
+		admitted: p.admitted, turnedAway: p.turnedAway}
+	p.admitted = 0
+	p.turnedAway = 0
 	return u
 }

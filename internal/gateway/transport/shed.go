@@ -12,21 +12,23 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 )
 
-// shedder refuses the excess of single reads over REST as their doors would, but with no visit, and with a response that is made once.
+// shedder refuses the excess of single reads over REST as their doors would, but with no visit, and with responses that are made once.
 type shedder struct {
 	*Port
-	response []byte
-	counts   map[string]func() // of the refusals, by what follows the cell in the path
+	responses [][]byte          // for each of admission.Backoffs
+	counts    map[string]func() // of the refusals, by what follows the cell in the path
 }
 
 func (p *Port) newShedder() *shedder {
 	s := &shedder{Port: p, counts: map[string]func(){"": p.meters.shed("GetCell"), "/multiplier": p.meters.shed("GetMultiplier")}}
-	header := http.Header{}
-	body := describeError(header, Public(admission.ErrTooManyReads))
-	var response bytes.Buffer
-	(&http.Response{StatusCode: http.StatusTooManyRequests, ProtoMajor: 1, ProtoMinor: 1, Header: header,
-		ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body))}).Write(&response)
-	s.response = response.Bytes()
+	for _, refused := range admission.Backoffs {
+		header := http.Header{}
+		body := describeError(header, Public(refused))
+		var response bytes.Buffer
+		(&http.Response{StatusCode: http.StatusTooManyRequests, ProtoMajor: 1, ProtoMinor: 1, Header: header,
+			ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body))}).Write(&response)
+		s.responses = append(s.responses, response.Bytes())
+	}
 	return s
 }
 
@@ -52,5 +54,5 @@ func (s *shedder) Shed(ctx context.Context, target, authorization string) []byte
 	}
 	count()
 	time.Sleep(hold)
-	return s.response
+	return s.responses[s.Admission.Backoff()]
 }

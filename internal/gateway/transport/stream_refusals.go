@@ -25,8 +25,6 @@ type shedCall struct {
 	why *apiv1.Refusal
 }
 
-var tooManyReads = refusalMessage(admission.ErrTooManyReads, retryAfter(admission.ErrTooManyReads))
-
 // sheds refuses the excess of single reads as their door would, but with no worker and no visit.
 func (s *stream) sheds(call *streamCall) bool {
 	if call.method.countShed == nil {
@@ -35,7 +33,8 @@ func (s *stream) sheds(call *streamCall) bool {
 	hold, shed := s.visit.port.Admission.Shed(admission.Flow{Client: s.visit.Client, Priority: admission.SmallRead})
 	if shed {
 		call.method.countShed()
-		s.refuseSoon(shedCall{call, tooManyReads})
+		refused := admission.Backoffs[s.visit.port.Admission.Backoff()]
+		s.refuseSoon(shedCall{call, refusalMessage(refused, retryAfter(refused))})
 		time.Sleep(hold)
 	}
 	return shed
