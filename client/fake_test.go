@@ -50,6 +50,8 @@ type fakeCluster struct {
 	sentAway     atomic.Int64
 	lateShard    atomic.Bool // the east holds every write that touches its last shard
 
+	refusesLarge atomic.Int64 // unless zero: reads of many windows are refused, and counted here
+
 	slowParts atomic.Bool // every read of many cells but the first takes over 2 s
 	parts     atomic.Int64
 
@@ -171,6 +173,7 @@ func (n *fakeNode) serveExpress(ctx context.Context, call *express.Call) {
 	}
 	map[express.Method]func(context.Context, []byte, *express.Call){express.Send: answerWith(n.Send), express.GetRoutes: answerWith(n.GetRoutes),
 		express.GetCell: answerWith(n.GetCell), express.ReadCells: answerWith(n.ReadCells),
+		express.SharedCells: answerWith(n.ReadCells), express.SharedMultipliers: answerWith(n.ReadMultipliers),
 		express.GetMultiplier: answerWith(n.GetMultiplier), express.ReadMultipliers: answerWith(n.ReadMultipliers)}[call.Method](ctx, body, call)
 }
 
@@ -296,6 +299,10 @@ func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadC
 	}
 	if len(req.Msg.Cells) > 1000 {
 		return nil, refuse(client.TooLarge)
+	}
+	if len(req.Msg.Cells) > 32 && n.refusesLarge.Load() > 0 {
+		n.refusesLarge.Add(1)
+		return nil, overloadedForASecond()
 	}
 	if n.refusesNext.Add(-1) >= 0 {
 		return nil, overloadedForASecond()

@@ -79,7 +79,7 @@ type Price struct {
 func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error) {
 	age := beginAgeing()
 	prices, err := scatter(ctx, c.divide(cells, false), func(ctx context.Context, g group) ([]Price, error) {
-		if g.node.Backlogged() && !g.alone {
+		if g.node.Backlogged() && !g.alone && len(g.cells) > fewCells { // the node serves a small part ahead of its arrears
 			return slices.Repeat([]Price{{Err: backlogged(g.node)}}, len(g.cells)), nil
 		}
 		req := &apiv1.ReadMultipliersRequest{}

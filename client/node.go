@@ -25,7 +25,7 @@ type node struct {
 	proxied bool
 	pool    *express.Pool
 	calls   *http.Client
-	api     func() apiv1connect.SurgeClient // made on first use: most nodes of a large cluster are never asked
+	api     func() expressClient // made on first use: most nodes of a large cluster are never asked
 
 	lane   lane
 	shared sharedReads
@@ -47,7 +47,7 @@ func (c *Client) nodeAt(url string) *node {
 		if n.proxied {
 			n.calls = c.proxied
 		}
-		n.api = sync.OnceValue(func() apiv1connect.SurgeClient {
+		n.api = sync.OnceValue(func() expressClient {
 			return expressClient{apiv1connect.NewSurgeClient(n.calls, url, uncompressed), pool, n}
 		})
 		n.Health = route.Health{Life: c.life, Ping: func(ctx context.Context) error { return c.ping(ctx, url) },

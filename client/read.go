@@ -65,8 +65,10 @@ func (c *Client) Cells(ctx context.Context, cells []Cell, o ReadOptions) ([]*api
 	// nobody reads it, so that is not worth it for a call that would disturb them all.
 	few := len(cells) < len(c.table.Load().own.ranges)
 	groups := c.divide(cells, few)
-	if err := c.awaitRoom(ctx, groups); err != nil {
-		return nil, err
+	if len(cells) > fewCells { // nodes serve a small read ahead of their arrears
+		if err := c.awaitRoom(ctx, groups); err != nil {
+			return nil, err
+		}
 	}
 	age := beginAgeing()
 	answers, err := scatter(ctx, groups, func(ctx context.Context, g group) ([]*apiv1.Cell, error) { return c.readGroup(ctx, g, o) })

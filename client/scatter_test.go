@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -70,5 +71,25 @@ func TestThePricesOfAnOverloadedNodeFailAlone(t *testing.T) {
 	}
 	if err != nil || given == 0 || refused == 0 || given+refused != len(cells) {
 		t.Errorf("%d prices were given and %d refused: %v", given, refused, err)
+	}
+}
+
+func TestSmallReadsPassTheWideOnesThatANodeOwes(t *testing.T) {
+	const wide, nodes = 16, 3
+	ctx, f, c := dial(t, client.Config{Patience: 20 * time.Second})
+	f.each(0, func(n *fakeNode) { n.price.Store(&apiv1.Multiplier{Epoch: 1}) })
+	f.refusesLarge.Store(1)
+	for range wide {
+		go c.Cells(ctx, slices.Repeat(cellsOfEveryNode(), 2), client.ReadOptions{})
+	}
+	for ctx.Err() == nil && f.refusesLarge.Load() < 2*wide*nodes {
+		time.Sleep(time.Millisecond)
+	}
+	few := cellsOfEveryNode()[:16]
+	if prices, err := c.Multipliers(ctx, few); err != nil || slices.ContainsFunc(prices, func(p client.Price) bool { return p.Err != nil }) {
+		t.Fatalf("a few prices were not all given: %v", err)
+	}
+	if _, err := c.Cells(ctx, few, client.ReadOptions{}); err != nil {
+		t.Error(err)
 	}
 }

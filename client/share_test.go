@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -135,4 +136,17 @@ func TestANodeThatTakesFewCallsGetsFullerOnes(t *testing.T) {
 		t.Errorf("%d of %d reads were answered", answered.Load(), reads)
 	}
 	t.Log(answered.Load())
+}
+
+func TestReadsThatWaitForASlowNodeStartNoGoroutines(t *testing.T) {
+	ctx, f, c := dial(t, client.Config{Patience: 20 * time.Second})
+	f.each(0, func(n *fakeNode) { n.frozen.Store(true) })
+	cells, before := someCells(2401), runtime.NumGoroutine()
+	for _, cell := range cells {
+		go c.Cell(ctx, cell, client.ReadOptions{})
+	}
+	time.Sleep(300 * time.Millisecond)
+	if started := runtime.NumGoroutine() - before - len(cells); started > len(cells)/2 {
+		t.Errorf("%d reads have started %d goroutines", len(cells), started)
+	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/json"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -220,7 +221,7 @@ func TestAReadThatIsShedUnparsedIsRefusedLikeAnyOther(t *testing.T) {
 		starve(t, n)
 		time.Sleep(time.Second / 2)
 		client := &http.Client{Transport: &http.Transport{DialContext: w.dial, MaxIdleConnsPerHost: 1000}}
-		var unparsed atomic.Int64
+		var unparsed, sentFar atomic.Int64
 		var asking sync.WaitGroup
 		for range 1000 {
 			asking.Go(func() {
@@ -234,7 +235,11 @@ func TestAReadThatIsShedUnparsedIsRefusedLikeAnyOther(t *testing.T) {
 				if err := json.NewDecoder(res.Body).Decode(&why); err == nil && res.StatusCode == http.StatusOK {
 					return
 				}
-				if res.StatusCode != http.StatusTooManyRequests || res.Header.Get("Retry-After") != "1" || res.Header.Get("Twinsurge-Reason") != why.Reason ||
+				seconds, _ := strconv.Atoi(res.Header.Get("Retry-After"))
+				if seconds > 1 {
+					sentFar.Add(1)
+				}
+				if res.StatusCode != http.StatusTooManyRequests || seconds < 1 || seconds > 5 || res.Header.Get("Twinsurge-Reason") != why.Reason ||
 					why.Reason != "overloaded" || why.Message != admission.ErrTooManyReads.Message {
 					t.Error(res.Status, res.Header, why)
 				}
@@ -244,8 +249,8 @@ func TestAReadThatIsShedUnparsedIsRefusedLikeAnyOther(t *testing.T) {
 			})
 			time.Sleep(time.Millisecond)
 		}
-		if asking.Wait(); unparsed.Load() < 500 {
-			t.Errorf("%d reads were refused unparsed", unparsed.Load())
+		if asking.Wait(); unparsed.Load() < 500 || sentFar.Load() < 250 {
+			t.Errorf("%d reads were refused unparsed, and %d for over a second", unparsed.Load(), sentFar.Load())
 		}
 	})
 }
@@ -265,16 +270,20 @@ func TestEveryReadThatAStreamShedsIsRefusedOnceAndInCompany(t *testing.T) {
 			stream.CloseRequest()
 		}()
 		ended, moments, refused := map[uint64]bool{}, map[time.Time]bool{}, 0
+		var longest uint32
 		for res, err := stream.Receive(); err == nil; res, err = stream.Receive() {
 			if ended[res.Id] {
 				t.Fatalf("read %d ended twice", res.Id)
 			}
-			if ended[res.Id] = true; res.GetRefusal().GetReason() == "overloaded" && res.GetRefusal().RetryAfterSeconds == 1 {
+			if ended[res.Id] = true; res.GetRefusal().GetReason() == "overloaded" && res.GetRefusal().RetryAfterSeconds >= 1 {
+				longest = max(longest, res.GetRefusal().RetryAfterSeconds)
 				refused++
 				moments[time.Now()] = true
 			}
 		}
-		stream.CloseResponse()
+		if stream.CloseResponse(); longest < 2 || longest > 5 {
+			t.Errorf("readers were sent away for up to %d s", longest)
+		}
 		if time.Sleep(time.Second); len(ended) != reads || refused < reads/2 || len(moments) > refused/10 || n.Admission.Memory.Used() != 0 {
 			t.Errorf("%d reads ended; %d were refused, at %d moments; %d bytes are held", len(ended), refused, len(moments), n.Admission.Memory.Used())
 		}

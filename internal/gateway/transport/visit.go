@@ -59,6 +59,7 @@ type Visit struct {
 	computed      time.Duration  // in the permits that have ended
 	cost, paid    time.Duration  // its work so far, as estimated, and what the controller has been told of
 	small         bool           // by its announced size, or else by its body
+	shared        bool           // it is made of single reads
 	Routed        bool           // it is the Go client's, which chooses its nodes, hedges and backs off by itself
 	Gathered      bool           // its sender has waited for the beat, or wants no wait
 	admitted      bool           // by the controller
@@ -91,8 +92,11 @@ func (d *door) admit(w http.ResponseWriter, r *http.Request) (*Visit, *http.Requ
 // enter is admit for any protocol.
 func (d *door) enter(ctx context.Context, address admission.Client, authorization string, body io.ReadCloser, announced int64) (*Visit, error) {
 	v := &Visit{Context: ctx, ReadCloser: body, door: d, address: address, authorization: authorization, start: time.Now()}
-	_, v.Routed = body.(*express.Call)
-	v.Gathered = v.Routed
+	if call, ok := body.(*express.Call); ok {
+		v.Routed = true
+		v.Gathered = true
+		v.shared = call.Method.Shared()
+	}
 	if err := v.Authorize(); err != nil {
 		return v, err
 	}
@@ -174,7 +178,7 @@ func clientOf(grant *security.Grant, address admission.Client) admission.Client 
 // flow keeps a client's small reads apart from its large ones.
 func (v *Visit) flow() admission.Flow {
 	switch {
-	case v.priority != admission.Read || !v.small || v.large:
+	case v.priority != admission.Read || !v.small && !v.shared || v.large:
 		return admission.Flow{Client: v.Client, Priority: v.priority}
 	case v.Routed:
 		return admission.Flow{Client: v.Client, Priority: admission.SharedRead}
