@@ -34,7 +34,7 @@ func tryRead[Req, Res any](ctx context.Context, e expressClient, method express.
 		return nil, why
 	}
 	throttle := &e.node.smallReads
-	if many, ok := any(req.Msg).(interface{ GetCells() []string }); ok && len(many.GetCells()) > fewCells && !method.Shared() {
+	if method.Wide() {
 		throttle = &e.node.largeReads
 	}
 	if why := throttle.refusal(time.Now()); why != nil {
@@ -98,12 +98,12 @@ func (e expressClient) ReadMultipliers(ctx context.Context, req *connect.Request
 	return tryRead(ctx, e, express.ReadMultipliers, req, e.SurgeClient.ReadMultipliers)
 }
 
-func (e expressClient) sharedCells(ctx context.Context, req *connect.Request[apiv1.ReadCellsRequest]) (*connect.Response[apiv1.ReadCellsResponse], error) {
-	return tryRead(ctx, e, express.SharedCells, req, e.SurgeClient.ReadCells)
+func (e expressClient) smallCells(ctx context.Context, req *connect.Request[apiv1.ReadCellsRequest]) (*connect.Response[apiv1.ReadCellsResponse], error) {
+	return tryRead(ctx, e, express.SmallCells, req, e.SurgeClient.ReadCells)
 }
 
-func (e expressClient) sharedMultipliers(ctx context.Context, req *connect.Request[apiv1.ReadMultipliersRequest]) (*connect.Response[apiv1.ReadMultipliersResponse], error) {
-	return tryRead(ctx, e, express.SharedMultipliers, req, e.SurgeClient.ReadMultipliers)
+func (e expressClient) smallMultipliers(ctx context.Context, req *connect.Request[apiv1.ReadMultipliersRequest]) (*connect.Response[apiv1.ReadMultipliersResponse], error) {
+	return tryRead(ctx, e, express.SmallMultipliers, req, e.SurgeClient.ReadMultipliers)
 }
 
 func (e expressClient) GetRoutes(ctx context.Context, req *connect.Request[apiv1.GetRoutesRequest]) (*connect.Response[apiv1.Routes], error) {

@@ -173,7 +173,7 @@ func (n *fakeNode) serveExpress(ctx context.Context, call *express.Call) {
 	}
 	map[express.Method]func(context.Context, []byte, *express.Call){express.Send: answerWith(n.Send), express.GetRoutes: answerWith(n.GetRoutes),
 		express.GetCell: answerWith(n.GetCell), express.ReadCells: answerWith(n.ReadCells),
-		express.SharedCells: answerWith(n.ReadCells), express.SharedMultipliers: answerWith(n.ReadMultipliers),
+		express.SmallCells: answerWith(n.ReadCells), express.SmallMultipliers: answerWith(n.ReadMultipliers),
 		express.GetMultiplier: answerWith(n.GetMultiplier), express.ReadMultipliers: answerWith(n.ReadMultipliers)}[call.Method](ctx, body, call)
 }
 

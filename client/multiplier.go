@@ -79,13 +79,17 @@ type Price struct {
 func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error) {
 	age := beginAgeing()
 	prices, err := scatter(ctx, c.divide(cells, false), func(ctx context.Context, g group) ([]Price, error) {
-		if g.node.Backlogged() && !g.alone && len(g.cells) > fewCells { // the node serves a small part ahead of its arrears
+		if g.heldBack() {
 			return slices.Repeat([]Price{{Err: backlogged(g.node)}}, len(g.cells)), nil
 		}
 		req := &apiv1.ReadMultipliersRequest{}
 		req.Cells, req.Products = c.names(g.cells)
 		resp, err := readPart(ctx, c, g, 0, route.PartPatience, func(ctx context.Context, n *node) (*apiv1.ReadMultipliersResponse, error) {
-			resp, err := message(n.api().ReadMultipliers(ctx, connect.NewRequest(req)))
+			method := n.api().smallMultipliers
+			if g.wide {
+				method = n.api().ReadMultipliers
+			}
+			resp, err := message(method(ctx, connect.NewRequest(req)))
 			if len(resp.GetRefused()) > fewCells && slices.ContainsFunc(resp.Refused, func(r *apiv1.Refused) bool { return Reason(r.Reason) == Overloaded }) {
 				return nil, holderOverloaded(n) // or mend would make a call of each
 			}

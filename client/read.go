@@ -65,10 +65,8 @@ func (c *Client) Cells(ctx context.Context, cells []Cell, o ReadOptions) ([]*api
 	// nobody reads it, so that is not worth it for a call that would disturb them all.
 	few := len(cells) < len(c.table.Load().own.ranges)
 	groups := c.divide(cells, few)
-	if len(cells) > fewCells { // nodes serve a small read ahead of their arrears
-		if err := c.awaitRoom(ctx, groups); err != nil {
-			return nil, err
-		}
+	if err := c.awaitRoom(ctx, groups); err != nil {
+		return nil, err
 	}
 	age := beginAgeing()
 	answers, err := scatter(ctx, groups, func(ctx context.Context, g group) ([]*apiv1.Cell, error) { return c.readGroup(ctx, g, o) })
@@ -83,7 +81,11 @@ func (c *Client) readGroup(ctx context.Context, g group, o ReadOptions) ([]*apiv
 	req := &apiv1.ReadCellsRequest{WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
 	req.Cells, req.Products = c.names(g.cells)
 	return readPart(ctx, c, g, o.wait(), forever, func(ctx context.Context, n *node) ([]*apiv1.Cell, error) {
-		resp, err := message(n.api().ReadCells(ctx, connect.NewRequest(req)))
+		method := n.api().smallCells
+		if g.wide {
+			method = n.api().ReadCells
+		}
+		resp, err := message(method(ctx, connect.NewRequest(req)))
 		if err == nil && len(resp.Cells) != len(g.cells) {
 			return nil, &Error{Reason: Unavailable, Node: n.url, Message: "the answer has the wrong number of cells"}
 		}

@@ -19,6 +19,7 @@ type group struct {
 	cells   []Cell
 	indexes []int // of each in the call
 	alone   bool  // it is the whole call
+	wide    bool  // the call has over fewCells
 }
 
 // divide groups cells by the node that holds them. If anyReplica will do, it
@@ -34,7 +35,7 @@ func (c *Client) divide(cells []Cell, anyReplica bool) (groups []*group) {
 		}
 		g := open[n]
 		if g == nil || len(g.cells) == maxRequestCells {
-			g = &group{node: n, via: via}
+			g = &group{node: n, via: via, wide: len(cells) > fewCells}
 			open[n], groups = g, append(groups, g)
 		}
 		g.cells, g.indexes = append(g.cells, cell), append(g.indexes, i)
@@ -69,6 +70,9 @@ func scatter[T any](ctx context.Context, groups []*group, read func(context.Cont
 	return answers, nil
 }
 
+// heldBack reports whether the group must wait for its node's arrears. A node serves a small read ahead of those.
+func (g *group) heldBack() bool { return g.wide && !g.alone && g.node.Backlogged() }
+
 func backlogged(n *node) *Error {
 	return &Error{Reason: Overloaded, Node: n.url, Message: "the node has more reads than it has CPU for, and has yet to answer earlier ones"}
 }
@@ -76,7 +80,7 @@ func backlogged(n *node) *Error {
 // awaitRoom holds back a read that needs all of its groups while any of their nodes is backlogged. That costs no node anything.
 func (c *Client) awaitRoom(ctx context.Context, groups []*group) error {
 	return c.retry(ctx, func(time.Duration) error {
-		if i := slices.IndexFunc(groups, func(g *group) bool { return g.node.Backlogged() }); i >= 0 && len(groups) > 1 {
+		if i := slices.IndexFunc(groups, (*group).heldBack); i >= 0 {
 			return backlogged(groups[i].node)
 		}
 		return nil

@@ -84,7 +84,7 @@ func (c *Client) readSharedCells(n *node, cells []Cell) ([]portion[apiv1.Cell], 
 	defer cancel()
 	req := new(apiv1.ReadCellsRequest)
 	req.Cells, req.Products = c.names(cells)
-	resp, err := message(n.api().sharedCells(ctx, connect.NewRequest(req)))
+	resp, err := message(n.api().smallCells(ctx, connect.NewRequest(req)))
 	portions := make([]portion[apiv1.Cell], len(cells))
 	if len(resp.GetCells()) == len(cells) {
 		for i, cell := range resp.Cells {
@@ -99,7 +99,7 @@ func (c *Client) readSharedPrices(n *node, cells []Cell, patienceMs uint32) ([]p
 	req.Cells, req.Products = c.names(cells)
 	ctx, cancel := context.WithTimeout(c.life, raceLimit)
 	defer cancel()
-	resp, err := message(n.api().sharedMultipliers(ctx, connect.NewRequest(req)))
+	resp, err := message(n.api().smallMultipliers(ctx, connect.NewRequest(req)))
 	portions, given, refused := make([]portion[apiv1.Multiplier], len(req.Cells)), resp.GetMultipliers(), resp.GetRefused()
 	for i, cell := range req.Cells {
 		switch product := c.productOf(cells[i]); {

@@ -18,7 +18,7 @@ type Priority int
 const (
 	Resumed    Priority = iota // it was let in before, so it is never refused
 	Relayed                    // another node let it in, and refusing it wastes what it cost there
-	SharedRead                 // a SmallRead of the Go client, which stands for several, and isn't repeated at once
+	SharedRead                 // a SmallRead of the Go client, which may stand for many, and isn't repeated at once
 	SmallRead                  // a read of a few cells, which shouldn't wait behind one of hundreds
 	Read
 	Stream // a write of a watch or a mirror

@@ -13,7 +13,7 @@ import (
 
 var expressMethods = map[express.Method]protoreflect.Name{express.Send: "Send", express.GetCell: "GetCell", express.ReadCells: "ReadCells",
 	express.GetMultiplier: "GetMultiplier", express.ReadMultipliers: "ReadMultipliers", express.GetRoutes: "GetRoutes",
-	express.SharedCells: "ReadCells", express.SharedMultipliers: "ReadMultipliers"}
+	express.SmallCells: "ReadCells", express.SmallMultipliers: "ReadMultipliers"}
 
 func (p *Port) mountExpress() {
 	methods := apiv1.File_twinsurge_v1_surge_proto.Services().ByName("Surge").Methods()

@@ -59,7 +59,7 @@ type Visit struct {
 	computed      time.Duration  // in the permits that have ended
 	cost, paid    time.Duration  // its work so far, as estimated, and what the controller has been told of
 	small         bool           // by its announced size, or else by its body
-	shared        bool           // it is made of single reads
+	wide          bool           // the Go client says that it is part of a read of many cells
 	Routed        bool           // it is the Go client's, which chooses its nodes, hedges and backs off by itself
 	Gathered      bool           // its sender has waited for the beat, or wants no wait
 	admitted      bool           // by the controller
@@ -95,7 +95,7 @@ func (d *door) enter(ctx context.Context, address admission.Client, authorizatio
 	if call, ok := body.(*express.Call); ok {
 		v.Routed = true
 		v.Gathered = true
-		v.shared = call.Method.Shared()
+		v.wide = call.Method.Wide()
 	}
 	if err := v.Authorize(); err != nil {
 		return v, err
@@ -178,7 +178,7 @@ func clientOf(grant *security.Grant, address admission.Client) admission.Client 
 // flow keeps a client's small reads apart from its large ones.
 func (v *Visit) flow() admission.Flow {
 	switch {
-	case v.priority != admission.Read || !v.small && !v.shared || v.large:
+	case v.priority != admission.Read || v.large || v.wide || !v.small && !v.Routed:
 		return admission.Flow{Client: v.Client, Priority: v.priority}
 	case v.Routed:
 		return admission.Flow{Client: v.Client, Priority: admission.SharedRead}
