@@ -22,3 +22,18 @@ func TestTheStartOfAFloodOfReadsLeavesTheNodeOnTime(t *testing.T) {
 		bug.Errorf("each step of an ack waited up to %v", worst)
 	}
 }
+
+func TestANeighbourThatStarvesANodeCostsFewReads(t *testing.T) {
+	const perSecond, seconds = 500, 10
+	bug := known.Bug(t, "FLOOD-6")
+	var reads *outcome
+	onMachine(t, 0.1, func(m *machine) {
+		m.ask(smallReader, 0, perSecond, seconds, nil)
+		m.requests.Wait()
+		m.noise.Store(int64(2 * starvedDelay))
+		reads = m.ask(smallReader, 0, perSecond, seconds, nil)
+	})
+	if served := reads.served.Load(); served < perSecond*seconds/2 {
+		bug.Errorf("%d of %d reads were served, though they take a twentieth of the core", served, perSecond*seconds)
+	}
+}
