@@ -264,6 +264,7 @@ def main():
     parser.add_argument("dir")
     parser.add_argument("--bin", default=HERE + "/../../bin/twinsurge")
     parser.add_argument("--witness", action="store_true")
+    parser.add_argument("--passive", action="store_true", help="make the standbys passive, as a larger load would")
     parser.add_argument("--faults", help="a list with commas, in place of all in a random order: " + " ".join(ANY_CLUSTER + WITH_WITNESS))
     parser.add_argument("--seed", type=int, default=random.getrandbits(31), help="of the order of the faults, and their regions")
     parser.add_argument("--rate", default="10000", help="bulk events a second")
@@ -274,7 +275,7 @@ def main():
     driver, record = Driver(args.bin, args.dir, args.witness), args.dir + "/record"
     os.makedirs(record)
     print("seed", args.seed, flush=True)
-    driver.run("cluster", "up", "--detach", *["--witness"] * args.witness, "--", *NODE_FLAGS)
+    driver.run("cluster", "up", "--detach", *["--witness"] * args.witness, "--", *NODE_FLAGS, *["--passive-standby-from", "0"] * args.passive)
     stuck = False
     try:
         driver.mend()
