@@ -231,14 +231,16 @@ class Signals:
                 self.run.broken.append((t1, "P77", "signal_unlisted", f"{cell} at {name} lacks {missing}"))
 
     def judge_prices(self):
-        """A price whose watermark covers every event is at its target, or has just stepped toward it."""
+        """A price whose watermark covers every event is at its target, or has stepped toward it, unless its last step is dated after that watermark."""
         for t1, m in self.prices:
             events, mark = [e for e in self.events[m["cell"], ""] if e.batch.sent < t1], int(m["watermark_ms"])
             if mark >= self.policy_ms and all(e.batch.within(dict.fromkeys(REGIONS, mark)) for e in events):
                 self.tally["prices"] += 1
                 target, value, previous = 10 + recount(events)["last"], round(m["multiplier"] * 10), round(m["previous"] * 10)
                 if value != target and not (previous < value < target or target < value < previous):
-                    self.run.broken.append((t1, "P76", "signal_price", f"the target is {target / 10}: {m}"))
+                    self.tally["prices that awaited their date"] += (early := mark < int(m["published_ms"]) and int(m["as_of_ms"]) < int(m["published_ms"]) + 1000)
+                    if not early:
+                        self.run.broken.append((t1, "P76", "signal_price", f"the target is {target / 10}: {m}"))
 
     def judge_inputs(self):
         for cell in self.priced:
@@ -248,5 +250,7 @@ class Signals:
                 unsure = [e for e in self.events[cell, ""] if not e.batch.within(marks) and e.batch.sent < int(m["published_ms"]) + 250]
                 got = {keep: m["inputs"].get(f"level_{keep}_900", -1) for keep in KEEPS}
                 self.tally["inputs"] += 1
+                target, value, previous = 10 + got["last"], round(m["multiplier"] * 10), round(m["previous"] * 10)
+                self.run.expect(previous < value <= target or target <= value < previous, "P76", "signal_step", str(m))
                 if misfits(got, sure, unsure) or not math.isclose(m["inputs"]["level_mean_900"], got["sum"] / max(got["count"], 1), rel_tol=1e-6):
                     self.run.broken.append((int(m["published_ms"]), "P76", "signal_inputs", f"{misfits(got, sure, unsure)}: {m}"))
