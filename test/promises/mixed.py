@@ -2,12 +2,27 @@
 
 import collections
 import contextlib
+import http.client
+import itertools
+import json
 import random
+import socket
 from time import sleep
 
 from loaded import benched, build_powercut, lose_power
 from rig import ALL, CAPPED, EAST, HOMES, HOT, REGIONS, WEST, child, now, side, twin
-from scenarios import E1, E2, EASTS, W1, WESTS, scenario, terminate
+from scenarios import (
+    E1,
+    E2,
+    EASTS,
+    W1,
+    WESTS,
+    earlier_release,
+    event,
+    scenario,
+    terminate,
+    upgrade,
+)
 
 BUSY = "--scale 0.05 --cells 20000 --reads 0.05 --fill 20s"
 
@@ -182,4 +197,64 @@ def changes_in_trouble(run):
         run.wipe(W1)
         run.start(W1)
         priced_by(EAST)
+    run.finish()
+
+
+@scenario(narrow=True, caps=True, prepare=earlier_release)
+def upgrade_when_busy(run):
+    """The upgrade, while the earlier release's benchmark sends enough to turn the standbys passive. Then a node of each region crashes."""
+    with benched(run, 90, "--scale 0.05 --cells 20000 --fill 1m"):
+        sleep(16)  # every range saves a checkpoint
+        upgrade(run, finish=False)
+        await_passive(run, EAST)
+        run.kill(E1, W1)
+        sleep(5)
+        run.start(E1, W1)
+    run.finish()
+
+
+def read_answer(stream):
+    """The status and body of the next final answer on a connection."""
+    code = 100
+    while code == 100:
+        code, headers = int(stream.readline().split()[1]), http.client.parse_headers(stream)
+    if headers["Transfer-Encoding"] != "chunked":
+        return code, json.loads(stream.read(int(headers.get("Content-Length", -1))))
+    body = b""
+    while size := int(stream.readline(), 16):
+        body += stream.read(size + 2)[:-2]
+    stream.readline()
+    return code, json.loads(body)
+
+
+@scenario()
+def http_framings(run):
+    """A bad write, a good one, its resend and a read share a connection: sized or chunked, in turn or pipelined, whole or in pieces. Each gets its own answer."""
+    ways = itertools.product((1, 40, 3000), (False, True), ("", "Expect: 100-continue\r\n", "content-type: application/json; charset=utf-8\r\n"), (False, True), (False, True))
+    for number, way in enumerate(ways):
+        size, chunked, header, pipelined, in_pieces = way
+        cell = child("8329a1fffffffff", 2, 0, 0, number // 49, number // 7 % 7, number % 7)
+        events, requests = [event(cell, actor=n) for n in range(size)], []
+        for some in events + [event("zz")], events, events:
+            body = json.dumps({"batches": [{"source": f"framing-{number}", "first_seq": 0, "events": some}]})
+            chunks = "".join(f"{len(part):x}\r\n{part}\r\n" for part in (body[:33], body[33:], ""))
+            framed = "Transfer-Encoding: chunked\r\n\r\n" + chunks if chunked else f"Content-Length: {len(body)}\r\n\r\n{body}"
+            requests.append(f"POST /v1/events HTTP/1.1\r\nHost: localhost\r\n{header}{framed}")
+        requests.append(f"GET /v1/cells/{cell}/multiplier HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        requests.append(f"GET /v1/cells/{cell}?min_watermark_ms={now() + 400:.0f} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+        host, port = run.known[name := run.pick()]["url"][7:].split(":")
+        with socket.create_connection((host, int(port)), 15) as connection, connection.makefile("rb") as stream:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            answers = []
+            for together in [requests] if pipelined else [[request] for request in requests]:
+                data = "".join(together).encode()
+                for start, end in itertools.pairwise([0, *sorted([9, *random.sample(range(len(data)), 5)] * in_pieces), len(data)]):
+                    connection.sendall(data[start:end])
+                    sleep(0.005)
+                answers += [read_answer(stream) for _ in together]
+        if run.expect([code for code, _ in answers] == [400, 200, 200, 200, 200], "P25", "own_answer", f"{way}: {answers}"):
+            _, first, again, price, read = (body for _, body in answers)
+            counts = [size] if int(read["watermarks"][side(name)]) >= int(first["commit_ms"]) else range(size + 1)
+            sound = int(first["accepted"]) == int(again["duplicates"]) == size and price["cell"] == cell and int(read["totals"]["ride_request"]) in counts
+            run.expect(sound, "P25", "own_answer", f"{way}: {answers}")
     run.finish()
