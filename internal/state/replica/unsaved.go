@@ -16,10 +16,16 @@ const (
 	smallUnsaved   = 288 << 20 // is allowed however little the ranges hold
 )
 
-// warnIfBehind has checkpoints start early enough to end on time.
+// warnIfBehind has checkpoints start early enough to end on time. No other replica saves a range whose standby is passive,
+// and a standby that is short of CPU replays slowly, so for such a range saturated cores are warning enough.
 func (h *Host) warnIfBehind(now event.Millis, uptime time.Duration) {
+	const saturated = 0.95
 	behind := func(r *running) bool { return r.serving && now-r.at.Least() > timing.Stale }
-	if uptime-h.warnedAt >= timing.Report && slices.ContainsFunc(h.running, behind) {
+	alone := func(r *running) bool { return h.reports[r.id].Alone }
+	if uptime-h.warnedAt < timing.Report {
+		return
+	}
+	if slices.ContainsFunc(h.running, behind) || slices.ContainsFunc(h.running, alone) && h.cfg.Busy.Share() > saturated {
 		h.warnedAt = uptime
 		h.tellManager(checkpoint.Behind{})
 	}
@@ -39,7 +45,11 @@ func (h *Host) boundUnsaved() {
 	if total > limit/3 {
 		limit = min(h.cfg.MaxUnsaved, max(limit, h.memoryBytes()*unsavedPercent/100))
 	}
-	if total > limit/3 {
+	short := total > limit/3
+	for _, r := range h.running {
+		r.setMustSave(short)
+	}
+	if short {
 		h.tellManager(checkpoint.Hurry{})
 	}
 	h.follower.Strained(total > limit/2)
@@ -70,6 +80,14 @@ func (h *Host) boundUnsaved() {
 		if !r.retired {
 			h.load(r.origin)
 		}
+	}
+}
+
+func (r *running) setMustSave(must bool) {
+	if r.mustSave != must {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.mustSave = must
 	}
 }
 
