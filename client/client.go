@@ -49,7 +49,7 @@ type Config struct {
 	Patience time.Duration
 	// GatherWrites is the beat on which writes leave, unless they are large. It
 	// goes by the time of day, so that all Clients' writes share a commit and its
-	// fsyncs. Under a heavy load they leave on the half beats too. The default is 50 ms.
+	// fsyncs. The default is 50 ms.
 	GatherWrites time.Duration
 	// GatherReads is the same for single reads that overlap. The default is 5 ms.
 	// A read that has no company leaves at once.
@@ -116,6 +116,7 @@ type Client struct {
 	deferred    deferred
 	stuck       atomic.Int64  // requests that are resting after a long failure
 	stuckRounds chan struct{} // a slot for each such read that isn't
+	racingReads atomic.Int64  // see maxRacingReads
 
 	zoneOwners sync.Map // the region that last answered for each zone, of which there are 41,162
 
