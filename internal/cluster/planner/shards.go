@@ -87,9 +87,21 @@ func (r *round) shardGroups() []*group {
 			g.repairs = 1
 		}
 		g.underWay = l != nil && !allVote(s, l) && g.allHeard()
+		g.keepSuccessor()
 		groups[i] = g
 	}
 	return groups
+}
+
+// keepSuccessor puts first the replica that took over from a dead leader which is about to be replaced.
+// The replacement would otherwise inherit the lead, at the cost of a second handover, and while it is still full of ranges.
+func (g *group) keepSuccessor() {
+	if g.unborn() || !g.slots[0].evicted || !g.slots[0].Down {
+		return
+	}
+	if successor := slices.IndexFunc(g.slots, func(n *node) bool { return n.open && trusted(n) }); successor > 0 {
+		put(g.slots, 0, g.slots[successor])
+	}
 }
 
 // leaders returns each shard as its leader sees it, or nil. Of two that claim

@@ -216,3 +216,25 @@ func TestANodeWithManyStreamsHasFewerRanges(t *testing.T) {
 		t.Fatalf("it had %d replicas, and the shares are now %v", before, w.shares())
 	}
 }
+
+func TestReplacingADeadDomainMovesNoLeader(t *testing.T) {
+	w := newRegion(t, 48, 14, 128, racks(3))
+	leaders := func() (names []string) {
+		for _, voters := range w.voters {
+			names = append(names, voters[0])
+		}
+		return names
+	}
+	w.setDomain("rack1", true)
+	w.run(DefaultReplaceAfter / 2)
+	elected := leaders()
+	w.run(3 * DefaultReplaceAfter)
+	for shard, voters := range w.voters {
+		if slices.ContainsFunc(voters, func(name string) bool { return !w.alive(name) }) {
+			t.Fatalf("shard %d still has the voters %v", shard, voters)
+		}
+	}
+	if now := leaders(); !slices.Equal(now, elected) {
+		t.Fatalf("the leaders were %v, and are %v", elected, now)
+	}
+}
