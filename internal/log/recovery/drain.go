@@ -87,6 +87,7 @@ func (s *Stage) PrepareUnopened(order *shardpb.Order) Preparation {
 
 // Prepare carries out an order to drain or to start over. ahead says that the log's time is ahead of the clocks, and disks counts its voters.
 func (s *Stage) Prepare(order *shardpb.Order, in Inputs, b Backlog, ahead bool, disks int) (p Preparation) {
+	awaitsAdmission := s.life.Stage() == Dormant && !s.twinRefused()
 	switch {
 	case s.peer.mismatch == Disowned && !s.peer.superseded:
 		p.Refused = "the other region knows a later life of this one; stop all its nodes, and start them on empty disks"
@@ -94,10 +95,10 @@ func (s *Stage) Prepare(order *shardpb.Order, in Inputs, b Backlog, ahead bool, 
 		p.Refused = "the other region is about to be rebuilt too, and only one can be"
 	case ahead:
 		p.Refused = "its time is ahead of the clocks, which takes empty disks to cure; see 'twinsurge status' first"
-	case s.life.Stage() == Dormant && !s.twinRefused():
+	case awaitsAdmission && s.life.hearsTwin(s.facts(in)):
 		p.Refused = s.WhyDormant(in)
-	case !s.twinKeepsUp(b):
-		p.Refused = "the other region must first catch up with this one; see its status"
+	case awaitsAdmission || !s.twinKeepsUp(b): // in a cut every log says this, since an operator sees only the first to answer
+		p.Refused = "the other region must first catch up with this one, over the link; see 'twinsurge status'"
 	case disks < plan.Copies:
 		p.Refused = "a rebuild ends only once it is on three disks; start or add nodes first"
 	case order.GetDrain():

@@ -98,6 +98,24 @@ func TestALogStartsOverOnlyOnceTheTwinHasAllOfIt(t *testing.T) {
 	}
 }
 
+// An operator sees the refusal of whichever log answers first, so in a cut they must all give the same.
+func TestEveryLogGivesOneReasonAgainstARebuildInACut(t *testing.T) {
+	drain := &shardpb.Order{What: &shardpb.Order_Drain{Drain: true}}
+	refusal := func(l *leader) string { return l.Prepare(drain, Inputs{Voters: 3}, Backlog{}, false, 3).Refused }
+	want := refusal(admitted(t, event.East))
+	refused := admitted(t, event.East)
+	refused.life.Refuse(new(recoverypb.Refusal))
+	dormant := admitted(t, event.East)
+	dormant.Stage = NewStage(dormant.View, Origin{Life: 50}, ledger.Elections{})
+	if want == "" || refusal(refused) != want || refusal(dormant) != want {
+		t.Errorf("an admitted log says %q, a refused one %q, and a dormant one %q", want, refusal(refused), refusal(dormant))
+	}
+	admitted(t, event.West).greet(dormant)
+	if got := refusal(dormant); got != dormant.WhyDormant(Inputs{Voters: 3}) {
+		t.Errorf("with the link up, a dormant log says %q", got)
+	}
+}
+
 func TestARefusedLogReplaysItsTailAndTheTwinAnswersAfterTheLastEntry(t *testing.T) {
 	east := admitted(t, event.East)
 	west := admitted(t, event.West)
