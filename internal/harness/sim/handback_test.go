@@ -213,6 +213,40 @@ func TestPricesAreHandedBackByRangesThatAreNotServed(t *testing.T) {
 	})
 }
 
+// A climb never crosses the link, and its log loses it before the next checkpoint. The range's nodes restart while that log is dormant.
+func TestPricesThatOnlyRangesHoldOutlastARestartBeforeTheRebuild(t *testing.T) {
+	scenario(t, 2, func(s *shape) { slowClimbs(7)(s); s.cluster.Ranges, s.checkpointEvery = 32, 30*time.Second }, func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		cell, holders, log := east.apartFromTheLog(cells)
+		east.spared = true
+		heal := cutRegions(east, 0)
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(time.Second)
+		log[0].Kill()
+		r.pass(3 * time.Second)
+		east.goOnFrom(log, log[0])
+		startEmpty(log[1:])
+		r.pass(r.shape.checkpointEvery + time.Second)
+		held := east.scanned(cell, event.East)
+		if len(held) <= len(west.scanned(cell, event.East)) {
+			r.fail(errors.New("the west lacks none of the east's prices"))
+		}
+		for _, n := range holders {
+			n.Kill()
+			n.start()
+		}
+		heal()
+		r.pass(10 * time.Second) // for the ranges to report them
+		east.spared = false
+		release()
+		r.pass(30 * time.Second)
+		r.await(r.unhealthy)
+		for _, g := range r.regions {
+			g.expectScanned(cell, event.East, held)
+		}
+	})
+}
+
 // rebuildEast has the east rebuilt and then the west, if status asks, and wants both to have the west's records that the east held.
 func (r *run) rebuildEast(cell event.Cell, held []history.Record) {
 	east, west := r.regions[event.East], r.regions[event.West]
