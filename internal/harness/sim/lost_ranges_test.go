@@ -147,11 +147,22 @@ func TestTheStormSparesALaterDiskUntilItsRangesHaveBeenCopied(t *testing.T) {
 // A later disk's log wins, and that node then gets a disk that is later still. Its checkpoints are past the trimmed
 // entries, but at none that the log has. The restore must be done again, and that would forget whatever the log acknowledged.
 func TestNoOrderOpensALogWhoseOnlyRecentCheckpointsAreOfAnotherHistory(t *testing.T) {
-	scenario(t, 2, trimmedLogs(3), func(r *run, east, _ *region) {
+	restoreBesideAnotherHistory(t, 0)
+}
+
+// Under slow clocks, those checkpoints are later than the log's last entry.
+func TestNoOrderOpensALogWhoseOnlyRecentCheckpointsArePastItsEnd(t *testing.T) {
+	restoreBesideAnotherHistory(t, time.Minute)
+}
+
+func restoreBesideAnotherHistory(t *testing.T, clocksSlowBy time.Duration) {
+	scenario(t, 2, trimmedLogs(3), func(r *run, east, west *region) {
 		n := east.nodes[0]
 		var later diskCopy
 		r.After(5*time.Second, func() { later = n.copyDisk() })
-		latest := east.restoreAfter(10 * time.Second)[n]
+		latest := east.restoreAfter(10*time.Second + clocksSlowBy)[n]
+		east.moveClocks(-clocksSlowBy)
+		west.moveClocks(-clocksSlowBy)
 		backup := east.copyEveryDisk()
 		east.bad = n
 		east.unattended = true
@@ -163,20 +174,53 @@ func TestNoOrderOpensALogWhoseOnlyRecentCheckpointsAreOfAnotherHistory(t *testin
 		r.pass(time.Second)
 		n.restore(latest)
 		n.start()
-		for range 10 {
-			r.pass(orderTimeout)
-			east.order(rebuildTwinOrder, func(error) {})
-		}
-		if r.pass(orderTimeout); !east.status().Dormant {
-			r.fail(fmt.Errorf("the log has opened: %v", east.status().Problems))
-		}
-		for _, n := range east.nodes {
-			n.restore(backup[n])
-		}
-		r.pass(time.Second)
-		for _, n := range east.nodes {
-			n.start()
-		}
-		east.unattended = false
+		r.pass(clocksSlowBy / 2) // a node whose ranges don't load is late to report those that it only keeps
+		east.expectNoOrderToOpen()
+		east.moveClocks(clocksSlowBy)
+		west.moveClocks(clocksSlowBy)
+		east.restoreAgain(backup)
 	})
+}
+
+// One log goes on from the backup, and the other from a later disk. Each can go on from some copy of the range, but both from none.
+func TestNoOrderOpensLogsThatGoOnFromDifferentCopiesOfARange(t *testing.T) {
+	scenario(t, 1, func(s *shape) { trimmedLogs(7)(s); s.cluster.Shards, s.cluster.Ranges = 2, 1 }, func(r *run, east, _ *region) {
+		r.pass(5 * time.Second)
+		later := east.restoreAfter(10 * time.Second)
+		backup := east.copyEveryDisk()
+		holders := east.plan.Holders(0)
+		n := east.find(holders[slices.IndexFunc(holders, func(name string) bool {
+			return slices.Contains(east.plan.LogNodes(0), name) != slices.Contains(east.plan.LogNodes(1), name)
+		})])
+		east.bad = n
+		east.unattended = true
+		n.restore(later[n])
+		east.expectNoOrderToOpen()
+		east.restoreAgain(backup)
+	})
+}
+
+// expectNoOrderToOpen keeps ordering a rebuild of the twin, and wants every log to have a leader and stay dormant.
+func (g *region) expectNoOrderToOpen() {
+	r := g.run
+	for range 10 {
+		r.pass(orderTimeout)
+		g.order(rebuildTwinOrder, func(error) {})
+	}
+	r.pass(orderTimeout)
+	status := g.status()
+	if slices.ContainsFunc(status.Shards, func(s *apiv1.ShardStatus) bool { return s.Dormant == "" }) {
+		r.fail(fmt.Errorf("a log is not dormant: %v", status.Problems))
+	}
+}
+
+func (g *region) restoreAgain(backup map[*server]diskCopy) {
+	for _, n := range g.nodes {
+		n.restore(backup[n])
+	}
+	g.run.pass(time.Second)
+	for _, n := range g.nodes {
+		n.start()
+	}
+	g.unattended = false
 }

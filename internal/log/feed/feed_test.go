@@ -329,6 +329,17 @@ func TestAReplicaOfAnEarlierIncarnationStrandsNobody(t *testing.T) {
 	}
 }
 
+func TestNoLogIsTrimmedForCheckpointsPastItsEnd(t *testing.T) {
+	tracker := NewTracker(&settings.Cluster{Ranges: 1})
+	saved := []*feedpb.Cursor{{At: Position{Incarnation: incarnation, Closed: 501}.proto(), Ranges: []uint32{0}}}
+	for _, node := range []string{"a", "b", "c"} {
+		tracker.Observe(node, &feedpb.Progress{ValidForMs: 1000, Saved: saved}, 500, 0)
+	}
+	if _, got := tracker.Assess(incarnation, 0); got != 0 {
+		t.Fatalf("the log may go up to %d", got)
+	}
+}
+
 func TestTheLogIsNeededUntilThreeNodesHaveSavedEveryRange(t *testing.T) {
 	tracker := NewTracker(&settings.Cluster{Ranges: 2})
 	for _, step := range []struct {

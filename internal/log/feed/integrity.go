@@ -91,6 +91,14 @@ func (e *Extent) locate(log Log, at Position) (astray, stranded bool) {
 	return astray, !e.continues(at) || elsewhere && e.Whole
 }
 
+// willStrand reports whether a position is past a leader's last entry, and will be refused once the log's time has passed it.
+func (e *Extent) willStrand(at Position) bool {
+	return e.Whole && max(at.Closed, at.Foreseen) > e.Head.Closed
+}
+
+// needsCheckpoints is false if the ranges can start from the twin's checkpoints, or from the start of the log.
+func (e *Extent) needsCheckpoints() bool { return !e.Rebuilding && !e.continues(Position{}) }
+
 // wentOnWithout reports whether a position in a log is at an entry that the log has gone on without.
 // Replicas that an override left out may have closed the same commit times, while they were dormant.
 func wentOnWithout(log Log, at Position) bool {

@@ -189,7 +189,7 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag Lag, checkp
 			keepFrom(r, at)
 		})
 		t.each(h.Saved, incarnation, func(r uint32, at event.Millis) {
-			if counted[r] != h.Progress && at > best[r][0] {
+			if counted[r] != h.Progress && at > best[r][0] && at <= h.head { // a checkpoint past the last entry is of another history
 				best[r][0], counted[r] = at, h.Progress
 				slices.Sort(best[r][:])
 			}
@@ -210,23 +210,43 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag Lag, checkp
 }
 
 // Strands reports whether some range has no copy, of those lately reported, that a log can go on from.
+// It is for a candidate, whose log may have entries that it has yet to apply.
 func (t *Tracker) Strands(log Log, now time.Duration) bool {
 	extent := log.Extent()
-	if extent.Rebuilding || extent.continues(Position{}) { // its ranges start from the twin's checkpoints, or need none
-		return false
-	}
-	follows := make([]bool, t.ranges)
+	copies := func(h heard) []*feedpb.Cursor { return slices.Concat(h.Saved, h.Loading, h.Applied) }
+	return extent.needsCheckpoints() && !t.everyRange(now, copies, func(at Position) bool {
+		_, stranded := extent.locate(log, at)
+		return !stranded
+	})
+}
+
+// AllFollow reports whether every range is known to follow a leader's log. Only a copy that is being served
+// counts, since the region's other logs have gone on from that one too. A copy past the last entry is of another history.
+func (t *Tracker) AllFollow(log Log, now time.Duration) bool {
+	extent := log.Extent()
+	served := func(h heard) []*feedpb.Cursor { return h.Applied }
+	return !extent.needsCheckpoints() || t.everyRange(now, served, func(at Position) bool {
+		_, stranded := extent.locate(log, at)
+		return !stranded && !extent.willStrand(at)
+	})
+}
+
+// everyRange reports whether each range has a usable position among the copies that were lately reported.
+func (t *Tracker) everyRange(now time.Duration, copies func(heard) []*feedpb.Cursor, usable func(Position) bool) bool {
+	found := make([]bool, t.ranges)
 	for _, h := range t.nodes {
-		for _, cursor := range slices.Concat(h.Saved, h.Loading, h.Applied) {
-			_, stranded := extent.locate(log, positionOf(cursor.At))
+		for _, cursor := range copies(h) {
+			if now > h.until || !usable(positionOf(cursor.At)) {
+				continue
+			}
 			for _, r := range cursor.Ranges {
-				if int(r) < t.ranges && now <= h.until && !stranded {
-					follows[r] = true
+				if int(r) < t.ranges {
+					found[r] = true
 				}
 			}
 		}
 	}
-	return slices.Contains(follows, false)
+	return !slices.Contains(found, false)
 }
 
 // saved returns how far a range can do without the log, given its best checkpoints in rising order.

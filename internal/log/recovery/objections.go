@@ -29,7 +29,7 @@ func (s *Stage) MayOpen(order *shardpb.Order, in Inputs) error {
 		err = s.life.MayResume(s.facts(in))
 	}
 	// In a restore from mixed disks, some ranges can't follow. The restore must be done again, which would forget what the log acknowledged.
-	if err == nil && s.Dormant() && s.Readers.Strands(s.History, s.Uptime()) {
+	if err == nil && s.Dormant() && !s.Readers.AllFollow(s.History, s.Uptime()) {
 		return errRangesMissing
 	}
 	return err

@@ -300,14 +300,14 @@ func (w *twins) goOnAlone(n *testNode) {
 	w.Run(5 * time.Second)
 }
 
-// reportCheckpoints tells a region's leader that three disks hold all of its log.
+// reportCheckpoints tells a region's leader that three nodes have read and saved all of its log.
 func (w *twins) reportCheckpoints(region event.Region) { w.reportCheckpointsTo(w.leader(region)) }
 
 func (w *twins) reportCheckpointsTo(l *leader) {
 	head := l.history.Extent().Head
 	at := []*feedpb.Cursor{{At: &feedpb.Position{Incarnation: head.Incarnation, Closed: int64(head.Closed)}, Ranges: []uint32{0}}}
 	for _, n := range w.nodes[l.ledger.Region()] {
-		l.Receive(n.addr, &feedpb.Progress{Seq: uint64(head.Closed), ValidForMs: 1000, Saved: at})
+		l.Receive(n.addr, &feedpb.Progress{Seq: uint64(head.Closed), ValidForMs: 1000, Applied: at, Saved: at})
 	}
 }
 
