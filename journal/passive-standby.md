@@ -69,6 +69,8 @@ Standbys woke for no visible reason about once in a run, when 0.6 s of silence c
 - **40 of a node's 43 standbys were on one other node**, which never mattered before. The first plan of three nodes now alternates them. Larger regions still have such pairs.
 - **Full disks of 400 KB stayed full** after a one-way cut, in 3 of 12 simulated runs against none. A passive standby makes more commits, and old catalogs were deleted only once a round. Deleting them at the commit left 2 of 33.
   The same stall has been seen with active standbys: the log eats its last room before a trim.
+- **A lone publisher that was short of CPU kept its lease**, since it was neither 3 s behind nor an outlier to the planner. In the simulator up to a fifth of its prices were partial for as long as that lasted, where an active standby takes over within 5 s.
+  Its heartbeat now says when it has been late for 7.5 s, and a standby whose own node is on time wakes. That was not measured on real processes near capacity.
 - **The planner's test for a lagging node** compared a range's two replicas. One whose standby is passive is now held against the region's foremost.
 
 ## Considered, and not built

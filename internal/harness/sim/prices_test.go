@@ -100,9 +100,12 @@ func TestZoneMovesOnlyOnceAPublisherThatIsCutOffHasStopped(t *testing.T) {
 }
 
 // oneCell plays a script in calm weather, in the region that owns a cell, with its plan left to the script.
-func oneCell(t *testing.T, script func(r *run, g *region, cell event.Cell, id event.Range)) {
+func oneCell(t *testing.T, script func(r *run, g *region, cell event.Cell, id event.Range), bends ...func(*shape)) {
 	scenario(t, 3, func(s *shape) {
 		s.wildClocks, s.weather, s.cluster.Lease, s.cluster.MaxAge = false, world.Weather{}, 2*time.Second, time.Hour
+		for _, bend := range bends {
+			bend(s)
+		}
 	}, func(r *run, _, _ *region) {
 		const cell = event.Cell(0x892a100d2c3ffff + 2<<18)
 		g := r.regions[r.shape.cluster.Home(cell.Zone())]
@@ -208,7 +211,37 @@ func TestAReplicaThatKeepsFailingIsNotHandedTheLease(t *testing.T) {
 
 // It is never so far behind as to count as lagging, yet its moving prices are often partial.
 func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
-	oneCell(t, func(r *run, g *region, cell event.Cell, id event.Range) {
+	oneCell(t, starvePublisher(5*time.Second))
+}
+
+// A passive standby wakes only once the lateness has lasted, and must then keep up for timing.Gone.
+func TestAPublisherThatIsShortOfCPUWakesItsPassiveStandby(t *testing.T) {
+	oneCell(t, starvePublisher(2*timing.Gone), func(s *shape) { s.passive = true })
+}
+
+func TestNoPassiveStandbyWakesIfEveryNodeIsShortOfCPU(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(3, 3)(s); s.passive = true }, func(r *run, east, _ *region) {
+		r.pass(30 * time.Second)
+		defer stopCoordinator(east, 0)()
+		for range 15 {
+			for _, n := range east.nodes {
+				n.Stall(actor.State, time.Second)
+			}
+			r.pass(1500 * ms)
+			for id, placed := range east.plan.Ranges {
+				for _, c := range east.find(placed.Replicas[1]).RangeStatus() {
+					if int(c.Range) == id && c.State != "passive" {
+						r.fail(fmt.Errorf("the standby of range %d is %s", id, c.State))
+					}
+				}
+			}
+		}
+	})
+}
+
+// starvePublisher returns a script that allows partial prices only for a time.
+func starvePublisher(allowed time.Duration) func(*run, *region, event.Cell, event.Range) {
+	return func(r *run, g *region, cell event.Cell, id event.Range) {
 		r.pass(15 * time.Second)
 		preferred := g.find(g.plan.Ranges[id].Replicas[0])
 		var answers, partial int
@@ -230,7 +263,7 @@ func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
 				}
 			}
 		}
-		if lastPartial > 5*time.Second || answers < 7350 {
+		if lastPartial > allowed || answers < 7350 {
 			r.fail(fmt.Errorf("%d of %d answers were partial, the last after %v", partial, answers, lastPartial))
 		}
 		r.expect(45*time.Second, func() error {
@@ -239,7 +272,7 @@ func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
 			}
 			return nil
 		})
-	})
+	}
 }
 
 func (r *run) ordersUnfinished() error {

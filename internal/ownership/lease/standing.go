@@ -25,3 +25,17 @@ func (h *Holder) Keeps(r event.Range, head event.Millis) bool {
 	_, given := last.steps[r] // unlike holdings, this outlasts a lapse
 	return stands && c.Fitness != Lagging && given && head-last.Stamp < event.Millis(h.cluster.Lease.Milliseconds())
 }
+
+// Late reports whether this node holds a lease that a steady replica would take from it. It may be called from any goroutine.
+func (h *Holder) Late() bool {
+	s := h.standing.Load()
+	if s == nil {
+		return false
+	}
+	for r, c := range s.Candidacy {
+		if _, given := h.shards[r.LeaseShard(len(h.shards))].granted.Load().steps[r]; given && c.Fitness != Steady {
+			return true
+		}
+	}
+	return false
+}

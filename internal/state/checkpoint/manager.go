@@ -37,6 +37,8 @@ type Config struct {
 	Publishes func(event.Range) bool
 	// Busy reports whether the node counts enough events for its standbys to be passive.
 	Busy func() bool
+	// Late reports whether the node has been late with its prices in the last few seconds.
+	Late func() bool
 }
 
 // Manager is the actor.Checkpoints actor. It saves the ranges that run on this

@@ -24,6 +24,8 @@ const (
 	silentBeats = int(timing.Silence / timing.Heartbeat)
 	// A node counts as busy for this many intervals after it was, and a standby that was needed stays active for that many.
 	busyIntervals, neededIntervals = 20, 2
+	// One pause leaves a publisher Config.Late for half of timing.Gone. Only repeated ones last for lateLimit.
+	lateLimit = timing.Gone * 3 / 4
 	// turningAtOnce bounds the ranges that have stopped counting and have yet to preload. Each would need a whole load to take over.
 	turningAtOnce = 4
 )
@@ -33,12 +35,15 @@ type heartbeat struct {
 	at        time.Duration
 	quick     bool // it sends or expects a Heartbeat at every timing.Heartbeat
 	busyUntil time.Duration
+	late      bool          // Config.Late, at the last beat
+	onTimeAt  time.Duration // the last beat at which the node was not
 }
 
 // standby is what a replica knows of the other replica of its range.
 type standby struct {
 	publisher   string
-	beatsLeft   int // until the publisher counts as silent
+	beatsLeft   int  // until the publisher counts as silent
+	relieves    bool // the publisher keeps being late, and this node is on time
 	activeUntil time.Duration
 	preloaded   bool // the state actor has loaded a checkpoint since the range turned passive
 	woken       bool // it saves as soon as it runs, as the publisher may have missed its turn
@@ -56,9 +61,12 @@ func (c *Manager) beat() {
 		b.busyUntil = now + busyIntervals*c.cfg.Interval
 	}
 	b.quick = now < b.busyUntil
+	if b.late = c.cfg.Late(); !b.late {
+		b.onTimeAt = now
+	}
 	messages := map[string]*pb.Heartbeat{}
 	to := func(node string) *pb.Heartbeat {
-		messages[node] = cmp.Or(messages[node], new(pb.Heartbeat))
+		messages[node] = cmp.Or(messages[node], &pb.Heartbeat{Late: now-b.onTimeAt > lateLimit})
 		return messages[node]
 	}
 	for _, h := range c.holdings {
@@ -106,6 +114,7 @@ func (c *Manager) hearHeartbeat(from actor.Addr, m *pb.Heartbeat) {
 		if h := c.holding(event.Range(r)); h != nil {
 			h.standby.publisher = from.Node
 			h.standby.beatsLeft = silentBeats
+			h.standby.relieves = m.Late && !c.heartbeat.late // in an overload every node is late, and waking would add to it
 		}
 	}
 	for _, r := range m.Following {
@@ -128,6 +137,8 @@ func (c *Manager) whyActive(h *holding) string {
 		return "the publisher is down or slow"
 	case h.standby.beatsLeft == 0:
 		return "the publisher's heartbeats have stopped"
+	case h.standby.relieves:
+		return "the publisher keeps being late"
 	case h.stuck.rebuiltFrom != 0:
 		return "the region is being rebuilt"
 	}

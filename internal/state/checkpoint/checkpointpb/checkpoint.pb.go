@@ -267,7 +267,9 @@ type Heartbeat struct {
 	// The sender holds these ranges' leases and saves their checkpoints, so the receiver may be passive.
 	Publishing []uint32 `protobuf:"varint,1,rep,packed,name=publishing,proto3" json:"publishing,omitempty"`
 	// The sender is a passive standby of these, and has nothing of them that it counted itself.
-	Following     []uint32 `protobuf:"varint,2,rep,packed,name=following,proto3" json:"following,omitempty"`
+	Following []uint32 `protobuf:"varint,2,rep,packed,name=following,proto3" json:"following,omitempty"`
+	// The sender keeps being late with its prices, so a receiver that is on time should relieve it.
+	Late          bool `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +316,13 @@ func (x *Heartbeat) GetFollowing() []uint32 {
 		return x.Following
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 // Advanced hints to keepers and passive standbys that the sender has newer checkpoints.
@@ -795,12 +804,13 @@ const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\x05Offer\x12:\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1e.twinsurge.checkpoint.ManifestR\bmanifest\x12\x1a\n" +
 	"\bassigned\x18\x02 \x01(\bR\bassigned\x12\x1c\n" +
-	"\tadvancing\x18\x03 \x01(\bR\tadvancing\"I\n" +
+	"\tadvancing\x18\x03 \x01(\bR\tadvancing\"]\n" +
 	"\tHeartbeat\x12\x1e\n" +
 	"\n" +
 	"publishing\x18\x01 \x03(\rR\n" +
 	"publishing\x12\x1c\n" +
-	"\tfollowing\x18\x02 \x03(\rR\tfollowing\"\n" +
+	"\tfollowing\x18\x02 \x03(\rR\tfollowing\x12\x12\n" +
+	"\x04late\x18\x03 \x01(\bR\x04late\"\n" +
 	"\n" +
 	"\bAdvanced\"\xa7\x01\n" +
 	"\x05Fetch\x12\x18\n" +
