@@ -68,6 +68,13 @@ admission found them overloaded, and acks took up to 10.7 s. Two sends were refu
 Then the east drained its 575 s in 93 s, at about 7 times real time. The west, on the same CPUs, stayed near its floor until then, and reached 12 times only in the last seconds.
 In the last minute acks took up to 67 ms, single reads 33, and freshness 210.
 
+**At 03c1d3bf, on a quieter machine, it had not drained after 150 s either.** The east took 89 s, and the west ended 67 s behind, so all would have taken about 165. An earlier release took 275, on another day.
+In the first 10 s acks took 191 ms, single reads 118 and reads of 300 cells 784, which was not traced. After that they took up to 84, 48 and 114, and freshness 269; in the end of the cut, 55, 10, 10 and 191.
+Live traffic took 1.1 CPUs, which would allow 320 ns an event. An event cost about 500 while 3.9 million a second were merged, and 620 at 3 million.
+
+In both runs the east took most of the spare CPU until it was done. We did not find why it was the east. The benchmark's progress shows a price p99 of 3 to 4 s just as a region comes level.
+We take those for bursts that were sent while it was still that far behind.
+
 ## What was not built
 
 - **The newest minute first.** A range has one watermark for each of the twin's logs, and a log one offset. Both would need a second, with its own rules for trimming and for a change of leader.
