@@ -71,10 +71,10 @@ func setCall[A any](q *gather.Queue[Cell, A], call func([]Cell) ([]A, error)) {
 	}
 }
 
-// slowIfRefused gathers more reads into each call to an overloaded node, while the calls would still count as small.
+// slowIfRefused gathers more reads into each call to an overloaded node, while the calls have room.
 // The throttle alone would do the opposite: what it refuses ends at once, so reads no longer overlap, and each call carries one.
 func slowIfRefused[A any](q *gather.Queue[Cell, A], cells int, err error) {
-	if ReasonOf(err) == Overloaded && cells < fewCells/3 {
+	if ReasonOf(err) == Overloaded && cells < maxRequestCells/3 {
 		q.Slow(longestGather)
 	}
 }
@@ -84,7 +84,7 @@ func (c *Client) readSharedCells(n *node, cells []Cell) ([]portion[apiv1.Cell], 
 	defer cancel()
 	req := new(apiv1.ReadCellsRequest)
 	req.Cells, req.Products = c.names(cells)
-	resp, err := message(n.api().ReadCells(ctx, connect.NewRequest(req)))
+	resp, err := message(n.api().smallCells(ctx, connect.NewRequest(req)))
 	portions := make([]portion[apiv1.Cell], len(cells))
 	if len(resp.GetCells()) == len(cells) {
 		for i, cell := range resp.Cells {
@@ -99,7 +99,7 @@ func (c *Client) readSharedPrices(n *node, cells []Cell, patienceMs uint32) ([]p
 	req.Cells, req.Products = c.names(cells)
 	ctx, cancel := context.WithTimeout(c.life, raceLimit)
 	defer cancel()
-	resp, err := message(n.api().ReadMultipliers(ctx, connect.NewRequest(req)))
+	resp, err := message(n.api().smallMultipliers(ctx, connect.NewRequest(req)))
 	portions, given, refused := make([]portion[apiv1.Multiplier], len(req.Cells)), resp.GetMultipliers(), resp.GetRefused()
 	for i, cell := range req.Cells {
 		switch product := c.productOf(cells[i]); {
@@ -180,32 +180,4 @@ func askAlone[T any](ctx context.Context, n *node, alone func() (*T, error)) (*T
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-}
-
-func (c *Client) getCell(ctx context.Context, n *node, cell Cell, req *apiv1.GetCellRequest, early *ticket[apiv1.Cell]) (*apiv1.Cell, error) {
-	alone := func() (*apiv1.Cell, error) { return message(n.api().GetCell(ctx, connect.NewRequest(req))) }
-	if req.WindowEndMs != 0 || req.MinWatermarkMs != 0 {
-		return alone()
-	}
-	return share(ctx, n, &n.shared.cells, cell, early, alone)
-}
-
-// getMultiplier shares a request once it has learned who owns the cell's zone.
-// That is only a hint, and every answer renews it.
-func (c *Client) getMultiplier(ctx context.Context, n *node, cell Cell, early *ticket[apiv1.Multiplier]) (m *apiv1.Multiplier, err error) {
-	req := &apiv1.GetMultiplierRequest{Cell: cell.String(), Product: c.productOf(cell)}
-	alone := func() (*apiv1.Multiplier, error) { return message(n.api().GetMultiplier(ctx, connect.NewRequest(req))) }
-	owner, known := c.zoneOwners.Load(cell.Zone())
-	switch {
-	case !known:
-		m, err = alone()
-	case owner == c.Region():
-		m, err = share(ctx, n, &n.shared.ownPrices, cell, early, alone)
-	default:
-		m, err = share(ctx, n, &n.shared.foreignPrices, cell, early, alone)
-	}
-	if err == nil && owner != m.OwnerRegion {
-		c.zoneOwners.Store(cell.Zone(), m.OwnerRegion)
-	}
-	return m, err
 }
