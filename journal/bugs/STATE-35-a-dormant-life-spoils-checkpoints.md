@@ -15,7 +15,7 @@ So an override that undoes a dormant one no longer needs a rebuild either.
 | Have a keeper refuse such copies | It would rest the range on one disk, and a keeper copies from a replica that seems sound |
 
 **Cost.** Checkpoints age while a log is dormant, so the removal of a running node may wait, and the region's other logs are trimmed late.
-Prices that a range read just before its log lost them stay in memory until the rebuild. A restart of both replicas meanwhile loses those that never crossed the link, as an abandon may.
+The fix also kept prices that the log had lost in memory alone: see [STATE-38](STATE-38-lost-prices-stay-unsaved-in-a-dormant-life.md).
 
 **What is left.** A node whose unsaved events pass a third of their limit saves all the same, and so does any node after `region resume`. If that life is then replaced, status asks for a rebuild.
 
