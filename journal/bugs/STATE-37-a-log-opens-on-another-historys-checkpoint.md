@@ -12,6 +12,7 @@ Only another restore mends that range, and it would forget what the logs had ack
 
 **Fix.** An order counts only a copy that is being served, which every log has gone on from, and that is not past the leader's last entry (`Tracker.AllFollow`).
 A candidate can't go by that, as it has entries still to apply. A log that was never trimmed needs no copy, so none is trimmed on the strength of checkpoints past its end.
+Status goes by the same rule. It used to offer the rebuild whenever the lost ranges were trying their checkpoints again, which failed `TestALaterDiskCostsNoRangeThoughAnotherNodeIsAbandoned` in one seed of 40.
 
 | instead | why not |
 |---|---|
@@ -22,4 +23,4 @@ A candidate can't go by that, as it has entries still to apply. A log that was n
 A range with no running replica holds them up until the planner gives it one.
 
 **Tests.** `TestNoOrderOpensALogWhoseOnlyRecentCheckpointsAreOfAnotherHistory`, `TestNoOrderOpensALogWhoseOnlyRecentCheckpointsArePastItsEnd` and `TestNoOrderOpensLogsThatGoOnFromDifferentCopiesOfARange` in internal/harness/sim,
-and `TestNoLogIsTrimmedForCheckpointsPastItsEnd` in internal/log/feed. The second at first passed without the fix, with clocks 20 s slow: a node whose ranges don't load reports its kept copies only after 30 s.
+`TestARestoredLogIsOfferedARebuildOnlyOnceEveryRangeIsServed` in internal/cluster/health, and `TestNoLogIsTrimmedForCheckpointsPastItsEnd` in internal/log/feed. The second at first passed without the fix, with clocks 20 s slow: a node whose ranges don't load reports its kept copies only after 30 s.

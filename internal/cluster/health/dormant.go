@@ -50,10 +50,14 @@ func (a *assessment) explainDormancy(shards []*apiv1.ShardStatus) (why, nextStep
 	return fmt.Sprintf("the log has restarted, and waits for %s, which alone can tell its disks from an old copy", twin), a.adviseAlone()
 }
 
-// adviseSurvivor offers a rebuild only if every range can follow the logs, as the order is refused otherwise.
+// adviseSurvivor offers a rebuild only if every range is served, as the order is refused otherwise.
+// A range that is loading is no sign of that, since a lost range keeps trying its checkpoints.
 func (a *assessment) adviseSurvivor() string {
-	if slices.ContainsFunc(a.status.Ranges, a.lacksCheckpoint) {
-		return "some range has no checkpoint that the logs go on from; start any node that is down, or, " +
+	unserved := func(r *apiv1.RangeStatus) bool {
+		return !slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.State == "serving" })
+	}
+	if slices.ContainsFunc(a.status.Ranges, unserved) {
+		return "wait until every range is served; if this lasts, some range has no checkpoint that the logs go on from: start any node that is down, or, " +
 			"if this is a restore, stop every node and give each its backup from the same moment"
 	}
 	return fmt.Sprintf("`twinsurge region rebuild %s` opens this region, and refills %[1]s from it", a.Region.Twin())

@@ -41,6 +41,19 @@ func TestADormantLogHasOneNextStep(t *testing.T) {
 	}
 }
 
+func TestARestoredLogIsOfferedARebuildOnlyOnceEveryRangeIsServed(t *testing.T) {
+	for _, state := range []string{"fetching", "loading", "catching_up", "serving"} {
+		f := healthy()
+		f.Reports["a"].Shards[0].Dormant = apiv1.DormantTwin
+		f.Reports["a"].Shards[0].Pairing = "twin_lost"
+		f.Reports["a"].Ranges[0].State = state
+		f.Reports["b"].Ranges[0].State = "fetching"
+		if advice := Assess(f).Problems[0].NextStep; strings.Contains(advice, "region rebuild west") != (state == "serving") {
+			t.Errorf("with a replica that is %s, status advises: %s", state, advice)
+		}
+	}
+}
+
 func TestOfTwoRefusedRegionsTheOneThatLostEventsIsRebuilt(t *testing.T) {
 	f := healthy()
 	leader := f.Reports["a"].Shards[0]

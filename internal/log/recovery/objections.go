@@ -7,7 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-var errRangesMissing = errors.New("some range has no copy that this log goes on from; start every node, and give each its disk from the same moment")
+var errRangesMissing = errors.New("some range is not yet served from this log; if this lasts, start every node, and give each its disk from the same moment")
 
 // Opens reports whether an order is one of those that open a dormant log.
 func Opens(order *shardpb.Order) bool {
