@@ -328,8 +328,11 @@ func TestALaterDiskCostsNoRangeThoughAnotherNodeIsAbandoned(t *testing.T) {
 		lost.Kill()
 		r.pass(timing.Lapse + 15*time.Second)
 		east.expectDormant(apiv1.DormantTwin)
-		if advice := fmt.Sprint(east.status().Problems); !strings.Contains(advice, "backup") {
-			r.fail(fmt.Errorf("status says %s", advice))
+		for range 100 { // the ranges try their checkpoints again and again
+			if advice := fmt.Sprint(east.status().Problems); !strings.Contains(advice, "backup") {
+				r.fail(fmt.Errorf("status says %s, with %v", advice, east.status().Ranges))
+			}
+			r.pass(30 * ms)
 		}
 		lost.givenUp = false
 		restoreAgain()
