@@ -145,3 +145,40 @@ Promise 6 says that a new epoch may give the last publication, where here it gav
 
 `TestALogGoesOnWithoutALaterHistoryThatHasNoEntries` required the elector to be down at the instant when a leader was first seen. The simulated operator starts it again as soon as the command ends, which can be up to 250 ms before the script looks.
 The script now requires that the elector was seen stopped before then. Its check of who leads, and its limit, are unchanged.
+
+## A second reading of the changes since 5727bcf5
+
+Most only follow a renaming. These did more.
+
+| change | verdict |
+|---|---|
+| `area_lacks` and `area_partial` allow a clock's set offset; `area_order` is new | Sound. With right clocks they are as before. Under wrong ones the old rule took a date for the true time |
+| Scripts' crowds skip dead nodes; two scripts await a leader; one waits 10 ms; `relievedOf` looks at every holder | Sound: set-up only, and the last is stricter. Seeds' senders still try dead nodes |
+| The relays' script lost its partition | **Put back.** Every surge is confirmed in it. But the holder can't read log 0's events either, so its standby rightly relieves it after 1.1 s, and the next step then asked the wrong node. The script now awaits the lease's return |
+| Two scripts no longer lose the word of the caps | Sound: that message is gone, and its successor goes to the actor that they stall |
+| `serve`'s tests declare four cores | Accepted. Their limits are those of unpaced rounds, so they say nothing of one-core nodes |
+| A planted bug moved from seeds to a script | Sound, and still caught |
+| A backlog stops at a lag of 600 ms, not 300 | [The design changed](catching-up.md). A new test bounds it from both sides at 300 |
+| The elector that was started again, above | Sound |
+| `TestAPriceFromAfterTheBackup…` | **Replaced.** It failed 1 seed of 40, where the planner had moved the range off the node that it asked. It now asks every replica, and its bug is planted |
+| The growth tests' budgets | Chosen after the counts, so they catch a regression and prove no target. Pulls and answers may come to 900, where the pace aims at 700, and by default only 24 nodes are counted |
+| `chaos` and `test/outside` hash each cell | CI's run of all faults now has `--passive --default-ranges`, with warm standbys in half of its seeds. Its other runs keep active ones |
+| A passive copy counts as a standby, and one digest as a region's | Sound: three saved disks are still required, and any difference is still an alarm. While a standby wakes, `compare` may get a sampled window from the twin; totals never come that way |
+| The conversion's crash test passes over catalogs and new packs | Accepted. It compares the windows' pieces instead, but not the rest of a catalog |
+| The storm spares a later disk that has won; `order_refused` covers an unpaired log | Accepted: [three bad disks and no twin](bugs/JUDGE-8-a-later-disk-wins-and-is-lost.md) are beyond promise 1, and the excuse still needs an abandon or a restore |
+| Three scripts on missed prices kill a holder that they froze | Sound. Each fails without the check for a foreign position, two without `Missed` or a saved `PastHole`, and one without a saved `Missed` |
+| Each attempt to change a home counts as a move | Stricter: more moves leave fewer changes of term to be excused |
+| The half beat's test is gone; `Retry-After` may be 1 to 5 s | They follow the product |
+
+It also tried to break what is new, and found four faults:
+
+- **A starved publisher kept its lease** [beside a passive standby](passive-standby.md). That showed when 295 scripts were run with `-passive`. It is now relieved within 20 s, where an active standby takes 5.
+  Four other scripts failed so, none by a judge of answers. One is replaced above. Three miss what they set out to reach: a takeover, a handover within 1.4 s, and a page of returned prices.
+  The first does so in 1 seed of 16 without `-passive` too, where its log is dormant. The other two were not traced.
+- **`grid.CellAt` differed from H3** at resolutions 13 to 15, near the centre of a face of the icosahedron, where H3's own rounding exceeds the margin. Random points had missed it; points bisected to the margin did not.
+  Those resolutions are no longer cached. Up to 12, over a million such points agreed, at pentagons, faces' edges, the poles and the 180th meridian.
+- **Status advised a rebuild that the log would refuse**, whenever a range was trying its useless checkpoint again. `TestALaterDiskCostsNoRange…` looked once, and so failed 1 seed of 40. It now looks a hundred times.
+- [LOG-41](bugs/LOG-41-an-abandoned-node-returns-first.md) is open.
+
+Nothing broke in 40 seeds of handovers beside kills, pauses, stalls and one-way cuts (409 changes of holder), or in 160 storms with a send every 4 s, which lets logs go idle.
+`TestAMovingPriceOutlastsAPauseOfTheLog` had failed once, and passed 40 seeds; that failure was not explained. `gateway/fastpath` was only read.
