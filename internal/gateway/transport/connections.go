@@ -107,6 +107,9 @@ func (p *Port) accounted(next http.Handler) http.Handler {
 			p.holdings.connections.Identify(conn.Conn, client)
 		}
 		if r.ProtoMajor == 1 {
+			if r.ContentLength != 0 { // under TLS, the server times a connection's first body from the handshake
+				http.NewResponseController(w).SetReadDeadline(time.Now().Add(SlowClientLimit))
+			}
 			next.ServeHTTP(w, r)
 			return
 		}

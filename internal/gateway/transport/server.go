@@ -15,7 +15,8 @@ import (
 // any part of an answer, while it holds a share of the budget.
 const SlowClientLimit = 30 * time.Second
 
-// IdleClientLimit is how long a connection may go without a request.
+// IdleClientLimit is how long a connection may go without a request. That holds for its first too: a client's pool keeps
+// the connections that it opened in a delay and then didn't need, and a send fails if the node closes one just as it is used.
 const IdleClientLimit = 2 * timing.Idle
 
 // longestQuiet is how long a stream goes without a byte, since proxies close one that seems dead.
@@ -35,7 +36,7 @@ func (p *Port) Server(handler http.Handler) *fastpath.Server {
 		Protocols:         protocols,
 		ConnContext:       p.holdings.accepted,
 		ConnState:         p.holdings.changed,
-		ReadHeaderTimeout: 10 * time.Second,
+		ReadHeaderTimeout: IdleClientLimit,
 		ReadTimeout:       SlowClientLimit,
 		WriteTimeout:      2 * SlowClientLimit,
 		IdleTimeout:       IdleClientLimit,
