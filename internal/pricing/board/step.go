@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
@@ -123,6 +124,9 @@ func (s *Step) Parse(in *leasepb.Step) error {
 		return errMalformed
 	}
 	if s.Node != pb.Node {
+		if !utf8.ValidString(pb.Node) { // the generated decoder doesn't check, and a snapshot's encoder does
+			return errMalformed
+		}
 		s.Node = strings.Clone(pb.Node) // pb points into the body
 	}
 	*s = Step{Region: event.Region(in.Region), Node: s.Node, Term: in.Term, Commit: event.Millis(in.CommitMs),
