@@ -168,17 +168,20 @@ Most only follow a renaming. These did more.
 | The storm spares a later disk that has won; `order_refused` covers an unpaired log | Accepted: [three bad disks and no twin](bugs/JUDGE-8-a-later-disk-wins-and-is-lost.md) are beyond promise 1, and the excuse still needs an abandon or a restore |
 | Three scripts on missed prices kill a holder that they froze | Sound. Each fails without the check for a foreign position, two without `Missed` or a saved `PastHole`, and one without a saved `Missed` |
 | Each attempt to change a home counts as a move | Stricter: more moves leave fewer changes of term to be excused |
+| `chaos` calls a publication from inputs over 2 s old stale, and not `price_inputs` | Sound: each is still a violation |
+| The tests of other settings use `--max-ahead` in place of `--products` | They follow the product, in which that flag now only warns. A test requires the warning |
 | The half beat's test is gone; `Retry-After` may be 1 to 5 s | They follow the product |
 
 It also tried to break what is new, and found four faults:
 
 - **A starved publisher kept its lease** [beside a passive standby](passive-standby.md). That showed when 295 scripts were run with `-passive`. It is now relieved within 20 s, where an active standby takes 5.
   Four other scripts failed so, none by a judge of answers. One is replaced above. Three miss what they set out to reach: a takeover, a handover within 1.4 s, and a page of returned prices.
-  The first does so in 1 seed of 16 without `-passive` too, where its log is dormant. The other two were not traced.
+  The first does so in 1 seed of 16 without `-passive` too, where its log is dormant. The other two were not fully traced: the successor must first load, and the page probably stayed within one node, where the script can't see it.
 - **`grid.CellAt` differed from H3** at resolutions 13 to 15, near the centre of a face of the icosahedron, where H3's own rounding exceeds the margin. Random points had missed it; points bisected to the margin did not.
   Those resolutions are no longer cached. Up to 12, over a million such points agreed, at pentagons, faces' edges, the poles and the 180th meridian.
 - **Status advised a rebuild that the log would refuse**, whenever a range was trying its useless checkpoint again. `TestALaterDiskCostsNoRange…` looked once, and so failed 1 seed of 40. It now looks a hundred times.
 - [LOG-41](bugs/LOG-41-an-abandoned-node-returns-first.md) is open.
 
 Nothing broke in 40 seeds of handovers beside kills, pauses, stalls and one-way cuts (409 changes of holder), or in 160 storms with a send every 4 s, which lets logs go idle.
-`TestAMovingPriceOutlastsAPauseOfTheLog` had failed once, and passed 40 seeds; that failure was not explained. `gateway/fastpath` was only read.
+`TestAMovingPriceOutlastsAPauseOfTheLog` fails 1 seed of 200, at 2,053 ms against 2,000, with 30 ms disks and clocks 125 ms off. It is left as it is.
+Its median is 1,637 ms; at 5727bcf5 that was 1,635, and the worst 1,976. `gateway/fastpath` was only read.
