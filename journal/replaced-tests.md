@@ -170,6 +170,7 @@ Most only follow a renaming. These did more.
 | Each attempt to change a home counts as a move | Stricter: more moves leave fewer changes of term to be excused |
 | `chaos` calls a publication from inputs over 2 s old stale, and not `price_inputs` | Sound: each is still a violation |
 | The tests of other settings use `--max-ahead` in place of `--products` | They follow the product, in which that flag now only warns. A test requires the warning |
+| `TestNoOrderOpensALog…` shares its script with a test of slow clocks | Sound: its own case is as before, and every log must stay dormant |
 | The half beat's test is gone; `Retry-After` may be 1 to 5 s | They follow the product |
 
 It also tried to break what is new, and found four faults:

@@ -60,15 +60,7 @@ func (a *assessment) adviseSurvivor() string {
 		return "wait until every range is served; if this lasts, some range has no checkpoint that the logs go on from: start any node that is down, or, " +
 			"if this is a restore, stop every node and give each its backup from the same moment"
 	}
-	advice := fmt.Sprintf("`twinsurge region rebuild %s` opens this region, and refills %[1]s from it", a.Region.Twin())
-	if slices.ContainsFunc(a.status.Ranges, hasNoServingCopy) { // a replica without a usable checkpoint keeps trying its own again
-		advice += ", once every range has loaded; if one never does after a restore, give each node its backup from the same moment"
-	}
-	return advice
-}
-
-func hasNoServingCopy(r *apiv1.RangeStatus) bool {
-	return !slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.State == "serving" })
+	return fmt.Sprintf("`twinsurge region rebuild %s` opens this region, and refills %[1]s from it", a.Region.Twin())
 }
 
 // adviseAlone offers a resume only if every log would obey one.
