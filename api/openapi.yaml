@@ -901,6 +901,11 @@ components:
                 reserved:
                     type: boolean
                     description: For `twinsurge send`. With no events, it reserves the page of first_seq. With some, they may be stored in a reserved page.
+                numbering:
+                    type: string
+                    description: |-
+                        With packed: a digest of the names that the sender means by the block's numbers of products and signals (docs/formats/block.md).
+                         The batch is refused if the cluster has other names for those numbers.
             description: The i-th event of a batch has the identity (source, first_seq + i).
         BudgetStatus:
             type: object
@@ -1116,6 +1121,9 @@ components:
                     allOf:
                         - $ref: '#/components/schemas/Watermarks'
                     description: It has each region's batches up to this commit time.
+                reserved:
+                    type: boolean
+                    description: The page is reserved.
         ListBatchesResponse_Stored:
             type: object
             properties:

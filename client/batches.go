@@ -34,11 +34,20 @@ func (c *Client) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest)
 // Reserve has the cluster refuse new events among a source's first seqs, unless their Batch is Reserved. That lasts
 // for as long as an event that is sent in the next 20 s could be sent again.
 func (c *Client) Reserve(ctx context.Context, source string, seqs uint64) error {
-	var pages []*apiv1.Batch
-	for seq := uint64(0); seq < seqs; seq += 1 << event.PageBits {
-		pages = append(pages, &apiv1.Batch{Source: source, FirstSeq: seq, Reserved: new(true)})
+	var pages []uint64
+	for page := uint64(0); page<<event.PageBits < seqs; page++ {
+		pages = append(pages, page)
 	}
-	for some := range slices.Chunk(pages, pagesPerRequest) {
+	return c.ReservePages(ctx, source, pages...)
+}
+
+// ReservePages is Reserve for any pages of a source's seqs.
+func (c *Client) ReservePages(ctx context.Context, source string, pages ...uint64) error {
+	var batches []*apiv1.Batch
+	for _, page := range pages {
+		batches = append(batches, &apiv1.Batch{Source: source, FirstSeq: page << event.PageBits, Reserved: new(true)})
+	}
+	for some := range slices.Chunk(batches, pagesPerRequest) {
 		shard := event.ShardOf(source, some[0].FirstSeq, len(c.table.Load().own.shards))
 		if _, err := ask(ctx, c, shardRoute(int(shard)), 0, func(ctx context.Context, n *node) (*apiv1.SendResponse, error) {
 			return message(n.api().Send(ctx, connect.NewRequest(&apiv1.SendRequest{Batches: some})))

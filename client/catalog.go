@@ -17,24 +17,32 @@ import (
 func (c *Client) Grid() Grid { return *c.grid.Load() }
 
 // FreshGrid is Grid with every product and signal whose declaration has returned. It asks the cluster's log.
+// It fails with Conflict if, since a restore, the cluster has other numbers for those that the Client knows.
 func (c *Client) FreshGrid(ctx context.Context) (Grid, error) {
 	routes, err := ask(ctx, c, anyRoute, 0, func(ctx context.Context, n *node) (*apiv1.Routes, error) {
 		return message(n.api().GetRoutes(ctx, connect.NewRequest(&apiv1.GetRoutesRequest{Fresh: true})))
 	})
 	if err == nil {
-		c.extendGrid(routes)
+		err = c.extendGrid(routes)
 	}
 	return c.Grid(), err
 }
 
-// extendGrid passes over the word of a node that is behind, since nothing that has been declared is ever taken back.
-func (c *Client) extendGrid(routes *apiv1.Routes) {
-	next := gridOf(routes)
+var errRenumbered = &Error{Reason: Conflict,
+	Message: "the cluster has given the number of a product or signal to another, as after a restore: restart this program, or dial a new Client"}
+
+// extendGrid adds the names that are new. The program may hold any number that the Client has known, so none is ever dropped or renamed:
+// not for a node that is behind, nor for a cluster that has been restored or replaced. A node refuses a batch whose numbers it reads otherwise.
+func (c *Client) extendGrid(routes *apiv1.Routes) error {
+	heard := gridOf(routes)
+	c.grid.CompareAndSwap(nil, heard)
 	for {
 		known := c.grid.Load()
-		behind := len(next.Products) < len(known.Products) || len(next.Signals) < len(known.Signals)
-		if behind || c.grid.CompareAndSwap(known, next) {
-			return
+		next, agree := event.MergeGrids(*heard, *known)
+		if !agree {
+			return errRenumbered
+		} else if c.grid.CompareAndSwap(known, &next) {
+			return nil
 		}
 	}
 }

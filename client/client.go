@@ -157,6 +157,9 @@ func (c *Client) Region() string { return c.table.Load().own.name }
 // ClusterName returns the cluster's name, as status shows it.
 func (c *Client) ClusterName() string { return c.table.Load().name }
 
+// Shards returns how many logs each region has.
+func (c *Client) Shards() int { return len(c.table.Load().own.shards) }
+
 // Resolution returns the H3 resolution of the cluster's cells. It refuses any other.
 func (c *Client) Resolution() int { return c.Grid().Resolution }
 

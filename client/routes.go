@@ -192,11 +192,7 @@ func (c *Client) adopt(routes *apiv1.Routes, informant *node) bool {
 	if next.own == nil {
 		return false
 	}
-	if old := c.table.Load(); old == nil || old.name != next.name {
-		c.grid.Store(gridOf(routes))
-	} else {
-		c.extendGrid(routes)
-	}
+	_ = c.extendGrid(routes) // the calls that depend on a changed number fail, and the others still need routes
 	c.table.Store(&next)
 	c.forgetNodesOutside(next.own, next.twin)
 	return true

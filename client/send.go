@@ -77,14 +77,15 @@ func (c *Client) SendEachAsync(ctx context.Context, b Batch, done func(Ack, erro
 }
 
 func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, error)) error {
-	if err := b.check(c.Grid()); err != nil {
+	grid := c.grid.Load()
+	if err := b.check(*grid); err != nil {
 		return err
 	}
 	weight := int64(min(len(b.Events), c.cfg.MaxBufferedEvents))
 	if err := c.reserve(ctx, weight); err != nil {
 		return err
 	}
-	d := &delivery{ctx: ctx, each: each, reserved: b.Reserved, done: done, release: c.room.Release, held: weight}
+	d := &delivery{ctx: ctx, grid: grid, each: each, reserved: b.Reserved, done: done, release: c.room.Release, held: weight}
 	c.enqueueAll(d.split(b, len(c.table.Load().own.shards)))
 	return nil
 }
@@ -144,6 +145,7 @@ func (c *Client) reserve(ctx context.Context, events int64) error {
 // delivery joins the outcomes of a batch's pieces.
 type delivery struct {
 	ctx      context.Context
+	grid     *Grid
 	each     bool // a refused event is taken out, and the rest go on
 	reserved bool
 	done     func(Ack, error)
@@ -187,6 +189,11 @@ func (d *delivery) newPiece(source string, seq uint64, events []Event, first, sh
 	packed := &apiv1.Batch{Source: source, FirstSeq: seq, Packed: event.AppendBlock(make([]byte, 0, 64+12*len(events)), events)}
 	if d.reserved {
 		packed.Reserved = new(true)
+	}
+	if len(d.grid.Products)+len(d.grid.Signals) > 0 {
+		if numbering := event.Numbering(*d.grid, events); numbering != 0 {
+			packed.Numbering = new(numbering)
+		}
 	}
 	return piece{delivery: d, packed: packed, first: first, events: len(events), shard: shard}
 }

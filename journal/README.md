@@ -119,6 +119,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What the fixes since 03d6772 cost in CPU |
 | [clients](runs/clients.md) | The clients, the connectors and `send`, with three brokers and a secured cluster |
 | [ci](runs/ci.md) | Where CI's time goes, and what its lanes could not keep apart |
+| [own-topics-and-signals](runs/own-topics-and-signals.md) | Topics, signals, live changes and backtests, used from the guides and recounted |
 | [inputs](runs/inputs.md) | Kafka topics, files and proxies, checked on one commit |
 | [summary](runs/summary.md) | The figures at 03d6772 in one place, with their profiles and comparisons |
 | [one-machine](runs/one-machine.md) | Cost and latency on one machine, against earlier commits |

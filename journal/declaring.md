@@ -36,7 +36,7 @@ Nodes don't store the catalog. Until a restarted node has heard log 0 it calls a
 
 ## Flags
 
-A node can't know at its start whether a flag is old, new or wrong. For the histories and homes any value starts, with a warning. A list of products that lacks a founding one can never have been right, and is still refused.
+A node can't know at its start whether a flag is old, new or wrong. For the histories and homes any value starts, with a warning. A list of products that lacks a founding one was at first refused, and [now starts too](runs/own-topics-and-signals.md).
 
 ## Zones' homes
 

@@ -27,7 +27,7 @@ So only a 404 with the registry's own error code is believed, from a registry th
 | Several events of a record | The event's name ends the source. By position, an event put in front would make the others count twice |
 | A mapping that names records anew | Refused. The first connector stores its scheme in a Kafka group, under the lock that the boundaries use. The override names the old scheme, so a flag that is left in a unit file can't flip it back |
 
-**What can still miscount without a word.** Two different records with one `(source, seq)`, in different polls, if the second's time lies within the stored batch's: the cluster keeps digests of batches, as for any sender.
+**What could still miscount without a word**, until [a later check](runs/own-topics-and-signals.md). Two different records with one `(source, seq)`, in different polls, if the second's time lies within the stored batch's: the cluster keeps digests of batches, as for any sender.
 A mirror that is read under another mapping, since the stored scheme is in the other Kafka. A file that is sent under one `identity` and then under another, or none.
 
 ## Speed

@@ -43,7 +43,9 @@ func TestTheBackupGuide(t *testing.T) {
 
 	shell(t, steps[0], variables...)
 	c.send(new(ledger), west, after)
+	sendStale := c.declareForALastingClient()
 	contains(t, shell(t, steps[1]+steps[2], variables...), "The regions agree")
+	sendStale()
 	c.verify(l)
 	c.resend(west, before)
 	c.send(l, west, after)

@@ -216,6 +216,46 @@ key_format: registry`)))
 			source.reports(`records_total\{outcome="accepted"`, 1)
 			source.reports(`records_total\{outcome="invalid"`, 1)
 		},
+		"two records share an identity and a time": func(t *testing.T) {
+			r, _, _ := start(t)
+			write := func(r *rides, riders ...int) { // a rider's last digit is the seq
+				var records []*kgo.Record
+				for _, rider := range riders {
+					records = append(records, &kgo.Record{Topic: r.topic, Value: fmt.Appendf(nil, `{"at": %d, "cell": %q, "rider": %d, "n": %d}`, r.timeMs, r.cell, rider, rider%10)})
+				}
+				r.write(records)
+			}
+			counted := fileWith(t, "m.yaml", plain+"identity: {name: shared, source: cell, seq: n}")
+			write(r, 1, 2, 3)
+			source := r.source("--mapping", counted)
+			r.readBy(3, source)
+			write(r, 12, 3, 4)
+			r.readBy(4, source)
+			source.reports(`records_total\{outcome="identity_reused"`, 1)
+
+			other, _, _ := start(t) // its connector has never seen the first records
+			other.cell = r.cell
+			other.timeMs = r.timeMs
+			write(other, 1, 22, 3, 4, 5)
+			source = other.source("--mapping", counted)
+			other.readBy(5, source)
+			source.reports(`records_total\{outcome="identity_reused"`, 3)
+		},
+		"a mirror has another mapping": func(t *testing.T) {
+			r, write, jsonHail := start(t)
+			write(jsonHail(1), jsonHail(2))
+			const byID = plain + "identity: {name: mirrored, id: id}\n"
+			r.readBy(2, r.source("--mapping", fileWith(t, "m.yaml", byID)))
+			for _, mapping := range []string{plain, byID + "events: {only: {}}", strings.Replace(byID, "mirrored", "east.mirrored", 1)} {
+				mirror, write, _ := start(t)
+				write(jsonHail(2), jsonHail(1))
+				fails(t, "a copy of the record", mirror.sourceArgs("--mapping", fileWith(t, "m.yaml", mapping))...)
+				if mapping == plain {
+					r.readBy(2, mirror.source("--mapping", fileWith(t, "m.yaml", byID), "--replace-identity", "offsets"))
+				}
+			}
+			r.counted(2)
+		},
 		"the identities change": func(t *testing.T) {
 			r, write, jsonHail := start(t)
 			write(jsonHail(1), jsonHail(2))

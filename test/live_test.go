@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/twinsurge/twinsurge/client"
 )
 
 // warns waits for a running node's log to have those words.
@@ -60,11 +62,19 @@ func TestProductsAndSettingsChangeWithNoRestart(t *testing.T) {
 
 	c.kill("east-2", "west-2")
 	c.wipe("west-2")
-	c.start("east-2")
+	must(t, c.StartWith("east-2", "--products", "bike")) // both lack the founding product
+	must(t, c.StartWith("west-2", "--products", "moto", "--history", "1h"))
+	c.warns("east-2", "--products is bike in this node's flags but bike,moto,xl in the cluster")
+	c.warns("west-2", "--products is moto in this node's flags but bike,moto,xl in the cluster")
+	c.waitUntilHealthy()
+	c.kill("east-2", "west-2")
+	c.wipe("west-2")
+	must(t, c.StartWith("east-2", "--products", "xl", "--history", "5s", "--price-history", "5s", "--ranges", "8"))
 	must(t, c.StartWith("west-2", "--products", "moto,xl", "--history", "1h"))
 	c.warns("east-2", "--products is xl in this node's flags but bike,moto,xl in the cluster")
 	c.warns("west-2", "--products is moto,xl in this node's flags but bike,moto,xl in the cluster")
 	c.waitUntilHealthy()
+	contains(t, c.run("status"), "and not their flags: east-", "and not their flags: west-", "--history is 5s")
 	for _, node := range c.Nodes() {
 		var got struct {
 			Totals struct {
@@ -85,4 +95,34 @@ func TestProductsAndSettingsChangeWithNoRestart(t *testing.T) {
 		t.Errorf("a product that was refused in a cut has been added:\n%s", listed)
 	}
 	contains(t, c.run("compare"), "The regions agree")
+}
+
+// declareForALastingClient has a Go client learn a signal and a product. The function that it returns is for after a restore
+// has taken both back: it gives their numbers to others, and requires the client's events to be refused.
+func (c *cluster) declareForALastingClient() (sendStale func()) {
+	t := c.t
+	sender := c.dialEast()
+	c.run("signal", "add", "eta", "--keep", "count")
+	c.run("product", "add", "moto")
+	eta, err := sender.Signal("eta")
+	must(t, err)
+	moto, err := sender.Product("moto")
+	must(t, err)
+	cell, err := client.ParseCell("892a1000003ffff")
+	must(t, err)
+	return func() {
+		c.run("signal", "add", "rain", "--keep", "count")
+		c.run("product", "add", "boat")
+		for i, e := range []client.Event{{Cell: cell, Kind: client.RideRequest}, {Cell: cell, Kind: eta}, {Cell: cell.For(moto), Kind: client.RideRequest}} {
+			e.Time = client.Millis(time.Now().UnixMilli())
+			_, err := sender.Send(c.patiently(), client.Batch{Source: "lasting", FirstSeq: uint64(i), Events: []client.Event{e}})
+			if i == 0 {
+				must(t, err)
+			} else {
+				contains(t, fmt.Sprint(err), "another number for it")
+			}
+		}
+		_, err := sender.Signal("rain")
+		must(t, unless(client.ReasonOf(err) == client.Conflict, "looking up a name that has taken a known number gives %v", err))
+	}
 }

@@ -71,6 +71,14 @@ func TestFilesWhoseRecordsCarryTheirIdentityOrSeveralEvents(t *testing.T) {
 				fails(t, "twice", "send", fileWith(t, "rows.csv", rows("at,cell,n_4_3")), "--mapping", other, "--dir", c.dir)
 			}
 		}
+		if i == 1 {
+			for _, other := range []string{twoEvents, twoEvents + "identity: {name: other, source: cell, seq: n}", twoEvents + "identity: {name: rows, id: n}",
+				strings.Replace(twoEvents, "all: {}, high", "every: {}, top", 1) + "identity: {name: rows, source: cell, seq: n}"} {
+				fails(t, "twice", "send", fileWith(t, "rows.csv", rows("at,cell,n_4_3")), "--mapping", fileWith(t, "m.yaml", other), "--dir", c.dir, "--region", west)
+			}
+			reused := rows("at,cell,n_5_6") + fmt.Sprintf("\n%d,%s,6", time.Now().UnixMilli(), r.cell)
+			fails(t, "lines 3 and 4 have one identity, and make different events; nothing was sent", "send", fileWith(t, "rows.csv", reused), "--mapping", byFields, "--dir", c.dir)
+		}
 		r.counted(test.want)
 	}
 }

@@ -208,7 +208,10 @@ type Batch struct {
 	// In place of events: the same, as a columnar block (docs/formats/block.md).
 	Packed []byte `protobuf:"bytes,4,opt,name=packed,proto3" json:"packed,omitempty"`
 	// For `twinsurge send`. With no events, it reserves the page of first_seq. With some, they may be stored in a reserved page.
-	Reserved      *bool `protobuf:"varint,5,opt,name=reserved,proto3,oneof" json:"reserved,omitempty"`
+	Reserved *bool `protobuf:"varint,5,opt,name=reserved,proto3,oneof" json:"reserved,omitempty"`
+	// With packed: a digest of the names that the sender means by the block's numbers of products and signals (docs/formats/block.md).
+	// The batch is refused if the cluster has other names for those numbers.
+	Numbering     *uint64 `protobuf:"fixed64,6,opt,name=numbering,proto3,oneof" json:"numbering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +279,13 @@ func (x *Batch) GetReserved() bool {
 		return *x.Reserved
 	}
 	return false
+}
+
+func (x *Batch) GetNumbering() uint64 {
+	if x != nil && x.Numbering != nil {
+		return *x.Numbering
+	}
+	return 0
 }
 
 type SendRequest struct {
@@ -512,7 +522,9 @@ type ListBatchesResponse struct {
 	// In no order, and they may overlap. Those that are too old to be sent again are left out.
 	Batches []*ListBatchesResponse_Stored `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	// It has each region's batches up to this commit time.
-	Watermarks    *Watermarks `protobuf:"bytes,2,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Watermarks *Watermarks `protobuf:"bytes,2,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// The page is reserved.
+	Reserved      bool `protobuf:"varint,3,opt,name=reserved,proto3" json:"reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +571,13 @@ func (x *ListBatchesResponse) GetWatermarks() *Watermarks {
 		return x.Watermarks
 	}
 	return nil
+}
+
+func (x *ListBatchesResponse) GetReserved() bool {
+	if x != nil {
+		return x.Reserved
+	}
+	return false
 }
 
 type GetCellRequest struct {
@@ -3664,14 +3683,17 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	" \x01(\x11R\x05valueB\b\n" +
 	"\x06_actorB\x06\n" +
 	"\x04_latB\x06\n" +
-	"\x04_lng\"\xaf\x01\n" +
+	"\x04_lng\"\xe0\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12+\n" +
 	"\x06events\x18\x03 \x03(\v2\x13.twinsurge.v1.EventR\x06events\x12\x16\n" +
 	"\x06packed\x18\x04 \x01(\fR\x06packed\x12\x1f\n" +
-	"\breserved\x18\x05 \x01(\bH\x00R\breserved\x88\x01\x01B\v\n" +
-	"\t_reserved\"<\n" +
+	"\breserved\x18\x05 \x01(\bH\x00R\breserved\x88\x01\x01\x12!\n" +
+	"\tnumbering\x18\x06 \x01(\x06H\x01R\tnumbering\x88\x01\x01B\v\n" +
+	"\t_reservedB\f\n" +
+	"\n" +
+	"_numbering\"<\n" +
 	"\vSendRequest\x12-\n" +
 	"\abatches\x18\x01 \x03(\v2\x13.twinsurge.v1.BatchR\abatches\"\xab\x01\n" +
 	"\fSendResponse\x12\x1b\n" +
@@ -3690,12 +3712,13 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\x04R\x04page\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\rR\x04skip\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\xe8\x01\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\x84\x02\n" +
 	"\x13ListBatchesResponse\x12B\n" +
 	"\abatches\x18\x01 \x03(\v2(.twinsurge.v1.ListBatchesResponse.StoredR\abatches\x128\n" +
 	"\n" +
 	"watermarks\x18\x02 \x01(\v2\x18.twinsurge.v1.WatermarksR\n" +
-	"watermarks\x1aS\n" +
+	"watermarks\x12\x1a\n" +
+	"\breserved\x18\x03 \x01(\bR\breserved\x1aS\n" +
 	"\x06Stored\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +

@@ -108,7 +108,7 @@ func (g *Gateway) batchesHere(client admission.Client, req *apiv1.ListBatchesReq
 	if err := <-answered; err != nil {
 		return nil, transport.RefusalOf(err)
 	}
-	res := &apiv1.ListBatchesResponse{Watermarks: fillWatermarks(&apiv1.Watermarks{}, found.Through)}
+	res := &apiv1.ListBatchesResponse{Watermarks: fillWatermarks(&apiv1.Watermarks{}, found.Through), Reserved: found.Reserved}
 	for _, r := range found.Records {
 		res.Batches = append(res.Batches, &apiv1.ListBatchesResponse_Stored{FirstSeq: first + uint64(r.First), Count: uint32(r.Last-r.First) + 1, Digest: r.Digest})
 	}

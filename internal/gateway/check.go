@@ -83,7 +83,7 @@ func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, now event.Mill
 			return nil, schema.Invalid("packed", "give either events or packed, not both")
 		}
 		var err *refusal.Error
-		if dst, err = unpack(dst, batch.Packed, g.grid()); err != nil {
+		if dst, err = unpack(dst, batch.Packed, g.grid(), batch.GetNumbering()); err != nil {
 			return nil, err
 		}
 	}
@@ -108,11 +108,15 @@ func checkSource(source string) *refusal.Error {
 	return nil
 }
 
-// unpack appends a block's events to dst, and checks what the format can't.
-func unpack(dst []event.Event, block []byte, grid event.Grid) ([]event.Event, *refusal.Error) {
+// unpack appends a block's events to dst, and checks what the format can't. A numbering of zero is not checked.
+func unpack(dst []event.Event, block []byte, grid event.Grid, numbering uint64) ([]event.Event, *refusal.Error) {
 	dst, err := event.DecodeBlock(dst, block)
 	if err != nil {
 		return nil, schema.Invalid("packed", "%v", err)
+	}
+	if numbering != 0 && numbering != event.Numbering(grid, dst) {
+		return nil, &refusal.Error{Reason: refusal.Invalid, Cause: event.ErrUndeclared, Message: "numbering: the cluster lacks a product or signal " +
+			"of this batch, or has another number for it, as after a restore: declare any that are missing, and restart the sender"}
 	}
 	for i := range dst {
 		if err := dst[i].Check(grid); err != nil {

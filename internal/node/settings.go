@@ -84,7 +84,7 @@ func storedSettings(disk vfs.FS, dir string, flags settings.Values) (*settings.C
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if conflicts := flags.Binding(stored.Values()).Conflicts("in this node's flags", stored.Values(), "in the cluster"); conflicts != "" {
+	if conflicts := flags.Binding().Conflicts("in this node's flags", stored.Values(), "in the cluster"); conflicts != "" {
 		return nil, fmt.Errorf("the cluster has other settings: %s. %s", conflicts, settings.Advice)
 	}
 	return stored, nil

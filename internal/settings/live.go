@@ -117,14 +117,10 @@ func (c *Cluster) Rehomed() (zones []event.Cell, changedAt event.Millis) {
 	return zones, current.ChangedAt
 }
 
-// Binding returns the flags that a cluster with those founding settings holds a node to. Any other may have been right
-// at some time: a Changeable one, or products that include the founding ones.
-func (v Values) Binding(founding Values) Values {
+// Binding returns the flags that a cluster holds a node to. The products and the Changeable settings only seed a new cluster.
+func (v Values) Binding() Values {
 	binding := maps.Clone(v)
-	maps.DeleteFunc(binding, func(name, text string) bool {
-		lacks := func(product string) bool { return product != "" && !slices.Contains(strings.Split(text, ","), product) }
-		return slices.Contains(Changeable, name) || name == "products" && !slices.ContainsFunc(strings.Split(founding[name], ","), lacks)
-	})
+	maps.DeleteFunc(binding, func(name, _ string) bool { return name == "products" || slices.Contains(Changeable, name) })
 	return binding
 }
 

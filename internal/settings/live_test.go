@@ -22,7 +22,7 @@ func TestANodeKeepsTheLatestSettingsThatItHears(t *testing.T) {
 	}
 }
 
-func TestOnlyAFlagThatCanNeverHaveBeenRightBinds(t *testing.T) {
+func TestOnlyTheFlagOfAFixedSettingBinds(t *testing.T) {
 	founding, _ := Default().With(Values{"products": "xl,pool"})
 	current, _ := founding.Amended(Changes{At: 1, Products: event.Products{"moto"}, Values: Values{"history": "1h"}})
 	for _, c := range []struct {
@@ -31,13 +31,13 @@ func TestOnlyAFlagThatCanNeverHaveBeenRightBinds(t *testing.T) {
 	}{
 		{"products", "pool,xl", false, true},
 		{"products", "moto,pool,xl", false, false},
-		{"products", "moto,xl", true, true},
+		{"products", "moto,xl", false, true},
 		{"history", "15m0s", false, true},
 		{"history", "1h0m0s", false, false},
 		{"shards", "7", true, true},
 	} {
 		flags := Values{c.name: c.value}
-		refused := flags.Binding(founding.Values()).Conflicts("", founding.Values(), "") != ""
+		refused := flags.Binding().Conflicts("", founding.Values(), "") != ""
 		if outdated := current.Outdated(flags); refused != c.refused || (outdated != "") != c.outdated {
 			t.Errorf("%v: refused is %v, and outdated %q", flags, refused, outdated)
 		}

@@ -58,7 +58,7 @@ def other_settings(trial):
         command = file.read().split("\0")[:-1]
     ran = []
     with trial.dead([node]):
-        for empty, flag in itertools.product((False, True), ("--price-max=3", "--price-step=0.1", "--resolution=8", "--products=xl", "--ping-life=9s")):
+        for empty, flag in itertools.product((False, True), ("--price-max=3", "--price-step=0.1", "--resolution=8", "--max-ahead=2m", "--ping-life=9s")):
             if empty:
                 shutil.rmtree(node["data_dir"], ignore_errors=True)
             try:

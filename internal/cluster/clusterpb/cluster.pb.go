@@ -680,11 +680,13 @@ type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// The version that the rest of the node has been given.
-	Following     uint64            `protobuf:"varint,2,opt,name=following,proto3" json:"following,omitempty"`
-	Stopping      bool              `protobuf:"varint,3,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	Node          *v1.NodeStatus    `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
-	Shards        []*v1.ShardStatus `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
-	Ranges        []*v1.RangeCopy   `protobuf:"bytes,6,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Following uint64            `protobuf:"varint,2,opt,name=following,proto3" json:"following,omitempty"`
+	Stopping  bool              `protobuf:"varint,3,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Node      *v1.NodeStatus    `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Shards    []*v1.ShardStatus `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	Ranges    []*v1.RangeCopy   `protobuf:"bytes,6,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Both values of each flag that differs from the setting in force, in words.
+	OutdatedFlags string `protobuf:"bytes,7,opt,name=outdated_flags,json=outdatedFlags,proto3" json:"outdated_flags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +761,13 @@ func (x *Report) GetRanges() []*v1.RangeCopy {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *Report) GetOutdatedFlags() string {
+	if x != nil {
+		return x.OutdatedFlags
+	}
+	return ""
 }
 
 type SyncRequest struct {
@@ -1960,14 +1969,15 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\vcoordinator\x18\x04 \x01(\bR\vcoordinator\x12\x1b\n" +
 	"\truns_etcd\x18\x05 \x01(\bR\brunsEtcd\x12\x14\n" +
 	"\x05unfit\x18\x06 \x01(\bR\x05unfit\x12\x18\n" +
-	"\alineage\x18\a \x01(\x06R\alineage\"\x87\x02\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\"\xae\x02\n" +
 	"\x06Report\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.twinsurge.cluster.MemberR\x06member\x12\x1c\n" +
 	"\tfollowing\x18\x02 \x01(\x04R\tfollowing\x12\x1a\n" +
 	"\bstopping\x18\x03 \x01(\bR\bstopping\x12,\n" +
 	"\x04node\x18\x04 \x01(\v2\x18.twinsurge.v1.NodeStatusR\x04node\x121\n" +
 	"\x06shards\x18\x05 \x03(\v2\x19.twinsurge.v1.ShardStatusR\x06shards\x12/\n" +
-	"\x06ranges\x18\x06 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06ranges\"\xe3\x02\n" +
+	"\x06ranges\x18\x06 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06ranges\x12%\n" +
+	"\x0eoutdated_flags\x18\a \x01(\tR\routdatedFlags\"\xe3\x02\n" +
 	"\vSyncRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x121\n" +
 	"\x06report\x18\x02 \x01(\v2\x19.twinsurge.cluster.ReportR\x06report\x12.\n" +

@@ -85,9 +85,9 @@ func (c *Coordinator) reconcile(theirs *pb.Declaration) outcome {
 		ours.Insisted = c.cfg.Insisted // another newcomer's slip is no reason to stop
 	}
 	if theirs.Fixed && !ours.Fixed {
-		ours.Insisted = settings.Values(ours.Insisted).Binding(theirs.Insisted)
+		ours.Insisted = settings.Values(ours.Insisted).Binding()
 	} else if ours.Fixed && !theirs.Fixed {
-		theirs = &pb.Declaration{Name: theirs.Name, Insisted: settings.Values(theirs.Insisted).Binding(ours.Insisted)}
+		theirs = &pb.Declaration{Name: theirs.Name, Insisted: settings.Values(theirs.Insisted).Binding()}
 	}
 	conflicts := settings.Values(ours.Insisted).Conflicts("on "+ours.Name, theirs.Insisted, "on "+theirs.Name)
 	c.noteDispute(theirs.Name, conflicts)

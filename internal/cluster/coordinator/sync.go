@@ -93,6 +93,9 @@ func (c *Coordinator) report() *pb.Report {
 	if r.Node == nil {
 		r.Node = &apiv1.NodeStatus{}
 	}
+	if len(c.cfg.Insisted) > 0 && c.fixed.Load() && c.cfg.Cluster.Heard() {
+		r.OutdatedFlags = c.cfg.Cluster.Current().Outdated(c.cfg.Insisted)
+	}
 	return r
 }
 

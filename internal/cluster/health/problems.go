@@ -77,6 +77,7 @@ func (a *assessment) findProblems() {
 	for _, p := range a.Problems {
 		a.add(degraded, p.What, p.NextStep)
 	}
+	a.checkOutdatedFlags()
 }
 
 func (a *assessment) add(s severity, what, nextStep string) {
@@ -342,6 +343,15 @@ func (a *assessment) checkDisputes() {
 	if names := slices.Sorted(maps.Keys(a.Disputes)); names != nil {
 		a.add(notice, fmt.Sprintf("refused for having other settings: %s (%s)", list(names), a.Disputes[names[0]]),
 			"start the nodes that are wrong without those flags; see Settings in docs/guides/runbook.md")
+	}
+}
+
+// checkOutdatedFlags leaves the verdict alone, since such a node runs by its cluster's settings.
+func (a *assessment) checkOutdatedFlags() {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(a.Reports)), func(name string) bool { return a.Reports[name].GetOutdatedFlags() == "" })
+	if len(names) > 0 {
+		a.add(notice, fmt.Sprintf("following the cluster's settings, and not their flags: %s (%s)", list(names), a.Reports[names[0]].OutdatedFlags),
+			"leave those flags out at the next start; `twinsurge settings` and `twinsurge product` change a running cluster")
 	}
 }
 

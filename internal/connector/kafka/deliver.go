@@ -80,6 +80,10 @@ func (s *session) send(ctx context.Context, runs []run) ([]answer, error) {
 // heed returns what is to be sent in another way, and the dead letters of the events that the cluster has refused.
 func (s *session) heed(ctx context.Context, r run, a answer) (again []run, dead []letter, _ error) {
 	if client.ReasonOf(a.err) == client.IdentityReused {
+		if s.decoder.Identity != nil && len(r.records) > 1 {
+			dead, err := s.storeSingly(ctx, r)
+			return nil, dead, err
+		}
 		again, dead = s.afterReuse(r)
 		return again, dead, nil
 	}
@@ -108,10 +112,7 @@ func (s *session) heed(ctx context.Context, r run, a answer) (again []run, dead 
 func (s *session) afterReuse(r run) (again []run, dead []letter) {
 	switch {
 	case len(r.records) > 1:
-		for i := range r.records {
-			again = append(again, r.only(i))
-		}
-		return again, nil
+		return r.singles(), nil
 	case r.short:
 		return nil, []letter{{r.records[0], client.IdentityReused, shortNameShared}}
 	case s.decoder.Identity != nil:

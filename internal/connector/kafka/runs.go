@@ -23,8 +23,17 @@ type run struct {
 	stretch
 }
 
-func (r run) only(i int) run {
-	return run{r.source, r.firstSeq + uint64(i), r.short, stretch{r.records[i : i+1], r.events[i : i+1]}}
+func (r run) part(from, to int) run {
+	return run{r.source, r.firstSeq + uint64(from), r.short, stretch{r.records[from:to], r.events[from:to]}}
+}
+
+func (r run) only(i int) run { return r.part(i, i+1) }
+
+func (r run) singles() (runs []run) {
+	for i := range r.records {
+		runs = append(runs, r.only(i))
+	}
+	return runs
 }
 
 // runsOf returns the events of a poll's records under their identities, and the dead letters of those that make none.
@@ -33,6 +42,7 @@ func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run
 	if err != nil {
 		return nil, nil, err
 	}
+	s.noteSamples(d)
 	for n, shape := range s.decoder.Shapes {
 		var more []run
 		if s.decoder.Identity != nil {
@@ -164,5 +174,6 @@ func (s *session) runsByFields(d *decoded, c column, suffix string) (runs []run,
 		runs[len(runs)-1].stretch = stretch{sorted.records[from:], sorted.events[from:]}
 	}
 	s.meters.count(duplicate, copies)
-	return runs, reused
+	runs, earlier := s.recent.sift(runs)
+	return runs, append(reused, earlier...)
 }

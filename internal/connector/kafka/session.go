@@ -40,6 +40,8 @@ type session struct {
 	names      *names
 	letters    *writer
 	positions  *positions
+	samples    *sampler
+	recent     recent // owned by the goroutine that fetches
 	committing sync.Mutex
 	surveyed   map[int32]kgo.EpochOffset // the positions at the last survey, whose goroutine owns this
 }
@@ -50,7 +52,7 @@ func (source *Source) runSession(ctx context.Context) error {
 		return err
 	}
 	defer kafka.Close()
-	s := &session{Source: source, cluster: source.Cluster.ClusterName(), kafka: kafka, admin: kadm.NewClient(kafka), positions: newPositions(),
+	s := &session{Source: source, cluster: source.Cluster.ClusterName(), kafka: kafka, admin: kadm.NewClient(kafka), positions: newPositions(), samples: newSampler(),
 		letters: newWriter(source.Kafka, source.DeadLetters, source.Logger)}
 	defer s.letters.close()
 	if err := whenReady(ctx, s.Logger, func() error { return s.prepare(ctx) }); err != nil {
@@ -120,8 +122,12 @@ func (s *session) consume(ctx context.Context) error {
 	s.Logger.Info("reading", "topic", s.Topic, "group", s.group, "region", s.Cluster.Region())
 	polls := make(chan *poll, maxPollsInHand-2) // and one at each end
 	background.Go(func() { s.fetchPolls(ctx, consumer, surveys, polls) })
+	contested := make(chan error, 1)
+	background.Go(func() { contested <- s.keepClaiming(ctx) })
 	for {
 		select {
+		case err := <-contested:
+			return err
 		case p := <-polls:
 			if err := s.finish(ctx, p); err != nil {
 				return err

@@ -52,6 +52,8 @@ func (c *Condition) judge(record Record) error {
 		return errMissing(&c.From)
 	case value.Missing() && c.Missing != skip:
 		return nil
+	case !value.Missing() && c.isOfBooleans() && asBool(value.String()) == "":
+		return blame(&c.From, value.String(), errors.New("is neither true nor false"))
 	case value.Missing(), c.In != nil && !among(c.In, value), c.NotIn != nil && among(c.NotIn, value):
 		return ErrSkipped
 	case c.Min == nil && c.Max == nil:
@@ -64,9 +66,50 @@ func (c *Condition) judge(record Record) error {
 	return err
 }
 
-func among(values []string, value *Value) bool {
+// among compares text as it is, but a number or a Boolean however it is spelt, since each tool that exports records has its own way.
+func among(listed []string, value *Value) bool {
 	text := value.String()
-	return slices.Contains(values, text) || slices.Contains(values, asCode(text))
+	return slices.ContainsFunc(listed, func(item string) bool {
+		switch {
+		case item == text:
+			return true
+		case isBoolWord(item) || isBoolWord(text):
+			return asBool(item) == asBool(text)
+		case value.kind == floatKind:
+			x, err := strconv.ParseFloat(item, 64)
+			return err == nil && (x == value.float() || float64(float32(x)) == value.float() && x != math.Trunc(x))
+		}
+		return asInteger(item) == asInteger(text)
+	})
+}
+
+// asInteger is asCode for either sign.
+func asInteger(text string) string {
+	if digits, negative := strings.CutPrefix(text, "-"); negative {
+		return "-" + asCode(digits)
+	}
+	return asCode(text)
+}
+
+func isBoolWord(text string) bool {
+	return strings.EqualFold(text, "true") || strings.EqualFold(text, "false")
+}
+
+// asBool returns "true", "false", or "" for text that spells neither.
+func asBool(text string) string {
+	switch strings.ToLower(asCode(text)) {
+	case "true", "t", "yes", "y", "1":
+		return "true"
+	case "false", "f", "no", "n", "0":
+		return "false"
+	}
+	return ""
+}
+
+// isOfBooleans reports whether the condition lists true or false, and nothing else.
+func (c *Condition) isOfBooleans() bool {
+	isOther := func(item string) bool { return !isBoolWord(item) }
+	return len(c.In)+len(c.NotIn) > 0 && !slices.ContainsFunc(c.In, isOther) && !slices.ContainsFunc(c.NotIn, isOther)
 }
 
 func numberOf(place *Place, value *Value) (float64, error) {

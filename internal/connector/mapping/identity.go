@@ -82,7 +82,7 @@ func (id *Identity) Of(record Record, buffer []byte) (source []byte, seq uint64,
 		if err != nil {
 			return source, 0, errors.New(err.Error()) // no Doubt: an earlier release had no such identities
 		}
-		source = append(append(source, '/'), url.PathEscape(text)...)
+		source = append(append(source, '/'), url.PathEscape(canonicalID(text))...)
 	}
 	if len(source) > event.MaxSourceBytes-len("#")-MaxShapeNameBytes {
 		sum := sha256.Sum256(source)
@@ -94,6 +94,15 @@ func (id *Identity) Of(record Record, buffer []byte) (source []byte, seq uint64,
 		seq, err = parse(&id.Seq, value, func(text string) (uint64, error) { return wholeNumber(text, math.MaxUint64, errNotWhole) })
 	}
 	return source, seq, err
+}
+
+// canonicalID undoes what an export may do to an ID: a point after a whole number, or a UUID in capitals.
+func canonicalID(text string) string {
+	const uuidBytes = 36
+	if len(text) == uuidBytes && strings.Count(text, "-") == 4 && strings.Trim(text, "0123456789ABCDEF-") == "" {
+		return strings.ToLower(text)
+	}
+	return asInteger(text)
 }
 
 // Digest differs between identities that may name a record otherwise. A place's later alternatives are no part of it.

@@ -140,6 +140,7 @@ func Parse(text []byte) (*Mapping, error) {
 	} else if len(given.Events) == 0 || len(given.Events) > MaxShapes {
 		return nil, fmt.Errorf("give 1 to %d events", MaxShapes)
 	}
+	var sharingFare []string
 	for _, name := range slices.Sorted(maps.Keys(given.Events)) {
 		if !shapeName.MatchString(name) {
 			return nil, fmt.Errorf("events: %.64q is not a name of up to %d small letters, digits, - and _", name, MaxShapeNameBytes)
@@ -150,6 +151,12 @@ func Parse(text []byte) (*Mapping, error) {
 			return nil, fmt.Errorf("events.%s: %w", name, err)
 		}
 		m.Shapes = append(m.Shapes, &shape)
+		if own := given.Events[name]; shape.Kind.given() && shape.Fare.From.given() && !own.Fare.From.given() {
+			sharingFare = append(sharingFare, name)
+		}
+	}
+	if len(sharingFare) > 1 {
+		return nil, fmt.Errorf("fare.from: the events %s would each add the record's fare: give it under the event that has it", strings.Join(sharingFare, " and "))
 	}
 	if m.Identity != nil {
 		if err := m.Identity.check(); err != nil {

@@ -117,7 +117,10 @@ func (s Shape) over(defaults Shape) Shape {
 		s.Kind, s.Signal = defaults.Kind, defaults.Signal
 	}
 	if s.Signal.given() && !s.Value.From.given() {
-		s.Value = defaults.Value
+		s.Value.From = defaults.Value.From
+	}
+	if s.Value.From.given() {
+		s.Value.Scale = cmp.Or(s.Value.Scale, defaults.Value.Scale)
 	}
 	if !s.Actor.From.given() && s.Actor.For == nil {
 		s.Actor.From, s.Actor.For = defaults.Actor.From, defaults.Actor.For

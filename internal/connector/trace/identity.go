@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
@@ -26,6 +28,70 @@ func checkUnsent(ctx context.Context, c *client.Client, source string, survey Su
 		return &client.Error{Reason: client.IdentityReused, Message: fmt.Sprintf("the file has been sent under the source %q, by a mapping without an identity, and would count twice", source)}
 	}
 	return err
+}
+
+// claim refuses a file that has been sent under other identities from its fields, and records those that it gets now.
+// A file that is sent by its records' places makes no claim, as checkUnsent finds its batches.
+func (l Load) claim(ctx context.Context, c *client.Client, source string, survey Survey) error {
+	claims := []stored.Claim{{Source: source, Content: "file"}}
+	if l.byFields() {
+		digest := l.Mapping.Identity.Digest()
+		claims[0].Schemes = []string{digest}
+		for _, first := range survey.firsts { // an event that is renamed has other identities too
+			content := fmt.Sprintf("line %d kind %d", first.Line, uint8(first.Kind))
+			at := slices.IndexFunc(claims, func(c stored.Claim) bool { return c.Content == content })
+			if at < 0 {
+				at = len(claims)
+				claims = append(claims, stored.Claim{Source: source, Content: content})
+			}
+			claims[at].Schemes = append(claims[at].Schemes, digest+first.shapeName())
+		}
+	}
+	for _, claim := range claims {
+		if contested, err := claim.Contested(ctx, c); err != nil {
+			return err
+		} else if contested {
+			return &client.Error{Reason: client.IdentityReused, Message: "the file has been sent by a mapping with another identity, or other names under events, " +
+				"and would count twice; if this mapping makes other events of it, give a --source of its own"}
+		}
+	}
+	for _, claim := range claims {
+		if len(claim.Schemes) > 0 && survey.Events > 0 {
+			if err := claim.Store(ctx, c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// shapeName is for a record that has a Source, in which any other # is escaped.
+func (r *Record) shapeName() string {
+	_, name, _ := strings.Cut(r.Source, "#")
+	return name
+}
+
+// fingerprint is what Check keeps of an event by fields, to find another event with its identity anywhere in the file.
+type fingerprint struct {
+	key          Key
+	digest, line uint32
+}
+
+func (r *Record) fingerprint() fingerprint {
+	return fingerprint{r.Key(), event.Summarize(0, []event.Event{r.Event}).Digest, uint32(r.Line)}
+}
+
+// checkReuse sorts the fingerprints.
+func checkReuse(all []fingerprint) error {
+	slices.SortFunc(all, func(a, b fingerprint) int {
+		return cmp.Or(bytes.Compare(a.key[:], b.key[:]), cmp.Compare(a.line, b.line))
+	})
+	for i := 1; i < len(all); i++ {
+		if all[i-1].key == all[i].key && all[i-1].digest != all[i].digest {
+			return fmt.Errorf("lines %d and %d have one identity, and make different events", all[i-1].line, all[i].line)
+		}
+	}
+	return nil
 }
 
 // Key is a digest of a record's own identity.
@@ -76,14 +142,10 @@ func inIdentityOrder(records iter.Seq2[Record, error]) iter.Seq2[Record, error] 
 				return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Seq, b.Seq), a.Line-b.Line)
 			})
 			for i, record := range stretch {
-				var err error
 				if last := stretch[max(i-1, 0)]; i > 0 && last.Source == record.Source && last.Seq == record.Seq {
-					if last.Event == record.Event {
-						continue
-					}
-					err = fmt.Errorf("lines %d and %d have one identity, and make different events", last.Line, record.Line)
+					continue // a copy, or Check would have failed
 				}
-				if record.Place = record.Seq; !yield(record, err) {
+				if record.Place = record.Seq; !yield(record, nil) {
 					return false
 				}
 			}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +42,7 @@ type Survey struct {
 	file     *io.SectionReader
 	origin   event.Millis // the time that a replay moves to its Start
 	unsorted bool
+	firsts   []Record  // of each shape, if the records carry their identities
 	schedule *schedule // for the replay of a file that is unsorted
 }
 
@@ -48,6 +50,9 @@ func (s *Survey) add(record Record) {
 	if !record.Doubted {
 		s.Events++
 		s.Places = record.Place + 1
+		if record.Source != "" && !slices.ContainsFunc(s.firsts, func(first Record) bool { return first.shapeName() == record.shapeName() }) {
+			s.firsts = append(s.firsts, record)
+		}
 	}
 	if s.Earliest.Line == 0 || record.Time < s.Earliest.Time {
 		s.Earliest = record
@@ -79,7 +84,15 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 	if err != nil {
 		return s, err
 	}
-	for record, err := range l.read(text, l.Mapping.Checking()) {
+	m := l.Mapping.Checking()
+	if l.byFields() {
+		m = l.Mapping // cells tell two events apart too
+	}
+	var fingerprints []fingerprint
+	for record, err := range l.read(text, m) {
+		if err == nil && l.byFields() {
+			fingerprints = append(fingerprints, record.fingerprint())
+		}
 		if err == nil || record.Doubted && mapping.Credible(record.Time) {
 			s.add(record)
 		}
@@ -90,6 +103,9 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return s, err
 		}
+	}
+	if err := checkReuse(fingerprints); err != nil {
+		return s, err
 	}
 	s.Digest = digest.Sum(nil)
 	if lines, ok := text.(*finishedLines); ok {
@@ -153,9 +169,14 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	var err error
 	if l.byFields() {
 		err = checkUnsent(ctx, c, u.result.Source, survey)
-		u.result.Source = l.Mapping.Identity.Name + "/…"
 	} else {
 		numbering, err = l.chooseNumbering(ctx, u, &survey)
+	}
+	if err == nil && !l.Replay { // by now the other region's earlier claims have crossed, unless it is cut off
+		err = l.claim(ctx, c, u.result.Source, survey)
+	}
+	if l.byFields() {
+		u.result.Source = l.Mapping.Identity.Name + "/…"
 	}
 	if err != nil {
 		return u.result, err

@@ -22,7 +22,7 @@ func (n *nemesis) otherSettings() (func() error, error) {
 	choices := [][3]string{{"--resolution", "8", "9"}, {"--price-max", "2.0", "5.0"}, {"--price-cushion", "1", "30"},
 		{"--shards", "2", "4"}, {"--max-age", "7h0m0s", n.MaxAge.String()}}
 	if n.products {
-		choices = append(choices, [3]string{"--products", "xl", "pool,xl"}, [3]string{"--ping-life", "1m0s", n.pingLife.String()})
+		choices = append(choices, [3]string{"--max-ahead", "2m0s", "1m0s"}, [3]string{"--ping-life", "1m0s", n.pingLife.String()})
 	}
 	choice := choices[n.random.IntN(len(choices))]
 	flag, wrong, right := choice[0], choice[1], choice[2]

@@ -10,8 +10,9 @@ import (
 
 // Batches is the records of a page whose events could still be sent again.
 type Batches struct {
-	Records []dedupe.Record
-	Through [2]event.Millis // by region, the commit time up to which none is missing
+	Records  []dedupe.Record
+	Through  [2]event.Millis // by region, the commit time up to which none is missing
+	Reserved bool
 }
 
 // Batches returns what the log remembers of count seqs from (source, seq), all in one page.
@@ -21,5 +22,6 @@ func (st *Stage) Batches(source string, seq uint64, count int) (b Batches) {
 	asked := event.Span{FirstSeq: seq, Summary: event.Summary{Count: count}}
 	oldest := st.Tip.Closed() - ledger.Millis(st.Cluster.MaxAge) - ledger.AgeSlack
 	b.Records = slices.DeleteFunc(st.Applied.Dedupe().Overlaps(dedupe.KeyOf(source, seq), &asked), func(r dedupe.Record) bool { return r.Latest < oldest })
+	b.Reserved = st.reserved(dedupe.KeyOf(source, seq), st.Tip.Closed())
 	return b
 }

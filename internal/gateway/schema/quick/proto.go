@@ -53,6 +53,9 @@ func (p *packer) protoBatch(data []byte, batch *apiv1.Batch) bool {
 		case 4<<3 | delimited:
 			value, size = protowire.ConsumeBytes(data[1:])
 			batch.Packed = bytes.Clone(value)
+		case 6<<3 | fixed64:
+			batch.Numbering = new(uint64)
+			*batch.Numbering, size = protowire.ConsumeFixed64(data[1:])
 		}
 		if size < 0 || !ok {
 			return false

@@ -1,0 +1,1 @@
+# Topics, signals, live changes and backtests, from the guides
