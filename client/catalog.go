@@ -39,10 +39,13 @@ func (c *Client) extendGrid(routes *apiv1.Routes) error {
 	for {
 		known := c.grid.Load()
 		next, agree := event.MergeGrids(*heard, *known)
+		var err error
 		if !agree {
-			return errRenumbered
-		} else if c.grid.CompareAndSwap(known, &next) {
-			return nil
+			next = Grid{Resolution: heard.Resolution, Products: known.Products, Signals: known.Signals}
+			err = errRenumbered
+		}
+		if c.grid.CompareAndSwap(known, &next) {
+			return err
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (l Load) claim(ctx context.Context, c *client.Client, source string, survey
 		digest := l.Mapping.Identity.Digest()
 		claims[0].Schemes = []string{digest}
 		for _, first := range survey.firsts { // an event that is renamed has other identities too
-			content := fmt.Sprintf("line %d kind %d", first.Line, uint8(first.Kind))
+			content := fmt.Sprintf("%d %d %d %x", first.Line, first.Time, uint8(first.Kind), uint64(first.Cell))
 			at := slices.IndexFunc(claims, func(c stored.Claim) bool { return c.Content == content })
 			if at < 0 {
 				at = len(claims)
