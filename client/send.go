@@ -85,7 +85,11 @@ func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, e
 	if err := c.reserve(ctx, weight); err != nil {
 		return err
 	}
-	d := &delivery{ctx: ctx, grid: grid, each: each, reserved: b.Reserved, done: done, release: c.room.Release, held: weight}
+	d := &delivery{ctx: ctx, each: each, reserved: b.Reserved, done: done, release: c.room.Release, held: weight}
+	// The nodes of version 3 give no cluster's name, and refuse a numbering as an unknown field.
+	if len(grid.Products)+len(grid.Signals) > 0 && c.ClusterName() != "" {
+		d.grid = grid
+	}
 	c.enqueueAll(d.split(b, len(c.table.Load().own.shards)))
 	return nil
 }
@@ -145,8 +149,8 @@ func (c *Client) reserve(ctx context.Context, events int64) error {
 // delivery joins the outcomes of a batch's pieces.
 type delivery struct {
 	ctx      context.Context
-	grid     *Grid
-	each     bool // a refused event is taken out, and the rest go on
+	grid     *Grid // nil unless the pieces are to have a numbering
+	each     bool  // a refused event is taken out, and the rest go on
 	reserved bool
 	done     func(Ack, error)
 	release  func(events int64) // gives back room in the buffer
@@ -190,7 +194,7 @@ func (d *delivery) newPiece(source string, seq uint64, events []Event, first, sh
 	if d.reserved {
 		packed.Reserved = new(true)
 	}
-	if len(d.grid.Products)+len(d.grid.Signals) > 0 {
+	if d.grid != nil {
 		if numbering := event.Numbering(*d.grid, events); numbering != 0 {
 			packed.Numbering = new(numbering)
 		}

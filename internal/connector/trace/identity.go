@@ -33,6 +33,9 @@ func checkUnsent(ctx context.Context, c *client.Client, source string, survey Su
 // claim refuses a file that has been sent under other identities from its fields, and records those that it gets now.
 // A file that is sent by its records' places makes no claim, as checkUnsent finds its batches.
 func (l Load) claim(ctx context.Context, c *client.Client, source string, survey Survey) error {
+	if c.ClusterName() == "" { // version 3 can't list claims
+		return nil
+	}
 	claims := []stored.Claim{{Source: source, Content: "file"}}
 	if l.byFields() {
 		digest := l.Mapping.Identity.Digest()
