@@ -7,7 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-var errRangesMissing = errors.New("some range has no copy that this log goes on from; start every node, and give each its disk from the same moment")
+var errRangesMissing = errors.New("some range is not yet served from this log; if this lasts, start every node, and give each its disk from the same moment")
 
 // Opens reports whether an order is one of those that open a dormant log.
 func Opens(order *shardpb.Order) bool {
@@ -29,7 +29,7 @@ func (s *Stage) MayOpen(order *shardpb.Order, in Inputs) error {
 		err = s.life.MayResume(s.facts(in))
 	}
 	// In a restore from mixed disks, some ranges can't follow. The restore must be done again, which would forget what the log acknowledged.
-	if err == nil && s.Dormant() && s.Readers.Strands(s.History, s.Uptime()) {
+	if err == nil && s.Dormant() && !s.Readers.AllFollow(s.History, s.Uptime()) {
 		return errRangesMissing
 	}
 	return err
