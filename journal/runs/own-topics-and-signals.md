@@ -1,7 +1,7 @@
 # Topics, signals, live changes and backtests, from the guides
 
 A check of cd337de7 and of the fixes below, by a model that wrote none of those features. It began from the guides, and then read the code.
-The recounts were two throwaway Python programs that share nothing with the nodes. Most runs were at idle priority on a saturated machine, so **no speed or pause was judged**.
+The recounts were two throwaway Python programs that share nothing with the nodes. Most runs were at idle priority on a saturated machine, so **no speed was judged**.
 
 ## What was wrong
 
@@ -52,5 +52,5 @@ All but the last miscounted without a word. The tests of those marked * were als
 | **The Avro guide runs as a test** | Held |
 | **A topic and its mirror equal a recount**, through a cut and killed connectors | Held three times, on imitation brokers |
 | **Signals equal a recount under `chaos`** | Held for 42,023 windows. That run (seed 4501; a cut, other settings and an empty disk) **failed** on five watermarks of 2.1 to 2.2 s, at idle priority under a load average of about 100. It was not repeated |
-| **A product is added under load with no pause** | PRODUCT |
+| **A product is added under load with no pause** | Held: three were added at 103,000 events a second, with no error and the right total. The slowest call took 0.26 s, against 0.09 s before, beside other jobs |
 | **A backtest of a live run gives its windows and settled prices** | Held, in its test |
