@@ -69,6 +69,7 @@ func (o *Ownership) DecideSupport(e *shardpb.Entry, s Standing, now time.Duratio
 		change.HandBack = true
 	} else if !o.byOperator && change.Learned == nil && o.level(s) && o.twinCanPrice(s) {
 		o.leases.Rehome(change)
+		o.leases.RepeatMoves(change)
 	}
 	if proto.Size(change) == 0 {
 		o.gathered = nil

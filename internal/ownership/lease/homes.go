@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -47,6 +48,12 @@ func (t *Table) Rehome(c *leasepb.Change) {
 			c.HandOver = append(c.HandOver, raw)
 		}
 	}
+}
+
+// applyHomes records new homes. Each takes the place of any earlier handover of its zone.
+func (t *Table) applyHomes(latest *leasepb.Rehomed) {
+	maps.DeleteFunc(t.moves, func(z event.Cell, _ zone.Term) bool { return t.homeBy(latest, z) != t.presentHome(z) })
+	t.rehomed = latest
 }
 
 func (t *Table) hasOwnTerm(z event.Cell) bool { return t.zones[z] > t.zones[zone.AllOf(t.home(z))] }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"maps"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -67,7 +68,9 @@ func (c *counters) MayBorrow() bool { return !c.newLife }
 func (t *Table) Top() zone.Term { return max(t.zones.Top(), t.leaving.Top(), t.floor) }
 
 // AwaitsLevel reports whether a Change with Level would change anything.
-func (t *Table) AwaitsLevel() bool { return t.forced != 0 || t.newLife || t.outage || t.handedBack() }
+func (t *Table) AwaitsLevel() bool {
+	return t.forced != 0 || t.newLife || t.outage || t.handedBack() || t.movedAway()
+}
 
 // applyCounters follows the merge of the twin's zones, so that raises start from those.
 func (t *Table) applyCounters(c *leasepb.Change) {
@@ -89,13 +92,20 @@ func (t *Table) applyCounters(c *leasepb.Change) {
 		t.twinLife = 0
 	}
 	if c.Renew {
-		t.setZones(t.zones.Renew(t.home, t.life), t.leaving)
+		t.renew()
 		// A restore can repeat a floor that is a few strides ahead of the clock. Passing over whole nights would use the range terms up.
 		t.downtime = min(t.downtime, time.Hour)
 	}
 	if c.Opens || c.Renew {
 		t.passOverTerms()
 	}
+}
+
+// renew raises every zone to this life's floor. A zone that goes with its founding home gets no term of its own, which Rehome would take for an operator's move.
+func (t *Table) renew() {
+	current := maps.Clone(t.zones)
+	maps.DeleteFunc(current, func(z event.Cell, _ zone.Term) bool { return z > zone.AllOf(event.West) && !t.hasOwnTerm(z) })
+	t.setZones(t.zones.Merge(current.Renew(t.home, t.life)), t.leaving)
 }
 
 // passOverTerms skips every range term that can have been used during the downtime, in case the log is on an old copy of its disks.
@@ -133,6 +143,7 @@ func (t *Table) applyDatedRaise(c *leasepb.Change) {
 }
 
 func (t *Table) seize(from zone.Term) {
+	clear(t.moves)
 	t.setZones(t.zones.Merge(t.leaving).Seize(t.region, from), nil)
 }
 

@@ -151,6 +151,7 @@ type Checker struct {
 	failingSince  map[nodeWork]record.Time
 	histories     map[string][]*record.Call // the whole ones, by cell
 	finals        map[string]*finalRead
+	mismatches    []mismatch // those that wait for the histories
 	clashReported bool
 }
 
@@ -207,6 +208,7 @@ func (c *Checker) Finish() Verdict {
 	c.checkFinalsCover()
 	c.checkSteeringKept()
 	c.checkHistoriesCover()
+	c.blameMismatches()
 	c.checkLinearizable()
 	return c.verdict
 }

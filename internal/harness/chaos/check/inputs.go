@@ -75,21 +75,73 @@ func (c *Checker) checkInputs(call *record.Call, got record.Multiplier, line boo
 		watermarkMS = min(from.Add(-c.setup.ClockSlack).MS(), got.WatermarkMS)
 	}
 	earliest := max(c.timeline.faultySince(published), published.Add(-longestLag))
-	if line && call.End.Sub(published) < promptly {
+	prompt := line && call.End.Sub(published) < promptly
+	if prompt {
 		watermarkMS = got.WatermarkMS
 		earliest = max(earliest, min(record.FromMS(watermarkMS), published))
 	}
 	v := vantageOf(min(published.Add(grain), call.End), watermarkMS)
 	c.checkNeighbours(call, got, v, earliest.Add(-partialAge))
+	if c.recounts(call, got, v, earliest) {
+		return
+	}
+	m := mismatch{call, got, v, c.inputs(got, v, published.Add(-time.Second), published)}
+	if !prompt && c.recounts(call, got, vantageOf(v.by, 0), published.Add(-longestLag)) {
+		c.mismatches = append(c.mismatches, m)
+	} else {
+		c.blameInputs(m)
+	}
+}
+
+// recounts reports whether a publication has the inputs of some moment from earliest to its date.
+func (c *Checker) recounts(call *record.Call, got record.Multiplier, v vantage, earliest record.Time) bool {
 	named := c.steering.termsNamed(call, got)
-	for at := published; at >= earliest; at = at.Add(-time.Second) {
+	for at := record.FromMS(got.PublishedMS); at >= earliest; at = at.Add(-time.Second) {
 		f := c.inputs(got, v, at.Add(-time.Second), at)
 		if inBounds(f.demand, got.Demand) && inBounds(f.supply, got.Supply) && f.explain(got.Inputs, named) {
-			return
+			return true
 		}
 	}
-	f := c.inputs(got, v, published.Add(-time.Second), published)
-	c.blame(call, PriceInputs, "%+v, and the record allows %+v", got, f)
+	return false
+}
+
+// A mismatch is a publication that lacks the inputs which it was owed. Each is a violation.
+type mismatch struct {
+	call    *record.Call
+	got     record.Multiplier
+	owed    vantage
+	allowed findings
+}
+
+func (c *Checker) blameInputs(m mismatch) {
+	c.blame(m.call, PriceInputs, "%+v, and the record allows %+v", m.got, m.allowed)
+}
+
+// blameMismatches names the rule for each mismatch that older inputs could explain. Only the history has a publication's
+// own watermark. The publication was late if that watermark was partial and the inputs are right for it, and otherwise wrong.
+func (c *Checker) blameMismatches() {
+	for _, m := range c.mismatches {
+		watermarkMS, listed := c.ownWatermark(m.got)
+		watermark := record.FromMS(watermarkMS)
+		age := record.FromMS(m.got.PublishedMS).Sub(watermark)
+		if listed && partialAge <= age && age <= longestLag && c.recounts(m.call, m.got, vantageOf(m.owed.by, watermarkMS), watermark) {
+			c.blame(m.call, Stale, "%+v was published from inputs %v old while nothing was broken", m.got, age)
+		} else {
+			c.blameInputs(m)
+		}
+	}
+}
+
+// ownWatermark returns the watermark with which the history lists a publication.
+func (c *Checker) ownWatermark(got record.Multiplier) (watermarkMS int64, listed bool) {
+	for _, call := range c.histories[got.Cell] {
+		for _, m := range call.History.Publications {
+			if m.Version == got.Version && valueOf(m) == valueOf(got) {
+				return m.WatermarkMS, true
+			}
+		}
+	}
+	return 0, false
 }
 
 // checkStillRight holds a multiplier to its target, if its watermark shows that

@@ -101,3 +101,21 @@ func TestAReadMustHaveBeenInForce(t *testing.T) {
 		})
 	}
 }
+
+// A publication in calm lacks a rider who was acknowledged 3 s before its date. The history says whether its watermark covered that rider.
+func TestOldInputsAreLateOrWrongByTheirOwnWatermark(t *testing.T) {
+	for watermarkMS, breaks := range map[int64]Rule{4000: Stale, 5500: PriceInputs, 7800: PriceInputs} {
+		s := newStory()
+		newcomer := rider
+		newcomer.Actor = 987654321
+		s.send(west, 5000, "late", record.Ack{Accepted: 1}, newcomer)
+		listed := []record.Multiplier{*priceOf(s.price1), *priceOf(s.price2), *priceOf(s.handedOver), *priceOf(s.settled)}
+		listed[3].WatermarkMS = t0 + watermarkMS
+		for region := range record.Regions {
+			s.call(region, 21_000, 21_010, record.Call{History: &record.History{Cell: park, FromMS: t0, ToMS: t0 + 20_000, Publications: listed}})
+		}
+		if got := s.judge().ByRule; got[breaks] != 1 || got[Stale]+got[PriceInputs] != 1 {
+			t.Errorf("with a watermark of %d: want one %s, got %v", watermarkMS, breaks, got)
+		}
+	}
+}

@@ -1241,6 +1241,7 @@ type Table struct {
 	FromVersionOne bool      `protobuf:"varint,12,opt,name=from_version_one,json=fromVersionOne,proto3" json:"from_version_one,omitempty"`
 	Counters       *Counters `protobuf:"bytes,13,opt,name=counters,proto3" json:"counters,omitempty"`
 	Rehomed        *Rehomed  `protobuf:"bytes,30,opt,name=rehomed,proto3" json:"rehomed,omitempty"`
+	Moves          []*Move   `protobuf:"bytes,31,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1359,6 +1360,67 @@ func (x *Table) GetRehomed() *Rehomed {
 	return nil
 }
 
+func (x *Table) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// Move is a zone's handover that the two logs are not yet known to have both committed.
+type Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Zone  uint64                 `protobuf:"varint,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Counters.floor when the handover was last begun.
+	Floor         uint32 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Move) GetZone() uint64 {
+	if x != nil {
+		return x.Zone
+	}
+	return 0
+}
+
+func (x *Move) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 // Step is what a range's holder publishes at one time. The log fences it, and knows nothing of its body.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1386,7 +1448,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1460,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1473,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Step) GetRange() uint32 {
@@ -1500,7 +1562,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1574,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1587,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Recall) GetRange() uint32 {
@@ -1578,7 +1640,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1652,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1665,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recalled) GetRecall() *Recall {
@@ -1652,7 +1714,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1726,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1739,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Proposal) GetZonesSeen() uint64 {
@@ -1725,7 +1787,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1799,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1812,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Committed) GetSteps() []*Step {
@@ -1774,7 +1836,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1848,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1861,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Kept) GetCommitMs() int64 {
@@ -1838,7 +1900,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1912,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1925,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Question) GetSession() uint64 {
@@ -1917,7 +1979,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +1991,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2004,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Confirmation) GetQuestion() *Question {
@@ -2015,7 +2077,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2089,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2102,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadIndex) GetTerm() uint64 {
@@ -2075,7 +2137,7 @@ type Voter struct {
 
 func (x *Voter) Reset() {
 	*x = Voter{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2149,7 @@ func (x *Voter) String() string {
 func (*Voter) ProtoMessage() {}
 
 func (x *Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2162,7 @@ func (x *Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voter.ProtoReflect.Descriptor instead.
 func (*Voter) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Voter) GetNode() string {
@@ -2132,7 +2194,7 @@ type Bound struct {
 
 func (x *Bound) Reset() {
 	*x = Bound{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2206,7 @@ func (x *Bound) String() string {
 func (*Bound) ProtoMessage() {}
 
 func (x *Bound) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2219,7 @@ func (x *Bound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bound.ProtoReflect.Descriptor instead.
 func (*Bound) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Bound) GetEastIncarnation() uint64 {
@@ -2202,7 +2264,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2276,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2289,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Probe) GetSession() uint64 {
@@ -2272,7 +2334,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2346,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2359,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Positions) GetSession() uint64 {
@@ -2343,7 +2405,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[26]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2417,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[26]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2430,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{26}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Position) GetShard() uint32 {
@@ -2526,7 +2588,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"4\n" +
 	"\x06Expiry\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xa4\x04\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xd1\x04\n" +
 	"\x05Table\x124\n" +
 	"\bsessions\x18\x01 \x03(\v2\x18.twinsurge.lease.RenewalR\bsessions\x124\n" +
 	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12\x1b\n" +
@@ -2540,7 +2602,11 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\bborrowed\x18\t \x01(\bR\bborrowed\x12(\n" +
 	"\x10from_version_one\x18\f \x01(\bR\x0efromVersionOne\x125\n" +
 	"\bcounters\x18\r \x01(\v2\x19.twinsurge.lease.CountersR\bcounters\x122\n" +
-	"\arehomed\x18\x1e \x01(\v2\x18.twinsurge.lease.RehomedR\arehomed\"\x91\x02\n" +
+	"\arehomed\x18\x1e \x01(\v2\x18.twinsurge.lease.RehomedR\arehomed\x12+\n" +
+	"\x05moves\x18\x1f \x03(\v2\x15.twinsurge.lease.MoveR\x05moves\"0\n" +
+	"\x04Move\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\x04R\x04zone\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\rR\x05floor\"\x91\x02\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -2641,7 +2707,7 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_lease_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(Mode)(0),            // 0: twinsurge.lease.Mode
 	(*Renewal)(nil),      // 1: twinsurge.lease.Renewal
@@ -2657,20 +2723,21 @@ var file_twinsurge_lease_lease_proto_goTypes = []any{
 	(*Stance)(nil),       // 11: twinsurge.lease.Stance
 	(*Expiry)(nil),       // 12: twinsurge.lease.Expiry
 	(*Table)(nil),        // 13: twinsurge.lease.Table
-	(*Step)(nil),         // 14: twinsurge.lease.Step
-	(*Recall)(nil),       // 15: twinsurge.lease.Recall
-	(*Recalled)(nil),     // 16: twinsurge.lease.Recalled
-	(*Proposal)(nil),     // 17: twinsurge.lease.Proposal
-	(*Committed)(nil),    // 18: twinsurge.lease.Committed
-	(*Kept)(nil),         // 19: twinsurge.lease.Kept
-	(*Question)(nil),     // 20: twinsurge.lease.Question
-	(*Confirmation)(nil), // 21: twinsurge.lease.Confirmation
-	(*ReadIndex)(nil),    // 22: twinsurge.lease.ReadIndex
-	(*Voter)(nil),        // 23: twinsurge.lease.Voter
-	(*Bound)(nil),        // 24: twinsurge.lease.Bound
-	(*Probe)(nil),        // 25: twinsurge.lease.Probe
-	(*Positions)(nil),    // 26: twinsurge.lease.Positions
-	(*Position)(nil),     // 27: twinsurge.lease.Position
+	(*Move)(nil),         // 14: twinsurge.lease.Move
+	(*Step)(nil),         // 15: twinsurge.lease.Step
+	(*Recall)(nil),       // 16: twinsurge.lease.Recall
+	(*Recalled)(nil),     // 17: twinsurge.lease.Recalled
+	(*Proposal)(nil),     // 18: twinsurge.lease.Proposal
+	(*Committed)(nil),    // 19: twinsurge.lease.Committed
+	(*Kept)(nil),         // 20: twinsurge.lease.Kept
+	(*Question)(nil),     // 21: twinsurge.lease.Question
+	(*Confirmation)(nil), // 22: twinsurge.lease.Confirmation
+	(*ReadIndex)(nil),    // 23: twinsurge.lease.ReadIndex
+	(*Voter)(nil),        // 24: twinsurge.lease.Voter
+	(*Bound)(nil),        // 25: twinsurge.lease.Bound
+	(*Probe)(nil),        // 26: twinsurge.lease.Probe
+	(*Positions)(nil),    // 27: twinsurge.lease.Positions
+	(*Position)(nil),     // 28: twinsurge.lease.Position
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
@@ -2693,24 +2760,25 @@ var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	11, // 17: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
 	9,  // 18: twinsurge.lease.Table.counters:type_name -> twinsurge.lease.Counters
 	8,  // 19: twinsurge.lease.Table.rehomed:type_name -> twinsurge.lease.Rehomed
-	6,  // 20: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
-	15, // 21: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
-	14, // 22: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
-	6,  // 23: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
-	14, // 24: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
-	20, // 25: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
-	5,  // 26: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
-	6,  // 27: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
-	22, // 28: twinsurge.lease.Confirmation.read_index:type_name -> twinsurge.lease.ReadIndex
-	24, // 29: twinsurge.lease.Confirmation.bound:type_name -> twinsurge.lease.Bound
-	23, // 30: twinsurge.lease.ReadIndex.voters:type_name -> twinsurge.lease.Voter
-	22, // 31: twinsurge.lease.Bound.twin:type_name -> twinsurge.lease.ReadIndex
-	27, // 32: twinsurge.lease.Positions.positions:type_name -> twinsurge.lease.Position
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	14, // 20: twinsurge.lease.Table.moves:type_name -> twinsurge.lease.Move
+	6,  // 21: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
+	16, // 22: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
+	15, // 23: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
+	6,  // 24: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
+	15, // 25: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
+	21, // 26: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
+	5,  // 27: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
+	6,  // 28: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
+	23, // 29: twinsurge.lease.Confirmation.read_index:type_name -> twinsurge.lease.ReadIndex
+	25, // 30: twinsurge.lease.Confirmation.bound:type_name -> twinsurge.lease.Bound
+	24, // 31: twinsurge.lease.ReadIndex.voters:type_name -> twinsurge.lease.Voter
+	23, // 32: twinsurge.lease.Bound.twin:type_name -> twinsurge.lease.ReadIndex
+	28, // 33: twinsurge.lease.Positions.positions:type_name -> twinsurge.lease.Position
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_lease_lease_proto_init() }
@@ -2725,7 +2793,7 @@ func file_twinsurge_lease_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
