@@ -32,6 +32,13 @@ func TestAHandoverOutlastsANewLife(t *testing.T) {
 	}
 	faults := map[string]func(giver *region){
 		"both lose power": func(giver *region) { cutPower(giver); cutPower(giver.twin()) },
+		"the giver loses power first": func(giver *region) {
+			heal := isolate(giver, 0)
+			cutPower(giver)
+			giver.run.pass(5 * time.Second)
+			cutPower(giver.twin())
+			heal()
+		},
 		"the taker loses power first": func(giver *region) {
 			heal := isolate(giver, 0)
 			cutPower(giver.twin())
@@ -43,7 +50,7 @@ func TestAHandoverOutlastsANewLife(t *testing.T) {
 	for what, order := range orders {
 		for how, strike := range faults {
 			t.Run(what+", and "+how, func(t *testing.T) {
-				scenario(t, 3, calmRegions(3, 1), func(r *run, _, _ *region) {
+				scenario(t, 3, calmRegions(3, 6), func(r *run, _, _ *region) {
 					giver := r.regions[r.shape.cluster.Home(crowded.Zone())]
 					r.pass(5 * time.Second)
 					giver.awaitPrice(crowded)

@@ -106,8 +106,7 @@ func TestAReadMustHaveBeenInForce(t *testing.T) {
 func TestOldInputsAreLateOrWrongByTheirOwnWatermark(t *testing.T) {
 	for watermarkMS, breaks := range map[int64]Rule{4000: Stale, 5500: PriceInputs, 7800: PriceInputs} {
 		s := newStory()
-		newcomer := rider
-		newcomer.Actor = 987654321
+		newcomer := record.Event{TimeMS: t0, Cell: park, Kind: record.RideRequest, Actor: 20}
 		s.send(west, 5000, "late", record.Ack{Accepted: 1}, newcomer)
 		listed := []record.Multiplier{*priceOf(s.price1), *priceOf(s.price2), *priceOf(s.handedOver), *priceOf(s.settled)}
 		listed[3].WatermarkMS = t0 + watermarkMS
