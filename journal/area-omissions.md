@@ -52,4 +52,4 @@ The Go client already read them in batches, under the caller's context.
 
 `chaos` once had five of these, and no record. Reading the rule and the publisher found no wrong count, and one way for lateness to get that name.
 In calm the rule requires every event acknowledged 2 s before the date. A slow log may postpone a surge's date to a second after its draft, and another step's to about two, and a starved holder's watermark may be a second old at the draft.
-Such a price is partial when first given. Once it has been found still right it has a fresh watermark and its old inputs, which the rule then blames. That breaks promise 4, so the rule was left as it is. Whether the five were these is not known. [A sixth, with a record, was](bugs/JUDGE-INPUTS), and the rule now tells the two apart.
+Such a price is partial when first given. Once it has been found still right it has a fresh watermark and its old inputs, which the rule then blames. That breaks promise 4, so the rule was left as it is. Whether the five were these is not known. [A sixth, with a record, was](bugs/JUDGE-10-late-inputs-called-wrong.md), and the rule now tells the two apart.

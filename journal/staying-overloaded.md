@@ -67,4 +67,4 @@ The violation, with seed 2416599965, was a send that ended in EOF 11.5 s into a 
 The cost is that slow headers may now take 2 minutes too. Connections are bounded by their number, and strangers lose theirs first.
 
 **The last row failed, so no run has confirmed that fix.** Builds and tests had taken the same CPUs: the machine stalled for up to 1.8 s, and the clusters took a minute or more to be healthy before any fault.
-All violations but one were of time. That one, with seed 2857837882, was `price_inputs`: a demand of 66 for 72, published while a log of the twin had no leader, in a span that the judge took for calm. [It was late, and not wrong](bugs/JUDGE-INPUTS).
+All violations but one were of time. That one, with seed 2857837882, was `price_inputs`: a demand of 66 for 72, published while a log of the twin had no leader, in a span that the judge took for calm. [It was late, and not wrong](bugs/JUDGE-10-late-inputs-called-wrong.md).
