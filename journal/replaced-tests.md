@@ -186,3 +186,6 @@ It also tried to break what is new, and found four faults:
 Nothing broke in 40 seeds of handovers beside kills, pauses, stalls and one-way cuts (409 changes of holder), or in 160 storms with a send every 4 s, which lets logs go idle.
 `TestAMovingPriceOutlastsAPauseOfTheLog` fails 1 seed of 200, at 2,053 ms against 2,000, with 30 ms disks and clocks 125 ms off. It is left as it is.
 Its median is 1,637 ms; at 5727bcf5 that was 1,635, and the worst 1,976. `gateway/fastpath` was only read.
+
+The changes that this reading made were read in turn. Those to the relays' script, the backup's price and the later disk are at least as strict as before.
+The limit of 20 s for a passive standby is past promise 11, so that test is now marked as [STATE-39](bugs/STATE-39-a-passive-standby-relieves-late.md).

@@ -1,6 +1,3 @@
 # Work that is not ready
 
-Apply each with `git am -3`. Each carries its own journal entry.
-
-| patch | base | state |
-|---|---|---|
+It is kept here as patches for `git am -3`, each with its own journal entry. There is none at present.

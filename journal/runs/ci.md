@@ -24,3 +24,9 @@ Both ran beside other builds and tests at a lower priority, and both failed some
 - **Lanes share ports.** One process took the ports of another's cluster while that was down. A block is now reserved until its cluster's data is deleted.
 - **Fuzzing.** One worker for 160 s made 1.2 to 4.4 times the executions of 32 workers for 5 s, in five targets, so it now has 96 s. Thirty-six builds each instrumented the same packages, which was about 3,000 CPU-s; one build now goes first.
 - **Not tried:** starting the race lane at once. The other work would then have 7 cores for 11,000 CPU-s.
+
+## With idle logs and the new features
+
+At f49f5e12, beside other work, the whole took 1,489 s. Clusters under the race detector fell to 6,800 CPU-s, but still took 913 s on 15 cores, so that lane is now bound by how many tests run at once.
+Four steps failed, for two causes. Fuzzing found that a generated decoder let a step through whose node's name is not UTF-8, and the saved input then failed two later steps. And a planted bug no longer compiled.
+`make test` then took 558 s on 5 cores, beside the rest of that run.

@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
@@ -211,12 +212,12 @@ func TestAReplicaThatKeepsFailingIsNotHandedTheLease(t *testing.T) {
 
 // It is never so far behind as to count as lagging, yet its moving prices are often partial.
 func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
-	oneCell(t, starvePublisher(5*time.Second))
+	oneCell(t, starvePublisher(5*time.Second, t.Errorf))
 }
 
 // A passive standby wakes only once the lateness has lasted, and must then keep up for timing.Gone.
 func TestAPublisherThatIsShortOfCPUWakesItsPassiveStandby(t *testing.T) {
-	oneCell(t, starvePublisher(2*timing.Gone), func(s *shape) { s.passive = true })
+	oneCell(t, starvePublisher(2*timing.Gone, known.Bug(t, "STATE-39").Errorf), func(s *shape) { s.passive = true })
 }
 
 func TestNoPassiveStandbyWakesIfEveryNodeIsShortOfCPU(t *testing.T) {
@@ -239,8 +240,8 @@ func TestNoPassiveStandbyWakesIfEveryNodeIsShortOfCPU(t *testing.T) {
 	})
 }
 
-// starvePublisher returns a script that allows partial prices only for a time.
-func starvePublisher(allowed time.Duration) func(*run, *region, event.Cell, event.Range) {
+// starvePublisher returns a script that allows partial prices only for a time. Those that outlast the promised 5 s go to late.
+func starvePublisher(allowed time.Duration, late func(string, ...any)) func(*run, *region, event.Cell, event.Range) {
 	return func(r *run, g *region, cell event.Cell, id event.Range) {
 		r.pass(15 * time.Second)
 		preferred := g.find(g.plan.Ranges[id].Replicas[0])
@@ -265,6 +266,8 @@ func starvePublisher(allowed time.Duration) func(*run, *region, event.Cell, even
 		}
 		if lastPartial > allowed || answers < 7350 {
 			r.fail(fmt.Errorf("%d of %d answers were partial, the last after %v", partial, answers, lastPartial))
+		} else if lastPartial > 5*time.Second {
+			late("prices were partial for %v", lastPartial)
 		}
 		r.expect(45*time.Second, func() error {
 			if _, err := preferred.Prices.Multiplier(cell); err != nil {
