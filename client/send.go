@@ -77,7 +77,8 @@ func (c *Client) SendEachAsync(ctx context.Context, b Batch, done func(Ack, erro
 }
 
 func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, error)) error {
-	if err := b.check(c.Grid()); err != nil {
+	grid := c.grid.Load()
+	if err := b.check(*grid); err != nil {
 		return err
 	}
 	weight := int64(min(len(b.Events), c.cfg.MaxBufferedEvents))
@@ -85,6 +86,10 @@ func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, e
 		return err
 	}
 	d := &delivery{ctx: ctx, each: each, reserved: b.Reserved, done: done, release: c.room.Release, held: weight}
+	// The nodes of version 3 give no cluster's name, and refuse a numbering as an unknown field.
+	if len(grid.Products)+len(grid.Signals) > 0 && c.ClusterName() != "" {
+		d.grid = grid
+	}
 	c.enqueueAll(d.split(b, len(c.table.Load().own.shards)))
 	return nil
 }
@@ -144,7 +149,8 @@ func (c *Client) reserve(ctx context.Context, events int64) error {
 // delivery joins the outcomes of a batch's pieces.
 type delivery struct {
 	ctx      context.Context
-	each     bool // a refused event is taken out, and the rest go on
+	grid     *Grid // nil unless the pieces are to have a numbering
+	each     bool  // a refused event is taken out, and the rest go on
 	reserved bool
 	done     func(Ack, error)
 	release  func(events int64) // gives back room in the buffer
@@ -187,6 +193,11 @@ func (d *delivery) newPiece(source string, seq uint64, events []Event, first, sh
 	packed := &apiv1.Batch{Source: source, FirstSeq: seq, Packed: event.AppendBlock(make([]byte, 0, 64+12*len(events)), events)}
 	if d.reserved {
 		packed.Reserved = new(true)
+	}
+	if d.grid != nil {
+		if numbering := event.Numbering(*d.grid, events); numbering != 0 {
+			packed.Numbering = new(numbering)
+		}
 	}
 	return piece{delivery: d, packed: packed, first: first, events: len(events), shard: shard}
 }
