@@ -128,6 +128,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [catch-up](runs/catch-up.md) | Drains, moves and restarts, on small machines and at the full load |
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
 | [separate-machines](runs/separate-machines.md) | Real power cuts, and the standard reads on 24 and 96 machines |
+| [separate-machines-again](runs/separate-machines-again.md) | The same with the reworked reads, a lost domain, rising load and growth; what fills first |
 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
 and [certificates and tokens](../docs/guides/security.md).

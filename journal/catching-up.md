@@ -1,6 +1,6 @@
 # Catching up, and a partitioned domain
 
-[Separate machines](runs/separate-machines.md) showed a busy region that never caught up, and a partitioned domain that cost 20 s each way. **None of the changes below has been run on such machines.**
+[Separate machines](runs/separate-machines.md) showed a busy region that never caught up, and a partitioned domain that cost 20 s each way. The changes below were [run on such machines](runs/separate-machines-again.md) only later, and together.
 Each cause was found by reading, and is shown by a test in simulated time that fails without its fix. The runs on real processes shared one busy machine.
 
 ## A guaranteed share

@@ -27,13 +27,13 @@ An interval of 10 s is *excepted* if a host took a quarter of some server's time
 | 2 × 12 | f12b9072 | 60 | 1.77M | **1.3M** | 79,000 | seconds | shed | 2.8 s | 3 of 6 |
 | 2 × 12 | 03c1d3bf | 160 | 2.00M | 0 | 89,000 | 101 | **589** | 4.4 s | 14 of 16 |
 | 2 × 48 | 03c1d3bf | 60 | 2.00M | 0 | 88,000 | 240 | **621** | 5.8 s | all |
-@R1@
+| 2 × 48 | 93602360 | 70 | 2.00M | 0 | 76,000 | 6,605 | **15,667** | 10 s | all |
 | 2 × 48, four senders, 300,000 cells | 0c22baed | 40 | 2.00M | 0 | 62,000 | 8,000 | **18,227** | 5.9 s | all |
 | The same | 0c22baed | 40 | 2.00M | 0 | 86,000 | 366 | **4,429** | 3.9 s | all |
 | **The same with 4 shards**, grown from 2 × 3 | 0c22baed | 40 | 2.00M | 0 | 101,000 | 79 | 87 | 1.1 s | all |
 
-A watermark's age is as the Go client got it, so it includes the wait of a read that was refused at first. In the second row the two intervals that are not excepted had acks of 122 and 166 ms, and nothing partial, but some wide reads failed.
-That run's watch was not kept. The first row is a cold start that went wrong: a stalled leader made both regions' throttles strict, and the east's intake then grew by 7% a second.
+A watermark's age is as the Go client got it, so it includes the wait of a read that was refused at first. In the second row the two intervals that are not excepted had acks of 122 and 166 ms, and no watermark a second old, but some wide reads failed.
+That run's watch was not kept. The first row is a cold start that went wrong: the east's intake fell, and then grew by 7% a second, as under a strict throttle. The acks of seconds on 2 × 48 came from cold starts too, and lasted 10 to 40 s, with answers partial for up to 25.
 
 The busiest node had 1,500 messages a second, where it had 12,500. Four shards are enough for this load and cheaper: 11 cores and 63,000 packets a second between nodes, against 15 and 106,000.
 
@@ -52,10 +52,16 @@ The east's backlog gained nothing for half a minute, and then 0.7 s a second. Af
 
 Sixteen of the east's 48 machines were partitioned under the standard load with its reads (`--scenario kill-node`, as `kill-domain` needs a cluster of its own).
 
-@DOMAIN@
+| commit | shed | longest gap in multipliers | partial windows | ack p99, ms: the loss | the replacement | the return | cells read a second |
+|---|--:|--:|---|--:|--:|--:|--:|
+| 03c1d3bf | 0 | 4.1 s; **18** by the Go client | **2 of 100 for a second**, 87 s in | **419** | **1,984** | **290** | 67,000 to 113,000 |
+| 93602360 | 0 | 4.2 s; 3.1 by the Go client | None | **1,011** | **298** | **330** | 67,000 to 96,000 |
+
+Gaps and partial windows are the watch's. In both runs the Go client also got some answers over 2 s old. Every interval is excepted, and both recounts, of 464 million events, were right.
+The client's long gaps were small reads held behind wide ones, which was mended between the runs.
 
 In the first run the worst spell came a minute after the loss, when the logs' dead voters were replaced. **A replacement inherited the dead leader's place in the plan**, so five logs changed leader again, three of them twice.
-Log 0 went to the busiest node, which had 15 ranges, and a new leader refused known cells with a fifth of their room in use. The planner now keeps the successor first (`keepSuccessor`). In its model, 8 of 14 leaders moved before, and none does now.
+Log 0 went to the busiest node, which had 15 ranges, and events were refused for want of room for cells, with a fifth of that in use. The planner now keeps the successor first (`keepSuccessor`). In its model, 8 of 14 leaders moved before, and none does now. In the second run two still did, for reasons that were not traced, and no cell was refused.
 
 ## Events and reads together
 
@@ -70,13 +76,13 @@ Each step is a run of 40 s from an idle cluster, with four senders of eight core
 | Trial: the twin's limit remembers, and allows 250 ms more; the client binds a wide read once | 6.0, 78 | 5.8 | **7.9**, 80 | 6.7 |
 
 The first also took 4.0 and 82, of 4 and 200. In every step acks took seconds and some answers were partial, so **the most that was held is the standard load**. The mean levels off, but single intervals fall by half, and reads end below what the standard load gets.
-The median machine was at most 60% busy. [The trials' code](../patches/large-regions.patch) is not in the product, since the gates on overload were not run with it.
+The median machine was at most 60% busy. [The trials' code](../patches/large-regions.patch) (less the two changed numbers) is not in the product, since the gates on overload were not run with it.
 
 ### What fills first
 
 **1. Wide reads, at whichever node is weakest.** A read of 300 scattered cells calls nearly every node, so more machines don't divide that work. With 14 shards, 5 of the 96 were limiting reads at any moment of the standard load, and 15 at three times it.
 No wide read begins while one node is in arrears, so little more than the single reads gets through. In 76 to 96% of those samples the node was holding reads to 4 ms of delay, as a surge. It learns its ordinary rate only while it has no limit, and these machines' delay is 2 to 5 ms in calm.
-Without that rule the standard reads were all answered, and 40% more in the overload.
+In the one trial without that rule, the standard reads were all answered, and 40% more in the overload.
 
 **2. The twin's limit on intake** (`ingest/twinlimit.go`) was the binding one in both leaders' traces that were read. It takes the least lag that the twin has ever had for its baseline, and allows no growth from 450 ms above that.
 One log stayed near 1.3 MB a second for a minute with events queued, and its own ranges 200 ms behind. The suspect is that a busy large region pulls less often, which adds a constant lag.
