@@ -124,7 +124,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [inputs](runs/inputs.md) | Kafka topics, files and proxies, checked on one commit |
 | [summary](runs/summary.md) | The figures at 03d6772 in one place, with their profiles and comparisons |
 | [one-machine](runs/one-machine.md) | Cost and latency on one machine, against earlier commits |
-| [full-load](runs/full-load.md) | The full load and its failures, on eight machines |
+| [full-load](runs/full-load.md) | The full load and its failures, on eight machines; version 4 against version 3 on one |
 | [catch-up](runs/catch-up.md) | Drains, moves and restarts, on small machines and at the full load |
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
 | [separate-machines](runs/separate-machines.md) | Real power cuts, and the standard reads on 24 and 96 machines |

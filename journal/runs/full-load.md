@@ -2,6 +2,7 @@
 
 2M events a second over 3M cells, with full windows and 100,000 cells read a second. Each region is four virtual machines of 4 cores and 16 GiB, 80 ms from the other;
 two more machines send. [performance.md](one-machine.md) has the one-machine figures, and [results/full-load](results/full-load) each run's report.
+The later runs of [version 4](#version-4-on-one-machine) are at the end.
 
 **Every recount was right, and the load needs 6.7 of the 32 cores. The failures held their gates. The steady run missed its gates for reads and acks**, in 7 of its 181 intervals.
 The machines share their hosts, and in each of those 7 the host had taken a third or more of a sender's time.
@@ -100,3 +101,64 @@ the runs before.
     scripts/plot report.json server_cores ack_p99_ms:100 read_p99_ms:20 fresh_p99_ms:500 rss_bytes disk_bytes > steady.svg
 
 For a failure, add its `--scenario` and cause the fault yourself; see [bench.md](../../docs/reference/bench.md).
+
+## Version 4, on one machine
+
+The questions were what version 4 gains at the full load, and whether a passive standby holds the gate for a dead node there. The machine was a virtual EPYC of 32 cores that ran nothing else.
+Each release ran its own benchmark and client. These are all the runs, in their order. **Every recount was right, and nothing was shed. No run had full windows**, whose fill alone takes over 8 minutes.
+
+### Steady, with reads
+
+    scripts/on-cores 8 /tmp/run --scale 1 --fill 1m --settle 20s --duration 30s
+
+| commit | cores | thousand events per CPU-second | ack p99, ms | single read | 300 cells | fresh | price | memory, GiB | disk, GB | state, bytes an event | fill, million a second | missed gates |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 49e901c7 | 6.60 | 303 | 45.9 | **25.7** | 27.9 | 285 | 547 | 11.16 | 10.25 | 5.68 | 3.8 | single read |
+| ea4957cd | 3.75 | 533 | 61.5 | 10.1 | 9.2 | 272 | 611 | 8.85 | 14.28 | 5.84 | 6.0 | none |
+| 49e901c7 | 6.36 | 315 | 44.5 | **26.7** | 28.7 | 269 | 608 | 10.67 | 9.69 | 5.89 | 4.2 | single read |
+| ea4957cd | 3.96 | 505 | 64.3 | 10.3 | 11.2 | 272 | 611 | 8.24 | 13.81 | 5.64 | 5.6 | none |
+| 49e901c7 | 6.49 | 308 | 45.1 | **25.7** | 31.7 | 275 | 608 | 11.04 | 10.09 | 5.60 | 3.9 | single read |
+| ea4957cd | 3.74 | 535 | 62.7 | 10.9 | 15.2 | 262 | 678 | 8.60 | 13.89 | 5.62 | 5.6 | none |
+
+By the medians a CPU-second takes 1.73 times as many events, which still **misses** the target of 600,000. Acks are 18 ms slower, as expected without [the half beat](../wake-ups.md#the-half-beat). Disk is 4 GB larger, which was not traced.
+The older release fills more slowly, so its windows held some 20 to 30 s more, which flatters the gain in memory. During version 4's first run of this and the next table, the CPUs waited 47 s in all for the host; in the others, 1 to 4 s.
+
+### A node killed
+
+    scripts/on-cores 12 /tmp/run --scale 1 --scenario kill-node --fill 10s --settle 30s --fault-at 15s --fault-for 10s --duration 40s
+
+The kill comes 63 to 73 s into the run, after the 15 to 45 s in which standbys turn passive. That they had was not checked in status. The node is dead for 10 s in place of the default 30, to fit the time.
+
+| commit | fresh p99, ms (2,000) | multiplier missing, ms (3,000) | ack p99 | single read | 300 cells | price | ready after, s | cores | memory, GiB | disk, GB |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 49e901c7 | 426 | 2,176 | 384 | 781 | 19 | 1,920 | 6.9 | 7.73 | 9.57 | 8.68 |
+| ea4957cd | 1,242 | 2,022 | 402 | 2,202 | 1,165 | 2,304 | 2.3 | 4.88 | 7.62 | 9.81 |
+| 49e901c7 | 531 | 1,830 | 309 | 1,043 | 22 | 2,445 | 7.1 | 7.53 | 9.44 | 8.51 |
+| ea4957cd | 1,216 | 1,971 | 73 | **failed** | 1,197 | 1,606 | 1.8 | 4.24 | 7.32 | 9.40 |
+| 49e901c7 | 637 | 2,138 | 174 | 864 | 23 | 720 | 10.9 | 8.16 | 9.87 | 9.25 |
+| ea4957cd | 1,920 | 2,432 | 512 | **failed** | 1,728 | 1,741 | 2.5 | 4.83 | 7.55 | 9.69 |
+
+The gate held in all six, once by only 80 ms. **Reads, which this gate doesn't judge, got worse.** "Failed" means that over 1% of the single reads in the 10 s of the kill got no answer; the report doesn't say with what error, and it was not traced.
+In the next 10 s, in which the node returned, version 4's single reads had a p99 of 26, 13 and 71 ms. A run with `--node-flag=--passive-standby-from=-1` would show how much is the passive standby's doing.
+
+### A region killed, without reads
+
+    scripts/on-cores 16 /tmp/run --scale 1 --reads 0 --scenario kill-region --fill 3m --settle 15s --fault-at 30s --fault-for 10s --duration 60s
+
+Only 93602360 was run. The windows held five and a half to six minutes at the kill. Every gate held, but the target of 15 s is for full windows.
+
+| | run 1 | run 2 | run 3 |
+|---|--:|--:|--:|
+| Cores, in each 10 s before the kill | 3.91, 3.75, 3.43 | 3.29, 3.23, 3.05 | 3.25, 2.96, 3.07 |
+| Thousand events per CPU-second in those (900: **missed**) | 512, 533, 583 | 608, 620, 656 | 615, 676, 652 |
+| Memory before the kill; at its peak, GiB | 12.04; 12.20 | 11.84; 11.97 | 12.42; 12.65 |
+| Disk at its peak; at the end, GB | 22.2; 19.9 | 21.4; 18.4 | 21.7; 19.0 |
+| State at the end, bytes an event | 3.88 | 4.05 | 3.88 |
+| `restart_s` | 8.8 | 6.8 | 7.5 |
+| A multiplier missing, the 10 s of death included, s | 18.0 | 16.7 | 16.9 |
+| Cores in the 10 s after the start; in the next | 14.2; 6.1 | 13.8; 5.2 | 13.4; 5.1 |
+| Ack p99, ms | 92 | 83 | **432** |
+| Fresh p99; oldest watermark, 10 to 20 s after the start, s | 4.0; 10.0 | 3.7; 10.0 | 3.5; 10.5 |
+| Fill, million a second | 5.0 | 5.8 | 5.7 |
+
+**Serving is not being level**: answers were still partial after `restart_s`, and the measurement ended 20 s after the start. Each run had sends refused as `overloaded`, first during its fill.
