@@ -59,3 +59,20 @@ The suspect is the 10 s that a new connection is given for its first request, in
 
 **20 minutes with every fault**, seed 1640047991, on 3 CPUs: 1,481,523 events, and `narrow_cut`, `wrong_clock_cut` and `stampede` held. **It failed with 3 `stale`**, all at the start of two streams.
 A quiet range's snapshot was vouched for only by its last step. A snapshot now waits up to 0.5 s for the holders' reports. No long run has been made since, nor one with a witness.
+
+## With passive standbys
+
+**Chaos.** Two runs of 20 minutes at 68beb1ed, on four cores each with their data in memory, had no violation: one with `--passive --default-ranges`, and one with `--witness`.
+
+**Seeds.** 24,500 fresh ones ran on changing code. None showed a lost event or a wrong answer. Four early failures are mended (8002760, 8003338, 8007980, 1008019117). **Four of the last 8,000 are stuck, and have no marked test yet.**
+That is a higher rate than before, so the latest changes to recovery and the planner are suspects.
+
+| seed | at | what is known |
+|---|---|---|
+| 1008033432 | 89f9587e | After an abandon and a rebuild, one log of three stays `rebuilding`, though every range is served |
+| 8038406 | e0a9e8bf | The east's plan never settles. Not traced |
+| 8040076 | eebc9cfa | The same. Two replicas stay `joining`, one of them on another history, and the leader keeps four voters and a learner |
+| 1008045467 | eebc9cfa | A log replica is unwell. Not traced |
+
+**`TestAnUpgradedKafkaSourceCountsEachRecordOnce` failed once** at 89f9587e, in "a region at a time, through elections". The source logged that Kafka had lost a partition's end, went back from 140 to 0, and a lag of 150 then stood for three minutes. The test ended before its recount.
+The imitation broker answers -1 for an epoch's end while the next epoch has no record, which would explain the reset, but not the standing lag. The test is unchanged, and six more runs of that case, made to reproduce it, passed.
