@@ -73,6 +73,15 @@ So the connector sends the last few records before each offset again, and takes 
 
 On busy cores, the script of REP-2 once failed for another reason: the source started before the broker had heard of its dead-letter topic, and exited. A missing topic is now looked for five times, a second apart.
 
+## A lag that stood after a reset
+
+A source went back from offset 140 to 0 after an election, and then gave a lag of 150 for three minutes. The first guess was that the client had stopped fetching. It had read and stored all 150.
+franz-go reports a reset as an error at the end of a poll. If the source is busy for a moment, that poll also has the records from after the reset, and the source moved its position past them and then back.
+On a quiet partition the position stayed there, and was committed. Nothing was lost or counted twice. A real truncation could do the same.
+
+A poll's resets are now heeded before its records, which are never from before one: the client drops what it has buffered when it checks an epoch.
+A poll that outlasted two rebalances could also move a position back, and is now ignored.
+
 ## Writing
 
 Reading a topic's settings at the start needs a right that a producer seldom has, and misses later changes. So the writer learns from refusals: it asks for the limit then, and halves its batches if it may not.

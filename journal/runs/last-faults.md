@@ -75,4 +75,4 @@ That is a higher rate than before, so the latest changes to recovery and the pla
 | 1008045467 | eebc9cfa | A log replica is unwell. Not traced |
 
 **`TestAnUpgradedKafkaSourceCountsEachRecordOnce` failed once** at 89f9587e, in "a region at a time, through elections". The source logged that Kafka had lost a partition's end, went back from 140 to 0, and a lag of 150 then stood for three minutes. The test ended before its recount.
-The imitation broker answers -1 for an epoch's end while the next epoch has no record, which would explain the reset, but not the standing lag. The test is unchanged, and six more runs of that case, made to reproduce it, passed.
+The imitation broker answers -1 for an epoch's end while the next epoch has no record, which would explain the reset, but not the standing lag. The test is unchanged, and six more runs of that case, made to reproduce it, passed. It was [traced and fixed](../kafka-identity.md#a-lag-that-stood-after-a-reset) later.

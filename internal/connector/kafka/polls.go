@@ -96,20 +96,22 @@ func (s *session) finish(ctx context.Context, p *poll) error {
 	if err := s.await(ctx, p); err != nil {
 		return err
 	}
+	// The client lists a reset after a poll's records, though it has fetched those from where the reset left it.
+	for _, failure := range p.fetches.Errors() {
+		if err := s.heedFailure(failure, p.fetchedAt); err != nil {
+			return err
+		}
+	}
 	at := s.positions.all()
+	fetchedAt := p.fetchedAt
 	p.fetches.EachPartition(func(p kgo.FetchTopicPartition) {
 		if from, owned := at[p.Partition]; owned && len(p.Records) > 0 {
 			s.reportExpired(p.Partition, from.Offset, min(p.LogStartOffset, p.Records[0].Offset))
 			last := p.Records[len(p.Records)-1]
 			at[p.Partition] = kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}
-			s.positions.move(p.Partition, at[p.Partition])
+			s.positions.move(p.Partition, at[p.Partition], fetchedAt)
 		}
 	})
-	for _, failure := range p.fetches.Errors() {
-		if err := s.heedFailure(failure); err != nil {
-			return err
-		}
-	}
 	if p.fetches.NumRecords() == maxPollRecords {
 		return nil
 	}

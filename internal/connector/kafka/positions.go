@@ -3,6 +3,7 @@ package kafka
 import (
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
@@ -15,16 +16,18 @@ type positions struct {
 	mu     sync.Mutex
 	next   map[int32]kgo.EpochOffset
 	stored map[int32]kgo.EpochOffset // what this connector has committed
+	taken  map[int32]time.Time
 }
 
 func newPositions() *positions {
-	return &positions{next: map[int32]kgo.EpochOffset{}, stored: map[int32]kgo.EpochOffset{}}
+	return &positions{next: map[int32]kgo.EpochOffset{}, stored: map[int32]kgo.EpochOffset{}, taken: map[int32]time.Time{}}
 }
 
 func (p *positions) take(partition int32, at kgo.EpochOffset) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.next[partition] = at
+	p.taken[partition] = time.Now()
 	delete(p.stored, partition)
 }
 
@@ -36,11 +39,11 @@ func (p *positions) release(partitions []int32) {
 	}
 }
 
-// move ignores a partition that was released while its records were being stored.
-func (p *positions) move(partition int32, to kgo.EpochOffset) {
+// move ignores a partition that was released while its records were being stored, even if the group has given it back since.
+func (p *positions) move(partition int32, to kgo.EpochOffset, fetchedAt time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if _, owned := p.next[partition]; owned {
+	if _, owned := p.next[partition]; owned && !fetchedAt.Before(p.taken[partition]) {
 		p.next[partition] = to
 	}
 }

@@ -162,14 +162,14 @@ func (s *session) renewNames(ctx context.Context) {
 	}
 }
 
-func (s *session) heedFailure(failure kgo.FetchError) error {
+func (s *session) heedFailure(failure kgo.FetchError, fetchedAt time.Time) error {
 	loss, truncated := errors.AsType[*kgo.ErrDataLoss](failure.Err)
 	switch {
 	case truncated:
 		s.meters.truncations.Inc()
 		s.Logger.Warn("Kafka has lost the end of a partition; its records that were read stay counted, and those that take their offsets count too",
 			"partition", loss.Partition, "read_to", loss.ConsumedTo, "going_on_from", loss.ResetTo)
-		s.positions.move(loss.Partition, kgo.EpochOffset{Epoch: loss.ResetToEpoch, Offset: loss.ResetTo})
+		s.positions.move(loss.Partition, kgo.EpochOffset{Epoch: loss.ResetToEpoch, Offset: loss.ResetTo}, fetchedAt)
 	case errors.Is(failure.Err, kerr.InconsistentGroupProtocol):
 		return fmt.Errorf("the group %s has members that don't feed this cluster: %w", s.group, errStartOver)
 	case errors.Is(failure.Err, errOthersGroup), errors.Is(failure.Err, errStartOver), client.ReasonOf(failure.Err) != "": // from resume

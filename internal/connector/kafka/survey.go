@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
@@ -61,11 +62,12 @@ func (s *session) heedSurvey(surveyed survey) error {
 	if surveyed.madeAnew {
 		return errMadeAnew
 	}
+	now := time.Now()
 	at := s.positions.all()
 	for partition, gap := range surveyed.gaps {
 		if from, owned := at[partition]; owned && from == gap.from && gap.to.Offset > from.Offset {
 			s.reportExpired(partition, from.Offset, gap.start)
-			s.positions.move(partition, gap.to)
+			s.positions.move(partition, gap.to, now)
 		}
 	}
 	return nil
