@@ -1722,6 +1722,11 @@ components:
                     type: array
                     items:
                         $ref: '#/components/schemas/Routes_Choice'
+                added_shards:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Routes_Choice'
+                    description: The logs that were added after the founding, and take events. They are numbered on from shards.
         Rule:
             type: object
             properties:
@@ -2105,6 +2110,13 @@ components:
                 twin_refused:
                     type: boolean
                     description: The other region's log is refused, so neither ships to the other. From the leader only.
+                adding:
+                    type: boolean
+                    description: The log was added to a running cluster, and takes no events yet.
+                wanted_shards:
+                    type: integer
+                    description: How many logs the region should have, as far as this replica knows. Zero until that is more than it was founded with.
+                    format: uint32
             description: One replica's view of a log shard.
         Shards:
             type: object

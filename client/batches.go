@@ -25,7 +25,7 @@ func (c *Client) ListBatchesAt(ctx context.Context, source string, firstSeq uint
 }
 
 func (c *Client) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
-	shard := event.ShardOf(req.Source, req.Page<<event.PageBits, len(c.table.Load().own.shards))
+	shard := event.ShardOf(req.Source, req.Page<<event.PageBits, c.Shards())
 	return ask(ctx, c, shardRoute(int(shard)), 0, func(ctx context.Context, n *node) (*apiv1.ListBatchesResponse, error) {
 		return message(n.api().ListBatches(ctx, connect.NewRequest(req)))
 	})
@@ -48,7 +48,7 @@ func (c *Client) ReservePages(ctx context.Context, source string, pages ...uint6
 		batches = append(batches, &apiv1.Batch{Source: source, FirstSeq: page << event.PageBits, Reserved: new(true)})
 	}
 	for some := range slices.Chunk(batches, pagesPerRequest) {
-		shard := event.ShardOf(source, some[0].FirstSeq, len(c.table.Load().own.shards))
+		shard := event.ShardOf(source, some[0].FirstSeq, c.Shards())
 		if _, err := ask(ctx, c, shardRoute(int(shard)), 0, func(ctx context.Context, n *node) (*apiv1.SendResponse, error) {
 			return message(n.api().Send(ctx, connect.NewRequest(&apiv1.SendRequest{Batches: some})))
 		}); err != nil {

@@ -157,8 +157,23 @@ func (c *Client) Region() string { return c.table.Load().own.name }
 // ClusterName returns the cluster's name, as status shows it.
 func (c *Client) ClusterName() string { return c.table.Load().name }
 
-// Shards returns how many logs each region has.
-func (c *Client) Shards() int { return len(c.table.Load().own.shards) }
+// Shards returns how many logs each region was founded with.
+func (c *Client) Shards() int { return c.table.Load().own.founding }
+
+// Spread returns a source's name that uses all of the cluster's logs, those added by --total-shards included.
+// It is name itself if none has been added, and otherwise up to 10 bytes longer.
+//
+// The result is the source, and changes as the cluster grows. So keep it with the events: resent under another, they count again.
+func (c *Client) Spread(name string) string {
+	own := c.table.Load().own
+	if len(own.shards) == own.founding {
+		return name
+	}
+	if spread := event.Spread(name, len(own.shards)); len(spread) <= event.MaxSourceBytes {
+		return spread
+	}
+	return name
+}
 
 // Resolution returns the H3 resolution of the cluster's cells. It refuses any other.
 func (c *Client) Resolution() int { return c.Grid().Resolution }

@@ -40,6 +40,7 @@ type region struct {
 	name           string
 	nodes          []*node
 	shards, ranges [][]*node // best first
+	founding       int       // of the shards
 	spares         []*node   // any node forwards
 	partitioner    event.Partitioner
 
@@ -207,7 +208,9 @@ func (c *Client) newRegion(described *apiv1.Routes_Region, rangeResolution uint3
 	for _, n := range described.Nodes {
 		r.nodes = append(r.nodes, c.nodeAt(n.Url))
 	}
-	r.shards, r.ranges = r.resolve(described.Shards), r.resolve(described.Ranges)
+	r.founding = len(described.Shards)
+	r.shards = r.resolve(slices.Concat(described.Shards, described.AddedShards))
+	r.ranges = r.resolve(described.Ranges)
 	for _, i := range rand.Perm(len(r.nodes)) {
 		if len(r.spares) < spareNodes && !described.Nodes[i].Down {
 			r.spares = append(r.spares, r.nodes[i])

@@ -90,7 +90,7 @@ func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, e
 	if len(grid.Products)+len(grid.Signals) > 0 && c.ClusterName() != "" {
 		d.grid = grid
 	}
-	c.enqueueAll(d.split(b, len(c.table.Load().own.shards)))
+	c.enqueueAll(d.split(b, c.Shards()))
 	return nil
 }
 

@@ -3588,12 +3588,14 @@ func (x *Routes_Choice) GetNodes() []uint32 {
 }
 
 type Routes_Region struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Nodes         []*Routes_Node         `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Shards        []*Routes_Choice       `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
-	Ranges        []*Routes_Choice       `protobuf:"bytes,5,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Nodes   []*Routes_Node         `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Shards  []*Routes_Choice       `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	Ranges  []*Routes_Choice       `protobuf:"bytes,5,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The logs that were added after the founding, and take events. They are numbered on from shards.
+	AddedShards   []*Routes_Choice `protobuf:"bytes,20,rep,name=added_shards,json=addedShards,proto3" json:"added_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3659,6 +3661,13 @@ func (x *Routes_Region) GetShards() []*Routes_Choice {
 func (x *Routes_Region) GetRanges() []*Routes_Choice {
 	if x != nil {
 		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Routes_Region) GetAddedShards() []*Routes_Choice {
+	if x != nil {
+		return x.AddedShards
 	}
 	return nil
 }
@@ -3959,7 +3968,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\adate_ms\x18\x05 \x01(\x03R\x06dateMs\x12\x12\n" +
 	"\x04rows\x18\x06 \x01(\fR\x04rows\"(\n" +
 	"\x10GetRoutesRequest\x12\x14\n" +
-	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xa6\x04\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xe6\x04\n" +
 	"\x06Routes\x125\n" +
 	"\aregions\x18\x01 \x03(\v2\x1b.twinsurge.v1.Routes.RegionR\aregions\x12\x1e\n" +
 	"\n" +
@@ -3974,13 +3983,14 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
 	"\x04down\x18\x03 \x01(\bR\x04down\x1a\x1e\n" +
 	"\x06Choice\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x1a\xd1\x01\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x1a\x91\x02\n" +
 	"\x06Region\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x19.twinsurge.v1.Routes.NodeR\x05nodes\x123\n" +
 	"\x06shards\x18\x04 \x03(\v2\x1b.twinsurge.v1.Routes.ChoiceR\x06shards\x123\n" +
-	"\x06ranges\x18\x05 \x03(\v2\x1b.twinsurge.v1.Routes.ChoiceR\x06ranges*i\n" +
+	"\x06ranges\x18\x05 \x03(\v2\x1b.twinsurge.v1.Routes.ChoiceR\x06ranges\x12>\n" +
+	"\fadded_shards\x18\x14 \x03(\v2\x1b.twinsurge.v1.Routes.ChoiceR\vaddedShards*i\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10DRIVER_AVAILABLE\x10\x01\x12\x0f\n" +
@@ -4129,39 +4139,40 @@ var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	48, // 50: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
 	49, // 51: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
 	49, // 52: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
-	3,  // 53: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
-	6,  // 54: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
-	8,  // 55: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
-	9,  // 56: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
-	20, // 57: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
-	25, // 58: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
-	27, // 59: twinsurge.v1.Surge.ReadArea:input_type -> twinsurge.v1.ReadAreaRequest
-	21, // 60: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
-	23, // 61: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
-	31, // 62: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
-	33, // 63: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
-	36, // 64: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
-	37, // 65: twinsurge.v1.Surge.MirrorMultipliers:input_type -> twinsurge.v1.MirrorMultipliersRequest
-	39, // 66: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
-	4,  // 67: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
-	7,  // 68: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
-	19, // 69: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
-	10, // 70: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
-	30, // 71: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
-	26, // 72: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
-	28, // 73: twinsurge.v1.Surge.ReadArea:output_type -> twinsurge.v1.ReadAreaResponse
-	22, // 74: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
-	24, // 75: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
-	32, // 76: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
-	34, // 77: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
-	30, // 78: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
-	38, // 79: twinsurge.v1.Surge.MirrorMultipliers:output_type -> twinsurge.v1.MirrorUpdate
-	40, // 80: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
-	67, // [67:81] is the sub-list for method output_type
-	53, // [53:67] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	49, // 53: twinsurge.v1.Routes.Region.added_shards:type_name -> twinsurge.v1.Routes.Choice
+	3,  // 54: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
+	6,  // 55: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
+	8,  // 56: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
+	9,  // 57: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
+	20, // 58: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
+	25, // 59: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
+	27, // 60: twinsurge.v1.Surge.ReadArea:input_type -> twinsurge.v1.ReadAreaRequest
+	21, // 61: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
+	23, // 62: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
+	31, // 63: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
+	33, // 64: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
+	36, // 65: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
+	37, // 66: twinsurge.v1.Surge.MirrorMultipliers:input_type -> twinsurge.v1.MirrorMultipliersRequest
+	39, // 67: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
+	4,  // 68: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
+	7,  // 69: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
+	19, // 70: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
+	10, // 71: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
+	30, // 72: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
+	26, // 73: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
+	28, // 74: twinsurge.v1.Surge.ReadArea:output_type -> twinsurge.v1.ReadAreaResponse
+	22, // 75: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
+	24, // 76: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
+	32, // 77: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
+	34, // 78: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
+	30, // 79: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
+	38, // 80: twinsurge.v1.Surge.MirrorMultipliers:output_type -> twinsurge.v1.MirrorUpdate
+	40, // 81: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
+	68, // [68:82] is the sub-list for method output_type
+	54, // [54:68] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_surge_proto_init() }

@@ -3,6 +3,8 @@ package event
 import (
 	"iter"
 	"math"
+	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -18,9 +20,32 @@ const MaxSourceBytes = 128
 type Shard uint32
 
 // ShardOf returns the shard that takes the event (source, seq), the same in
-// both regions. Stored data depends on this function: it may never change.
-func ShardOf(source string, seq uint64, shards int) Shard {
-	return Shard(mix(xxhash.Sum64String(source)+seq>>PageBits) % uint64(shards))
+// both regions, in a cluster that was founded with so many. Logs that are added later move no
+// identity: only a Spread source uses them. Stored data depends on this function: it may never change.
+func ShardOf(source string, seq uint64, founding int) Shard {
+	return Shard(mix(xxhash.Sum64String(source)+seq>>PageBits) % uint64(max(founding, SpreadOf(source))))
+}
+
+// MaxShards bounds a region's logs.
+const MaxShards = 64
+
+const spreadSuffix = "#shards="
+
+// Spread returns the name of another source, whose pages are spread over so many shards.
+func Spread(source string, shards int) string { return source + spreadSuffix + strconv.Itoa(shards) }
+
+// SpreadOf returns the number that Spread has put in a source's name, or zero.
+func SpreadOf(source string) int {
+	stem := strings.TrimRight(source, "0123456789")
+	digits := source[len(stem):]
+	if !strings.HasSuffix(stem, spreadSuffix) || strings.HasPrefix(digits, "0") {
+		return 0
+	}
+	shards, err := strconv.Atoi(digits)
+	if err != nil || shards > MaxShards {
+		return 0
+	}
+	return shards
 }
 
 // Pages cuts a batch at page boundaries, and yields each part with its first seq.

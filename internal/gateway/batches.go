@@ -34,8 +34,10 @@ func (g *Gateway) twinMayHideBatches() bool {
 
 // listBatches asks the leader of the page's log.
 func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
-	v, here := transport.VisitOf(ctx), g.peers.Placement(g.Region)
+	v := transport.VisitOf(ctx)
 	log, refused := g.shardOfPage(req)
+	refused = cmp.Or(refused, g.checkSender(req.GetSource()))
+	here := g.peers.Placement(g.Region) // which is no older than the one that has the log
 	switch {
 	case refused != nil:
 		return nil, refused

@@ -75,7 +75,7 @@ func (g *Gateway) partsOf(client admission.Client, req *apiv1.SendRequest) (part
 
 // eventsOf appends a batch's events to dst, if all is well with them.
 func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, now event.Millis) ([]event.Event, *refusal.Error) {
-	if err := checkSource(batch.GetSource()); err != nil {
+	if err := g.checkSender(batch.GetSource()); err != nil {
 		return nil, err
 	}
 	if len(batch.Packed) > 0 {
@@ -99,6 +99,20 @@ func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, now event.Mill
 		return nil, schema.Invalid("first_seq", "the seqs of %d events from %d don't fit in 64 bits: go on under a new source", len(dst), batch.FirstSeq)
 	}
 	return dst, g.checkAges(dst, now)
+}
+
+// checkSender is checkSource for a request that this node is to route: the source may be spread only over logs that there are.
+func (g *Gateway) checkSender(source string) *refusal.Error {
+	spread := event.SpreadOf(source)
+	switch total := max(g.Cluster.Shards, g.Cluster.Current().TotalShards); {
+	case spread <= g.Cluster.Shards || spread <= len(g.peers.Placement(g.Region).Shards):
+		return checkSource(source)
+	case spread <= total:
+		return refusal.New(refusal.Unavailable, "source: the log shards that it is spread over are still being added: resend")
+	default:
+		return &refusal.Error{Reason: refusal.Invalid, Cause: event.ErrUndeclared, Message: fmt.Sprintf("source: its name spreads it over %d log shards, "+
+			"and the cluster has %d: rename it, or run 'twinsurge settings set --total-shards %[1]d'", spread, total)}
+	}
 }
 
 func checkSource(source string) *refusal.Error {

@@ -20,7 +20,7 @@ const receiptLinger = time.Millisecond
 
 func (r relay) Append(ctx context.Context, req *connect.Request[relaypb.Appends], stream *connect.ServerStream[relaypb.Receipts]) error {
 	requests := req.Msg.Requests
-	if len(requests) > forward.MaxSharers || slices.ContainsFunc(requests, func(req *relaypb.AppendRequest) bool { return len(req.Parts) > r.g.Cluster.Shards }) {
+	if len(requests) > forward.MaxSharers || slices.ContainsFunc(requests, func(req *relaypb.AppendRequest) bool { return len(req.Parts) > event.MaxShards }) {
 		return errMalformed
 	}
 	settled := make(chan *relaypb.AppendResponse, len(requests))

@@ -31,6 +31,7 @@ type Core struct {
 	Region          event.Region
 	Name            string
 	Cluster         *settings.Cluster
+	MaxShards       int // the most logs that the cluster can grow to; event.MaxShards if zero
 	FS              vfs.FS
 	Dir             string
 	Witness         string // its peer address; empty for none
@@ -85,8 +86,8 @@ func (c *Core) freeDisk() (bytes int64, known bool) {
 // Assemble makes a node's actors, and gives c the settings that they keep current. spawn must call build before it returns.
 func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.Actor)) *Actors {
 	c.Cluster = c.Cluster.ForNode()
-	a := &Actors{Shards: make([]*shard.Shard, c.Cluster.Shards), Rules: new(rule.Source)}
-	for s := range event.Shard(c.Cluster.Shards) {
+	a := &Actors{Shards: make([]*shard.Shard, cmp.Or(c.MaxShards, event.MaxShards)), Rules: new(rule.Source)}
+	for s := range event.Shard(len(a.Shards)) { // each sleeps until a plan puts its log here
 		spawn(c.Addr(actor.Log, s), func(env actor.Env) actor.Actor {
 			dir := c.FS.PathJoin(c.Dir, logDir, fmt.Sprint(s))
 			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Busy: c.Busy, Tuning: c.Log,

@@ -75,5 +75,5 @@ func (n *node) mapMarks() (*volatile.File, error) {
 	}
 	path := MarksPath(runDir, n.ClusterName.String(), n.Name)
 	label := sha256.Sum256(fmt.Appendln(nil, marksFormat, n.ClusterName, n.Region, n.Name, n.faults.Boots()))
-	return volatile.Open(path, label[:], n.Cluster.Shards*quorum.MarkBytes)
+	return volatile.Open(path, label[:], event.MaxShards*quorum.MarkBytes)
 }

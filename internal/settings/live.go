@@ -15,7 +15,7 @@ import (
 // changed since is in the log (see package catalog), and a node's Current settings are the two together.
 
 // Changeable names the settings that may be set on a running cluster. Products and signals may be added too.
-var Changeable = []string{"history", "price-history", "zone-home"}
+var Changeable = []string{"history", "price-history", "total-shards", "zone-home"}
 
 // Changes is all that has been changed since a cluster was founded.
 type Changes struct {
@@ -44,6 +44,7 @@ func (c *Cluster) Amended(changes Changes) (*Cluster, error) {
 	amended.ChangedAt = changes.At
 	amended.Products = slices.Concat(c.Products, changes.Products)
 	amended.Signals = slices.Concat(c.Signals, changes.Signals)
+	amended.TotalShards = max(c.TotalShards, parsed.TotalShards)
 	amended.History = parsed.History
 	amended.PriceHistory = parsed.PriceHistory
 	amended.ZoneHomes = map[event.Cell]event.Region{}

@@ -17,9 +17,10 @@ import (
 
 // Cluster is what every node of both regions must agree on. Flags seed it when
 // the cluster is made, and then it is fixed. Nodes compare Fingerprints before they talk.
-// For Products, Signals, History, PriceHistory and ZoneHomes as they are now, see Current.
+// For TotalShards, Products, Signals, History, PriceHistory and ZoneHomes as they are now, see Current.
 type Cluster struct {
-	Shards          int                         // replicated logs in each region
+	Shards          int                         // replicated logs in each region at the founding; only these keep leases and prices
+	TotalShards     int                         // those and the logs added since; zero if none is
 	Ranges          int                         // parts that the cells are hashed into
 	RangeResolution int                         // of the parents by which cells are hashed; see event.Partitioner
 	Resolution      int                         // of the cells
@@ -97,10 +98,12 @@ func (c *Cluster) DataFingerprint() uint64 {
 
 // Validate reports the first setting that is out of bounds.
 func (c *Cluster) Validate() error {
-	const maxShards, maxRanges, maxAge, maxPingLife = 64, 4096, MaxHistory, 15 * time.Minute
+	const maxShards, maxRanges, maxAge, maxPingLife = event.MaxShards, 4096, MaxHistory, 15 * time.Minute
 	switch {
 	case c.Shards < 1 || c.Shards > maxShards:
 		return fmt.Errorf("shards must be from 1 to %d", maxShards)
+	case c.TotalShards < 0 || c.TotalShards > maxShards:
+		return fmt.Errorf("the total of shards must be from 1 to %d", maxShards)
 	case c.Ranges < c.Shards || c.Ranges > maxRanges:
 		return fmt.Errorf("ranges must be from the number of shards to %d", maxRanges)
 	case c.RangeResolution < 0 || c.RangeResolution > 15:

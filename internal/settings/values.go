@@ -23,6 +23,7 @@ import (
 func (c *Cluster) Flags() *flag.FlagSet {
 	f := flag.NewFlagSet("", flag.ContinueOnError)
 	f.IntVar(&c.Shards, "shards", c.Shards, "replicated logs in each region")
+	f.Var((*optionalInt)(&c.TotalShards), "total-shards", "add logs for events, for good, until each region has this `number`")
 	f.IntVar(&c.Ranges, "ranges", c.Ranges, "parts that cells are hashed into; at least the most nodes a region will have")
 	f.Var((*optionalInt)(&c.RangeResolution), "range-resolution", "cells with one parent of this H3 `resolution` share a range; 0 hashes each by itself")
 	f.IntVar(&c.Resolution, "resolution", c.Resolution, "H3 resolution of the cells")

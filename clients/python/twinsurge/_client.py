@@ -15,6 +15,7 @@ from ._nodes import Call, Error, Node, by_standing, worth_retrying
 from ._process import PerProcess
 
 _MAX_CELLS, _MAX_EVENTS = 1000, 20_000  # of one request
+_MAX_SOURCE_BYTES = 128
 _ROUTES_LAST = 10  # seconds
 _TWIN_AFTER = 2  # seconds of "unavailable" before the other region is asked first; elections are over by then
 _QUIET_STREAM = 10  # seconds without a sign of life after which a stream is opened anew
@@ -73,6 +74,7 @@ class Client:
         self._new_entrance = lambda url: Node(url, token, ssl_context)
         self._nodes = {"east": [], "west": []}
         self._routes_due = 0.0
+        self._spread = ""
         self._seen, self._lock = {}, PerProcess(threading.Lock)
         self._mirrors = set()
         self._retry(lambda _: self._learn_routes())
@@ -98,6 +100,14 @@ class Client:
         for i in range(0, len(events), _MAX_EVENTS):
             ack = ack.join(self._send_spans(source, first_seq, events, [(i, min(i + _MAX_EVENTS, len(events)))]))
         return ack
+
+    def spread(self, name: str) -> str:
+        """Returns a source's name that uses all of the cluster's logs, or name itself if none has been added by --total-shards.
+
+        The result is the source, and changes as the cluster grows. So keep it with the events: resent under another, they count again.
+        """
+        spread = name + self._spread
+        return spread if len(spread.encode(errors="replace")) <= _MAX_SOURCE_BYTES else name
 
     def _send_spans(self, source, first_seq, events, spans):
         """Stores events[start:stop] for each span, in one request."""

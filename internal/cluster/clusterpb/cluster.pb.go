@@ -1443,11 +1443,14 @@ type Delta struct {
 	Shards   []*Shard  `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	Ranges   []*Range  `protobuf:"bytes,6,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// Plan.Removed is the base's from this index on, and then these.
-	RemovedFrom   uint32   `protobuf:"varint,7,opt,name=removed_from,json=removedFrom,proto3" json:"removed_from,omitempty"`
-	Removed       []string `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`
-	UnderLoad     bool     `protobuf:"varint,9,opt,name=under_load,json=underLoad,proto3" json:"under_load,omitempty"`
-	Raised        uint32   `protobuf:"varint,10,opt,name=raised,proto3" json:"raised,omitempty"`
-	Founding      bool     `protobuf:"varint,11,opt,name=founding,proto3" json:"founding,omitempty"`
+	RemovedFrom uint32   `protobuf:"varint,7,opt,name=removed_from,json=removedFrom,proto3" json:"removed_from,omitempty"`
+	Removed     []string `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`
+	UnderLoad   bool     `protobuf:"varint,9,opt,name=under_load,json=underLoad,proto3" json:"under_load,omitempty"`
+	Raised      uint32   `protobuf:"varint,10,opt,name=raised,proto3" json:"raised,omitempty"`
+	Founding    bool     `protobuf:"varint,11,opt,name=founding,proto3" json:"founding,omitempty"`
+	Adding      uint32   `protobuf:"varint,20,opt,name=adding,proto3" json:"adding,omitempty"`
+	// The base's last shards that the result lacks, as when a planner had not heard that they were added.
+	ShardsDropped uint32 `protobuf:"varint,21,opt,name=shards_dropped,json=shardsDropped,proto3" json:"shards_dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1557,6 +1560,20 @@ func (x *Delta) GetFounding() bool {
 		return x.Founding
 	}
 	return false
+}
+
+func (x *Delta) GetAdding() uint32 {
+	if x != nil {
+		return x.Adding
+	}
+	return 0
+}
+
+func (x *Delta) GetShardsDropped() uint32 {
+	if x != nil {
+		return x.ShardsDropped
+	}
+	return 0
 }
 
 type Member struct {
@@ -2036,7 +2053,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x05Stamp\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\xac\x03\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\xeb\x03\n" +
 	"\x05Delta\x12,\n" +
 	"\x04base\x18\x01 \x01(\v2\x18.twinsurge.cluster.StampR\x04base\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.twinsurge.cluster.StampR\x06result\x123\n" +
@@ -2050,7 +2067,9 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"under_load\x18\t \x01(\bR\tunderLoad\x12\x16\n" +
 	"\x06raised\x18\n" +
 	" \x01(\rR\x06raised\x12\x1a\n" +
-	"\bfounding\x18\v \x01(\bR\bfounding\"\x92\x03\n" +
+	"\bfounding\x18\v \x01(\bR\bfounding\x12\x16\n" +
+	"\x06adding\x18\x14 \x01(\rR\x06adding\x12%\n" +
+	"\x0eshards_dropped\x18\x15 \x01(\rR\rshardsDropped\"\x92\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1b\n" +

@@ -35,7 +35,7 @@ func sameStamp(a, b *pb.Stamp) bool {
 
 // diff returns what patch needs to make p from base, but for the stamps.
 func diff(base, p *plan.Plan) *pb.Delta {
-	d := &pb.Delta{UnderLoad: p.UnderLoad, Founding: p.Founding, Raised: uint32(p.Raised)}
+	d := &pb.Delta{UnderLoad: p.UnderLoad, Founding: p.Founding, Adding: uint32(p.Adding), Raised: uint32(p.Raised)}
 	before := membersByName(base)
 	for _, m := range p.Members {
 		if before[m.Name] != m {
@@ -44,6 +44,7 @@ func diff(base, p *plan.Plan) *pb.Delta {
 		delete(before, m.Name)
 	}
 	d.Departed = slices.Sorted(maps.Keys(before))
+	d.ShardsDropped = uint32(max(len(base.Shards)-len(p.Shards), 0))
 	for i, s := range p.Shards {
 		if i >= len(base.Shards) || !s.Equal(base.Shards[i]) {
 			d.Shards = append(d.Shards, &pb.Shard{Index: uint32(i), Nodes: s.Nodes, Leaving: s.Leaving, Founders: s.Founders})
@@ -71,7 +72,12 @@ func patch(base *plan.Plan, d *pb.Delta, cluster *settings.Cluster) (*plan.Plan,
 	p.Lineage, p.Version = d.GetResult().GetLineage(), d.GetResult().GetVersion()
 	p.Members, p.UnderLoad, p.Raised = patchMembers(base, d), d.GetUnderLoad(), format.Version(d.GetRaised())
 	p.Founding = d.GetFounding()
+	p.Adding = int(d.GetAdding())
+	p.Shards = p.Shards[:max(len(p.Shards)-int(d.GetShardsDropped()), 0)]
 	for _, s := range d.GetShards() {
+		if int(s.Index) == len(p.Shards) {
+			p.Shards = append(p.Shards, plan.Shard{})
+		}
 		if int(s.Index) >= len(p.Shards) {
 			return nil, errBadDelta
 		}

@@ -129,7 +129,9 @@ func (c *Coordinator) handingOver() bool {
 	}
 	r := c.report()
 	return !self.Down ||
-		slices.ContainsFunc(r.Shards, func(s *apiv1.ShardStatus) bool { return s.Role == "leader" && up(local.plan.Shards[s.Shard].Nodes[0]) }) ||
+		slices.ContainsFunc(r.Shards, func(s *apiv1.ShardStatus) bool {
+			return s.Role == "leader" && int(s.Shard) < len(local.plan.Shards) && up(local.plan.Shards[s.Shard].Nodes[0])
+		}) ||
 		slices.ContainsFunc(r.Ranges, func(g *apiv1.RangeCopy) bool {
 			return g.PublisherTerm != 0 && up(local.plan.Ranges[g.Range].Replicas[0])
 		})

@@ -150,6 +150,9 @@ func (a *assessment) listShards() {
 				best.AheadAlone = cmp.Or(best.AheadAlone, s.AheadAlone)
 			}
 		}
+		if i >= a.Plan.OpenShards() && unbegun(best) {
+			continue
+		}
 		a.status.Shards = append(a.status.Shards, best)
 		a.status.BacklogBytes += best.BacklogBytes
 		a.status.DrainLeftMs = max(a.status.DrainLeftMs, best.DrainLeftMs)

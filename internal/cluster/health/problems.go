@@ -51,6 +51,7 @@ func (a *assessment) findProblems() {
 		a.checkHandback()
 		a.checkLostRanges()
 		a.checkPairing()
+		a.checkGrowth()
 		a.checkConfirmed()
 		a.checkLeapInDoubt()
 		a.checkAgreement()

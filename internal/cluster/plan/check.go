@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // Check reports whether a plan from a disk or a peer is one that can be
-// followed: of the right size, with enough distinct members in every list.
+// followed: of the right size, with enough distinct members in every list. It may have more shards than the founding.
 func (p *Plan) Check(shards, ranges int) error {
-	if len(p.Shards) != shards || len(p.Ranges) != ranges {
+	if p.Adding < 0 || p.OpenShards() < shards || len(p.Shards) > event.MaxShards || len(p.Ranges) != ranges {
 		return fmt.Errorf("plan has %d shards and %d ranges, not %d and %d", len(p.Shards), len(p.Ranges), shards, ranges)
 	}
 	members := make(map[string]bool, len(p.Members))

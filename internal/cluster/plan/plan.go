@@ -32,6 +32,8 @@ type Plan struct {
 	// sets it, and the coordinator clears it once every log has paired.
 	Founding bool
 
+	Adding int // of the Shards, so many at the end have been added, and take no events yet
+
 	Raised format.Version // zero until the cluster version first rises: see version.go
 }
 
@@ -115,6 +117,9 @@ func (p *Plan) Member(name string) (Member, bool) {
 	}
 	return p.Members[i], true
 }
+
+// OpenShards returns how many logs are known to take events.
+func (p *Plan) OpenShards() int { return len(p.Shards) - p.Adding }
 
 // LogNodes returns the nodes that may have a replica of s.
 func (p *Plan) LogNodes(s event.Shard) []string {

@@ -22,6 +22,9 @@ func Moves(p *plan.Plan) []string {
 			moves = append(moves, fmt.Sprintf("%s is draining", m.Name))
 		}
 	}
+	if p.Adding > 0 {
+		moves = append(moves, fmt.Sprintf("adding log shards: %d of %d take events", p.OpenShards(), len(p.Shards)))
+	}
 	for i, s := range p.Shards {
 		if len(s.Leaving) > 0 {
 			moves = append(moves, fmt.Sprintf("shard %d: leaving %s, for %s", i, list(s.Leaving), list(s.Nodes)))

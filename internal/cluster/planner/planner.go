@@ -133,6 +133,7 @@ func (pl *Planner) Next(current *plan.Plan, now time.Duration) (next *plan.Plan,
 	r.rateMachines()
 	r.judgeLoad()
 	r.chooseCoordinators()
+	r.addShards()
 	r.advanceShards()
 	r.advanceRanges()
 	r.place()
@@ -197,6 +198,6 @@ func (r *Report) cannotSave() bool {
 func (pl *Planner) unable(h *heard) bool { return h != nil && h.at-h.savedAt > pl.cfg.ReplaceAfter }
 
 func samePlacement(a, b *plan.Plan) bool {
-	return a.UnderLoad == b.UnderLoad && slices.Equal(a.Members, b.Members) && slices.Equal(a.Removed, b.Removed) &&
+	return a.UnderLoad == b.UnderLoad && a.Adding == b.Adding && slices.Equal(a.Members, b.Members) && slices.Equal(a.Removed, b.Removed) &&
 		slices.EqualFunc(a.Shards, b.Shards, plan.Shard.Equal) && slices.EqualFunc(a.Ranges, b.Ranges, plan.Range.Equal)
 }

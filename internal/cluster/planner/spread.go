@@ -30,7 +30,7 @@ func (r *round) logReplicas() int {
 	switch {
 	case r.cfg.LogReplicas != 0:
 		from = r.cfg.LogReplicas
-	case r.cfg.Shards <= maxThreefoldLogs:
+	case len(r.next.Shards) <= maxThreefoldLogs:
 		return plan.Copies
 	case slices.ContainsFunc(r.current.Shards, func(s plan.Shard) bool { return len(s.Nodes) == plan.MaxLogReplicas }):
 		from = fivefoldDownTo

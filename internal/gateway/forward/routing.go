@@ -55,7 +55,7 @@ func (ps *Peers) SetView(v *plan.View) {
 
 // fits reports whether p places every shard and range.
 func (ps *Peers) fits(p *plan.Plan) bool {
-	return p != nil && len(p.Shards) == ps.Cluster.Shards && len(p.Ranges) == ps.Cluster.Ranges
+	return p != nil && len(p.Shards) >= ps.Cluster.Shards && len(p.Ranges) == ps.Cluster.Ranges
 }
 
 // place resolves a plan, keeping the connections and hints that still apply.
@@ -63,7 +63,8 @@ func (ps *Peers) place(region event.Region, p *plan.Plan, old Placement) Placeme
 	if p == old.Plan {
 		return old
 	}
-	next := Placement{p, map[string]*Peer{}, make([]Choice, len(p.Shards)), make([]Choice, len(p.Ranges)), ps.Cluster.Partitioner()}
+	shards := max(len(p.Shards), len(old.Shards)) // a request may be on its way to a log that an old plan lacks
+	next := Placement{p, map[string]*Peer{}, make([]Choice, shards), make([]Choice, len(p.Ranges)), ps.Cluster.Partitioner()}
 	for _, m := range p.Members {
 		addr := m.PeerAddr
 		if region != ps.Region {
@@ -92,7 +93,7 @@ func (ps *Peers) place(region event.Region, p *plan.Plan, old Placement) Placeme
 				}
 			}
 		}
-		if old != nil {
+		if i < len(old) {
 			if leader := old[i].leader.Load(); leader != nil && next.Members[leader.name] == leader && !down[leader] && !slow[leader] {
 				choices[i].leader.Store(leader)
 			}
@@ -158,7 +159,7 @@ func withFirst(nodes []*Peer, first *Peer) []*Peer {
 
 // Describe gives ranges in the plan's order, which spreads reads evenly, and
 // shards behind their leaders as far as this node knows them.
-func (p *Placement) Describe(region event.Region) *apiv1.Routes_Region {
+func (p *Placement) Describe(region event.Region, founding int) *apiv1.Routes_Region {
 	out := &apiv1.Routes_Region{Name: region.String(), Version: p.Plan.Version}
 	index := map[*Peer]uint32{}
 	for i, m := range p.Plan.Members {
@@ -174,8 +175,11 @@ func (p *Placement) Describe(region event.Region) *apiv1.Routes_Region {
 		}
 		return c
 	}
-	for s := range p.Shards {
+	for s := range founding {
 		out.Shards = append(out.Shards, indexes(p.Shards[s].LeaderFirst()))
+	}
+	for s := founding; s < p.Plan.OpenShards(); s++ {
+		out.AddedShards = append(out.AddedShards, indexes(p.Shards[s].LeaderFirst()))
 	}
 	for r := range p.Ranges {
 		out.Ranges = append(out.Ranges, indexes(p.Ranges[r].Planned))

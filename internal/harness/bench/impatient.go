@@ -142,14 +142,15 @@ func (r *run) recordRead(read endedRead) {
 
 // unsettledTick is a tick of which some batch got no ack in time.
 type unsettledTick struct {
-	from *sender
-	tick int64
-	seq  uint64
+	from   *sender
+	tick   int64
+	seq    uint64
+	spread string
 }
 
 // sendImpatiently sends a tick's batches, and gives up on them giveUpAfter from when they were due.
 func (s *sender) sendImpatiently(ctx context.Context, due time.Time) {
-	region, tick := s.source.Region, unsettledTick{s, s.tick, s.seq}
+	region, tick := s.source.Region, unsettledTick{s, s.tick, s.seq, s.spread}
 	for _, b := range s.batches() {
 		var t Tally
 		t.Events[region] = uint64(len(b.Events))
@@ -182,7 +183,7 @@ func (r *run) resendUnsettled(ctx context.Context) {
 	resends.SetLimit(maxResends)
 	for t := range r.unsettledTicks {
 		resends.Go(func() (failures error) {
-			again := sender{run: r, source: t.from.source, tick: t.tick, seq: t.seq, events: t.from.source.Append(nil, t.tick)}
+			again := sender{run: r, source: t.from.source, tick: t.tick, seq: t.seq, spread: t.spread, events: t.from.source.Append(nil, t.tick)}
 			for _, b := range again.batches() {
 				_, err := t.from.client.Send(ctx, b)
 				if r.settle(len(b.Events), err); client.ReasonOf(err) == client.IdentityReused {

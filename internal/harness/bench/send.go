@@ -36,7 +36,8 @@ type sender struct {
 	source *traffic.Source
 	client *client.Client // fills the windows, which is not measured
 	way    way
-	hasty  way // for the overload scenario
+	hasty  way    // for the overload scenario
+	spread string // ends the source's name in this tick: see client.Spread
 	tick   int64
 	seq    uint64
 	events []event.Event
@@ -77,7 +78,7 @@ func (s *sender) fill(ctx context.Context) {
 		}
 		more = behind() // before waiting for the ack, during which it always falls behind again
 		if len(s.events) > 0 {
-			_, err := s.client.Send(ctx, client.Batch{Source: s.source.Name, FirstSeq: s.seq, Events: s.events})
+			_, err := s.client.Send(ctx, client.Batch{Source: s.client.Spread(s.source.Name), FirstSeq: s.seq, Events: s.events})
 			s.settle(len(s.events), err)
 			s.seq += uint64(len(s.events))
 		}
@@ -85,6 +86,7 @@ func (s *sender) fill(ctx context.Context) {
 }
 
 func (s *sender) sendTick(ctx context.Context) {
+	s.spread = s.client.Spread("")
 	due, timing := s.source.Due(s.tick), ackTime
 	if s.source.Crowd {
 		timing = ackPause
@@ -112,10 +114,10 @@ func (s *sender) sendTick(ctx context.Context) {
 func (s *sender) batches() (batches []client.Batch) {
 	size := s.traffic.SourceEvents()
 	if size == 0 && len(s.events) > 0 {
-		return []client.Batch{{Source: s.source.Name, FirstSeq: s.seq, Events: s.events}}
+		return []client.Batch{{Source: s.source.Name + s.spread, FirstSeq: s.seq, Events: s.events}}
 	}
 	for events := range slices.Chunk(s.events, max(1, size)) {
-		batches = append(batches, client.Batch{Source: fmt.Sprintf("%s-%x-%x", s.source.Name, s.tick, len(batches)), Events: events})
+		batches = append(batches, client.Batch{Source: fmt.Sprintf("%s-%x-%x%s", s.source.Name, s.tick, len(batches), s.spread), Events: events})
 	}
 	return batches
 }

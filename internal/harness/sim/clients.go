@@ -26,6 +26,7 @@ type clients struct {
 	cells   []event.Cell
 	sources []*source
 	pending int
+	spread  int  // the most shards that a source is spread over
 	signals int  // that they know to be declared
 	careful bool // they reuse no identity
 	closing bool
@@ -75,6 +76,7 @@ func (r *run) sendSomething() {
 	if r.Chance(0.03) && !r.clients.careful {
 		r.reuseIdentity()
 	}
+	r.spreadSources()
 	s := world.Pick(r.World, r.clients.sources...)
 	from, region := len(s.facts), s.home
 	for range 1 + r.Rand.IntN(6) {
@@ -161,7 +163,7 @@ func (r *run) attempt(b *batch, n *server) {
 			}
 		})
 	}
-	if n == nil && b.to.plan != nil {
+	if n == nil && b.to.plan != nil && int(shardID) < len(b.to.plan.Shards) {
 		nodes := b.to.plan.LogNodes(shardID)
 		n = b.to.find(world.Pick(r.World, nodes...))
 		for i := 0; b.routed && !n.Running() && i < len(nodes); i++ {
@@ -212,6 +214,10 @@ func (r *run) acknowledged(b *batch, send *audit.Send, ack shard.Ack, by *server
 	r.Note("%s acknowledges %s %d+%d: %+v", by.Name, b.Source, b.FirstSeq, b.Count, ack)
 	send.Ack(ack.Commit, r.Now())
 	r.Reached["event accepted"] += ack.Accepted
+	if int(event.ShardOf(b.Source, b.FirstSeq, r.shape.cluster.Shards)) >= r.shape.cluster.Shards {
+		r.Reached["event accepted by an added log"] += ack.Accepted
+		r.Reached["duplicate found by an added log"] += ack.Duplicates
+	}
 	r.Reached["event found to be a duplicate"] += ack.Duplicates
 	if ack.Accepted+ack.Duplicates != b.Count {
 		r.fail(fmt.Errorf("miscounted: %s answered %d events with %+v", by.Name, b.Count, ack))

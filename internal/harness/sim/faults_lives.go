@@ -124,7 +124,9 @@ func (g *region) noteCopy() (goBack func()) {
 	return func() {
 		merged := make([]event.Millis, len(g.plan.Shards))
 		for _, s := range g.twin().shards() {
-			merged[s.Shard] = max(merged[s.Shard], event.Millis(s.TwinClosedMs))
+			if int(s.Shard) < len(merged) {
+				merged[s.Shard] = max(merged[s.Shard], event.Millis(s.TwinClosedMs))
+			}
 		}
 		if slices.Min(merged) > copied {
 			r.ledger.LoseRegion(g.id, r.Elapsed())

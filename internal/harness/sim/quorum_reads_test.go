@@ -119,9 +119,11 @@ func farFromTheCaps(t *testing.T, script func(r *run, east *region, cell event.C
 		s.cluster.Lease = 8 * time.Second
 		s.pauses = true
 	}, func(r *run, east *region, cells []event.Cell) {
-		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return len(serve.RelaysOf(east.plan, east.holderOf(c).Name)) == 2 })]
+		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool {
+			return len(serve.RelaysOf(east.plan, len(east.plan.Shards), east.holderOf(c).Name)) == 2
+		})]
 		var relays []*server
-		for _, name := range serve.RelaysOf(east.plan, east.holderOf(cell).Name) {
+		for _, name := range serve.RelaysOf(east.plan, len(east.plan.Shards), east.holderOf(cell).Name) {
 			relays = append(relays, east.find(name))
 		}
 		r.crowd(east, cell, event.RideRequest)

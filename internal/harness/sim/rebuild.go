@@ -57,7 +57,7 @@ func (g *region) noteCopied() {
 	}
 	least, replicas := g.closed(), make([]int, len(g.plan.Shards))
 	for _, s := range g.shards() {
-		if slices.Contains(s.Voters, s.Node) && len(s.Voters) >= plan.Copies && slices.Contains(g.plan.Shards[s.Shard].Nodes, s.Node) {
+		if int(s.Shard) < len(replicas) && slices.Contains(s.Voters, s.Node) && len(s.Voters) >= plan.Copies && slices.Contains(g.plan.Shards[s.Shard].Nodes, s.Node) {
 			least, replicas[s.Shard] = min(least, event.Millis(s.ClosedMs)), replicas[s.Shard]+1
 		}
 	}

@@ -157,11 +157,11 @@ func (g *region) shards() (statuses []*apiv1.ShardStatus) {
 func (g *region) led() bool {
 	led := map[uint32]bool{}
 	for _, s := range g.shards() {
-		if s.Role == "leader" {
+		if s.Role == "leader" && int(s.Shard) < g.openShards() {
 			led[s.Shard] = true
 		}
 	}
-	return len(led) == g.run.shape.cluster.Shards
+	return len(led) >= g.openShards()
 }
 
 // closed returns the latest commit time in any of the region's logs.
@@ -180,6 +180,9 @@ func (g *region) unhealthy() error {
 	var problems []error
 	if !g.settled {
 		problems = append(problems, fmt.Errorf("%v's plan is not settled", g.id))
+	}
+	if err := g.growing(); err != nil {
+		return err
 	}
 	led, replicas := 0, 0
 	for _, s := range g.shards() {

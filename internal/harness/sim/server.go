@@ -86,7 +86,8 @@ func (n *server) boot() {
 	} else if n.lives%3 == 2 {
 		core.ColdLoad = time.Hour
 	}
-	core.Marks = node.Marks{Memory: n.Memory(int(core.Cluster.Shards) * quorum.MarkBytes), BootedFor: l.BootedFor()}
+	core.MaxShards = r.shape.cluster.Shards + r.shape.growth
+	core.Marks = node.Marks{Memory: n.Memory(core.MaxShards * quorum.MarkBytes), BootedFor: l.BootedFor()}
 	core.Synchronised = func() bool { return !r.shape.adrift }
 	if r.shape.witness {
 		core.Witness = actor.TheWitness.Node

@@ -23,6 +23,7 @@ type shape struct {
 	nodes           int // in each region, at first
 	domains         int // none are named if zero
 	logReplicas     int
+	growth          int // the most logs that may be added
 	witness         bool
 	passive         bool // standbys are, however few the events; otherwise none is
 	checkpointEvery time.Duration

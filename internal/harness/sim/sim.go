@@ -94,6 +94,9 @@ func Run(seed uint64, transcript io.Writer) Result {
 		s.adrift = seed%2 == 1
 		s.passive = s.passive || seed >= FirstPassiveSeed
 		s.hashParents(seed)
+		if allGrow || seed%FirstPassiveSeed >= FirstGrowingSeed {
+			s.addGrowth(seed)
+		}
 	}, (*run).rage)
 }
 

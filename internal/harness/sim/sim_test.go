@@ -27,6 +27,7 @@ var (
 )
 
 func init() {
+	flag.BoolVar(&allGrow, "growing", false, "add log shards in the storm of every seed")
 	flag.BoolVar(&allPassive, "passive", false, "make standbys passive in every seed and script")
 }
 

@@ -84,6 +84,7 @@ func (r *run) rage() {
 
 func (r *run) blow(length time.Duration) {
 	r.Network.Weather = r.shape.weather
+	r.growAbout(length)
 	for end := r.Elapsed() + length; r.err == nil && r.Elapsed() < end; {
 		d := r.Between(50*ms, world.Pick(r.World, 500*ms, 3*time.Second, 12*time.Second))
 		r.strike(world.Pick(r.World, r.shape.faults...), world.Pick(r.World, r.regions[:]...), d)

@@ -48,6 +48,9 @@ func NewMeter(id event.Range, region event.Region, shards int, loaded Sum) *Mete
 	return &Meter{id: id, region: region, loaded: loaded, fed: make([]Sum, shards)}
 }
 
+// Extend is for a range that now reads so many logs.
+func (m *Meter) Extend(shards int) { m.fed = append(m.fed, make([]Sum, shards-len(m.fed))...) }
+
 // Take adds a step, and returns a sample if that completes one.
 func (m *Meter) Take(s Step) (sample *digestpb.Sample) {
 	m.fed[s.Shard].Add(s.All)

@@ -32,7 +32,7 @@ type Follower struct {
 	rules *register.Reader
 
 	ranges []*followed // in order of range
-	shards []source
+	shards []source    // never moved, since timers point into it
 	pulls  uint64
 	pace   int // beats from one round of pulls to the next
 	beats  int
@@ -49,7 +49,13 @@ type followed struct {
 	only []bool   // unless nil, the shards that it still reads
 }
 
-func (r *followed) reads(s event.Shard) bool { return r.only == nil || r.only[s] }
+func (r *followed) reads(s event.Shard) bool {
+	return int(s) < len(r.at) && (r.only == nil || int(s) < len(r.only) && r.only[s])
+}
+
+func (r *followed) awaits(s event.Shard, pull uint64) bool {
+	return int(s) < len(r.pull) && r.pull[s] == pull
+}
 
 // source is the dealings with one shard's replicas.
 type source struct {
@@ -77,7 +83,7 @@ type choice struct {
 
 // NewFollower returns a Follower of no ranges yet. While it has any, it keeps rules at least as far along as they are.
 func NewFollower(env actor.Env, cluster *settings.Cluster, sink Sink, rules *rule.Source) *Follower {
-	f := &Follower{env: env, sink: sink, rules: catalog.NewReader(cluster, rules), shards: make([]source, cluster.Shards)}
+	f := &Follower{env: env, sink: sink, rules: catalog.NewReader(cluster, rules), shards: make([]source, cluster.Shards, event.MaxShards)}
 	f.reporter = newReporter(env, cluster)
 	f.pulls = env.Rand().Uint64() >> 1                       // so that an answer to an earlier life matches nothing
 	f.beats = int(xxhash.Sum64String(env.Self().Node) >> 48) // so that nodes started together pull apart
@@ -94,6 +100,33 @@ func (f *Follower) Follow(r event.Range, from []Position) {
 	f.Unfollow(r)
 	i, _ := f.find(r)
 	f.ranges = slices.Insert(f.ranges, i, &followed{id: r, at: slices.Clone(from), pull: make([]uint64, len(from)), fed: make([]bool, len(from))})
+	f.addSources(len(from))
+}
+
+// Extend has r read the logs that have been added too, from the last of those positions.
+func (f *Follower) Extend(id event.Range, from []Position) {
+	i, ok := f.find(id)
+	if !ok {
+		return
+	}
+	r := f.ranges[i]
+	for _, at := range from[len(r.at):] {
+		r.at = append(r.at, at)
+		r.pull = append(r.pull, 0)
+		r.fed = append(r.fed, false)
+	}
+	f.addSources(len(from))
+}
+
+func (f *Follower) addSources(shards int) {
+	if shards <= len(f.shards) {
+		return
+	}
+	f.shards = f.shards[:shards]
+	f.last = f.last[:shards]
+	if f.plan != nil {
+		f.setPlan(f.plan)
+	}
 }
 
 // PullNow spares the ranges that have just been followed the wait for the next round of pulls.
@@ -149,7 +182,7 @@ func (f *Follower) Receive(from actor.Addr, msg any) {
 
 func (f *Follower) setPlan(p *plan.Plan) {
 	f.plan, f.pace = p, paceOf(p)
-	for s := range f.shards {
+	for s := range min(len(f.shards), len(p.Shards)) {
 		nodes := rankReplicas(p, event.Shard(s), f.env.Self().Node, f.pace)
 		if src := &f.shards[s]; !slices.Equal(src.replicas, nodes) {
 			src.replicas = nodes
@@ -204,12 +237,17 @@ func (src *source) replica(l *lane) string {
 func (f *Follower) startPull(s event.Shard, laneIndex int) {
 	var foremost event.Millis
 	for _, r := range f.ranges {
-		foremost = max(foremost, r.at[s].Closed)
+		if int(s) < len(r.at) {
+			foremost = max(foremost, r.at[s].Closed)
+		}
 	}
 	var list cursors
 	for _, r := range f.ranges {
+		if !r.reads(s) {
+			continue
+		}
 		// A range far behind the foremost reads apart, so as not to hold it back.
-		if behind := r.at[s].Closed < foremost-timing.Overloaded; r.reads(s) && r.pull[s] == 0 && behind == (laneIndex == 1) {
+		if behind := r.at[s].Closed < foremost-timing.Overloaded; r.pull[s] == 0 && behind == (laneIndex == 1) {
 			list.add(r.id, r.at[s])
 			r.pull[s] = f.pulls + 1
 		}
@@ -248,7 +286,7 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 	asked := src.lanes[laneIndex]
 	src.lanes[laneIndex].pull = nil
 	waiting := func(r event.Range) *followed {
-		if i, ok := f.find(r); ok && f.ranges[i].pull[s] == answer.id {
+		if i, ok := f.find(r); ok && f.ranges[i].awaits(s, answer.id) {
 			return f.ranges[i]
 		}
 		return nil
@@ -275,7 +313,7 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 		return r == nil || answer.head < min(r.at[s].Closed, f.env.Now()-timing.Late)
 	})
 	for _, r := range f.ranges {
-		if r.pull[s] != answer.id {
+		if !r.awaits(s, answer.id) {
 			continue
 		}
 		if r.pull[s] = 0; !r.fed[s] && answer.endsBy(r.at[s]) {

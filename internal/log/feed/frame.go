@@ -13,7 +13,7 @@ import (
 
 // Position is how far a range has read one shard's log. A range's positions,
 // one for each shard, are both its version vector and its watermarks.
-// The zero Position is the start of any log.
+// One without an Incarnation is the start of any log, and its times only say that the log has no event up to them.
 type Position struct {
 	// Incarnation names the log. It changes only when a region is rebuilt.
 	Incarnation uint64

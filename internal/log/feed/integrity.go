@@ -37,6 +37,8 @@ type Integrity struct {
 	Life, TwinLife uint32
 	// Gaps are the commit times that either region has given up for good. Watermarks pass over them.
 	Gaps gaps.List
+	// Shards, unless zero, is how many logs a range must read for a position in this one to be a watermark. Only log 0 has it.
+	Shards int
 }
 
 // unknownIntegrity is for a range that is past the replica which answers. The log may have had a hole anywhere, for all that one knows.
@@ -67,14 +69,15 @@ func (i Integrity) proto() *feedpb.Integrity {
 	return &feedpb.Integrity{IntactThrough: int64(i.IntactThrough), TwinIntactThrough: int64(i.TwinIntactThrough), Unconfirmed: i.Unconfirmed,
 		Unheard: i.Unheard, Outlived: i.Outlived, Attested: i.Attested,
 		LacksEvents: i.LacksEvents, LacksPrices: i.LacksPrices, Abstains: i.Abstains, Agreed: int64(i.Agreed), Vouched: int64(i.Vouched),
-		Life: i.Life, TwinLife: i.TwinLife, Gaps: i.Gaps}
+		Life: i.Life, TwinLife: i.TwinLife, Gaps: i.Gaps, Shards: uint32(i.Shards)}
 }
 
 func integrityOf(pb *feedpb.Integrity) Integrity {
 	return Integrity{IntactThrough: event.Millis(pb.GetIntactThrough()), TwinIntactThrough: event.Millis(pb.GetTwinIntactThrough()), Unconfirmed: pb.GetUnconfirmed(),
 		Unheard: pb.GetUnheard(), Outlived: pb.GetOutlived(), Attested: pb.GetAttested(),
 		LacksEvents: pb.GetLacksEvents(), LacksPrices: pb.GetLacksPrices(), Abstains: pb.GetAbstains(), Agreed: event.Millis(pb.GetAgreed()),
-		Vouched: event.Millis(pb.GetVouched()), Life: pb.GetLife(), TwinLife: pb.GetTwinLife(), Gaps: pb.GetGaps()}
+		Vouched: event.Millis(pb.GetVouched()), Life: pb.GetLife(), TwinLife: pb.GetTwinLife(), Gaps: pb.GetGaps(),
+		Shards: int(min(pb.GetShards(), event.MaxShards))}
 }
 
 // contests reports whether a position may be in another history, even if this log has an entry at its commit time.

@@ -44,7 +44,7 @@ type report struct {
 }
 
 func newReporter(env actor.Env, cluster *settings.Cluster) reporter {
-	return reporter{session: env.Rand().Uint64(), saved: bookmarks{}, loading: bookmarks{}, last: make([]report, cluster.Shards)}
+	return reporter{session: env.Rand().Uint64(), saved: bookmarks{}, loading: bookmarks{}, last: make([]report, cluster.Shards, event.MaxShards)}
 }
 
 // Saved records that this node's disk holds a whole, verified checkpoint of r
@@ -70,7 +70,9 @@ func (b bookmarks) set(r event.Range, at []Position) {
 
 func (b bookmarks) cursors(s event.Shard) (list cursors) {
 	for _, r := range slices.Sorted(maps.Keys(b)) {
-		list.add(r, b[r][s])
+		if int(s) < len(b[r]) {
+			list.add(r, b[r][s])
+		}
 	}
 	return list
 }

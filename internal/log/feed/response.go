@@ -195,6 +195,9 @@ func (p Position) proto() *feedpb.Position {
 type cursors []*feedpb.Cursor
 
 func (c *cursors) add(r event.Range, at Position) {
+	if at.Incarnation == 0 {
+		at = Position{}
+	}
 	if n := len(*c); n == 0 || positionOf((*c)[n-1].At) != at {
 		*c = append(*c, &feedpb.Cursor{At: at.proto()})
 	}

@@ -140,7 +140,7 @@ func (a *accountant) estimated(store budget.Store, room budget.Room, client admi
 }
 
 // leaders returns how many let events in at once.
-func (a *accountant) leaders() int64 { return 2 * int64(a.Cluster.Shards) }
+func (a *accountant) leaders() int64 { return 2 * int64(a.Shards()) }
 
 // savingRounds is how many times over the charges of a second or two may be spent before a checkpoint shows them.
 func (a *accountant) savingRounds() int64 {

@@ -39,6 +39,6 @@ func (a *accountant) writeLevelUse(entry *shardpb.Entry) {
 // A backlog comes faster than they report, and would otherwise use up the overdraft.
 func (a *accountant) mergeFits() bool {
 	const mostBytesPerWeight = 10 // a new rider, until the next checkpoint
-	unreported := int64(a.Cluster.Shards) * (a.earlier.merged + a.recent.merged) * mostBytesPerWeight
+	unreported := int64(a.Shards()) * (a.earlier.merged + a.recent.merged) * mostBytesPerWeight
 	return unreported <= max(a.allWindows.Free, 0)+a.allWindows.Used/32
 }

@@ -79,9 +79,9 @@ func (a *accountant) hears(s sibling) bool {
 
 // unheard counts the other shards whose findings are missing.
 func (a *accountant) unheard() int64 {
-	n := int64(a.Cluster.Shards) - 1
-	for _, s := range a.siblings {
-		if a.hears(s) {
+	n := int64(a.Shards()) - 1
+	for shard, s := range a.siblings {
+		if a.hears(s) && int(shard) < a.Shards() {
 			n--
 		}
 	}

@@ -89,6 +89,9 @@ type View struct {
 	Idle    bool          // the log commits only at each timing.IdleBeat
 }
 
+// Shards returns how many of the region's logs take events.
+func (v *View) Shards() int { return max(v.Cluster.Shards, v.Plan.Local.OpenShards()) }
+
 // Disk is a replica's last measure of its disk.
 type Disk struct {
 	Free        int64

@@ -127,6 +127,7 @@ func (s *Stage) StartOver(acked event.Millis) *shardpb.Entry {
 	s.drain = drain{}
 	s.tail = tailSender{}
 	s.returns = priceReturn{}
+	s.growth = growth{}
 	s.peer.pairing = nil
 	s.forgetFindings()
 	var drainedThrough event.Millis

@@ -13,7 +13,7 @@
 //
 // Life is that handshake alone. Stage is the leader's stage around it, which also pairs the two logs (pairing.go), records what
 // either has lost (findings.go, integrity.go), gives the twin what a refused log holds (tail.go, prices.go), and rebuilds one
-// log from the other (drain.go, rebuild.go). The package does no I/O.
+// log from the other (drain.go, rebuild.go). growth.go adds logs. The package does no I/O.
 package recovery
 
 import (

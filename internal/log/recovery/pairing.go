@@ -15,7 +15,7 @@ import (
 // A log draws an incarnation when it starts from nothing, and takes no events until its twin has recorded that
 // incarnation. A twin that has recorded another one refuses: this region has lost its data, and must be rebuilt.
 // The log remembers the refusal, or it would found a new cluster if the twin booted without its volumes.
-// Two new logs pair only while the plan says that the cluster is being founded.
+// Two new logs pair only while the plan says that the cluster is being founded, or as they are added to it (growth.go).
 
 // What a leader may find wrong between itself and its twin, as status shows it.
 const (
@@ -52,6 +52,8 @@ func (s *Stage) Unpaired() error {
 		return refusal.New(refusal.Unavailable, "this region is still pairing with the other; resend, or send there")
 	case !s.Tip.Open():
 		return refusal.New(refusal.Unavailable, "this region is still being rebuilt to agree with the other; resend, or send there")
+	case s.added() && !s.Tip.Pairing().Counted:
+		return refusal.New(refusal.Unavailable, "this log shard is still being added, which takes both regions; resend")
 	}
 	return nil
 }
@@ -96,6 +98,7 @@ func (s *Stage) Hear(node string, g *shardpb.Greeting, received event.Millis) bo
 		return false
 	}
 	s.life.Hear(g.Recovery, testedLog{s.View, received}, s.Uptime())
+	s.hearTwinCount(theirs)
 	s.peer.recorded = theirs
 	s.peer.wholeAt = g.WholeAt
 	if g.Draining {
@@ -115,7 +118,7 @@ func (s *Stage) mismatchWith(theirs *shardpb.Pairing) string {
 		return Disowned
 	case !known && ours.Phase != shardpb.Phase_PHASE_PAIRING:
 		return TwinLost
-	case ours.Phase == shardpb.Phase_PHASE_PAIRING && theirs.Phase == shardpb.Phase_PHASE_PAIRING && (!s.Plan.Local.Founding || ours.AwaitsRefill || theirs.AwaitsRefill):
+	case ours.Phase == shardpb.Phase_PHASE_PAIRING && theirs.Phase == shardpb.Phase_PHASE_PAIRING && (!s.mayFound() || ours.AwaitsRefill || theirs.AwaitsRefill):
 		return BothEmpty
 	}
 	return ""

@@ -39,6 +39,7 @@ type Stage struct {
 	leftOut  uint64        // see Pairing.left_out; not yet in an entry
 	incoming *incomingTail // nil unless a shipment of the twin's tail is being merged
 	returns  priceReturn
+	growth   growth
 }
 
 // Inputs is what the shard's actor knows of Raft, the clocks and the other stages.
@@ -141,6 +142,7 @@ func (s *Stage) Seal(e *shardpb.Entry) {
 	if e.Pairing != nil && e.Pairing == s.Tip.Pairing() {
 		panic("recovery: an entry shares its pairing with the tip")
 	}
+	s.recordGrowth(e)
 	if state := s.life.State(); state != s.Tip.Recovery() {
 		e.Recovery = state
 	}

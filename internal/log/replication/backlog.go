@@ -115,7 +115,7 @@ func (m *Merger) PaceBacklog(delay ledger.Delay) {
 	m.liveWeight -= m.liveWeight * timing.Beat.Seconds() / ledger.UsualSpan.Seconds()
 	usual := (float64(m.UsualBytes()) + m.liveWeight) / ledger.UsualSpan.Seconds()
 	s := strain{lag: time.Duration(delay.WorstLag) * time.Millisecond, broadLag: time.Duration(delay.Lag) * time.Millisecond,
-		commitWait: delay.CommitWait, live: usual, least: max(leastShare*usual, leastDrain/float64(m.Cluster.Shards)),
+		commitWait: delay.CommitWait, live: usual, least: max(leastShare*usual, leastDrain/float64(m.Shards())),
 		behind: time.Duration(m.Tip.Closed()-m.Tip.TwinClosed()) * time.Millisecond, queued: len(m.queue) > 0}
 	if m.backlog.draining {
 		s.busy = max(m.Readers.Busy(), m.config.Busy.Share())

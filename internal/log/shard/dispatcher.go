@@ -43,6 +43,8 @@ type Dispatcher struct {
 type dispatch struct {
 	*Command
 	answered, done []bool // by shard
+	// optional marks the logs that are being added, and may have no leader yet. Each is waited for only once it has answered.
+	optional []bool
 }
 
 // NewDispatcher returns an idle Dispatcher.
@@ -62,10 +64,12 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 		}
 		msg.Order.Id = h.env.Rand().Uint64()
 		done := make([]bool, len(h.view.Local.Shards))
+		optional := make([]bool, len(done))
 		for s := range done {
-			done[s] = msg.Order.GetRegister() != nil && event.Shard(s) != register.Shard
+			optional[s] = msg.Order.GetRegister() == nil && s >= h.view.Local.OpenShards()
+			done[s] = optional[s] || msg.Order.GetRegister() != nil && event.Shard(s) != register.Shard
 		}
-		h.pending[msg.Order.Id] = &dispatch{Command: msg, answered: slices.Clone(done), done: done}
+		h.pending[msg.Order.Id] = &dispatch{Command: msg, answered: slices.Clone(done), done: done, optional: optional}
 		h.repeat(msg.Order.Id, h.env.Uptime()+msg.Timeout)
 	case *shardpb.Outcome:
 		e := h.pending[msg.Id]
@@ -74,7 +78,8 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 		}
 		e.Term = max(e.Term, msg.Term)
 		e.answered[from.Shard] = true
-		e.done[from.Shard] = e.done[from.Shard] || msg.Done
+		e.done[from.Shard] = e.done[from.Shard] && !e.optional[from.Shard] || msg.Done
+		e.optional[from.Shard] = false
 		if slices.Contains(finalRefusals, msg.Refused) {
 			h.finish(msg.Id, refusal.New(refusal.Invalid, "log shard %d: %s", from.Shard, msg.Refused))
 		} else if msg.Refused != "" {
@@ -96,7 +101,7 @@ func (h *Dispatcher) repeat(id uint64, deadline time.Duration) {
 		return
 	}
 	for s, done := range e.done {
-		if done {
+		if done && !e.optional[s] {
 			continue
 		}
 		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, LatestDisks: e.Order.LatestDisks, Planned: h.view.Local.LogNodes(event.Shard(s))}

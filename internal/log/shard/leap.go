@@ -99,7 +99,7 @@ func (s *Shard) askSiblings() {
 		return
 	}
 	s.shown.askedAt = s.env.Uptime()
-	for other := range event.Shard(s.Cluster.Shards) {
+	for other := range event.Shard(len(s.view.Local.Shards)) {
 		for _, node := range s.view.Local.LogNodes(other) {
 			if other != s.env.Self().Shard || node != s.env.Self().Node {
 				s.env.Send(s.env.Self().Sibling(actor.Log, other).At(node), &shardpb.Knock{})

@@ -15,6 +15,8 @@ import (
 func (s *Shard) publishStatus() {
 	self := s.env.Self()
 	status := &apiv1.ShardStatus{Shard: uint32(self.Shard), Node: self.Node, Role: "joining"}
+	status.WantedShards = s.wantedShards()
+	status.Adding = int(self.Shard) >= s.Cluster.Shards && (s.replica == nil || !s.ledger.Pairing().GetCounted())
 	defer s.status.Store(status)
 	if s.replica == nil {
 		if s.failure != nil {
@@ -70,6 +72,21 @@ func (s *Shard) publishStatus() {
 	if s.leader != nil {
 		s.leader.describe(status)
 	}
+}
+
+// wantedShards also goes by the twin's plan, since a region that is to be rebuilt has yet to hear the settings.
+func (s *Shard) wantedShards() uint32 {
+	wanted := max(s.Cluster.Current().TotalShards, int(s.env.Self().Shard)+1)
+	if s.view != nil && s.view.Twin != nil {
+		wanted = max(wanted, len(s.view.Twin.Shards))
+	}
+	if s.replica != nil {
+		wanted = max(wanted, int(s.ledger.Pairing().GetShards()))
+	}
+	if wanted <= s.Cluster.Shards {
+		return 0
+	}
+	return uint32(wanted)
 }
 
 var phaseNames = map[shardpb.Phase]string{shardpb.Phase_PHASE_PAIRING: "pairing", shardpb.Phase_PHASE_SEEDING: "rebuilding",

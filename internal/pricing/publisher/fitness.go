@@ -20,7 +20,7 @@ const (
 
 func (p *Publisher) candidate(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure) lease.Candidate {
 	c := lease.Candidate{Load: r.load, Fitness: p.fitness(id, r, locked, tenure)}
-	if p.Cluster.Shards == 1 { // a lone log's receipts say as much
+	if len(locked.At()) == 1 { // a lone log's receipts say as much
 		return c
 	}
 	if !locked.Abstains() { // or any windows are better than these

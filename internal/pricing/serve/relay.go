@@ -41,7 +41,7 @@ type reply struct {
 	*leasepb.Confirmation
 }
 
-func (r *relay) follow(p *plan.Plan) { r.upstream = RelaysOf(p, r.env.Self().Node) }
+func (r *relay) follow(p *plan.Plan) { r.upstream = RelaysOf(p, r.Cluster.Shards, r.env.Self().Node) }
 
 // ask puts the waiting reads' question to the nearest relay that is alive. Those before it are asked too, which shows when they return.
 func (r *relay) ask() {

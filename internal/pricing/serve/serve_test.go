@@ -303,8 +303,8 @@ func TestFewNodesAskAnyOneAboutTheCaps(t *testing.T) {
 		asks := map[string]string{}
 		for _, r := range p.Ranges {
 			for node := r.Replicas[0]; node != ""; node = asks[node] {
-				upstream := RelaysOf(p, node)
-				if asks[node] = cmp.Or(upstream...); len(upstream) > 3 || upstream != nil && !slices.Equal(RelaysOf(p, upstream[0]), upstream[1:]) {
+				upstream := RelaysOf(p, len(p.Shards), node)
+				if asks[node] = cmp.Or(upstream...); len(upstream) > 3 || upstream != nil && !slices.Equal(RelaysOf(p, len(p.Shards), upstream[0]), upstream[1:]) {
 					t.Fatalf("among %d logs, %s has the relays %q", logs, node, upstream)
 				}
 			}

@@ -15,7 +15,11 @@ const fanIn = 4
 //
 // A log's first follower reads for the holders of that log's leases, who probe it anyway. Those followers are the leaves
 // of a heap, whose inner nodes, the hubs, are the logs' second followers. So no node has both jobs while there are nodes enough.
-func RelaysOf(p *plan.Plan, node string) (upstream []string) {
+//
+// Only the founding logs keep leases, so those added since have no part in the tree.
+func RelaysOf(whole *plan.Plan, founding int, node string) (upstream []string) {
+	p := new(*whole)
+	p.Shards = p.Shards[:founding]
 	heap := relayHeap(p)
 	at := slices.Index(heap, node)
 	if at < 0 {

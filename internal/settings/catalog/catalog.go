@@ -4,6 +4,7 @@ package catalog
 import (
 	"maps"
 	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -101,25 +102,36 @@ func declare(c *pb.Catalog, d *pb.Declaration, founding *settings.Cluster) (made
 	case *pb.Declaration_Product:
 		return declareProduct(c, what.Product.GetName(), founding)
 	}
-	return declareSettings(c, d.GetSettings())
+	return declareSettings(c, d.GetSettings(), founding)
 }
 
 const rememberedRequests = 64
 
-func declareSettings(c *pb.Catalog, in *apiv1.UpdateSettingsRequest) (madeAt int64, _ *refusal.Error) {
+func declareSettings(c *pb.Catalog, in *apiv1.UpdateSettingsRequest, founding *settings.Cluster) (madeAt int64, _ *refusal.Error) {
 	changed := in.GetSettings()
 	values, err := settings.Values(c.Settings).Overlaid(changed)
+	_, resharded := changed["total-shards"]
+	shards := max(founding.Shards, founding.TotalShards, totalShards(c.Settings))
 	switch {
 	case err != nil:
 		return 0, refusal.New(refusal.Invalid, "settings: %v", err)
 	case len(changed) == 0:
 		return 0, refusal.New(refusal.Invalid, `settings: there are none: give some, as in {"settings": {"price-history": "72h"}}`)
-	case !maps.Equal(values, c.Settings) && !slices.Contains(c.SettingsRequests, in.RequestId):
+	case maps.Equal(values, c.Settings) || slices.Contains(c.SettingsRequests, in.RequestId):
+	case resharded && totalShards(values) < shards:
+		return 0, refusal.New(refusal.Invalid, "settings: --total-shards can only rise, and the cluster has %d", shards)
+	default:
 		c.SettingsRequests = append(c.SettingsRequests[max(len(c.SettingsRequests)-rememberedRequests, 0):], in.RequestId)
 		c.Settings = values
 		c.SettingsMs = c.CommitMs
 	}
 	return c.SettingsMs, nil
+}
+
+// totalShards is zero if the values don't set it.
+func totalShards(values settings.Values) int {
+	total, _ := strconv.Atoi(values["total-shards"])
+	return total
 }
 
 func declareSignal(c *pb.Catalog, in *apiv1.PutSignalRequest) (madeAt int64, _ *refusal.Error) {

@@ -23,12 +23,15 @@ type Manifest struct {
 	Pieces []window.Piece
 }
 
-// Positions says how much of each shard's log a checkpoint holds.
+// Positions says how much of each shard's log a checkpoint holds. It holds nothing of the logs that were added after those.
 type Positions []feed.Position
 
 // covers reports whether p is at or past q in every shard. Commit times are
 // compared across incarnations too: a rebuilt log starts later than the lost one.
 func (p Positions) covers(q Positions) bool {
+	if len(p) < len(q) {
+		return false
+	}
 	for s := range q {
 		if p[s].Closed < q[s].Closed {
 			return false
@@ -48,7 +51,8 @@ func (p Positions) after(d time.Duration) Positions {
 
 // sameLogs reports whether p and q are positions in the same incarnations.
 func (p Positions) sameLogs(q Positions) bool {
-	return slices.EqualFunc(p, q, func(a, b feed.Position) bool { return a.Incarnation == b.Incarnation })
+	shared := min(len(p), len(q))
+	return slices.EqualFunc(p[:shared], q[:shared], func(a, b feed.Position) bool { return a.Incarnation == b.Incarnation })
 }
 
 // Least returns the closed time of the shard that is furthest behind.
@@ -95,7 +99,7 @@ func (m *Manifest) proto() *pb.Manifest {
 
 // parseManifest checks a manifest that came from a disk or a peer. Without a cluster, it may be of any.
 func parseManifest(in *pb.Manifest, cluster *settings.Cluster) (*Manifest, error) {
-	if cluster != nil && (int64(in.GetRange()) >= int64(cluster.Ranges) || len(in.GetPositions()) != cluster.Shards) {
+	if cluster != nil && (int64(in.GetRange()) >= int64(cluster.Ranges) || len(in.GetPositions()) < cluster.Shards || len(in.GetPositions()) > event.MaxShards) {
 		return nil, fmt.Errorf("a checkpoint of range %d over %d shards doesn't fit a cluster of %d ranges and %d shards",
 			in.GetRange(), len(in.GetPositions()), cluster.Ranges, cluster.Shards)
 	}

@@ -61,6 +61,7 @@ type follower interface {
 	actor.Actor
 	Follow(event.Range, []feed.Position)
 	FollowOnly(event.Range, []bool)
+	Extend(event.Range, []feed.Position)
 	Unfollow(event.Range)
 	PullNow()
 	Strained(bool)
@@ -120,11 +121,11 @@ type Host struct {
 func New(env actor.Env, cfg Config) *Host {
 	cfg.MaxUnsaved = cmp.Or(cfg.MaxUnsaved, 1<<30)
 	h := &Host{env: env, cfg: cfg, region: env.Self().Region, node: env.Self().Node,
-		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, cfg.Cluster.Shards),
+		slots: make([]atomic.Pointer[running], cfg.Cluster.Ranges), heads: make([]event.Millis, event.MaxShards),
 		servedElsewhere: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
 		superseded: make([]atomic.Bool, cfg.Cluster.Ranges),
-		paces:      make([]pace, cfg.Cluster.Shards), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
-	h.sharedHeads = make([]atomic.Int64, cfg.Cluster.Shards)
+		paces:      make([]pace, event.MaxShards), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
+	h.sharedHeads = make([]atomic.Int64, event.MaxShards)
 	h.waking = make([]atomic.Bool, cfg.Cluster.Ranges)
 	h.orphaned = make([]bool, cfg.Cluster.Ranges)
 	h.preloads = map[event.Range]*preload{}
@@ -244,6 +245,7 @@ func (s *sink) Apply(frame feed.Frame) {
 	h.lastHeadAt.Store(int64(h.env.Uptime()))
 	for _, part := range frame.Parts {
 		events += count(part.Events)
+		h.extend(h.slots[part.Range].Load(), frame.Integrity.Shards)
 	}
 	if now-frame.Through.Closed < keepingUp {
 		events = min(events, parallelEvents)

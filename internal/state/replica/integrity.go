@@ -38,7 +38,7 @@ func (r *running) follow(frame *feed.Frame, astray bool) {
 	}
 }
 
-func (r *running) leaseShard() event.Shard { return r.id.LeaseShard(len(r.at)) }
+func (r *running) leaseShard() event.Shard { return r.id.LeaseShard(r.cluster.Shards) }
 
 // agreedAfter reports whether the range was found to count what the twin does after that time, and has no resend to fear.
 func (r *running) agreedAfter(t event.Millis) bool {

@@ -28,7 +28,7 @@ func (r *running) measure(heads []event.Millis, uptime time.Duration) {
 		r.progress.head = max(r.progress.head, heads[s])
 	}
 	r.progress.behind = behind
-	r.progress.leaseHead = heads[r.id.LeaseShard(len(heads))]
+	r.progress.leaseHead = heads[r.leaseShard()]
 	switch p := &r.progress; {
 	case r.unheard != nil || r.paused || behind > timing.Backlog:
 		p.level = false

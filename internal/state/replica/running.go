@@ -156,7 +156,7 @@ func count(events [][]event.Event) (n int) {
 // the range's prices, unless that has stalled. A range that lags goes by the logs' heads, as reading far from the present is slow.
 // The events of that shard up to arriving are about to be counted.
 func (r *running) advance(shard event.Shard, arriving event.Millis) {
-	closed, leases := max(r.newest(), arriving), r.id.LeaseShard(len(r.at))
+	closed, leases := max(r.newest(), arriving), r.leaseShard()
 	present := max(r.at[leases].Closed, r.progress.leaseHead, max(closed, r.progress.head)-maxTrail)
 	if shard == leases {
 		present = max(present, arriving)

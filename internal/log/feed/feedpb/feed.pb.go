@@ -428,6 +428,7 @@ type Integrity struct {
 	Life              uint32                 `protobuf:"fixed32,8,opt,name=life,proto3" json:"life,omitempty"`
 	TwinLife          uint32                 `protobuf:"fixed32,9,opt,name=twin_life,json=twinLife,proto3" json:"twin_life,omitempty"`
 	Gaps              []*v1.Gap              `protobuf:"bytes,10,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Shards            uint32                 `protobuf:"varint,11,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -558,6 +559,13 @@ func (x *Integrity) GetGaps() []*v1.Gap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *Integrity) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
 }
 
 // How many more there were like some of a range's events: see event.Repeat.
@@ -1039,7 +1047,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\arepeats\x18\f \x03(\v2\x17.twinsurge.feed.RepeatsR\arepeats\x127\n" +
 	"\tintegrity\x18\x15 \x01(\v2\x19.twinsurge.feed.IntegrityR\tintegrity\x12\x16\n" +
 	"\x06astray\x18\x16 \x03(\rR\x06astray\x12\x14\n" +
-	"\x05dated\x18\x17 \x01(\bR\x05dated\"\xd0\x03\n" +
+	"\x05dated\x18\x17 \x01(\bR\x05dated\"\xe8\x03\n" +
 	"\tIntegrity\x12%\n" +
 	"\x0eintact_through\x18\x01 \x01(\x03R\rintactThrough\x12 \n" +
 	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\x12!\n" +
@@ -1055,7 +1063,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04life\x18\b \x01(\aR\x04life\x12\x1b\n" +
 	"\ttwin_life\x18\t \x01(\aR\btwinLife\x12%\n" +
 	"\x04gaps\x18\n" +
-	" \x03(\v2\x11.twinsurge.v1.GapR\x04gapsJ\x04\b(\x10)J\x04\b)\x10*\"K\n" +
+	" \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12\x16\n" +
+	"\x06shards\x18\v \x01(\rR\x06shardsJ\x04\b(\x10)J\x04\b)\x10*\"K\n" +
 	"\aRepeats\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\rR\x06events\x12\x14\n" +

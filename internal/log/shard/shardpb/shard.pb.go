@@ -1016,7 +1016,12 @@ type Pairing struct {
 	// When forgot was last cleared by the twin's rebuild. The prices that it handed back are in entries before that.
 	MendedAt int64 `protobuf:"varint,72,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
 	// Commit times that overrides before the latest passed over. From cluster version 3.
-	GivenUp       []*Stretch `protobuf:"bytes,173,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp []*Stretch `protobuf:"bytes,173,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// In log 0, unless zero: how many logs the ranges must read, and the twin's count as last heard. See recovery/growth.go.
+	Shards     uint32 `protobuf:"varint,180,opt,name=shards,proto3" json:"shards,omitempty"`
+	TwinShards uint32 `protobuf:"varint,181,opt,name=twin_shards,json=twinShards,proto3" json:"twin_shards,omitempty"`
+	// In an added log: both regions count it, so it may accept events.
+	Counted       bool `protobuf:"varint,182,opt,name=counted,proto3" json:"counted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,6 +1208,27 @@ func (x *Pairing) GetGivenUp() []*Stretch {
 		return x.GivenUp
 	}
 	return nil
+}
+
+func (x *Pairing) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *Pairing) GetTwinShards() uint32 {
+	if x != nil {
+		return x.TwinShards
+	}
+	return 0
+}
+
+func (x *Pairing) GetCounted() bool {
+	if x != nil {
+		return x.Counted
+	}
+	return false
 }
 
 // Event times, both included, unless a field says otherwise.
@@ -2747,6 +2773,123 @@ func (x *Outcome) GetReply() *registerpb.Reply {
 	return nil
 }
 
+// CountQuery asks log 0, for a log that was added to a running cluster, how many logs are counted.
+type CountQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender is ready to be counted.
+	Ready         bool `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountQuery) Reset() {
+	*x = CountQuery{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountQuery) ProtoMessage() {}
+
+func (x *CountQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountQuery.ProtoReflect.Descriptor instead.
+func (*CountQuery) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CountQuery) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+// ShardCount answers a CountQuery, from committed entries.
+type ShardCount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Own   uint32                 `protobuf:"varint,1,opt,name=own,proto3" json:"own,omitempty"`
+	Twin  uint32                 `protobuf:"varint,2,opt,name=twin,proto3" json:"twin,omitempty"`
+	// A commit time of log 0 by which it had both numbers.
+	Closed int64 `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
+	// Both regions' logs 0 are open, and exchange entries.
+	Linked        bool `protobuf:"varint,4,opt,name=linked,proto3" json:"linked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCount) Reset() {
+	*x = ShardCount{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCount) ProtoMessage() {}
+
+func (x *ShardCount) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
+func (*ShardCount) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ShardCount) GetOwn() uint32 {
+	if x != nil {
+		return x.Own
+	}
+	return 0
+}
+
+func (x *ShardCount) GetTwin() uint32 {
+	if x != nil {
+		return x.Twin
+	}
+	return 0
+}
+
+func (x *ShardCount) GetClosed() int64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
+func (x *ShardCount) GetLinked() bool {
+	if x != nil {
+		return x.Linked
+	}
+	return false
+}
+
 type Makers_Maker struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Client string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
@@ -2759,7 +2902,7 @@ type Makers_Maker struct {
 
 func (x *Makers_Maker) Reset() {
 	*x = Makers_Maker{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2914,7 @@ func (x *Makers_Maker) String() string {
 func (*Makers_Maker) ProtoMessage() {}
 
 func (x *Makers_Maker) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3030,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xff\a\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xd5\b\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -2915,7 +3058,11 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vhanded_back\x18G \x01(\x03R\n" +
 	"handedBack\x12\x1b\n" +
 	"\tmended_at\x18H \x01(\x03R\bmendedAt\x124\n" +
-	"\bgiven_up\x18\xad\x01 \x03(\v2\x18.twinsurge.shard.StretchR\agivenUpJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
+	"\bgiven_up\x18\xad\x01 \x03(\v2\x18.twinsurge.shard.StretchR\agivenUp\x12\x17\n" +
+	"\x06shards\x18\xb4\x01 \x01(\rR\x06shards\x12 \n" +
+	"\vtwin_shards\x18\xb5\x01 \x01(\rR\n" +
+	"twinShards\x12\x19\n" +
+	"\acounted\x18\xb6\x01 \x01(\bR\acountedJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\"\xa3\x05\n" +
@@ -3062,7 +3209,16 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\tR\arefused\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\rR\x04term\x12/\n" +
-	"\x05reply\x18\x14 \x01(\v2\x19.twinsurge.register.ReplyR\x05reply*R\n" +
+	"\x05reply\x18\x14 \x01(\v2\x19.twinsurge.register.ReplyR\x05reply\"\"\n" +
+	"\n" +
+	"CountQuery\x12\x14\n" +
+	"\x05ready\x18\x01 \x01(\bR\x05ready\"b\n" +
+	"\n" +
+	"ShardCount\x12\x10\n" +
+	"\x03own\x18\x01 \x01(\rR\x03own\x12\x12\n" +
+	"\x04twin\x18\x02 \x01(\rR\x04twin\x12\x16\n" +
+	"\x06closed\x18\x03 \x01(\x03R\x06closed\x12\x16\n" +
+	"\x06linked\x18\x04 \x01(\bR\x06linked*R\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PAIRING\x10\x00\x12\x11\n" +
 	"\rPHASE_SEEDING\x10\x01\x12\x13\n" +
@@ -3087,7 +3243,7 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                       // 0: twinsurge.shard.Phase
 	(Loss)(0),                        // 1: twinsurge.shard.Loss
@@ -3115,86 +3271,88 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Order)(nil),                    // 23: twinsurge.shard.Order
 	(*Abandonment)(nil),              // 24: twinsurge.shard.Abandonment
 	(*Outcome)(nil),                  // 25: twinsurge.shard.Outcome
-	(*Makers_Maker)(nil),             // 26: twinsurge.shard.Makers.Maker
-	(*recoverypb.State)(nil),         // 27: twinsurge.recovery.State
-	(*leasepb.Change)(nil),           // 28: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),         // 29: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),             // 30: twinsurge.lease.Step
-	(*registerpb.Records)(nil),       // 31: twinsurge.register.Records
-	(*registerpb.ArchiveChange)(nil), // 32: twinsurge.register.ArchiveChange
-	(*leasepb.Leap)(nil),             // 33: twinsurge.lease.Leap
-	(*recoverypb.Greeting)(nil),      // 34: twinsurge.recovery.Greeting
-	(*leasepb.Zones)(nil),            // 35: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),            // 36: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),         // 37: twinsurge.witness.Answer
-	(*leasepb.Terms)(nil),            // 38: twinsurge.lease.Terms
-	(*registerpb.Archived)(nil),      // 39: twinsurge.register.Archived
-	(*registerpb.Names)(nil),         // 40: twinsurge.register.Names
-	(*digestpb.Samples)(nil),         // 41: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),            // 42: twinsurge.lease.Table
-	(*registerpb.Request)(nil),       // 43: twinsurge.register.Request
-	(*registerpb.Reply)(nil),         // 44: twinsurge.register.Reply
+	(*CountQuery)(nil),               // 26: twinsurge.shard.CountQuery
+	(*ShardCount)(nil),               // 27: twinsurge.shard.ShardCount
+	(*Makers_Maker)(nil),             // 28: twinsurge.shard.Makers.Maker
+	(*recoverypb.State)(nil),         // 29: twinsurge.recovery.State
+	(*leasepb.Change)(nil),           // 30: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),         // 31: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),             // 32: twinsurge.lease.Step
+	(*registerpb.Records)(nil),       // 33: twinsurge.register.Records
+	(*registerpb.ArchiveChange)(nil), // 34: twinsurge.register.ArchiveChange
+	(*leasepb.Leap)(nil),             // 35: twinsurge.lease.Leap
+	(*recoverypb.Greeting)(nil),      // 36: twinsurge.recovery.Greeting
+	(*leasepb.Zones)(nil),            // 37: twinsurge.lease.Zones
+	(*witnesspb.Ask)(nil),            // 38: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),         // 39: twinsurge.witness.Answer
+	(*leasepb.Terms)(nil),            // 40: twinsurge.lease.Terms
+	(*registerpb.Archived)(nil),      // 41: twinsurge.register.Archived
+	(*registerpb.Names)(nil),         // 42: twinsurge.register.Names
+	(*digestpb.Samples)(nil),         // 43: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),            // 44: twinsurge.lease.Table
+	(*registerpb.Request)(nil),       // 45: twinsurge.register.Request
+	(*registerpb.Reply)(nil),         // 46: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	11, // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	12, // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	27, // 2: twinsurge.shard.Entry.recovery:type_name -> twinsurge.recovery.State
-	28, // 3: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	29, // 2: twinsurge.shard.Entry.recovery:type_name -> twinsurge.recovery.State
+	30, // 3: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
 	17, // 4: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	29, // 5: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	30, // 6: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	31, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
-	32, // 8: twinsurge.shard.Entry.archive:type_name -> twinsurge.register.ArchiveChange
+	31, // 5: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	32, // 6: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	33, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	34, // 8: twinsurge.shard.Entry.archive:type_name -> twinsurge.register.ArchiveChange
 	3,  // 9: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
 	4,  // 10: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	33, // 11: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
+	35, // 11: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
 	5,  // 12: twinsurge.shard.Entry.makers:type_name -> twinsurge.shard.Makers
 	6,  // 13: twinsurge.shard.Entry.level_use:type_name -> twinsurge.shard.LevelUse
-	26, // 14: twinsurge.shard.Makers.makers:type_name -> twinsurge.shard.Makers.Maker
+	28, // 14: twinsurge.shard.Makers.makers:type_name -> twinsurge.shard.Makers.Maker
 	8,  // 15: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
-	30, // 16: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	32, // 16: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
 	0,  // 17: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
 	1,  // 18: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
 	1,  // 19: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
 	13, // 20: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
 	13, // 21: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
 	12, // 22: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	34, // 23: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
-	35, // 24: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	36, // 25: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	37, // 26: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	36, // 23: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
+	37, // 24: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	38, // 25: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	39, // 26: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
 	9,  // 27: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	38, // 28: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
+	40, // 28: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
 	14, // 29: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
 	16, // 30: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
 	17, // 31: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	31, // 32: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	39, // 33: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
-	30, // 34: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	39, // 35: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
+	33, // 32: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	41, // 33: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
+	32, // 34: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	41, // 35: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
 	14, // 36: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	40, // 37: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
+	42, // 37: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
 	14, // 38: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	41, // 39: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	43, // 39: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
 	15, // 40: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
 	18, // 41: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
 	19, // 42: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	36, // 43: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	37, // 44: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	38, // 43: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	39, // 44: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
 	12, // 45: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	27, // 46: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
-	42, // 47: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	29, // 48: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	31, // 49: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	39, // 50: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
+	29, // 46: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	44, // 47: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	31, // 48: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	33, // 49: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	41, // 50: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
 	10, // 51: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
 	4,  // 52: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	33, // 53: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	35, // 53: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
 	5,  // 54: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
 	6,  // 55: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
 	24, // 56: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	43, // 57: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	44, // 58: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	45, // 57: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	46, // 58: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
 	59, // [59:59] is the sub-list for method output_type
 	59, // [59:59] is the sub-list for method input_type
 	59, // [59:59] is the sub-list for extension type_name
@@ -3223,7 +3381,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,93 @@
+package planner
+
+import (
+	"slices"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+// addShards places the logs that the region should have and its plan lacks, and notes which of them
+// have come to take events. The logs see to the rest: see log/recovery/growth.go.
+func (r *round) addShards() {
+	p := r.next
+	leaders := r.leaders()
+	for p.Adding > 0 && leaders[p.OpenShards()] != nil && !leaders[p.OpenShards()].GetAdding() {
+		p.Adding--
+	}
+	if !r.wouldFindAnyLog() {
+		return
+	}
+	for i := p.OpenShards(); i < len(p.Shards); i++ {
+		if leaders[i] == nil {
+			r.replaceFounders(i)
+		}
+	}
+	for wanted := r.wantedShards(); len(p.Shards) < wanted; p.Adding++ {
+		begun, empty := r.holders(len(p.Shards))
+		p.Shards = append(p.Shards, r.placeOn(slices.Concat(begun, empty)))
+		r.window.ordered = true
+	}
+}
+
+// wouldFindAnyLog reports whether some replica of every log has reported. The plan may be an
+// old one, and a log that it lacks must not be founded a second time beside the first.
+func (r *round) wouldFindAnyLog() bool {
+	silent := 0
+	for _, n := range r.nodes {
+		if n.report == nil || n.report.Version == 0 { // a node looks for its logs once it has a plan
+			silent++
+		}
+	}
+	return !r.listening() && silent < plan.Copies && len(r.open) >= r.logReplicas()
+}
+
+func (r *round) wantedShards() (wanted int) {
+	for _, n := range r.nodes {
+		if n.report == nil {
+			continue
+		}
+		for _, s := range n.report.Shards {
+			wanted = max(wanted, int(s.GetWantedShards()))
+		}
+	}
+	return min(wanted, event.MaxShards)
+}
+
+// holders returns the members that are known to vote in a log, and those that only have a replica which has yet to begin.
+func (r *round) holders(shard int) (begun, empty []string) {
+	for _, n := range r.nodes {
+		if n.report == nil {
+			continue
+		}
+		i := slices.IndexFunc(n.report.Shards, func(s *apiv1.ShardStatus) bool { return int(s.GetShard()) == shard })
+		if i >= 0 {
+			begun = union(begun, n.report.Shards[i].GetVoters())
+			empty = append(empty, n.Name)
+		}
+	}
+	begun = slices.DeleteFunc(begun, func(name string) bool { return r.byName[name] == nil })
+	return begun, without(empty, begun...)
+}
+
+// placeOn returns a placement on the first of those nodes, and on others if they are too few. Given none, it leaves the choice to place.
+func (r *round) placeOn(nodes []string) plan.Shard {
+	if len(nodes) == 0 {
+		return plan.Shard{}
+	}
+	for i := 0; len(nodes) < plan.Copies; i++ {
+		nodes = union(nodes, []string{r.open[i].Name})
+	}
+	chosen := slices.Clip(nodes[:plan.Copies])
+	return plan.Shard{Nodes: chosen, Founders: chosen, Leaving: without(nodes, chosen...)}
+}
+
+// replaceFounders is for a log that can't begin, since that takes all its founders and one is lost.
+func (r *round) replaceFounders(shard int) {
+	founders := r.next.Shards[shard].Founders
+	kept := slices.DeleteFunc(slices.Clone(founders), func(name string) bool { return r.byName[name] == nil || r.byName[name].lost() })
+	if begun, _ := r.holders(shard); len(begun) == 0 && len(kept) < len(founders) {
+		r.next.Shards[shard] = r.placeOn(kept)
+	}
+}

@@ -1,0 +1,114 @@
+package recovery
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// Logs are added to a running cluster one at a time. No identity moves (see event.ShardOf), so the only danger is a range
+// whose watermark passes an event in a log that it doesn't read. Log 0 therefore keeps a count of the logs:
+//
+//  1. The first log that is not counted pairs with its twin, as at a founding. No range waits for it, so a cut holds nothing up.
+//  2. Once both twins are open, log 0 commits the higher count. The count reaches the ranges in every frame of log 0,
+//     and the twin in every greeting. A range reads the added log before it applies that frame.
+//  3. Log 0 commits that the twin's log 0 has the count too. Either can now lose it, and have it back before being admitted.
+//  4. The added log accepts events, at commit times after that entry's.
+//
+// models/growth.pml checks these rules.
+
+// growth is a leader's part in that.
+type growth struct {
+	// In log 0: the counts that the next entry is to have.
+	shards, twinShards uint32
+
+	// In an added log.
+	askAt        time.Duration
+	mayPairUntil time.Duration
+	countedBy    event.Millis // a commit time of log 0 by which both regions counted this log; zero if none is known
+}
+
+func (s *Stage) added() bool { return int(s.Self().Shard) >= s.Cluster.Shards }
+
+// mayFound reports whether this log may pair with a twin that is new too. Two that are both empty may instead have lost their data.
+func (s *Stage) mayFound() bool {
+	if s.added() {
+		return s.Uptime() < s.growth.mayPairUntil
+	}
+	return s.Plan.Local.Founding
+}
+
+// AskCount returns an added log's questions to log 0, when they are due. A counted log goes on asking, in case both logs 0 lose the count.
+func (s *Stage) AskCount() (questions []ledger.Message) {
+	if !s.added() || s.Uptime() < s.growth.askAt {
+		return nil
+	}
+	ours := s.Applied.Pairing()
+	theirs := s.peer.pairing
+	s.growth.askAt = s.Uptime() + timing.Poll
+	if ours.GetCounted() {
+		s.growth.askAt = s.Uptime() + timing.Housekeeping
+	} else if int(s.Self().Shard) > s.Plan.Local.OpenShards()+1 { // its turn is far off
+		s.growth.askAt = s.Uptime() + timing.Report
+	}
+	twinIsPairing := theirs == nil || paired(ours, theirs) && theirs.Phase == shardpb.Phase_PHASE_PAIRING
+	query := &shardpb.CountQuery{Ready: ours.GetCounted() || s.Applied.Open() && !twinIsPairing}
+	for _, node := range s.Plan.Local.LogNodes(0) {
+		questions = append(questions, ledger.Message{To: s.Self().Sibling(actor.Log, 0).At(node), Body: query})
+	}
+	return questions
+}
+
+// AnswerCount is log 0's side of AskCount.
+func (s *Stage) AnswerCount(from actor.Addr, query *shardpb.CountQuery) ledger.Message {
+	if query.Ready && s.Tip.Open() { // a log pairs only once those before it are counted
+		s.growth.shards = max(s.growth.shards, min(uint32(from.Shard)+1, event.MaxShards))
+	}
+	ours := s.Applied.Pairing()
+	linked := s.Applied.Open() && s.Exchanging() && !s.Draining() &&
+		paired(ours, s.peer.pairing) && s.peer.pairing.Phase == shardpb.Phase_PHASE_OPEN
+	return ledger.Message{To: from, Body: &shardpb.ShardCount{Own: max(ours.GetShards(), uint32(s.Cluster.Shards)), Twin: ours.GetTwinShards(),
+		Closed: int64(s.Applied.Closed()), Linked: linked}}
+}
+
+// HearCount takes log 0's answer.
+func (s *Stage) HearCount(count *shardpb.ShardCount) {
+	self := uint32(s.Self().Shard)
+	s.growth.mayPairUntil = 0
+	if count.Own == self && count.Linked {
+		s.growth.mayPairUntil = s.Uptime() + timing.Fresh
+	}
+	if closed := event.Millis(count.Closed); min(count.Own, count.Twin) > self && closed != 0 {
+		s.growth.countedBy = min(cmp.Or(s.growth.countedBy, closed), closed)
+	}
+}
+
+// hearTwinCount takes the count of the recorded twin. A refused log keeps its own, since the twin may yet be rebuilt from it.
+func (s *Stage) hearTwinCount(theirs *shardpb.Pairing) {
+	if s.life.Stage() != Refused {
+		s.growth.twinShards = max(s.growth.twinShards, min(theirs.Shards, event.MaxShards))
+		s.growth.shards = max(s.growth.shards, s.growth.twinShards)
+	}
+}
+
+// recordGrowth is for entries of every kind, so that none has more of the twin's log without the count that came with it.
+func (s *Stage) recordGrowth(e *shardpb.Entry) {
+	is := cmp.Or(e.Pairing, s.Tip.Pairing())
+	if s.growth.shards > is.GetShards() {
+		s.editPairing(e).Shards = s.growth.shards
+	}
+	if s.growth.twinShards > is.GetTwinShards() {
+		s.editPairing(e).TwinShards = s.growth.twinShards
+	}
+	if by := s.growth.countedBy; by != 0 && e.Closed > int64(by) && !is.GetCounted() {
+		s.editPairing(e).Counted = true
+	}
+	if s.added() && len(e.Accepted) > 0 && !s.Tip.Pairing().GetCounted() {
+		panic("recovery: a log accepts events that some range may not read")
+	}
+}
