@@ -2110,9 +2110,12 @@ components:
                 twin_refused:
                     type: boolean
                     description: The other region's log is refused, so neither ships to the other. From the leader only.
+                added:
+                    type: boolean
+                    description: The log was added to a running cluster, so it keeps no leases or prices, and compares no ranges.
                 adding:
                     type: boolean
-                    description: The log was added to a running cluster, and takes no events yet.
+                    description: It takes no events yet.
                 wanted_shards:
                     type: integer
                     description: How many logs the region should have, as far as this replica knows. Zero until that is more than it was founded with.

@@ -984,7 +984,9 @@ type ShardStatus struct {
 	LeapInDoubtMs int64 `protobuf:"varint,236,opt,name=leap_in_doubt_ms,json=leapInDoubtMs,proto3" json:"leap_in_doubt_ms,omitempty"`
 	// The other region's log is refused, so neither ships to the other. From the leader only.
 	TwinRefused bool `protobuf:"varint,240,opt,name=twin_refused,json=twinRefused,proto3" json:"twin_refused,omitempty"`
-	// The log was added to a running cluster, and takes no events yet.
+	// The log was added to a running cluster, so it keeps no leases or prices, and compares no ranges.
+	Added bool `protobuf:"varint,282,opt,name=added,proto3" json:"added,omitempty"`
+	// It takes no events yet.
 	Adding bool `protobuf:"varint,280,opt,name=adding,proto3" json:"adding,omitempty"`
 	// How many logs the region should have, as far as this replica knows. Zero until that is more than it was founded with.
 	WantedShards  uint32 `protobuf:"varint,281,opt,name=wanted_shards,json=wantedShards,proto3" json:"wanted_shards,omitempty"`
@@ -1452,6 +1454,13 @@ func (x *ShardStatus) GetLeapInDoubtMs() int64 {
 func (x *ShardStatus) GetTwinRefused() bool {
 	if x != nil {
 		return x.TwinRefused
+	}
+	return false
+}
+
+func (x *ShardStatus) GetAdded() bool {
+	if x != nil {
+		return x.Added
 	}
 	return false
 }
@@ -2652,7 +2661,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xb6\x11\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xcd\x11\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2724,7 +2733,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\aresumed\x18\xea\x01 \x01(\bR\aresumed\x12&\n" +
 	"\x04gaps\x18\xeb\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12(\n" +
 	"\x10leap_in_doubt_ms\x18\xec\x01 \x01(\x03R\rleapInDoubtMs\x12\"\n" +
-	"\ftwin_refused\x18\xf0\x01 \x01(\bR\vtwinRefused\x12\x17\n" +
+	"\ftwin_refused\x18\xf0\x01 \x01(\bR\vtwinRefused\x12\x15\n" +
+	"\x05added\x18\x9a\x02 \x01(\bR\x05added\x12\x17\n" +
 	"\x06adding\x18\x98\x02 \x01(\bR\x06adding\x12$\n" +
 	"\rwanted_shards\x18\x99\x02 \x01(\rR\fwantedShards\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +

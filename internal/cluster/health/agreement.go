@@ -124,7 +124,7 @@ func (a *assessment) checkAgreement() {
 		s.Gaps = gaps.Union(s.Gaps, shard.Gaps)
 		s.DifferingRanges = append(s.DifferingRanges, shard.DifferingRanges...)
 		s.NeedsRebuild = s.NeedsRebuild || shard.Pairing == "refused" || shard.Pairing == "stranded" || refused(shard) && !a.twinLostMore()
-		if i < len(s.Ranges) { // else it has none to compare
+		if i < len(s.Ranges) && !shard.Added { // else it has none to compare
 			s.ComparedMs = min(s.ComparedMs, shard.ComparedMs)
 		}
 	}

@@ -16,7 +16,8 @@ func (s *Shard) publishStatus() {
 	self := s.env.Self()
 	status := &apiv1.ShardStatus{Shard: uint32(self.Shard), Node: self.Node, Role: "joining"}
 	status.WantedShards = s.wantedShards()
-	status.Adding = int(self.Shard) >= s.Cluster.Shards && (s.replica == nil || !s.ledger.Pairing().GetCounted())
+	status.Added = int(self.Shard) >= s.Cluster.Shards
+	status.Adding = status.Added && (s.replica == nil || !s.ledger.Pairing().GetCounted())
 	defer s.status.Store(status)
 	if s.replica == nil {
 		if s.failure != nil {
