@@ -906,6 +906,9 @@ components:
                     description: |-
                         With packed: a digest of the names that the sender means by the block's numbers of products and signals (docs/formats/block.md).
                          The batch is refused if the cluster has other names for those numbers.
+                digest_each:
+                    type: boolean
+                    description: The cluster keeps a digest of each of these events, at 4 bytes each, and so refuses any other event under one of their identities.
             description: The i-th event of a batch has the identity (source, first_seq + i).
         BudgetStatus:
             type: object

@@ -25,6 +25,9 @@ type Batch struct {
 	Events   []Event
 	// Reserved lets the events into a page that Reserve has closed to others.
 	Reserved bool
+	// DigestEach has the cluster keep 4 bytes for each event, so that it notices any reuse of their identities.
+	// Otherwise it is sure to notice only a batch of the same bounds, or times outside this one's.
+	DigestEach bool
 }
 
 // Ack says that a batch is on a majority of a region's disks.
@@ -86,7 +89,8 @@ func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, e
 		return err
 	}
 	d := &delivery{ctx: ctx, each: each, reserved: b.Reserved, done: done, release: c.room.Release, held: weight}
-	// The nodes of version 3 give no cluster's name, and refuse a numbering as an unknown field.
+	// The nodes of version 3 give no cluster's name, and refuse these as unknown fields.
+	d.digestEach = b.DigestEach && c.ClusterName() != ""
 	if len(grid.Products)+len(grid.Signals) > 0 && c.ClusterName() != "" {
 		d.grid = grid
 	}
@@ -148,12 +152,13 @@ func (c *Client) reserve(ctx context.Context, events int64) error {
 
 // delivery joins the outcomes of a batch's pieces.
 type delivery struct {
-	ctx      context.Context
-	grid     *Grid // nil unless the pieces are to have a numbering
-	each     bool  // a refused event is taken out, and the rest go on
-	reserved bool
-	done     func(Ack, error)
-	release  func(events int64) // gives back room in the buffer
+	ctx        context.Context
+	grid       *Grid // nil unless the pieces are to have a numbering
+	each       bool  // a refused event is taken out, and the rest go on
+	reserved   bool
+	digestEach bool
+	done       func(Ack, error)
+	release    func(events int64) // gives back room in the buffer
 
 	mu      sync.Mutex
 	left    int64 // the size of the pieces that aren't settled
@@ -193,6 +198,9 @@ func (d *delivery) newPiece(source string, seq uint64, events []Event, first, sh
 	packed := &apiv1.Batch{Source: source, FirstSeq: seq, Packed: event.AppendBlock(make([]byte, 0, 64+12*len(events)), events)}
 	if d.reserved {
 		packed.Reserved = new(true)
+	}
+	if d.digestEach {
+		packed.DigestEach = new(true)
 	}
 	if d.grid != nil {
 		if numbering := event.Numbering(*d.grid, events); numbering != 0 {

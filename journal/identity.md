@@ -34,6 +34,25 @@ A page that is often searched deep gets a directory, or 65,536 single-event batc
 
 A page's key is 128 bits of SHA-256 and not a faster hash, because a write token confined to one prefix must not be able to collide with another's.
 
+## A digest of each event
+
+A batch's digest says nothing about a part of the batch, so [KAFKA-3](bugs/KAFKA-3-a-reuse-passes-between-connectors.md) dropped records in silence.
+
+**No system can do without memory for each event.** Suppose that a table can tell, for any one seq of a batch of n, a resend from another event. Give each seq one of two events, by a string of n bits.
+Asking about each seq then reads the string back, so the table holds at least n bits. To miss only one reuse in 2ᵏ takes about k bits an event.
+
+| option | verdict |
+|---|---|
+| The connector remembers its recent events | Built first. It sees nothing of another connector, or from before a restart |
+| The connector checks a stored batch's digest once it has read all its records | A group divides a producer's records among connectors, so none may ever have them all |
+| The leader reads the event from its log | The log is trimmed within a minute, and a mirror may be an hour behind |
+| A digest of every event | 28 GB for the standard hour, on each of three replicas, mostly for senders whose identities can't be reused |
+| Keep them only while there is room | The check would end in silence just when the cluster is busy |
+| **A digest of each event, if its batch asks** | Chosen. Only one bit is logged, and each replica works the digests out from the block |
+
+They are asked for wherever a person has chosen the identities: by a mapping's `identity`, and by `send --source`. A `Producer`'s random name, a file's digest and Kafka's offsets can't be reused, and pay nothing.
+A sender of the API chooses for itself. A mapping can decline with `identity.unchecked`, since 100,000 events a second take 1.5 GB of the budget.
+
 ## The leader decides
 
 Deduplicating as entries are applied would need no take-back, but duplicates would be written to three disks, and every replica would unpack every resend. With the

@@ -239,7 +239,37 @@ key_format: registry`)))
 			write(other, 1, 22, 3, 4, 5)
 			source = other.source("--mapping", counted)
 			other.readBy(5, source)
-			source.reports(`records_total\{outcome="identity_reused"`, 3)
+			source.reports(`records_total\{outcome="identity_reused"`, 1)
+			source.stop()
+
+			write(other, 32) // alone, after a restart, and to the other region
+			source = other.source("--mapping", counted, "--region", west, "--group", (&pipeline{cluster: c}).group(east))
+			other.readBy(5, source)
+			source.reports(`records_total\{outcome="identity_reused"`, 1)
+			letters := other.broker.follow(other.topic + ".dead")
+			eventually(t, "both are dead letters", func() error { return unless(len(letters()) == 2, "%d are", len(letters())) })
+			for i, letter := range letters() {
+				must(t, unless(strings.Contains(string(letter.Value), fmt.Sprint(`"rider": `, 22+10*i)), "a dead letter is %s", letter.Value))
+			}
+		},
+		"two files share an identity and a time": func(t *testing.T) {
+			r, _, _ := start(t)
+			file := func(riders ...int) (path string) {
+				var text string
+				for n, rider := range riders {
+					text += fmt.Sprintf(`{"at": %d, "cell": %q, "rider": %d, "n": %d}`+"\n", r.timeMs, r.cell, rider, n)
+				}
+				return fileWith(t, "rides.ndjson", text)
+			}
+			for i, flags := range [][]string{
+				{"send", "--dir", c.dir, "--mapping", fileWith(t, "m.yaml", plain+"identity: {name: files, source: cell, seq: n}")},
+				{"send", "--dir", c.dir, "--mapping", fileWith(t, "m.yaml", plain), "--source", "one name"},
+			} {
+				run(t, append(flags, file(1, 2, 3))...)
+				run(t, append(flags, file(1, 2))...)
+				fails(t, "already sent other events", append(flags, file(1, 4))...)
+				r.counted(uint64(3 + 3*i))
+			}
 		},
 		"a mirror has another mapping": func(t *testing.T) {
 			r, write, jsonHail := start(t)

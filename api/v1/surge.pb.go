@@ -211,7 +211,9 @@ type Batch struct {
 	Reserved *bool `protobuf:"varint,5,opt,name=reserved,proto3,oneof" json:"reserved,omitempty"`
 	// With packed: a digest of the names that the sender means by the block's numbers of products and signals (docs/formats/block.md).
 	// The batch is refused if the cluster has other names for those numbers.
-	Numbering     *uint64 `protobuf:"fixed64,6,opt,name=numbering,proto3,oneof" json:"numbering,omitempty"`
+	Numbering *uint64 `protobuf:"fixed64,6,opt,name=numbering,proto3,oneof" json:"numbering,omitempty"`
+	// The cluster keeps a digest of each of these events, at 4 bytes each, and so refuses any other event under one of their identities.
+	DigestEach    *bool `protobuf:"varint,7,opt,name=digest_each,json=digestEach,proto3,oneof" json:"digest_each,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *Batch) GetNumbering() uint64 {
 		return *x.Numbering
 	}
 	return 0
+}
+
+func (x *Batch) GetDigestEach() bool {
+	if x != nil && x.DigestEach != nil {
+		return *x.DigestEach
+	}
+	return false
 }
 
 type SendRequest struct {
@@ -3683,17 +3692,20 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	" \x01(\x11R\x05valueB\b\n" +
 	"\x06_actorB\x06\n" +
 	"\x04_latB\x06\n" +
-	"\x04_lng\"\xe0\x01\n" +
+	"\x04_lng\"\x96\x02\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12+\n" +
 	"\x06events\x18\x03 \x03(\v2\x13.twinsurge.v1.EventR\x06events\x12\x16\n" +
 	"\x06packed\x18\x04 \x01(\fR\x06packed\x12\x1f\n" +
 	"\breserved\x18\x05 \x01(\bH\x00R\breserved\x88\x01\x01\x12!\n" +
-	"\tnumbering\x18\x06 \x01(\x06H\x01R\tnumbering\x88\x01\x01B\v\n" +
+	"\tnumbering\x18\x06 \x01(\x06H\x01R\tnumbering\x88\x01\x01\x12$\n" +
+	"\vdigest_each\x18\a \x01(\bH\x02R\n" +
+	"digestEach\x88\x01\x01B\v\n" +
 	"\t_reservedB\f\n" +
 	"\n" +
-	"_numbering\"<\n" +
+	"_numberingB\x0e\n" +
+	"\f_digest_each\"<\n" +
 	"\vSendRequest\x12-\n" +
 	"\abatches\x18\x01 \x03(\v2\x13.twinsurge.v1.BatchR\abatches\"\xab\x01\n" +
 	"\fSendResponse\x12\x1b\n" +

@@ -46,11 +46,20 @@ type Span struct {
 
 	// Reserved lets its events into a page that is reserved. With no events, it asks to reserve its page. It is not stored.
 	Reserved bool
+	// DigestEach has the dedupe table keep a digest of each event, beside the span's.
+	DigestEach bool
 }
 
 // NewSpan packs events, which must lie within one page.
 func NewSpan(source string, firstSeq uint64, events []Event) Span {
 	return Span{Source: source, FirstSeq: firstSeq, Summary: Summarize(firstSeq, events), Block: AppendBlock(nil, events)}
+}
+
+// Part packs the events [from, to) of those that the span has.
+func (s *Span) Part(events []Event, from, to int) Span {
+	part := NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to])
+	part.DigestEach = s.DigestEach
+	return part
 }
 
 // Summary is what is remembered of a span's content once its events are gone.

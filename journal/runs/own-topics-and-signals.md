@@ -16,7 +16,7 @@ All but the last miscounted without a word. The tests of those marked * were als
 | * `value.scale` was dropped unless it stood beside its `from` | Each is inherited by itself |
 | * A file that was sent with an `identity` counted again under another, or none | Refused |
 | Two events with one identity were noticed only within a stretch of a file, and after part of it had been sent | The whole file is checked first |
-| A reused `(source, seq)` within the stored batch's times passed as a duplicate | A dead letter, if one connector read both. **The rest is open**: [KAFKA-3](../bugs/KAFKA-3-a-reuse-passes-between-connectors.md) |
+| A reused `(source, seq)` within the stored batch's times passed as a duplicate | A dead letter, if one connector read both. The rest was fixed later: [KAFKA-3](../bugs/KAFKA-3-a-reuse-passes-between-connectors.md) |
 | When the cluster did refuse a batch by its digest, the connector resent each record alone. Each then passed by its time, which swallowed the refusal | That batch's records are dead letters |
 | A mirror under another identity counted twice for ever | Its connector exits at a sampled record. Some seconds of records can count twice first |
 | A `--products` without a founding product was refused, and an outdated flag showed only in the log | The node starts, and status has a notice |

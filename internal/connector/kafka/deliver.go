@@ -61,7 +61,8 @@ func (s *session) send(ctx context.Context, runs []run) ([]answer, error) {
 	unanswered.Store(int64(len(runs)))
 	done := make(chan struct{})
 	for i, r := range runs {
-		if err := s.Cluster.SendEachAsync(ctx, client.Batch{Source: r.source, FirstSeq: r.firstSeq, Events: r.events}, func(ack client.Ack, err error) {
+		batch := client.Batch{Source: r.source, FirstSeq: r.firstSeq, Events: r.events, DigestEach: s.decoder.Identity.DigestsEach() && len(r.events) > 1}
+		if err := s.Cluster.SendEachAsync(ctx, batch, func(ack client.Ack, err error) {
 			if answers[i] = (answer{ack, err}); unanswered.Add(-1) == 0 {
 				close(done)
 			}
@@ -80,10 +81,6 @@ func (s *session) send(ctx context.Context, runs []run) ([]answer, error) {
 // heed returns what is to be sent in another way, and the dead letters of the events that the cluster has refused.
 func (s *session) heed(ctx context.Context, r run, a answer) (again []run, dead []letter, _ error) {
 	if client.ReasonOf(a.err) == client.IdentityReused {
-		if s.decoder.Identity != nil && len(r.records) > 1 {
-			dead, err := s.storeSingly(ctx, r)
-			return nil, dead, err
-		}
 		again, dead = s.afterReuse(r)
 		return again, dead, nil
 	}

@@ -174,6 +174,5 @@ func (s *session) runsByFields(d *decoded, c column, suffix string) (runs []run,
 		runs[len(runs)-1].stretch = stretch{sorted.records[from:], sorted.events[from:]}
 	}
 	s.meters.count(duplicate, copies)
-	runs, earlier := s.recent.sift(runs)
-	return runs, append(reused, earlier...)
+	return runs, reused
 }

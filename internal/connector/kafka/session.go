@@ -41,7 +41,6 @@ type session struct {
 	letters    *writer
 	positions  *positions
 	samples    *sampler
-	recent     recent // owned by the goroutine that fetches
 	committing sync.Mutex
 	surveyed   map[int32]kgo.EpochOffset // the positions at the last survey, whose goroutine owns this
 }

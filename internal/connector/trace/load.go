@@ -165,6 +165,8 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	defer fail(nil)
 	u := &upload{client: c, fail: fail, room: make(chan struct{}, maxPendingBatches),
 		result: Result{Source: cmp.Or(l.Source, l.identity(survey)), DeadLetters: survey.Misfits, UnfinishedBytes: survey.Unfinished}}
+	// A source that is a digest of the file can't be another file's. One that the user has named can.
+	u.digestEach = l.byFields() && l.Mapping.Identity.DigestsEach() || !l.byFields() && l.Source != ""
 	var numbering numbering
 	var err error
 	if l.byFields() {
@@ -305,6 +307,7 @@ type upload struct {
 	pending sync.WaitGroup
 	room    chan struct{} // holds one for each pending batch
 
+	digestEach bool
 	toReserve  uint64 // so many seqs from the first
 	reservedAt time.Time
 
@@ -321,7 +324,8 @@ func (u *upload) queue(ctx context.Context, records []Record) error {
 		return err
 	}
 	// A run with another mapping may have left a reservation, even if this run makes none.
-	batch := client.Batch{Source: cmp.Or(records[0].Source, u.result.Source), FirstSeq: records[0].Place, Events: make([]event.Event, len(records)), Reserved: true}
+	batch := client.Batch{Source: cmp.Or(records[0].Source, u.result.Source), FirstSeq: records[0].Place, Events: make([]event.Event, len(records)), Reserved: true,
+		DigestEach: u.digestEach && len(records) > 1}
 	for i, r := range records {
 		batch.Events[i] = r.Event
 	}

@@ -27,7 +27,7 @@ func encodeParts(parts []Part) *relaypb.AppendRequest {
 	for _, from := range parts {
 		to := &relaypb.AppendRequest_Part{ForwardTo: from.ForwardTo}
 		for _, span := range from.Spans {
-			to.Spans = append(to.Spans, &relaypb.AppendRequest_Span{Source: span.Source, FirstSeq: span.FirstSeq, Block: span.Block, Reserved: span.Reserved})
+			to.Spans = append(to.Spans, &relaypb.AppendRequest_Span{Source: span.Source, FirstSeq: span.FirstSeq, Block: span.Block, Reserved: span.Reserved, DigestEach: span.DigestEach})
 		}
 		req.Parts = append(req.Parts, to)
 	}

@@ -1486,6 +1486,7 @@ type AppendRequest_Span struct {
 	Block    []byte                 `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
 	// From cluster version 3. If so, the block may have no events.
 	Reserved      bool `protobuf:"varint,4,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	DigestEach    bool `protobuf:"varint,5,opt,name=digest_each,json=digestEach,proto3" json:"digest_each,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1544,6 +1545,13 @@ func (x *AppendRequest_Span) GetBlock() []byte {
 func (x *AppendRequest_Span) GetReserved() bool {
 	if x != nil {
 		return x.Reserved
+	}
+	return false
+}
+
+func (x *AppendRequest_Span) GetDigestEach() bool {
+	if x != nil {
+		return x.DigestEach
 	}
 	return false
 }
@@ -1983,15 +1991,17 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\aAppends\x12:\n" +
 	"\brequests\x18\x01 \x03(\v2\x1e.twinsurge.relay.AppendRequestR\brequests\"I\n" +
 	"\bReceipts\x12=\n" +
-	"\tresponses\x18\x01 \x03(\v2\x1f.twinsurge.relay.AppendResponseR\tresponses\"\xb3\x02\n" +
+	"\tresponses\x18\x01 \x03(\v2\x1f.twinsurge.relay.AppendResponseR\tresponses\"\xd5\x02\n" +
 	"\rAppendRequest\x129\n" +
 	"\x05parts\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.PartR\x05parts\x12\x16\n" +
-	"\x06client\x18\x02 \x01(\tR\x06client\x1am\n" +
+	"\x06client\x18\x02 \x01(\tR\x06client\x1a\x8e\x01\n" +
 	"\x04Span\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05block\x18\x03 \x01(\fR\x05block\x12\x1a\n" +
-	"\breserved\x18\x04 \x01(\bR\breserved\x1a`\n" +
+	"\breserved\x18\x04 \x01(\bR\breserved\x12\x1f\n" +
+	"\vdigest_each\x18\x05 \x01(\bR\n" +
+	"digestEach\x1a`\n" +
 	"\x04Part\x129\n" +
 	"\x05spans\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.SpanR\x05spans\x12\x1d\n" +
 	"\n" +

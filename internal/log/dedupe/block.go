@@ -19,6 +19,9 @@ const blockMagic = "\x00\x02"
 
 const keyBytes = len(Key{})
 
+// digestsFollow is the bit above the places that a record skips.
+const digestsFollow = 2 << event.PageBits
+
 // ErrMalformed means that bytes are not what View.Encode writes.
 var ErrMalformed = errors.New("malformed dedupe records")
 
@@ -58,7 +61,7 @@ func (d *draft) block() *block {
 	for _, p := range d.pages {
 		oldest = min(oldest, p.records[0].Stamp)
 	}
-	data := append(make([]byte, 0, 10*d.records+24*len(d.pages)), blockMagic...)
+	data := append(make([]byte, 0, 10*d.records+24*len(d.pages)+d.digests), blockMagic...)
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(oldest)), uint64(len(d.pages)))
 	for _, key := range slices.SortedFunc(maps.Keys(d.pages), compareKeys) {
 		records, previous := d.pages[key].records, beforeRun(oldest)
@@ -83,10 +86,14 @@ func beforeRun(oldest event.Millis) Record {
 func appendRecord(buf []byte, r, previous Record) []byte {
 	buf = binary.LittleEndian.AppendUint32(buf, r.Digest)
 	longer, gap := int16((r.Last-r.First)-(previous.Last-previous.First)), r.First-previous.Last-1
-	if gap == 0 && r.Region == previous.Region {
+	if gap == 0 && r.Region == previous.Region && r.Digests == "" {
 		buf = binary.AppendVarint(buf, int64(longer)<<1)
 	} else {
-		buf = binary.AppendUvarint(binary.AppendVarint(buf, int64(longer)<<1|1), uint64(gap)<<1|uint64(r.Region))
+		unusual := uint64(gap)<<1 | uint64(r.Region)
+		if r.Digests != "" {
+			unusual |= digestsFollow
+		}
+		buf = append(binary.AppendUvarint(binary.AppendVarint(buf, int64(longer)<<1|1), unusual), r.Digests...)
 	}
 	buf = binary.AppendUvarint(buf, uint64(r.Stamp-previous.Stamp))
 	buf = binary.AppendVarint(buf, int64((r.Latest-r.Stamp)-(previous.Latest-previous.Stamp)))
@@ -122,11 +129,16 @@ func (in *reader) signed() int64 {
 func (in *reader) record(previous Record) Record {
 	r := Record{Digest: binary.LittleEndian.Uint32(in.take(4)), First: previous.Last + 1, Region: previous.Region}
 	longer := in.signed()
+	var gap uint64
 	if longer&1 != 0 {
-		gap := in.unsigned()
+		gap = in.unsigned()
 		r.First, r.Region = r.First+uint16(gap>>1), event.Region(gap&1)
 	}
 	r.Last = r.First + (previous.Last - previous.First) + uint16(longer>>1)
+	if gap&digestsFollow != 0 && r.First <= r.Last {
+		digests := in.take(digestBytes * r.Size())
+		r.Digests = unsafe.String(&digests[0], len(digests)) // a block never changes
+	}
 	r.Stamp = previous.Stamp + event.Millis(in.unsigned())
 	r.Latest = r.Stamp + (previous.Latest - previous.Stamp) + event.Millis(in.signed())
 	r.Earliest = r.Latest - event.Millis(in.unsigned())

@@ -20,8 +20,8 @@ const (
 )
 
 // Sift judges each event of a resend against the records that it overlaps.
-// Where it covers a whole record, the digests must match; elsewhere only times
-// can be compared.
+// Where it covers a whole record, or the record has a digest of each event, the digests must match;
+// elsewhere only times can be compared.
 //
 // A digest that differs is proof that an identity has been given to two events, so no other
 // record's times outrank it. Another's digest does: a batch that either region took is a duplicate.
@@ -63,6 +63,10 @@ func judge(firstSeq uint64, events []event.Event, overlaps []Record) (byDigests,
 	byDigests, byTimes = make([]Verdict, len(events)), make([]Verdict, len(events))
 	for _, r := range overlaps {
 		switch from, to := r.Within(firstSeq, len(events)); {
+		case r.Digests != "":
+			for i := from; i < to; i++ {
+				byDigests[i] = max(byDigests[i], r.JudgeEvent(firstSeq, events, i))
+			}
 		case r.Size() > to-from:
 			for i := from; i < to; i++ {
 				byTimes[i] = max(byTimes[i], r.JudgeTime(events[i].Time))
@@ -80,6 +84,15 @@ func raise(verdicts []Verdict, to Verdict) {
 	for i := range verdicts {
 		verdicts[i] = max(verdicts[i], to)
 	}
+}
+
+// JudgeEvent is for a record that has Digests, and covers the i-th event of a span.
+func (r Record) JudgeEvent(firstSeq uint64, events []event.Event, i int) Verdict {
+	at := digestBytes * int(uint16(firstSeq)+uint16(i)-r.First)
+	if r.Digests[at:at+digestBytes] != string(appendDigest(make([]byte, 0, digestBytes), firstSeq, events, i)) {
+		return Reused
+	}
+	return Duplicate
 }
 
 // JudgeTime calls an event that r covers a duplicate, unless its time is outside r's.

@@ -29,18 +29,52 @@ type Record struct {
 	Earliest, Latest event.Millis
 	Stamp            event.Millis // commit time of our entry that holds it
 	Region           event.Region // that accepted it
+	// Digests has digestBytes for each event, if the span asked for that.
+	Digests string
 }
+
+const digestBytes = 4
 
 // RecordOf describes a span.
 func RecordOf(s *event.Span, accepted event.Region, stamp event.Millis) Record {
 	first := uint16(s.FirstSeq)
-	return Record{first, first + uint16(s.Count-1), s.Digest, s.Earliest, s.Latest, stamp, accepted}
+	return Record{first, first + uint16(s.Count-1), s.Digest, s.Earliest, s.Latest, stamp, accepted, digestsOf(s)}
+}
+
+func digestsOf(s *event.Span) string {
+	if !s.DigestEach {
+		return ""
+	}
+	events, err := event.DecodeBlock(nil, s.Block)
+	if err != nil || len(events) != s.Count {
+		panic("dedupe: a span's block was not checked")
+	}
+	digests := make([]byte, 0, DigestsCost(s))
+	for i := range events {
+		digests = appendDigest(digests, s.FirstSeq, events, i)
+	}
+	return string(digests)
+}
+
+func appendDigest(buf []byte, firstSeq uint64, events []event.Event, i int) []byte {
+	return binary.LittleEndian.AppendUint32(buf, event.Summarize(firstSeq+uint64(i), events[i:i+1]).Digest)
+}
+
+// DigestsCost returns the bytes that a span's record takes beyond Table.Cost.
+func DigestsCost(s *event.Span) int {
+	if s.DigestEach {
+		return digestBytes * s.Count
+	}
+	return 0
 }
 
 func (r Record) overlaps(first, last uint16) bool { return r.First <= last && first <= r.Last }
 
 // blockRecords is enough that a busy page's key is a small part of its run.
 const blockRecords = 8192
+
+// blockDigestBytes keeps a block of long spans small enough to seal in a step.
+const blockDigestBytes = 256 << 10
 
 // Table holds the newest records as they are, in a draft. A full draft is
 // sealed into a block, which never changes and is also the stored form.
@@ -63,6 +97,7 @@ type Table struct {
 type draft struct {
 	pages   map[Key]page
 	records int
+	digests int          // bytes
 	latest  event.Millis // no event of theirs is later
 }
 
@@ -84,8 +119,8 @@ const headBytes, runBytes, recordBytes = 44, 33, 10
 
 // Bytes returns about how much memory the table holds.
 func (t *Table) Bytes() int {
-	const draftPageBytes, draftRecordBytes = 64, 40
-	return t.archive.bytes + t.spared.bytes + (len(t.archive.heads)+len(t.spared.heads))*headBytes + len(t.draft.pages)*draftPageBytes + t.draft.records*draftRecordBytes
+	const draftPageBytes, draftRecordBytes = 64, 56
+	return t.archive.bytes + t.spared.bytes + (len(t.archive.heads)+len(t.spared.heads))*headBytes + len(t.draft.pages)*draftPageBytes + t.draft.records*draftRecordBytes + t.draft.digests
 }
 
 // Cost returns about how many bytes a page's next record will add, once it is sealed.
@@ -101,7 +136,7 @@ func (t *Table) Cost(key Key) int {
 
 // Add appends a record. Stamps may not go back.
 func (t *Table) Add(key Key, r Record) {
-	if t.draft.records >= t.sealAt {
+	if t.draft.records >= t.sealAt || t.draft.digests >= blockDigestBytes {
 		t.seal()
 	}
 	t.draft.add(key, r)
@@ -113,11 +148,13 @@ func (d *draft) add(key Key, r Record) {
 	p := d.pages[key]
 	d.pages[key] = page{append(p.records, r), max(p.top, r.Last)}
 	d.records, d.latest = d.records+1, max(d.latest, r.Latest)
+	d.digests += len(r.Digests)
 }
 
 func (d *draft) clear() {
 	clear(d.pages)
 	d.records, d.latest = 0, 0
+	d.digests = 0
 }
 
 func (t *Table) seal() {

@@ -168,7 +168,7 @@ func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, q *quota, ack *Repl
 				ack.Err = cmp.Or(ack.Err, errReserved(s.Source))
 				continue
 			}
-			st.store(e, q, key, new(event.NewSpan(s.Source, first, events[from:to])))
+			st.store(e, q, key, new(s.Part(events, from, to)))
 		case dedupe.Duplicate:
 			ack.Duplicates += to - from
 		case dedupe.Reused:

@@ -159,7 +159,7 @@ func (k *knownCells) sift(t *quota, s *event.Span, store func(*event.Span)) {
 	from := 0
 	storeUpTo := func(to int) {
 		if to > from {
-			store(new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), k.events[from:to])))
+			store(new(s.Part(k.events, from, to)))
 			t.cuts++
 		}
 	}

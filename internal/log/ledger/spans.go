@@ -15,11 +15,18 @@ import (
 
 var errBadSpans = errors.New("malformed list of spans")
 
+// digestEachBit is set in the block length of a span with DigestEach.
+const digestEachBit = 1 << 32
+
 // AppendSpan adds a span to a packed list.
 func AppendSpan(buf []byte, s *event.Span) []byte {
 	buf = append(append(buf, byte(len(s.Source))), s.Source...)
 	buf = binary.LittleEndian.AppendUint32(buf, s.Digest)
-	for _, v := range [...]uint64{s.FirstSeq, uint64(s.Earliest), uint64(s.Latest - s.Earliest), uint64(len(s.Block))} {
+	length := uint64(len(s.Block))
+	if s.DigestEach {
+		length |= digestEachBit
+	}
+	for _, v := range [...]uint64{s.FirstSeq, uint64(s.Earliest), uint64(s.Latest - s.Earliest), length} {
 		buf = binary.AppendUvarint(buf, v)
 	}
 	return append(buf, s.Block...)
@@ -45,6 +52,8 @@ func EachSpan(buf []byte, fn func(*event.Span) error) error {
 			}
 			buf = buf[size:]
 		}
+		s.DigestEach = v[3]&digestEachBit != 0
+		v[3] &^= digestEachBit
 		if v[3] > uint64(len(buf)) {
 			return errBadSpans
 		}

@@ -86,7 +86,7 @@ func (m *memory) known(spans []byte) (kept []byte) {
 func appendRuns(spans []byte, s *event.Span, events []event.Event, verdicts []dedupe.Verdict) []byte {
 	for from, to := range dedupe.Runs(verdicts) {
 		if verdicts[from] != dedupe.Duplicate {
-			spans = ledger.AppendSpan(spans, new(event.NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to])))
+			spans = ledger.AppendSpan(spans, new(s.Part(events, from, to)))
 		}
 	}
 	return spans

@@ -94,7 +94,9 @@ func (s *twinSpan) compareWithRecord(r dedupe.Record, verdicts []dedupe.Verdict)
 	differs := r.Differs(s.FirstSeq, s.events)
 	for i := from; i < to; i++ {
 		verdict := r.JudgeTime(s.events[i].Time)
-		if differs && r.Size() == 1 {
+		if r.Digests != "" {
+			verdict = r.JudgeEvent(s.FirstSeq, s.events, i)
+		} else if differs && r.Size() == 1 {
 			verdict = dedupe.Reused
 		}
 		verdicts[i] = max(verdicts[i], verdict)

@@ -74,7 +74,7 @@ func (rc *reconciler) reconcileSpan(e *shardpb.Entry, merged *shardpb.Merged, s 
 	noteClashes(e, &s.Span, s.repeated)
 	for from, to := range dedupe.Runs(s.repeated) {
 		if s.repeated[from] != dedupe.Duplicate {
-			part := event.NewSpan(s.Source, s.FirstSeq+uint64(from), s.events[from:to])
+			part := s.Part(s.events, from, to)
 			rc.settle(e, merged, s.key, &part, s.events[from:to], s.contested[from:to])
 		}
 	}

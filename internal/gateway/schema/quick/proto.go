@@ -56,6 +56,10 @@ func (p *packer) protoBatch(data []byte, batch *apiv1.Batch) bool {
 		case 6<<3 | fixed64:
 			batch.Numbering = new(uint64)
 			*batch.Numbering, size = protowire.ConsumeFixed64(data[1:])
+		case 7<<3 | varint:
+			var each uint64
+			each, size = protowire.ConsumeVarint(data[1:])
+			batch.DigestEach = new(each != 0)
 		}
 		if size < 0 || !ok {
 			return false
