@@ -1687,6 +1687,13 @@ components:
                     type: integer
                     description: Cells with the same parent of this resolution are in one range. It is 0 if each cell is hashed by itself.
                     format: uint32
+                max_age_seconds:
+                    type: integer
+                    description: The cluster refuses events that are older than this, or further ahead.
+                    format: uint32
+                max_ahead_seconds:
+                    type: integer
+                    format: uint32
             description: 'Routes are hints: a request sent to the wrong node is forwarded.'
         Routes_Choice:
             type: object

@@ -71,6 +71,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [client-overload](client-overload.md) | Why an overload waits in the client |
 | [input](input.md) | Why missing and unknown fields are refused, how mappings work, and how window counts pass 32 bits |
 | [files](files.md) | How files are read as they are really saved, without changing what an identity holds |
+| [mirrors](mirrors.md) | How a mirror under another identity is refused before it counts, and what can't be seen |
 | [topics](topics.md) | How Avro, Protobuf and a registry are read; identities from fields; what a record costs |
 | [backtest](backtest.md) | What stands in for the cluster, how cores share the work, and where the time goes |
 | [kafka-identity](kafka-identity.md) | What names a Kafka record, and how an upgrade keeps the earlier names |

@@ -3151,6 +3151,9 @@ type Routes struct {
 	Signals []*Signal `protobuf:"bytes,5,rep,name=signals,proto3" json:"signals,omitempty"`
 	// Cells with the same parent of this resolution are in one range. It is 0 if each cell is hashed by itself.
 	RangeResolution uint32 `protobuf:"varint,6,opt,name=range_resolution,json=rangeResolution,proto3" json:"range_resolution,omitempty"`
+	// The cluster refuses events that are older than this, or further ahead.
+	MaxAgeSeconds   uint32 `protobuf:"varint,10,opt,name=max_age_seconds,json=maxAgeSeconds,proto3" json:"max_age_seconds,omitempty"`
+	MaxAheadSeconds uint32 `protobuf:"varint,11,opt,name=max_ahead_seconds,json=maxAheadSeconds,proto3" json:"max_ahead_seconds,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3223,6 +3226,20 @@ func (x *Routes) GetSignals() []*Signal {
 func (x *Routes) GetRangeResolution() uint32 {
 	if x != nil {
 		return x.RangeResolution
+	}
+	return 0
+}
+
+func (x *Routes) GetMaxAgeSeconds() uint32 {
+	if x != nil {
+		return x.MaxAgeSeconds
+	}
+	return 0
+}
+
+func (x *Routes) GetMaxAheadSeconds() uint32 {
+	if x != nil {
+		return x.MaxAheadSeconds
 	}
 	return 0
 }
@@ -3971,7 +3988,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\adate_ms\x18\x05 \x01(\x03R\x06dateMs\x12\x12\n" +
 	"\x04rows\x18\x06 \x01(\fR\x04rows\"(\n" +
 	"\x10GetRoutesRequest\x12\x14\n" +
-	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xa6\x04\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xfa\x04\n" +
 	"\x06Routes\x125\n" +
 	"\aregions\x18\x01 \x03(\v2\x1b.twinsurge.v1.Routes.RegionR\aregions\x12\x1e\n" +
 	"\n" +
@@ -3980,7 +3997,10 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\bproducts\x18\x03 \x03(\tR\bproducts\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12.\n" +
 	"\asignals\x18\x05 \x03(\v2\x14.twinsurge.v1.SignalR\asignals\x12)\n" +
-	"\x10range_resolution\x18\x06 \x01(\rR\x0frangeResolution\x1a@\n" +
+	"\x10range_resolution\x18\x06 \x01(\rR\x0frangeResolution\x12&\n" +
+	"\x0fmax_age_seconds\x18\n" +
+	" \x01(\rR\rmaxAgeSeconds\x12*\n" +
+	"\x11max_ahead_seconds\x18\v \x01(\rR\x0fmaxAheadSeconds\x1a@\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +

@@ -53,7 +53,7 @@ func (g *Gateway) openPort() {
 	transport.Serve(p, catalogMethods.ByName("GetSettings"), security.Read, admission.Control, plain(g.Catalog.GetSettings))
 
 	// The busiest come last, as REST paths are tried from the last to the first.
-	transport.Serve(p, surgeMethods.ByName("ListBatches"), security.Write, admission.Read, g.listBatches)
+	transport.Serve(p, surgeMethods.ByName("ListBatches"), security.Write, admission.Write, g.listBatches) // connectors' events wait for it
 	transport.Serve(p, surgeMethods.ByName("ListMultipliers"), security.Read, admission.Read, declared(g, g.listMultipliers))
 	transport.Serve(p, surgeMethods.ByName("ScanHistory"), security.Read, admission.Read, g.scanHistory)
 	transport.Serve(p, surgeMethods.ByName("ReadArea"), security.Read, admission.Read, declared(g, g.readArea))

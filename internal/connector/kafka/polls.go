@@ -36,7 +36,6 @@ type poll struct {
 func (s *session) fetchPolls(ctx context.Context, consumer *kgo.Client, surveys <-chan survey, polls chan<- *poll) {
 	var storing sync.WaitGroup
 	defer storing.Wait()
-	sentAny := false
 	for {
 		p := &poll{stored: make(chan struct{})}
 		select {
@@ -55,10 +54,6 @@ func (s *session) fetchPolls(ctx context.Context, consumer *kgo.Client, surveys 
 		var runs []run
 		if p.err = s.checkFetches(ctx, p.fetches); p.err == nil {
 			runs, p.dead, p.err = s.runsOf(ctx, p.fetches.Records())
-		}
-		if p.err == nil && !sentAny && len(runs) > 0 { // so that a connector with the wrong mapping may stop before it has counted anything
-			sentAny = true
-			p.err = s.claimSamples(ctx)
 		}
 		if p.err != nil {
 			close(p.stored)

@@ -42,7 +42,9 @@ func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run
 	if err != nil {
 		return nil, nil, err
 	}
-	s.noteSamples(d)
+	if err := s.claimRecords(ctx, d); err != nil {
+		return nil, nil, err
+	}
 	for n, shape := range s.decoder.Shapes {
 		var more []run
 		if s.decoder.Identity != nil {

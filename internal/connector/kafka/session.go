@@ -40,7 +40,7 @@ type session struct {
 	names      *names
 	letters    *writer
 	positions  *positions
-	samples    *sampler
+	samples    *sampler // owned by the goroutine that fetches; nil if the token allows no claims
 	committing sync.Mutex
 	surveyed   map[int32]kgo.EpochOffset // the positions at the last survey, whose goroutine owns this
 }
@@ -121,12 +121,8 @@ func (s *session) consume(ctx context.Context) error {
 	s.Logger.Info("reading", "topic", s.Topic, "group", s.group, "region", s.Cluster.Region())
 	polls := make(chan *poll, maxPollsInHand-2) // and one at each end
 	background.Go(func() { s.fetchPolls(ctx, consumer, surveys, polls) })
-	contested := make(chan error, 1)
-	background.Go(func() { contested <- s.keepClaiming(ctx) })
 	for {
 		select {
-		case err := <-contested:
-			return err
 		case p := <-polls:
 			if err := s.finish(ctx, p); err != nil {
 				return err

@@ -254,7 +254,7 @@ func fetchOnce(ctx context.Context, kafka *kgo.Client, topic string, partition i
 	if isolation == readCommitted {
 		level, end = kgo.ReadCommitted(), answer.LastStableOffset
 	}
-	fetched, next := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: offset, IsolationLevel: level}, answer, kgo.DefaultDecompressor(), nil)
+	fetched, next := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Partition: partition, Offset: offset, IsolationLevel: level}, answer, kgo.DefaultDecompressor(), nil)
 	if fetched.Err == nil && len(answer.RecordBatches) == 0 && res.ThrottleMillis == 0 { // but for a quota, a broker gives at least one batch if it has any
 		next = max(offset, end)
 	}

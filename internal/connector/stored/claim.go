@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -33,23 +34,82 @@ func (c Claim) page(scheme string, shards int) uint64 {
 	}
 }
 
-// Contested reports whether the content has been claimed, and under none of the Schemes.
-func (c Claim) Contested(ctx context.Context, cluster *client.Client) (bool, error) {
-	// The page of the content is asked about again at the end, in case the client has turned to the other region meanwhile.
-	for _, scheme := range append(append([]string{anyScheme}, c.Schemes...), anyScheme) {
-		listed, err := cluster.ListBatchesAt(ctx, c.Source, c.page(scheme, cluster.Shards())<<event.PageBits, 1)
-		if err != nil || listed.Reserved != (scheme == anyScheme) {
-			return false, err
-		}
-	}
-	return true, nil
+// State says who has claimed some content.
+type State int
+
+// The states of a claim's content.
+const (
+	Free      State = iota
+	Ours            // it is claimed under one of the Schemes
+	Contested       // it is claimed, and under none of them
+)
+
+func (c Claim) reserved(ctx context.Context, cluster *client.Client, scheme string) (bool, error) {
+	listed, err := cluster.ListBatchesAt(ctx, c.Source, c.page(scheme, cluster.Shards())<<event.PageBits, 1)
+	return listed.GetReserved(), err
 }
 
-// Store makes the claim.
-func (c Claim) Store(ctx context.Context, cluster *client.Client) error {
-	var pages []uint64
-	for _, scheme := range c.Schemes {
-		pages = append(pages, c.page(scheme, cluster.Shards()))
+// Made reports whether the content has been claimed, under whatever scheme.
+func (c Claim) Made(ctx context.Context, cluster *client.Client) (bool, error) {
+	return c.reserved(ctx, cluster, anyScheme)
+}
+
+// State asks the cluster.
+func (c Claim) State(ctx context.Context, cluster *client.Client) (State, error) {
+	if made, err := c.Made(ctx, cluster); !made {
+		return Free, err
 	}
-	return cluster.ReservePages(ctx, c.Source, append(pages, c.page(anyScheme, cluster.Shards()))...)
+	for range 2 { // the client may have turned to the other region, or back, between two questions
+		for _, scheme := range c.Schemes {
+			if ours, err := c.reserved(ctx, cluster, scheme); ours || err != nil {
+				return Ours, err
+			}
+		}
+		if made, err := c.Made(ctx, cluster); !made {
+			return Free, err
+		}
+	}
+	return Contested, nil
+}
+
+// announcedBits leaves one chance in 16 million that two schemes look alike.
+const announcedBits = 24
+
+// bits returns a claim for each bit of a hash of the scheme, or for its opposite if flip is 1.
+func (c Claim) bits(flip uint32) (bits []Claim) {
+	sum := sha256.Sum256([]byte(slices.Min(c.Schemes)))
+	hash := binary.BigEndian.Uint32(sum[:])
+	for i := range announcedBits {
+		bits = append(bits, Claim{Source: c.Source, Content: fmt.Sprintf("%q bit %d is %d", c.Content, i, hash>>i&1^flip)})
+	}
+	return bits
+}
+
+// Announcement returns what to Store so that senders under other schemes find the content Rivalled.
+// That shows even once they have announced it themselves, which a second claim would not.
+func (c Claim) Announcement() []Claim { return c.bits(0) }
+
+// Rivalled reports whether the content has been announced under another scheme.
+func (c Claim) Rivalled(ctx context.Context, cluster *client.Client) (bool, error) {
+	for _, bit := range c.bits(1) {
+		if made, err := bit.Made(ctx, cluster); made || err != nil {
+			return made, err
+		}
+	}
+	return false, nil
+}
+
+// Store makes claims that have one Source.
+func Store(ctx context.Context, cluster *client.Client, claims ...Claim) error {
+	if len(claims) == 0 {
+		return nil
+	}
+	var pages []uint64
+	for _, c := range claims {
+		for _, scheme := range c.Schemes {
+			pages = append(pages, c.page(scheme, cluster.Shards()))
+		}
+		pages = append(pages, c.page(anyScheme, cluster.Shards()))
+	}
+	return cluster.ReservePages(ctx, claims[0].Source, pages...)
 }

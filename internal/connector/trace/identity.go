@@ -51,16 +51,16 @@ func (l Load) claim(ctx context.Context, c *client.Client, source string, survey
 		}
 	}
 	for _, claim := range claims {
-		if contested, err := claim.Contested(ctx, c); err != nil {
+		if state, err := claim.State(ctx, c); err != nil {
 			return err
-		} else if contested {
+		} else if state == stored.Contested {
 			return &client.Error{Reason: client.IdentityReused, Message: "the file has been sent by a mapping with another identity, or other names under events, " +
 				"and would count twice; if this mapping makes other events of it, give a --source of its own"}
 		}
 	}
 	for _, claim := range claims {
 		if len(claim.Schemes) > 0 && survey.Events > 0 {
-			if err := claim.Store(ctx, c); err != nil {
+			if err := stored.Store(ctx, c, claim); err != nil {
 				return err
 			}
 		}
