@@ -441,6 +441,9 @@ class Client:
         advertised = {n["url"] for region in regions for n in region["nodes"]}
         self.region = self.region or regions[0]["name"]
         for region in regions:
+            if region["name"] == self.region:
+                added = region.get("added_shards")
+                self._spread = f"#shards={len(region['shards']) + len(added)}" if added else ""
             if region["nodes"]:
                 nodes = [known.get(n["url"]) or self._new_node(n["url"]) for n in region["nodes"]]
                 entrances = self._entrances(region["name"], nodes, advertised, known)

@@ -42,7 +42,9 @@ func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run
 	if err != nil {
 		return nil, nil, err
 	}
-	s.noteSamples(d)
+	if err := s.claimRecords(ctx, d); err != nil {
+		return nil, nil, err
+	}
 	for n, shape := range s.decoder.Shapes {
 		var more []run
 		if s.decoder.Identity != nil {
@@ -174,6 +176,5 @@ func (s *session) runsByFields(d *decoded, c column, suffix string) (runs []run,
 		runs[len(runs)-1].stretch = stretch{sorted.records[from:], sorted.events[from:]}
 	}
 	s.meters.count(duplicate, copies)
-	runs, earlier := s.recent.sift(runs)
-	return runs, append(reused, earlier...)
+	return runs, reused
 }

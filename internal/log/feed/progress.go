@@ -50,11 +50,17 @@ func newReporter(env actor.Env, cluster *settings.Cluster) reporter {
 // Saved records that this node's disk holds a whole, verified checkpoint of r
 // at those positions, or with nil that it no longer does. Logs are trimmed on
 // the strength of it.
-func (f *Follower) Saved(r event.Range, at []Position) { f.saved.set(r, at) }
+func (f *Follower) Saved(r event.Range, at []Position) {
+	f.saved.set(r, at)
+	f.addSources(len(at))
+}
 
 // Loading has the logs kept from those positions, or with nil no longer. Otherwise
 // a load that outlasts a few checkpoints would be stranded, and so would the next.
-func (f *Follower) Loading(r event.Range, at []Position) { f.loading.set(r, at) }
+func (f *Follower) Loading(r event.Range, at []Position) {
+	f.loading.set(r, at)
+	f.addSources(len(at))
+}
 
 // Strained tells the logs whether this node's checkpoints are falling behind its ranges.
 func (f *Follower) Strained(strained bool) { f.strained = strained }

@@ -33,6 +33,8 @@ type Host struct {
 	Wall func() event.Millis
 	// Inspect returns an entry's commit time, or zero, and its Scope. Nil takes every entry to outdate everything.
 	Inspect func(data []byte) (event.Millis, Scope)
+	// Added says that the log was added to a running cluster, so no operator attends its founding.
+	Added bool
 }
 
 // mark is what a replica knew when a flush began. It is stored only once that flush has succeeded.

@@ -90,9 +90,25 @@ func (g *Group) meet(from string, theirs rival) {
 		}
 		g.log.SetState(state)
 		g.proof = proof{} // of a roster that the later lineage has replaced
-	case g.inForce(theirs) && (blank || theirs.chosenOver(state.Lineage)):
+	case g.inForce(theirs) && (blank || theirs.chosenOver(state.Lineage)), blank && g.host.Added && g.unelected() && g.neverOpened():
 		g.join(theirs)
 	}
+}
+
+// neverOpened reports whether the log is whole, and no entry has a commit time. Two such foundings could otherwise wait for each other for good.
+func (g *Group) neverOpened() bool {
+	for index := g.applied + 1; index <= g.log.Last().Index; index++ {
+		e, err := g.log.Entry(index)
+		if err != nil {
+			return false
+		}
+		if !e.Roster {
+			if closed, _ := g.host.Inspect(e.Data); closed != 0 {
+				return false
+			}
+		}
+	}
+	return g.machine.Standing() < quorumpb.Standing_STANDING_PAIRED && !g.log.Damaged()
 }
 
 func (g *Group) running() bool { return g.Leader() != "" && !g.leaderless() }
