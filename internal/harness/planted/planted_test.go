@@ -23,6 +23,8 @@ var scenarios = map[string]string{
 	"a zone overtakes its last price":                             "AZoneWaitsForLastPricesThatWereLost",
 	"a publisher that trails keeps its prices":                    "APublisherThatIsShortOfCPULosesItsPrices",
 	"a log that has forgotten what its twin holds goes unnoticed": "WhatTheTwinHoldsComesBackAfterAnOverride",
+	"an added log takes events before it is counted":              "AnAddedLogTakesNothingUntilItIsCounted",
+	"the ranges aren't told of an added log":                      "AnAddedLogTakesNothingUntilItIsCounted",
 	"digests that differ go unnoticed":                            "RangesThatCountWhatNoLogHoldsAreFound",
 	"a log starts over before its twin has all of it":             "ARebuildInPlaceWaitsForWhatIsOnItsWay",
 	"a lease has no margin for drift":                             "ALeaseEndsBeforeALogWithAFastClockExpiresIt",

@@ -26,12 +26,12 @@ var (
 )
 
 // playAtScale runs a script on the real periods, with 200 small sends a second.
-func playAtScale(t *testing.T, nodes int, cluster settings.Cluster, script func(*run)) {
+func playAtScale(t *testing.T, nodes int, cluster settings.Cluster, growth int, script func(*run)) {
 	cryptotest.SetGlobalRandom(t, *first)
 	result := play(*first, transcript(), func(s *shape) {
 		*s = shape{cluster: cluster, tuning: shard.DefaultTuning(), nodes: nodes,
 			checkpointEvery: timing.Checkpoint, replaceAfter: time.Minute, local: ms / 2, far: 40 * ms, disk: ms, skew: 20 * ms,
-			sendEvery: 5 * ms, resend: 0.05, sources: 8 * cluster.Shards}
+			sendEvery: 5 * ms, resend: 0.05, sources: 8 * cluster.Shards, growth: growth}
 	}, func(r *run) {
 		r.await(r.unhealthy)
 		script(r)
@@ -104,16 +104,17 @@ func (r *run) checkBudgets(t *testing.T) {
 //
 //	go test ./internal/harness/sim -v -run NoKindOfMessage -counted 500
 func TestNoKindOfMessageGrowsWithTheCluster(t *testing.T) {
-	playAtScale(t, *countedNodes, advised(*countedNodes), func(r *run) { r.checkBudgets(t) })
+	playAtScale(t, *countedNodes, advised(*countedNodes), 0, func(r *run) { r.checkBudgets(t) })
 }
 
-// Three nodes a region are joined by all the others at once, while senders and readers go on.
+// Three nodes a region are joined by all the others at once, and then given more logs, while senders and readers go on.
 //
 //	go test ./internal/harness/sim -v -run OutgrowsItsFounding -grow-to 100
 func TestAClusterOutgrowsItsFounding(t *testing.T) {
 	cluster := settings.Default()
 	cluster.Shards = *foundedShards
-	playAtScale(t, plan.Copies, cluster, func(r *run) {
+	shards := max(cluster.Shards+1, advised(*growTo).Shards)
+	playAtScale(t, plan.Copies, cluster, shards-cluster.Shards, func(r *run) {
 		r.pass(5 * time.Second)
 		var oldest event.Millis
 		var unpriced time.Duration
@@ -127,6 +128,9 @@ func TestAClusterOutgrowsItsFounding(t *testing.T) {
 		}
 		r.pass(3 * time.Second)
 		r.await(r.unhealthy)
+		t.Logf("the nodes had their shares in %v", r.Elapsed()-began)
+		r.growTo(shards)
+		r.useAddedLogs()
 		t.Logf("grown in %v: the oldest watermark was %d ms, a range went %v without a publisher, and a node had %d messages a second for 2 s",
 			r.Elapsed()-began, oldest, unpriced.Round(ms), peaks[allKinds])
 		if oldest >= timing.Partial || unpriced >= time.Second {

@@ -90,9 +90,13 @@ func (s *Stage) HearCount(count *shardpb.ShardCount) {
 
 // hearTwinCount takes the count of the recorded twin. A refused log keeps its own, since the twin may yet be rebuilt from it.
 func (s *Stage) hearTwinCount(theirs *shardpb.Pairing) {
-	if s.life.Stage() != Refused {
-		s.growth.twinShards = max(s.growth.twinShards, min(theirs.Shards, event.MaxShards))
-		s.growth.shards = max(s.growth.shards, s.growth.twinShards)
+	if s.life.Stage() == Refused {
+		return
+	}
+	count := min(theirs.Shards, event.MaxShards)
+	s.growth.shards = max(s.growth.shards, count)
+	if s.Exchanging() { // or either life may have been replaced by one that lacks the count
+		s.growth.twinShards = max(s.growth.twinShards, count)
 	}
 }
 

@@ -1,0 +1,202 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// growable has room for two more logs, and senders that resend half of what they send, to either region.
+func growable(s *shape) {
+	calmRegions(3, 2)(s)
+	s.growth, s.sendEvery, s.resend = 2, 40*ms, 0.5
+}
+
+// beginGrowth orders three logs, and returns once both regions' plans have them.
+func (r *run) beginGrowth() {
+	r.clients.careful = true
+	r.growTo(3)
+	r.await(func() error {
+		if min(len(r.regions[0].plan.Shards), len(r.regions[1].plan.Shards)) < 3 {
+			return errors.New("a plan lacks the added logs")
+		}
+		return nil
+	})
+}
+
+// useAddedLogs waits until the cluster is healthy, and then until added logs have taken more events and found more duplicates.
+func (r *run) useAddedLogs() {
+	r.settle()
+	for _, what := range []string{"event accepted by an added log", "duplicate found by an added log"} {
+		before := r.Reached[what]
+		r.await(func() error {
+			if r.Reached[what] == before {
+				return fmt.Errorf("no %s", what)
+			}
+			return nil
+		})
+	}
+}
+
+// growthSteps picks out the first message of each step by which log 1 is added.
+var growthSteps = []struct {
+	name    string
+	matches func(msg any) bool
+}{
+	{"elected", func(msg any) bool { _, ok := msg.(*shardpb.CountQuery); return ok }},
+	{"recorded", greetsAs(func(p *shardpb.Pairing) bool { return p.Phase == shardpb.Phase_PHASE_PAIRING && p.TwinIncarnation != 0 })},
+	{"ready", func(msg any) bool { q, _ := msg.(*shardpb.CountQuery); return q.GetReady() }},
+	{"counted in one region", greetsAs(func(p *shardpb.Pairing) bool { return p.Shards == 2 })},
+	{"counted in both", greetsAs(func(p *shardpb.Pairing) bool { return p.TwinShards == 2 })},
+	{"accepting in one region", greetsAs((*shardpb.Pairing).GetCounted)},
+}
+
+func greetsAs(matches func(*shardpb.Pairing) bool) func(any) bool {
+	return func(msg any) bool {
+		greets, ok := msg.(interface{ GetGreeting() *shardpb.Greeting })
+		return ok && greets.GetGreeting().GetPairing() != nil && matches(greets.GetGreeting().Pairing)
+	}
+}
+
+// atEachStepOfGrowth plays a script from the moment at which each step's message is sent.
+func atEachStepOfGrowth(t *testing.T, script func(r *run, g *region)) {
+	for seed, step := range growthSteps {
+		err := playScenario(t, uint64(seed), growable, func(r *run, _, _ *region) {
+			reached := false
+			r.Network.Lose = func(msg any) bool {
+				reached = reached || step.matches(msg)
+				return false
+			}
+			r.growTo(3)
+			for deadline := r.Elapsed() + timing.Gone; !reached; r.pass(ms) {
+				if r.Elapsed() > deadline {
+					r.fail(errors.New("the step was not reached"))
+				}
+			}
+			script(r, r.regions[seed%2])
+			r.useAddedLogs()
+		})
+		if err != nil {
+			t.Errorf("seed %d: %.2000v (at the step %q)", seed, err, step.name)
+		}
+	}
+}
+
+func TestACutDuringGrowthHoldsNoRegionsOwnWatermarkBack(t *testing.T) {
+	atEachStepOfGrowth(t, func(r *run, g *region) {
+		defer cutRegions(g, 0)()
+		for range 20 {
+			r.pass(stride)
+			for _, n := range r.nodes() {
+				if read, ok := r.readCell(n, r.clients.cells[0], r.Now().Second()); ok && r.Now()-read.Watermarks[n.Region] > timing.Overloaded {
+					r.fail(fmt.Errorf("%s has the watermarks %v at %d", n.Name, read.Watermarks, r.Now()))
+				}
+			}
+		}
+		r.fail(r.unpriced())
+	})
+}
+
+func TestGrowthGoesOnAfterBothRegionsLosePower(t *testing.T) {
+	atEachStepOfGrowth(t, func(r *run, _ *region) {
+		for _, n := range r.nodes() {
+			n.Reboot()
+			r.After(time.Second, n.hold())
+		}
+		r.pass(2 * time.Second)
+	})
+}
+
+func TestARegionThatIsLostDuringGrowthIsRebuilt(t *testing.T) {
+	atEachStepOfGrowth(t, func(r *run, g *region) {
+		r.ledger.LoseRegion(g.id, r.Elapsed())
+		g.wipe()
+		takeOver(g, 0)
+		r.pass(time.Second)
+	})
+}
+
+// The log is open in both regions and has events waiting, but log 0 doesn't hear that. So no range reads it.
+func TestAnAddedLogTakesNothingUntilItIsCounted(t *testing.T) {
+	scenario(t, 2, growable, func(r *run, _, _ *region) {
+		lost := 0
+		r.Network.Lose = func(msg any) bool {
+			query, _ := msg.(*shardpb.CountQuery)
+			if query.GetReady() {
+				lost++
+			}
+			return query.GetReady()
+		}
+		r.beginGrowth()
+		if r.pass(8 * time.Second); lost == 0 {
+			r.fail(errors.New("no log was ready to be counted"))
+		}
+		r.Network.Lose = nil
+		r.useAddedLogs()
+	})
+}
+
+// The planner must find the logs where they are. With six nodes it could found them again elsewhere.
+func TestAPlanFromBeforeGrowthFoundsNoLogAgain(t *testing.T) {
+	scenario(t, 2, func(s *shape) { growable(s); s.nodes = 6 }, func(r *run, east, _ *region) {
+		old := east.plan.Successor()
+		r.beginGrowth()
+		r.useAddedLogs()
+		heal := cutRegions(east, 0)
+		r.pass(time.Second)
+		old.Version = east.plan.Version + 1
+		east.adopt(old)
+		for _, n := range east.present() {
+			n.Kill()
+			n.view = nil
+			n.start()
+		}
+		east.seat = nil
+		r.pass(8 * time.Second)
+		heal()
+		r.useAddedLogs()
+	})
+}
+
+// Every disk of a region goes back to before the growth, checkpoints and plans included.
+func TestDisksFromBeforeGrowthGiveNoWatermarkPastAnAddedLog(t *testing.T) {
+	scenario(t, 2, growable, func(r *run, east, _ *region) {
+		copies, plans, goBack := east.copyEveryDisk(), east.plans, east.noteCopy()
+		r.beginGrowth()
+		r.useAddedLogs()
+		goBack()
+		east.putBack = true
+		east.forfeit()
+		r.prices.Abandon(r.Elapsed(), r.Elapsed()+abandonLasts)
+		east.plan, east.plans, east.seat = plans[len(plans)-1], slices.Clip(plans), nil
+		for _, n := range east.present() {
+			n.restore(copies[n])
+			n.Reboot()
+			n.start()
+		}
+		r.pass(time.Second)
+		r.useAddedLogs()
+	})
+}
+
+func TestABackupFromBeforeGrowthIsRestoredAndGrowsAgain(t *testing.T) {
+	scenario(t, 1, growable, func(r *run, east, _ *region) {
+		r.After(time.Second, func() { r.growTo(3) })
+		if east.restoreAfter(10*time.Second) == nil || r.Reached["event accepted by an added log"] == 0 {
+			r.fail(errors.New("no grown cluster was restored"))
+		}
+		r.pass(2 * time.Second)
+		if r.settle(); len(east.plan.Shards) != 1 {
+			r.fail(fmt.Errorf("the restored cluster has %d logs", len(east.plan.Shards)))
+		}
+		r.beginGrowth()
+		r.useAddedLogs()
+	})
+}
