@@ -1737,6 +1737,9 @@ components:
                     items:
                         $ref: '#/components/schemas/Routes_Choice'
                     description: The logs that were added after the founding, and take events. They are numbered on from shards.
+                spread_tag:
+                    type: string
+                    description: A source with this in its name is spread over the added logs too. Empty if there are none.
         Rule:
             type: object
             properties:
@@ -2129,6 +2132,10 @@ components:
                 wanted_shards:
                     type: integer
                     description: How many logs the region should have, as far as this replica knows. Zero until that is more than it was founded with.
+                    format: uint32
+                counted_shards:
+                    type: integer
+                    description: How many logs the ranges read. From the leader of log 0 only, while that serves.
                     format: uint32
             description: One replica's view of a log shard.
         Shards:

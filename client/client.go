@@ -161,7 +161,7 @@ func (c *Client) ClusterName() string { return c.table.Load().name }
 func (c *Client) Shards() int { return c.table.Load().own.founding }
 
 // Spread returns a source's name that uses all of the cluster's logs, those added by --total-shards included.
-// It is name itself if none has been added, and otherwise up to 10 bytes longer.
+// It is name itself if none has been added, and otherwise up to 22 bytes longer.
 //
 // The result is the source, and changes as the cluster grows. So keep it with the events: resent under another, they count again.
 func (c *Client) Spread(name string) string {

@@ -12,7 +12,6 @@
  *   ANY_TIME      it doesn't wait for its time to pass that of log 0
  *   UNRECORDED    a leader of log 0, perhaps a deposed one, passes the twin's count on without committing it
  *   NO_HANDBACK   a new life is admitted without taking the twin's count
- *   ANY_LIFE      the count of a life that has been replaced passes for the twin's
  */
 
 #ifndef TIMES
@@ -96,9 +95,6 @@ active [2] proctype logs() {
 	:: d_step { here.dormant ->
 #ifndef NO_HANDBACK
 		hear(twin.log.counts);
-#endif
-#ifndef ANY_LIFE
-		here.greeting.counts = 0;
 #endif
 		here.dormant = 0
 	}

@@ -140,7 +140,6 @@ var broken = []check{
 	{"growth", "ANY_TIME"},
 	{"growth", "UNRECORDED"},
 	{"growth", "NO_HANDBACK"},
-	{"growth", "ANY_LIFE"},
 	{"witness", "NO_MARGIN MOVES=1 STANCES=0 LEADERS=0 RESTARTS=0"},
 	{"witness", "FROM_ANSWER MOVES=1 STANCES=0 LEADERS=0 RESTARTS=0"},
 	{"witness", "LONG_LEASE MOVES=1 STANCES=0 LEADERS=0 RESTARTS=0"},

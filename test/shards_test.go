@@ -9,13 +9,15 @@ import (
 	"github.com/twinsurge/twinsurge/client"
 )
 
+func spreadTag(shards int) string { return fmt.Sprintf("~%dshards-q7xk2vn9plw4", shards) }
+
 // addShards returns a client that has heard that the cluster has so many.
 func (c *cluster) addShards(total int) *client.Client {
 	c.t.Helper()
 	sender := c.dialEast()
 	c.run("settings", "set", "--total-shards", fmt.Sprint(total))
 	eventually(c.t, "a client hears of the added logs", func() error {
-		return unless(sender.Spread("a") == fmt.Sprint("a#shards=", total), "it would name a source %q", sender.Spread("a"))
+		return unless(sender.Spread("a") == "a"+spreadTag(total), "it would name a source %q", sender.Spread("a"))
 	})
 	return sender
 }
@@ -32,8 +34,9 @@ func TestLogShardsAreAddedUnderLoad(t *testing.T) {
 	t.Parallel()
 	c, l := startCluster(t, "--shards", "2", "--ranges", "8"), new(ledger)
 	before := randomBatch(300, cells...)
+	before.Source = "x#shards=8~4shards" // which is no tag
 	c.send(l, east, before)
-	early := fmt.Sprintf(`{"batches": [{"source": "a#shards=4", "events": [{"time_ms": %d, "cell": %q, "kind": "RIDE_REQUEST", "actor": 1}]}]}`, before.Events[0].TimeMs, cells[0])
+	early := fmt.Sprintf(`{"batches": [{"source": "a%s", "events": [{"time_ms": %d, "cell": %q, "kind": "RIDE_REQUEST", "actor": 1}]}]}`, spreadTag(4), before.Events[0].TimeMs, cells[0])
 	contains(t, fmt.Sprint(post(c.any(east)+"/v1/events", early, new(ack))), "400 invalid", "the cluster has 2")
 	lasting := c.dialEast()
 	producer := lasting.NewProducer(client.ProducerConfig{})
@@ -42,7 +45,7 @@ func TestLogShardsAreAddedUnderLoad(t *testing.T) {
 	sender := c.addShards(4)
 	fails(t, "can only rise", "settings", "set", "--total-shards", "3", "--dir", c.dir)
 	eventually(t, "a running producer spreads its events", func() error {
-		return unless(strings.HasSuffix(producer.Source(), "#shards=4") && lasting.Shards() == 2, "its source is %q", producer.Source())
+		return unless(strings.HasSuffix(producer.Source(), spreadTag(4)) && lasting.Shards() == 2, "its source is %q", producer.Source())
 	})
 
 	c.Cut()

@@ -989,7 +989,9 @@ type ShardStatus struct {
 	// It takes no events yet.
 	Adding bool `protobuf:"varint,280,opt,name=adding,proto3" json:"adding,omitempty"`
 	// How many logs the region should have, as far as this replica knows. Zero until that is more than it was founded with.
-	WantedShards  uint32 `protobuf:"varint,281,opt,name=wanted_shards,json=wantedShards,proto3" json:"wanted_shards,omitempty"`
+	WantedShards uint32 `protobuf:"varint,281,opt,name=wanted_shards,json=wantedShards,proto3" json:"wanted_shards,omitempty"`
+	// How many logs the ranges read. From the leader of log 0 only, while that serves.
+	CountedShards uint32 `protobuf:"varint,283,opt,name=counted_shards,json=countedShards,proto3" json:"counted_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1475,6 +1477,13 @@ func (x *ShardStatus) GetAdding() bool {
 func (x *ShardStatus) GetWantedShards() uint32 {
 	if x != nil {
 		return x.WantedShards
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetCountedShards() uint32 {
+	if x != nil {
+		return x.CountedShards
 	}
 	return 0
 }
@@ -2661,7 +2670,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xcd\x11\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf5\x11\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2736,7 +2745,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\ftwin_refused\x18\xf0\x01 \x01(\bR\vtwinRefused\x12\x15\n" +
 	"\x05added\x18\x9a\x02 \x01(\bR\x05added\x12\x17\n" +
 	"\x06adding\x18\x98\x02 \x01(\bR\x06adding\x12$\n" +
-	"\rwanted_shards\x18\x99\x02 \x01(\rR\fwantedShards\"\xa1\x01\n" +
+	"\rwanted_shards\x18\x99\x02 \x01(\rR\fwantedShards\x12&\n" +
+	"\x0ecounted_shards\x18\x9b\x02 \x01(\rR\rcountedShards\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +

@@ -3621,7 +3621,9 @@ type Routes_Region struct {
 	Shards  []*Routes_Choice       `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	Ranges  []*Routes_Choice       `protobuf:"bytes,5,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// The logs that were added after the founding, and take events. They are numbered on from shards.
-	AddedShards   []*Routes_Choice `protobuf:"bytes,20,rep,name=added_shards,json=addedShards,proto3" json:"added_shards,omitempty"`
+	AddedShards []*Routes_Choice `protobuf:"bytes,20,rep,name=added_shards,json=addedShards,proto3" json:"added_shards,omitempty"`
+	// A source with this in its name is spread over the added logs too. Empty if there are none.
+	SpreadTag     string `protobuf:"bytes,21,opt,name=spread_tag,json=spreadTag,proto3" json:"spread_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3696,6 +3698,13 @@ func (x *Routes_Region) GetAddedShards() []*Routes_Choice {
 		return x.AddedShards
 	}
 	return nil
+}
+
+func (x *Routes_Region) GetSpreadTag() string {
+	if x != nil {
+		return x.SpreadTag
+	}
+	return ""
 }
 
 var File_twinsurge_v1_surge_proto protoreflect.FileDescriptor
@@ -3997,7 +4006,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\adate_ms\x18\x05 \x01(\x03R\x06dateMs\x12\x12\n" +
 	"\x04rows\x18\x06 \x01(\fR\x04rows\"(\n" +
 	"\x10GetRoutesRequest\x12\x14\n" +
-	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xba\x05\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xd9\x05\n" +
 	"\x06Routes\x125\n" +
 	"\aregions\x18\x01 \x03(\v2\x1b.twinsurge.v1.Routes.RegionR\aregions\x12\x1e\n" +
 	"\n" +
@@ -4015,14 +4024,16 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
 	"\x04down\x18\x03 \x01(\bR\x04down\x1a\x1e\n" +
 	"\x06Choice\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x1a\x91\x02\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x1a\xb0\x02\n" +
 	"\x06Region\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x19.twinsurge.v1.Routes.NodeR\x05nodes\x123\n" +
 	"\x06shards\x18\x04 \x03(\v2\x1b.twinsurge.v1.Routes.ChoiceR\x06shards\x123\n" +
 	"\x06ranges\x18\x05 \x03(\v2\x1b.twinsurge.v1.Routes.ChoiceR\x06ranges\x12>\n" +
-	"\fadded_shards\x18\x14 \x03(\v2\x1b.twinsurge.v1.Routes.ChoiceR\vaddedShards*i\n" +
+	"\fadded_shards\x18\x14 \x03(\v2\x1b.twinsurge.v1.Routes.ChoiceR\vaddedShards\x12\x1d\n" +
+	"\n" +
+	"spread_tag\x18\x15 \x01(\tR\tspreadTag*i\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10DRIVER_AVAILABLE\x10\x01\x12\x0f\n" +

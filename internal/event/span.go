@@ -29,23 +29,26 @@ func ShardOf(source string, seq uint64, founding int) Shard {
 // MaxShards bounds a region's logs.
 const MaxShards = 64
 
-const spreadSuffix = "#shards="
+// spreadMark ends in random letters, so that no name has it by accident, nor any that an earlier release has stored.
+const spreadMark = "shards-q7xk2vn9plw4"
 
 // Spread returns the name of another source, whose pages are spread over so many shards.
-func Spread(source string, shards int) string { return source + spreadSuffix + strconv.Itoa(shards) }
+func Spread(source string, shards int) string {
+	return source + "~" + strconv.Itoa(shards) + spreadMark
+}
 
-// SpreadOf returns the number that Spread has put in a source's name, or zero.
+// SpreadOf returns the first number that Spread has put anywhere in a source's name, or zero.
 func SpreadOf(source string) int {
-	stem := strings.TrimRight(source, "0123456789")
-	digits := source[len(stem):]
-	if !strings.HasSuffix(stem, spreadSuffix) || strings.HasPrefix(digits, "0") {
+	before, _, marked := strings.Cut(source, spreadMark)
+	if !marked {
 		return 0
 	}
-	shards, err := strconv.Atoi(digits)
-	if err != nil || shards > MaxShards {
+	tilde := strings.LastIndexByte(before, '~')
+	shards, err := strconv.ParseUint(before[tilde+1:], 10, 8)
+	if tilde < 0 || err != nil || shards > MaxShards {
 		return 0
 	}
-	return shards
+	return int(shards)
 }
 
 // Pages cuts a batch at page boundaries, and yields each part with its first seq.

@@ -442,8 +442,7 @@ class Client:
         self.region = self.region or regions[0]["name"]
         for region in regions:
             if region["name"] == self.region:
-                added = region.get("added_shards")
-                self._spread = f"#shards={len(region['shards']) + len(added)}" if added else ""
+                self._spread = region.get("spread_tag", "")
             if region["nodes"]:
                 nodes = [known.get(n["url"]) or self._new_node(n["url"]) for n in region["nodes"]]
                 entrances = self._entrances(region["name"], nodes, advertised, known)

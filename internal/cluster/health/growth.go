@@ -26,3 +26,26 @@ func (a *assessment) checkGrowth() {
 			"wait: each takes about a second, given the link, and at most two nodes down in each region; start or remove any others")
 	}
 }
+
+// Uncounted reports whether a replica has opened, and can't go on as it was, in a log that the ranges don't read. The log was
+// added after the backup that its cluster has been restored from. first is the status of log 0.
+func Uncounted(replica, first *apiv1.ShardStatus) bool {
+	unread := first.CountedShards != 0 && replica.Shard >= first.CountedShards
+	return unread && (replica.LostEntries || replica.Pairing == "twin_lost" && replica.TrimmedMs != 0)
+}
+
+// checkUncounted keeps such a log out of the status, which would otherwise advise going on from it.
+func (a *assessment) checkUncounted(log *apiv1.ShardStatus, replicas []*apiv1.ShardStatus) bool {
+	if log.Shard == 0 || !Uncounted(log, a.status.Shards[0]) {
+		return false
+	}
+	var nodes []string
+	for _, s := range replicas {
+		if s.ClosedMs != 0 {
+			nodes = append(nodes, s.Node)
+		}
+	}
+	a.add(degraded, fmt.Sprintf("shard %d: the log on %s is none of those that this cluster reads, as on a disk from after the backup that was restored", log.Shard, list(nodes)),
+		fmt.Sprintf("if there was a restore, stop those nodes, move log/%d out of their data directories, and start them; otherwise start every node on its own disk", log.Shard))
+	return true
+}

@@ -150,7 +150,7 @@ func (a *assessment) listShards() {
 				best.AheadAlone = cmp.Or(best.AheadAlone, s.AheadAlone)
 			}
 		}
-		if i >= a.Plan.OpenShards() && unbegun(best) {
+		if a.checkUncounted(best, replicas) || i >= a.Plan.OpenShards() && unbegun(best) {
 			continue
 		}
 		a.status.Shards = append(a.status.Shards, best)

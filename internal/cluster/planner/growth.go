@@ -16,6 +16,9 @@ func (r *round) addShards() {
 	for p.Adding > 0 && leaders[p.OpenShards()] != nil && !leaders[p.OpenShards()].GetAdding() {
 		p.Adding--
 	}
+	if counted := int(leaders[0].GetCountedShards()); counted != 0 { // a restore takes back the logs that were added after its backup
+		p.Adding = max(p.Adding, len(p.Shards)-counted)
+	}
 	if !r.wouldFindAnyLog() {
 		return
 	}

@@ -181,6 +181,9 @@ func (p *Placement) Describe(region event.Region, founding int) *apiv1.Routes_Re
 	for s := founding; s < p.Plan.OpenShards(); s++ {
 		out.AddedShards = append(out.AddedShards, indexes(p.Shards[s].LeaderFirst()))
 	}
+	if len(out.AddedShards) > 0 {
+		out.SpreadTag = event.Spread("", p.Plan.OpenShards())
+	}
 	for r := range p.Ranges {
 		out.Ranges = append(out.Ranges, indexes(p.Ranges[r].Planned))
 	}

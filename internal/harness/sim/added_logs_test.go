@@ -55,7 +55,7 @@ var growthSteps = []struct {
 	{"ready", func(msg any) bool { q, _ := msg.(*shardpb.CountQuery); return q.GetReady() }},
 	{"counted in one region", greetsAs(func(p *shardpb.Pairing) bool { return p.Shards == 2 })},
 	{"counted in both", greetsAs(func(p *shardpb.Pairing) bool { return p.TwinShards == 2 })},
-	{"accepting in one region", greetsAs((*shardpb.Pairing).GetCounted)},
+	{"accepting in one region", greetsAs(func(p *shardpb.Pairing) bool { return p.CountedLife != 0 })},
 }
 
 func greetsAs(matches func(*shardpb.Pairing) bool) func(any) bool {
@@ -198,5 +198,23 @@ func TestABackupFromBeforeGrowthIsRestoredAndGrowsAgain(t *testing.T) {
 		}
 		r.beginGrowth()
 		r.useAddedLogs()
+	})
+}
+
+// No other node has the added logs, so that disk's would win them, and no range could go on from there.
+func TestADiskFromAfterTheBackupBringsNoAddedLogBack(t *testing.T) {
+	trimming := func(s *shape) {
+		growable(s)
+		s.checkpointEvery, s.tuning.TrimSlack, s.tuning.Log.SegmentBytes = time.Second, 0, 512
+	}
+	scenario(t, 1, trimming, func(r *run, east, _ *region) {
+		r.After(time.Second, func() { r.growTo(3) })
+		later := east.restoreAfter(15 * time.Second)
+		r.pass(2 * time.Second)
+		r.settle()
+		east.returnOneOf(later, 0)
+		if r.useAddedLogs(); r.Reached["a log from after the backup is moved away"] == 0 {
+			r.fail(errors.New("status named no log"))
+		}
 	})
 }

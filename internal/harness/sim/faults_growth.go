@@ -6,6 +6,7 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/health"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 )
@@ -76,6 +77,27 @@ func (r *run) spreadSources() {
 					s.firstSeq += 1 << event.PageBits
 				}
 				r.clients.sources = append(r.clients.sources, s)
+			}
+		}
+	}
+}
+
+// attendUncounted does as status says about a log that was added after the backup which the region was restored from.
+func (g *region) attendUncounted() {
+	if g.run.shape.growth == 0 || !g.restored || g.plan == nil {
+		return
+	}
+	first := g.status().Shards[0]
+	for _, log := range g.shards() {
+		if !health.Uncounted(log, first) {
+			continue
+		}
+		g.run.Reached["a log from after the backup is moved away"]++
+		for _, replica := range g.shards() {
+			if n := g.find(replica.Node); replica.Shard == log.Shard && replica.ClosedMs != 0 {
+				n.Kill()
+				n.Disk.MoveAway("log", fmt.Sprint(log.Shard))
+				n.start()
 			}
 		}
 	}

@@ -35,6 +35,7 @@ func (r *run) attend() {
 		}
 		var lost bool
 		var missing []string
+		g.attendUncounted()
 		for _, s := range g.shards() {
 			if s.AheadAlone != "" {
 				r.Reached["a log waits for checkpoints"] = 1

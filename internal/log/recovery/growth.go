@@ -35,6 +35,11 @@ type growth struct {
 
 func (s *Stage) added() bool { return int(s.Self().Shard) >= s.Cluster.Shards }
 
+// Adding reports whether an added log has yet to hear, in this life, that it is counted. A new life may be on disks from after a restore's backup.
+func (s *Stage) Adding() bool {
+	return s.added() && s.Tip.Pairing().GetCountedLife() != s.life.State().Life
+}
+
 // mayFound reports whether this log may pair with a twin that is new too. Two that are both empty may instead have lost their data.
 func (s *Stage) mayFound() bool {
 	if s.added() {
@@ -51,13 +56,14 @@ func (s *Stage) AskCount() (questions []ledger.Message) {
 	ours := s.Applied.Pairing()
 	theirs := s.peer.pairing
 	s.growth.askAt = s.Uptime() + timing.Poll
-	if ours.GetCounted() {
+	if !s.Adding() {
 		s.growth.askAt = s.Uptime() + timing.Housekeeping
 	} else if int(s.Self().Shard) > s.Plan.Local.OpenShards()+1 { // its turn is far off
 		s.growth.askAt = s.Uptime() + timing.Report
 	}
 	twinIsPairing := theirs == nil || paired(ours, theirs) && theirs.Phase == shardpb.Phase_PHASE_PAIRING
-	query := &shardpb.CountQuery{Ready: ours.GetCounted() || s.Applied.Open() && !twinIsPairing}
+	opened := ours.GetCountedLife() != 0 || s.Applied.Open() && !twinIsPairing
+	query := &shardpb.CountQuery{Ready: opened && s.Readers.AllFollow(s.History, s.Uptime())}
 	for _, node := range s.Plan.Local.LogNodes(0) {
 		questions = append(questions, ledger.Message{To: s.Self().Sibling(actor.Log, 0).At(node), Body: query})
 	}
@@ -109,10 +115,10 @@ func (s *Stage) recordGrowth(e *shardpb.Entry) {
 	if s.growth.twinShards > is.GetTwinShards() {
 		s.editPairing(e).TwinShards = s.growth.twinShards
 	}
-	if by := s.growth.countedBy; by != 0 && e.Closed > int64(by) && !is.GetCounted() {
-		s.editPairing(e).Counted = true
+	if by := s.growth.countedBy; by != 0 && e.Closed > int64(by) && s.Adding() {
+		s.editPairing(e).CountedLife = s.life.State().Life
 	}
-	if s.added() && len(e.Accepted) > 0 && !s.Tip.Pairing().GetCounted() {
+	if len(e.Accepted) > 0 && s.Adding() {
 		panic("recovery: a log accepts events that some range may not read")
 	}
 }

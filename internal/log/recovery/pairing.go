@@ -52,7 +52,7 @@ func (s *Stage) Unpaired() error {
 		return refusal.New(refusal.Unavailable, "this region is still pairing with the other; resend, or send there")
 	case !s.Tip.Open():
 		return refusal.New(refusal.Unavailable, "this region is still being rebuilt to agree with the other; resend, or send there")
-	case s.added() && !s.Tip.Pairing().Counted:
+	case s.Adding() && !s.Dormant():
 		return refusal.New(refusal.Unavailable, "this log shard is still being added, which takes both regions; resend")
 	}
 	return nil

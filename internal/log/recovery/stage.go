@@ -177,6 +177,10 @@ func (s *Stage) Describe(status *apiv1.ShardStatus, received event.Millis) {
 	status.RebuildAwaits = s.returnAwaits(received)
 	status.TwinRefused = s.twinRefused() && s.Uptime()-s.peer.heardAt < timing.Failover
 	status.Superseded = s.peer.superseded
+	status.Adding = s.Adding()
+	if s.Self().Shard == 0 && s.Applied.Open() {
+		status.CountedShards = max(s.Tip.Pairing().Shards, uint32(s.Cluster.Shards))
+	}
 	switch {
 	case s.peer.mismatch != "":
 		status.Pairing = s.peer.mismatch

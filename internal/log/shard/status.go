@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 )
 
 func (s *Shard) publishStatus() {
@@ -17,7 +18,7 @@ func (s *Shard) publishStatus() {
 	status := &apiv1.ShardStatus{Shard: uint32(self.Shard), Node: self.Node, Role: "joining"}
 	status.WantedShards = s.wantedShards()
 	status.Added = s.added()
-	status.Adding = status.Added && (s.replica == nil || !s.ledger.Pairing().GetCounted())
+	status.Adding = status.Added && (s.replica == nil || s.ledger.Pairing().GetCountedLife() == 0)
 	defer s.status.Store(status)
 	if s.replica == nil {
 		if s.failure != nil {
@@ -77,12 +78,12 @@ func (s *Shard) publishStatus() {
 
 // wantedShards also goes by the twin's plan, since a region that is to be rebuilt has yet to hear the settings.
 func (s *Shard) wantedShards() uint32 {
-	wanted := max(s.Cluster.Current().TotalShards, int(s.env.Self().Shard)+1)
+	wanted := max(s.Cluster.TotalShards, int(s.env.Self().Shard)+1)
 	if s.view != nil && s.view.Twin != nil {
 		wanted = max(wanted, len(s.view.Twin.Shards))
 	}
 	if s.replica != nil {
-		wanted = max(wanted, int(s.ledger.Pairing().GetShards()))
+		wanted = max(wanted, int(s.ledger.Pairing().GetShards()), catalog.TotalShards(s.ledger.Register().Catalog().GetSettings()))
 	}
 	if wanted <= s.Cluster.Shards {
 		return 0

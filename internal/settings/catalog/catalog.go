@@ -111,14 +111,14 @@ func declareSettings(c *pb.Catalog, in *apiv1.UpdateSettingsRequest, founding *s
 	changed := in.GetSettings()
 	values, err := settings.Values(c.Settings).Overlaid(changed)
 	_, resharded := changed["total-shards"]
-	shards := max(founding.Shards, founding.TotalShards, totalShards(c.Settings))
+	shards := max(founding.Shards, founding.TotalShards, TotalShards(c.Settings))
 	switch {
 	case err != nil:
 		return 0, refusal.New(refusal.Invalid, "settings: %v", err)
 	case len(changed) == 0:
 		return 0, refusal.New(refusal.Invalid, `settings: there are none: give some, as in {"settings": {"price-history": "72h"}}`)
 	case maps.Equal(values, c.Settings) || slices.Contains(c.SettingsRequests, in.RequestId):
-	case resharded && totalShards(values) < shards:
+	case resharded && TotalShards(values) < shards:
 		return 0, refusal.New(refusal.Invalid, "settings: --total-shards can only rise, and the cluster has %d", shards)
 	default:
 		c.SettingsRequests = append(c.SettingsRequests[max(len(c.SettingsRequests)-rememberedRequests, 0):], in.RequestId)
@@ -128,8 +128,8 @@ func declareSettings(c *pb.Catalog, in *apiv1.UpdateSettingsRequest, founding *s
 	return c.SettingsMs, nil
 }
 
-// totalShards is zero if the values don't set it.
-func totalShards(values settings.Values) int {
+// TotalShards returns that setting, or zero if the values lack it.
+func TotalShards(values settings.Values) int {
 	total, _ := strconv.Atoi(values["total-shards"])
 	return total
 }

@@ -73,6 +73,12 @@ func (d *Disk) Restore(image Image) {
 	}
 }
 
+// MoveAway takes an entry out of a top-level directory, while the machine's process is stopped.
+func (d *Disk) MoveAway(dir, name string) {
+	delete(d.root.names[dir].names, name)
+	delete(d.root.names[dir].durable, name)
+}
+
 // FlipBit damages a file, also under a process that has it open, and returns its path.
 func (d *Disk) FlipBit() (path string) {
 	w, files := d.machine.world, map[string]*inode{}

@@ -1020,8 +1020,8 @@ type Pairing struct {
 	// In log 0, unless zero: how many logs the ranges must read, and the twin's count as last heard. See recovery/growth.go.
 	Shards     uint32 `protobuf:"varint,180,opt,name=shards,proto3" json:"shards,omitempty"`
 	TwinShards uint32 `protobuf:"varint,181,opt,name=twin_shards,json=twinShards,proto3" json:"twin_shards,omitempty"`
-	// In an added log: both regions count it, so it may accept events.
-	Counted       bool `protobuf:"varint,182,opt,name=counted,proto3" json:"counted,omitempty"`
+	// In an added log: the last of its lives to have heard that both regions count it. No other may accept events.
+	CountedLife   uint64 `protobuf:"fixed64,182,opt,name=counted_life,json=countedLife,proto3" json:"counted_life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1224,11 +1224,11 @@ func (x *Pairing) GetTwinShards() uint32 {
 	return 0
 }
 
-func (x *Pairing) GetCounted() bool {
+func (x *Pairing) GetCountedLife() uint64 {
 	if x != nil {
-		return x.Counted
+		return x.CountedLife
 	}
-	return false
+	return 0
 }
 
 // Event times, both included, unless a field says otherwise.
@@ -3030,7 +3030,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xd5\b\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xde\b\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -3061,8 +3061,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bgiven_up\x18\xad\x01 \x03(\v2\x18.twinsurge.shard.StretchR\agivenUp\x12\x17\n" +
 	"\x06shards\x18\xb4\x01 \x01(\rR\x06shards\x12 \n" +
 	"\vtwin_shards\x18\xb5\x01 \x01(\rR\n" +
-	"twinShards\x12\x19\n" +
-	"\acounted\x18\xb6\x01 \x01(\bR\acountedJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
+	"twinShards\x12\"\n" +
+	"\fcounted_life\x18\xb6\x01 \x01(\x06R\vcountedLifeJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\"\xa3\x05\n" +
