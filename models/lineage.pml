@@ -95,13 +95,14 @@ byte i, t;
 #ifdef ANY_FORK
 #define keptBy(n, p) ours(n).fork
 #else
-#define keptBy(n, p) (within(ours(n).fork, disk[p].log) -> ours(n).fork : 0)
+#define keptBy(n, p) disk[p].log
 #endif
 #define dispensable(n, p) within(disk[n].log, crossed | keptBy(n, p))
+#define overrodeLater(n, p) (ours(n).overrides > 0 && disk[p].kin < disk[n].kin)
 #ifdef OUTLIVED
-#define outlived(n, p) (overrides(n, p) && leads(p))
+#define outlived(n, p) (overrodeLater(n, p) && leads(p))
 #else
-#define outlived(n, p) (overrides(n, p) && leads(p) && dispensable(n, p))
+#define outlived(n, p) (overrodeLater(n, p) && leads(p) && dispensable(n, p))
 #endif
 #define astray(n, p) (disk[n].standing != NONE && (ours(p).parent != disk[n].kin || !within(disk[n].log, ours(p).fork)))
 

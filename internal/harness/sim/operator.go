@@ -46,7 +46,7 @@ func (r *run) attend() {
 			}
 			for _, name := range s.WaitingFor {
 				r.Reached["a log waits for a replica"] = 1
-				if n := g.find(name); n.gone || n.givenUp || n.stopped || r.excuses.Grant("abandon_running_node", g.overridden && (n.holdsOut(s.Shard) || n.blocksEmpty(s))) {
+				if n := g.find(name); n.gone || n.givenUp || n.stopped || r.excuses.Grant("abandon_running_node", g.overridden && n.blocksElection(s)) {
 					missing = append(missing, name)
 				}
 			}
@@ -72,6 +72,13 @@ func (r *run) attend() {
 		}
 		g.tidy()
 	}
+}
+
+// blocksElection reports whether a running node keeps a log from having any leader.
+// Once either of two histories has one, status names no node to wait for, and an abandon would only stop the node's other logs.
+func (n *server) blocksElection(waiting *apiv1.ShardStatus) bool {
+	leads := func(s *apiv1.ShardStatus) bool { return s.Shard == waiting.Shard && s.Role == "leader" }
+	return !slices.ContainsFunc(n.region.shards(), leads) && (n.holdsOut(waiting.Shard) || n.blocksEmpty(waiting))
 }
 
 // holdsOut reports whether a node keeps an earlier history of a log than one that is its region's

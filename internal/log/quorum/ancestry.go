@@ -30,11 +30,39 @@ func (a ancestry) with(applied wal.ID) ancestry {
 }
 
 // termAt returns the term of an applied entry, or zero if it is not known.
-func (a ancestry) termAt(index uint64) uint64 {
+func (a ancestry) termAt(index uint64) uint64 { return a.startOf(index).Term }
+
+// startOf returns the first entry of an applied entry's term, or the zero ID.
+func (a ancestry) startOf(index uint64) wal.ID {
 	for _, start := range slices.Backward(a) {
 		if start.Index <= index {
-			return start.Term
+			return start
 		}
+	}
+	return wal.ID{}
+}
+
+func (a ancestry) hasEra(era uint64) bool {
+	return slices.ContainsFunc(a, func(start wal.ID) bool { return start.Term/eraTerms == era })
+}
+
+// sharedWith returns the index up to which another replica is known to have applied this log's entries.
+func (g *Group) sharedWith(said *quorumpb.Ancestry) uint64 {
+	ours := g.ancestry
+	for index := g.applied + 1; index <= g.log.Last().Index; index++ {
+		header, _ := g.log.Header(index)
+		ours = ours.with(wal.ID{Term: header.Term, Index: index})
+	}
+	theirs := decodeAncestry(said.Starts)
+	for index := min(said.Applied, g.log.Last().Index); index > 0; {
+		a, b := ours.startOf(index), theirs.startOf(index)
+		if a.Index == 0 || b.Index == 0 {
+			break
+		}
+		if a.Term == b.Term {
+			return index
+		}
+		index = max(a.Index, b.Index) - 1
 	}
 	return 0
 }

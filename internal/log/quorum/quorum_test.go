@@ -46,14 +46,15 @@ func (d *diary) Follow()        {}
 func (d *diary) Unbroken() bool { return false }
 func (d *diary) Failed(error)   {}
 
-func (d *diary) MustCross([]byte, int64) bool { return true }
-func (d *diary) StrandsReaders() bool         { return d.strands }
-func (d *diary) TwinRebuiltAt() int64         { return 0 }
-func (d *diary) ReplacedAt() int64            { return 0 }
-func (d *diary) RebuiltAt() int64             { return 0 }
-func (d *diary) Standing() quorumpb.Standing  { return quorumpb.Standing_STANDING_PAIRED }
+func (d *diary) StrandsReaders() bool        { return d.strands }
+func (d *diary) TwinRebuiltAt() int64        { return 0 }
+func (d *diary) ReplacedAt() int64           { return 0 }
+func (d *diary) RebuiltAt() int64            { return 0 }
+func (d *diary) Standing() quorumpb.Standing { return quorumpb.Standing_STANDING_PAIRED }
 
-func (d *diary) Crossed(after uint64, _ int64) bool { return !d.cutOff || d.lastAt <= after }
+func (d *diary) Crossed(after uint64, _ int64, unapplied [][]byte) bool {
+	return len(unapplied) == 0 && (!d.cutOff || d.lastAt <= after)
+}
 
 func (d *diary) Verdict() quorumpb.Verdict {
 	if d.admitted || d.Life().Cause == quorumpb.Cause_CAUSE_OVERRIDDEN {

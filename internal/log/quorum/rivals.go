@@ -59,6 +59,9 @@ func (g *Group) sameLineage(from string, e *quorumpb.Envelope) bool {
 	}
 	if theirs.Term == g.log.State().Lineage.Term {
 		delete(g.rivals, from)
+		if theirs.verdict == quorumpb.Verdict_VERDICT_ADMITTED {
+			g.joiningUntil = theirs.heard + timing.Silence
+		}
 		return !g.stopped()
 	}
 	if e.Body != nil || e.Herald {
@@ -80,6 +83,7 @@ func (g *Group) meet(from string, theirs rival) {
 	case blank && theirs.Term < state.Lineage.Term && theirs.verdict == quorumpb.Verdict_VERDICT_ADMITTED:
 		g.giveWay(wal.State{Lineage: theirs.Lineage}) // as it would below, after a restart
 	case g.running(): // no other stranger's word ends a log that is running
+	case blank && theirs.heard < g.joiningUntil: // it would give way again under a new ID, and so never catch up
 	case theirs.Term < state.Lineage.Term:
 		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && blank && g.inForce(theirs) {
 			g.giveWay(wal.State{Lineage: theirs.Lineage})
@@ -106,7 +110,7 @@ func (g *Group) unelected() bool { return g.env.Uptime()-g.heard >= leaderlessAf
 func (g *Group) astrayOf(later wal.Lineage) bool {
 	state, last := g.log.State(), g.log.Last()
 	if last == (wal.ID{}) {
-		return later.Parent == 0 && state.Lineage.Term != 0 && state.Floor != wal.ID{}
+		return later.Parent == 0 && state.Lineage.Term != 0 && state.Floor != wal.ID{} || state.Floor.Term > later.Term
 	}
 	torn := last.Term/eraTerms == later.Term/eraTerms // it has that lineage's entries, and lost the record that followed them
 	return !torn && (later.Fork.Before(last) || later.Parent != state.Lineage.Term)
@@ -127,13 +131,17 @@ func (g *Group) electedSince(theirs rival) bool {
 	if theirs.Parent == g.log.State().Lineage.Term {
 		return era > theirs.Fork.Term/eraTerms
 	}
-	return !slices.ContainsFunc(decodeAncestry(theirs.said.GetStarts()), func(start wal.ID) bool { return start.Term/eraTerms == era })
+	return !decodeAncestry(theirs.said.GetStarts()).hasEra(era)
 }
 
-// outlivedBy reports whether this log is an override of the one that a rival leads.
+// outlivedBy reports whether this log comes of one or more overrides, and a rival leads an earlier log that has been elected since the two parted.
 func (g *Group) outlivedBy(earlier rival) bool {
 	ours := g.log.State().Lineage
-	return ours.Overrides > earlier.Overrides && ours.Parent == earlier.Term && earlier.leads/eraTerms > ours.Fork.Term/eraTerms
+	era := earlier.leads / eraTerms
+	if ours.Parent == earlier.Term {
+		return ours.Overrides > earlier.Overrides && era > ours.Fork.Term/eraTerms
+	}
+	return ours.Overrides > 0 && earlier.Term < ours.Term && era != 0 && !g.ancestry.hasEra(era)
 }
 
 // displacedBy reports whether the twin's verdicts let this replica give way to a leader on the other side of an override.
@@ -154,23 +162,25 @@ func (g *Group) displacedBy(theirs rival) bool {
 // override gave up. That takes in the entries that are not applied, since the disk is the last to hear of a commit.
 // A twin that has since been rebuilt from the rival's log may have lost what it confirmed.
 func (g *Group) dispensable(theirs rival) bool {
-	var after uint64 // the rival has the entries up to here, unless its disks have gone back since the fork
-	if fork := g.log.State().Lineage.Fork; theirs.said.GetApplied() >= fork.Index && decodeAncestry(theirs.said.GetStarts()).termAt(fork.Index) == fork.Term {
-		after = fork.Index
+	if theirs.said == nil || theirs.said.TwinRebuiltAt > g.machine.TwinRebuiltAt() || g.log.Damaged() {
+		return false
 	}
 	var givenUp int64
 	if theirs.Term > g.Lineage() {
-		givenUp = theirs.said.GetReplacedAt()
+		givenUp = theirs.said.ReplacedAt
 	}
-	if theirs.said == nil || theirs.said.TwinRebuiltAt > g.machine.TwinRebuiltAt() || g.log.Damaged() || !g.machine.Crossed(after, givenUp) {
-		return false
-	}
-	for index := max(g.applied, after) + 1; index <= g.log.Last().Index; index++ {
-		if e, err := g.log.Entry(index); err != nil || !e.Roster && g.machine.MustCross(e.Data, givenUp) {
+	shared := g.sharedWith(theirs.said)
+	var unapplied [][]byte
+	for index := max(g.applied, shared) + 1; index <= g.log.Last().Index; index++ {
+		e, err := g.log.Entry(index)
+		if err != nil {
 			return false
 		}
+		if !e.Roster {
+			unapplied = append(unapplied, e.Data)
+		}
 	}
-	return true
+	return g.machine.Crossed(shared, givenUp, unapplied)
 }
 
 // inForce reports whether a rival leads its log, or a majority holds that log.

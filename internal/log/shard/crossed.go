@@ -29,15 +29,23 @@ func (s *Shard) givenUpThrough(replacedMs int64) int64 {
 	return replacedMs
 }
 
-// MustCross implements quorum.Machine. A resume that is not applied yet counts too, since givenUpThrough can't see it.
-func (s *Shard) MustCross(data []byte, afterMs int64) bool {
-	e := new(shardpb.Entry)
-	return wire.Unmarshal(data, e) != nil || e.Recovery.GetStage() == recovery.Resumed || e.Closed > s.givenUpThrough(afterMs) && s.mustCross(e)
-}
-
 // Crossed implements quorum.Machine. The twin has merged whatever is trimmed.
-func (s *Shard) Crossed(afterIndex uint64, afterMs int64) bool {
-	at := max(s.ledger.TwinSaw(), event.Millis(max(s.givenUpThrough(afterMs), s.ledger.Pairing().GetSalvagedThrough())), s.history.Extent().Trimmed, s.history.ClosedAt(afterIndex))
+//
+// An entry which says that the twin has the tail is true even if it is never committed. The leader gives way
+// to another history as soon as it has applied that entry, so its followers never hear of the commit.
+func (s *Shard) Crossed(afterIndex uint64, afterMs int64, unapplied [][]byte) bool {
+	settled := max(s.givenUpThrough(afterMs), s.ledger.Pairing().GetSalvagedThrough())
+	for _, data := range slices.Backward(unapplied) {
+		e := new(shardpb.Entry)
+		if wire.Unmarshal(data, e) != nil || e.Recovery.GetStage() == recovery.Resumed { // givenUpThrough can't see that resume
+			return false
+		}
+		settled = max(settled, e.Pairing.GetSalvagedThrough())
+		if e.Closed > settled && s.mustCross(e) {
+			return false
+		}
+	}
+	at := max(s.ledger.TwinSaw(), event.Millis(settled), s.history.Extent().Trimmed, s.history.ClosedAt(afterIndex))
 	if s.ledger.LastAmended() > at {
 		return false
 	}

@@ -39,7 +39,7 @@ type holding struct {
 	inquiry     *inquiry
 	transfer    *transfer
 	pinned      *Manifest  // being fetched, perhaps over several transfers
-	source      actor.Addr // the replica that a keeper follows
+	source      actor.Addr // the replica of this region that a keeper or a passive standby follows
 	adoptedAt   time.Duration
 	repairTried bool
 }

@@ -235,7 +235,7 @@ func (c *Manager) takeBest(h *holding, q *inquiry) {
 	if len(q.answered) > 0 {
 		h.source = actor.Addr{}
 	}
-	if best.advancing {
+	if best.advancing && !c.abroad(best) { // the twin's checkpoints are positions in the twin's logs, and count as no copy here
 		h.source = best.from
 	}
 	switch {

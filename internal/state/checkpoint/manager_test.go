@@ -348,6 +348,30 @@ func TestARegionIsRebuiltFromItsTwin(t *testing.T) {
 	west.settle(3 * interval)
 }
 
+// A node that stops running a range, as a passive standby does, copies the checkpoints of the last node that it fetched from.
+func TestANodeThatFetchedTheTwinsCheckpointGoesOnToCopyItsOwnRegions(t *testing.T) {
+	for _, order := range []string{"acb", "bca"} {
+		east := steadyRig(t, 1)
+		west := newRig(t, east.World, event.West, "abc")
+		west.view.Twin = east.view.Local
+		west.protected = false
+		west.rebuilding = true
+		west.incarnation = 1
+		for r := range west.trimmed {
+			west.trimmed[r] = east.Now() - 60_000
+		}
+		west.place("abc")
+		west.settle(3 * interval)
+		west.place(order)
+		west.Run(4 * interval)
+		for r, report := range west.node(order[2:]).reports {
+			if report.Saved.At[0].Incarnation != west.incarnation {
+				t.Fatalf("%s keeps range %d at %v, in the twin's log", order[2:], r, report.Saved.At)
+			}
+		}
+	}
+}
+
 func TestARebuildLoadsNoCheckpointFromBeforeItsStart(t *testing.T) {
 	east := steadyRig(t, 1)
 	west := newRig(t, east.World, event.West, "abc")
