@@ -64,15 +64,15 @@ A quiet range's snapshot was vouched for only by its last step. A snapshot now w
 
 **Chaos.** Two runs of 20 minutes at 68beb1ed, on four cores each with their data in memory, had no violation: one with `--passive --default-ranges`, and one with `--witness`.
 
-**Seeds.** 24,500 fresh ones ran on changing code. None showed a lost event or a wrong answer. Four early failures are mended (8002760, 8003338, 8007980, 1008019117). **Four of the last 8,000 are stuck, and have no marked test yet.**
-That is a higher rate than before, so the latest changes to recovery and the planner are suspects.
+**Seeds.** 24,500 fresh ones ran on changing code. None showed a lost event or a wrong answer. Four early failures are mended (8002760, 8003338, 8007980, 1008019117). **Five of the last 8,000 were stuck.**
+The latest changes to recovery and the planner were suspected, wrongly. Each seed's transcript parts from the failed one only where its fix first acts, and then passes.
 
-| seed | at | what is known |
+| seed | at | cause |
 |---|---|---|
-| 1008033432 | 89f9587e | After an abandon and a rebuild, one log of three stays `rebuilding`, though every range is served |
-| 8038406 | e0a9e8bf | The east's plan never settles. Not traced |
-| 8040076 | eebc9cfa | The same. Two replicas stay `joining`, one of them on another history, and the leader keeps four voters and a learner |
-| 1008045467 | eebc9cfa | A log replica is unwell. Not traced |
+| 1008033432, 1008037184 | 89f9587e, e0a9e8bf | [A passive standby copied the twin's checkpoints](../bugs/STATE-40-a-standby-follows-the-twin.md), so a rebuild never ended |
+| 8038406 | e0a9e8bf | [A follower missed its leader's last commit](../bugs/LOG-43-replicas-stay-in-a-history-that-lost.md), and stayed in a history that had lost |
+| 8040076 | eebc9cfa | [So did an override of an override](../bugs/LOG-43-replicas-stay-in-a-history-that-lost.md), which also kept two empty replicas out |
+| 1008045467 | eebc9cfa | The simulated operator's. Two logs had a leader, and two earlier histories each. It kept stopping those histories' nodes to abandon them, which status didn't ask for, and so a third log never had three voters for long enough to be rebuilt. It now stops a node only for a log without a leader: `TestNoNodeIsAbandonedForALogThatHasALeader` |
 
 **`TestAnUpgradedKafkaSourceCountsEachRecordOnce` failed once** at 89f9587e, in "a region at a time, through elections". The source logged that Kafka had lost a partition's end, went back from 140 to 0, and a lag of 150 then stood for three minutes. The test ended before its recount.
 The imitation broker answers -1 for an epoch's end while the next epoch has no record, which would explain the reset, but not the standing lag. The test is unchanged, and six more runs of that case, made to reproduce it, passed. It was [traced and fixed](../kafka-identity.md#a-lag-that-stood-after-a-reset) later.

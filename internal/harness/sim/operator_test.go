@@ -78,3 +78,29 @@ func TestALogGoesOnWithoutALaterHistoryThatHasNoEntries(t *testing.T) {
 		winner.start()
 	})
 }
+
+// Each node has a history of its own, and the latest is empty. Only a rebuild can join them, and stopping the other two would hold that up.
+func TestNoNodeIsAbandonedForALogThatHasALeader(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, east, _ *region) {
+		first, second, empty := east.nodes[0], east.nodes[1], east.nodes[2]
+		east.spared = true
+		second.Kill()
+		r.pass(3 * time.Second)
+		startOthers := second.goOnAlone()
+		second.start()
+		r.pass(10 * time.Second)
+		empty.restore(diskCopy{})
+		startAll := empty.goOnAlone()
+		startOthers()
+		first.givenUp = true
+		second.Reboot()
+		r.pass(10 * time.Second)
+		r.fail(east.leaderless())
+		startAll()
+		r.pass(10 * time.Second)
+		if !first.holdsOut(0) || !second.holdsOut(0) || r.Reached["a node is stopped to be abandoned"] > 0 {
+			r.fail(fmt.Errorf("the nodes of the earlier histories were not left running: %v", east.shards()))
+		}
+		east.spared = false
+	})
+}
