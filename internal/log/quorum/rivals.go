@@ -110,7 +110,7 @@ func (g *Group) unelected() bool { return g.env.Uptime()-g.heard >= leaderlessAf
 func (g *Group) astrayOf(later wal.Lineage) bool {
 	state, last := g.log.State(), g.log.Last()
 	if last == (wal.ID{}) {
-		return later.Parent == 0 && state.Lineage.Term != 0 && state.Floor != wal.ID{} || state.Floor.Term > later.Term
+		return later.Parent == 0 && state.Lineage.Term != 0 && state.Floor != wal.ID{}
 	}
 	torn := last.Term/eraTerms == later.Term/eraTerms // it has that lineage's entries, and lost the record that followed them
 	return !torn && (later.Fork.Before(last) || later.Parent != state.Lineage.Term)
