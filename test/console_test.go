@@ -129,6 +129,7 @@ func TestConsoleOfTheDemo(t *testing.T) {
 	}
 	must(t, unless(!strings.Contains(strings.ToLower(p.text("#east .cluster")), "holding"), "it names a laggard, though nothing lags"))
 	p.shows("#surging", `89\w+\s+[\d,]+ / [\d,]+\s+×[3-5]\.\d`)
+	p.shows("#cell", `(?i)eta: count / mean\s+1 min\s+[1-9][\d,]* / [1-9]`)
 
 	p.press("#cap")
 	p.shows("#cell", `(?s)×1\.5\s+×1\.5.*cap\s+[0-9a-f]{8}\s`)

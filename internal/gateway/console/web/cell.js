@@ -24,6 +24,8 @@ export function cellPanel(cell, sights) {
       read("watermark", (r) => el(r.partial ? "span.bad" : "span", r.partial ? "partial" : `${duration(Date.now() - r.watermark_ms)} old`)),
     ]),
     ...windows("Riders / drivers", (w) => `${count(+w.riders)} / ${count(+w.drivers)}`),
+    ...signalsIn(sights).flatMap(([name, figures]) =>
+      windows(`${name}: ${figures.join(" / ")}`, (w) => figures.map((figure) => figureOf(w.signals?.[name], figure)).join(" / "))),
     ...windows("Requests / trips", (w) => `${count(+w.counts.ride_request)} / ${count(+w.counts.trip_completed)}`),
     ...windows("Pings, free / busy", (w) => `${count(+w.counts.driver_available)} / ${count(+w.counts.driver_busy)}`),
     ...windows("Fares", (w) => count(w.counts.fare_cents / 100)),
@@ -32,6 +34,23 @@ export function cellPanel(cell, sights) {
       read("= total", (r) => el("b.total", count(eventsIn(r.totals)))),
     ]),
   ];
+}
+
+// signalsIn gives each signal that the cell has seen, with the figures to show of it.
+function signalsIn(sights) {
+  const figures = new Map();
+  for (const { reading } of sights) {
+    for (const name of Object.keys(reading?.signal_totals ?? {})) {
+      const kept = ["count", "sum", "distinct", "last"].filter((figure) => reading.windows[0].signals?.[name]?.[figure] != null);
+      figures.set(name, kept.map((figure) => (figure === "sum" && kept.includes("count") ? "mean" : figure)));
+    }
+  }
+  return [...figures].sort();
+}
+
+function figureOf(signal, figure) {
+  const value = figure === "mean" ? signal?.sum / signal?.count : +signal?.[figure];
+  return Number.isFinite(value) ? value.toLocaleString("en", { maximumFractionDigits: 1 }) : "–";
 }
 
 function headline(price) {
