@@ -906,6 +906,9 @@ components:
                     description: |-
                         With packed: a digest of the names that the sender means by the block's numbers of products and signals (docs/formats/block.md).
                          The batch is refused if the cluster has other names for those numbers.
+                digest_each:
+                    type: boolean
+                    description: The cluster keeps a digest of each of these events, at 4 bytes each, and so refuses any other event under one of their identities.
             description: The i-th event of a batch has the identity (source, first_seq + i).
         BudgetStatus:
             type: object
@@ -1683,6 +1686,13 @@ components:
                 range_resolution:
                     type: integer
                     description: Cells with the same parent of this resolution are in one range. It is 0 if each cell is hashed by itself.
+                    format: uint32
+                max_age_seconds:
+                    type: integer
+                    description: The cluster refuses events that are older than this, or further ahead.
+                    format: uint32
+                max_ahead_seconds:
+                    type: integer
                     format: uint32
             description: 'Routes are hints: a request sent to the wrong node is forwarded.'
         Routes_Choice:
