@@ -2135,7 +2135,7 @@ components:
                     format: uint32
                 counted_shards:
                     type: integer
-                    description: How many logs the ranges read. From the leader of log 0 only, while that serves.
+                    description: How many logs the ranges read. From the leader of log 0 only, while that is paired.
                     format: uint32
             description: One replica's view of a log shard.
         Shards:

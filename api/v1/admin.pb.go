@@ -990,7 +990,7 @@ type ShardStatus struct {
 	Adding bool `protobuf:"varint,280,opt,name=adding,proto3" json:"adding,omitempty"`
 	// How many logs the region should have, as far as this replica knows. Zero until that is more than it was founded with.
 	WantedShards uint32 `protobuf:"varint,281,opt,name=wanted_shards,json=wantedShards,proto3" json:"wanted_shards,omitempty"`
-	// How many logs the ranges read. From the leader of log 0 only, while that serves.
+	// How many logs the ranges read. From the leader of log 0 only, while that is paired.
 	CountedShards uint32 `protobuf:"varint,283,opt,name=counted_shards,json=countedShards,proto3" json:"counted_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
