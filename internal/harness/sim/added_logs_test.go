@@ -218,3 +218,16 @@ func TestADiskFromAfterTheBackupBringsNoAddedLogBack(t *testing.T) {
 		}
 	})
 }
+
+func TestSeedsInWhichLogsAreAdded(t *testing.T) {
+	accepted := 0
+	for _, seed := range []uint64{FirstGrowingSeed, FirstGrowingSeed + 1, FirstPassiveSeed + FirstGrowingSeed} {
+		result := runSeed(t, seed)
+		if accepted += result.Reached["event accepted by an added log"]; result.Err != nil {
+			t.Errorf("seed %d: %.2000v", seed, result.Err)
+		}
+	}
+	if accepted == 0 {
+		t.Error("no added log took an event")
+	}
+}
