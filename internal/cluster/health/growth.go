@@ -11,9 +11,9 @@ func Unpaired(s *apiv1.ShardStatus) bool {
 	return s.Pairing == "" || s.Pairing == "pairing" || s.Pairing == "both_empty"
 }
 
-// unbegun reports whether a log that is being added is left out of the status: it holds nothing, and waits for no operator.
+// unbegun reports whether a log that is being added is left out of the status: it holds nothing, or no order can help it.
 func unbegun(s *apiv1.ShardStatus) bool {
-	return Unpaired(s) && (len(s.WaitingFor) == 0 || len(s.Voters) == 0) && !s.LostEntries && len(s.LaterHistoryOn) == 0
+	return s.LostEntries || Unpaired(s) && (len(s.WaitingFor) == 0 || len(s.Voters) == 0) && len(s.LaterHistoryOn) == 0
 }
 
 func (a *assessment) checkGrowth() {
@@ -41,7 +41,7 @@ func (a *assessment) checkUncounted(log *apiv1.ShardStatus, replicas []*apiv1.Sh
 	}
 	var nodes []string
 	for _, s := range replicas {
-		if s.ClosedMs != 0 {
+		if len(s.Voters) > 0 {
 			nodes = append(nodes, s.Node)
 		}
 	}

@@ -13,10 +13,13 @@ import (
 func (r *round) addShards() {
 	p := r.next
 	leaders := r.leaders()
-	for p.Adding > 0 && leaders[p.OpenShards()] != nil && !leaders[p.OpenShards()].GetAdding() {
-		p.Adding--
+	counted := int(leaders[0].GetCountedShards())
+	for ; p.Adding > 0; p.Adding-- {
+		if next := leaders[p.OpenShards()]; next.GetAdding() || next == nil && p.OpenShards() >= counted {
+			break
+		}
 	}
-	if counted := int(leaders[0].GetCountedShards()); counted != 0 { // a restore takes back the logs that were added after its backup
+	if counted != 0 { // a restore takes back the logs that were added after its backup
 		p.Adding = max(p.Adding, len(p.Shards)-counted)
 	}
 	if !r.wouldFindAnyLog() {

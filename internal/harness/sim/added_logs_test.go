@@ -52,6 +52,10 @@ var growthSteps = []struct {
 }{
 	{"elected", func(msg any) bool { _, ok := msg.(*shardpb.CountQuery); return ok }},
 	{"recorded", greetsAs(func(p *shardpb.Pairing) bool { return p.Phase == shardpb.Phase_PHASE_PAIRING && p.TwinIncarnation != 0 })},
+	{"admitted", func(msg any) bool {
+		r, _ := msg.(*shardpb.Receipt)
+		return r.GetGreeting().GetPairing().GetPhase() == shardpb.Phase_PHASE_PAIRING && r.GetGreeting().GetRecovery().GetRecord() != nil
+	}},
 	{"ready", func(msg any) bool { q, _ := msg.(*shardpb.CountQuery); return q.GetReady() }},
 	{"counted in one region", greetsAs(func(p *shardpb.Pairing) bool { return p.Shards == 2 })},
 	{"counted in both", greetsAs(func(p *shardpb.Pairing) bool { return p.TwinShards == 2 })},

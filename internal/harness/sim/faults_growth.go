@@ -94,7 +94,7 @@ func (g *region) attendUncounted() {
 		}
 		g.run.Reached["a log from after the backup is moved away"]++
 		for _, replica := range g.shards() {
-			if n := g.find(replica.Node); replica.Shard == log.Shard && replica.ClosedMs != 0 {
+			if n := g.find(replica.Node); replica.Shard == log.Shard && len(replica.Voters) > 0 {
 				n.Kill()
 				n.Disk.MoveAway("log", fmt.Sprint(log.Shard))
 				n.start()

@@ -37,6 +37,9 @@ func (r *run) attend() {
 		var missing []string
 		g.attendUncounted()
 		for _, s := range g.shards() {
+			if s.LostEntries && int(s.Shard) >= g.openShards() { // status leaves it out
+				continue
+			}
 			if s.AheadAlone != "" {
 				r.Reached["a log waits for checkpoints"] = 1
 			}

@@ -82,6 +82,15 @@ func (l *Life) Survive(f Facts) {
 	l.twin = nil
 }
 
+// ForgetTwin is for a log that has yet to open, and whose twin has started from nothing. The new twin doesn't descend from the recorded life.
+func (l *Life) ForgetTwin() {
+	l.change(func(s *recoverypb.State) {
+		s.Record = nil
+		s.Request = nil
+	})
+	l.twin = nil
+}
+
 // EndsRefill reports whether a log that is level with its twin may open. The log that it replaces can go on by itself for timing.Lapse.
 func (l *Life) EndsRefill(f Facts) bool { return l.state.Stage == Admitted && f.Age >= timing.Lapse }
 

@@ -158,6 +158,9 @@ func (s *Stage) NextPairing() *shardpb.Pairing {
 	case next.TwinIncarnation == theirs.Incarnation:
 		return nil
 	}
+	if next.TwinIncarnation != 0 && next.TwinIncarnation != theirs.Incarnation {
+		s.life.ForgetTwin()
+	}
 	next.TwinIncarnation = theirs.Incarnation
 	return next
 }

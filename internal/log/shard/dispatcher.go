@@ -66,8 +66,10 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 		done := make([]bool, len(h.view.Local.Shards))
 		optional := make([]bool, len(done))
 		for s := range done {
-			optional[s] = msg.Order.GetRegister() == nil && s >= h.view.Local.OpenShards()
-			done[s] = optional[s] || msg.Order.GetRegister() != nil && event.Shard(s) != register.Shard
+			adding := s >= h.view.Local.OpenShards()
+			// Such a log that lacks entries is from after a restore's backup, and must not be made to go on.
+			optional[s] = adding && msg.Order.GetRegister() == nil && !msg.Order.GetAbandon().GetLostEntries()
+			done[s] = adding || msg.Order.GetRegister() != nil && event.Shard(s) != register.Shard
 		}
 		h.pending[msg.Order.Id] = &dispatch{Command: msg, answered: slices.Clone(done), done: done, optional: optional}
 		h.repeat(msg.Order.Id, h.env.Uptime()+msg.Timeout)

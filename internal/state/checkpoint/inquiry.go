@@ -254,6 +254,10 @@ func (c *Manager) takeBest(h *holding, q *inquiry) {
 // cut at different times and so share few pieces; preferring the fewest bytes
 // to fetch is what keeps a keeper with one of them.
 func (c *Manager) best(h *holding, offers []offer) (best offer, found bool) {
+	// A region that is rebuilt from a strayed copy comes to agree with that copy, which would then pass for sound.
+	if slices.ContainsFunc(offers, func(o offer) bool { return c.abroad(o) && o.advancing && !o.At.strayed() }) {
+		offers = slices.DeleteFunc(offers, func(o offer) bool { return c.abroad(o) && o.At.strayed() })
+	}
 	offers = slices.DeleteFunc(offers, func(o offer) bool { return h.stuck.deadEnd(o.At) || h.setBackBy(o) })
 	if slices.ContainsFunc(offers, func(o offer) bool { return !c.abroad(o) }) {
 		offers = slices.DeleteFunc(offers, c.abroad)

@@ -55,6 +55,10 @@ func (p Positions) sameLogs(q Positions) bool {
 	return slices.EqualFunc(p[:shared], q[:shared], func(a, b feed.Position) bool { return a.Incarnation == b.Incarnation })
 }
 
+func (p Positions) strayed() bool {
+	return slices.ContainsFunc(p, func(at feed.Position) bool { return at.Strayed != 0 })
+}
+
 // Least returns the closed time of the shard that is furthest behind.
 func (p Positions) Least() event.Millis {
 	least := p[0].Closed
