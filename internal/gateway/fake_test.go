@@ -97,6 +97,7 @@ type node struct {
 	lacking    bool // its region has lost entries
 	strayed    bool
 	waking     bool
+	passive    bool
 }
 
 func newWorld(t testing.TB, options ...func(*Config)) *world {
@@ -280,6 +281,9 @@ func (n *node) Read(cell event.Cell, end event.Second, into *replica.Reading) er
 	defer n.world.mu.Unlock()
 	if n.waking {
 		return refusal.New(refusal.Waking, "it is taking over")
+	}
+	if n.passive {
+		return refusal.New(refusal.Passive, "it is a passive standby")
 	}
 	if n.strayed {
 		return refusal.New(refusal.Unsound, "it has strayed")

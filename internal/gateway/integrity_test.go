@@ -102,3 +102,32 @@ func TestTheTwinAnswersForAWakingStandbyOnlyInFull(t *testing.T) {
 		}
 	})
 }
+
+func TestTheTwinAnswersForASilentPublisherBeforeItsStandbyWakes(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		east := w.nodes[event.East]
+		w.set(func() { east[2].passive = true })
+		east[1].frozen.Store(true)
+		for _, asked := range []*node{east[0], east[2]} {
+			start := time.Now()
+			if asked.cell(t, 0); time.Since(start) > 3*readHedge {
+				t.Errorf("%s answered after %v", asked.Node, time.Since(start))
+			}
+		}
+	})
+}
+
+func TestAPublisherThatOnlyLagsSendsNoReadToTheTwin(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		east := w.nodes[event.East]
+		w.set(func() {
+			east[1].watermarks[event.East] = testNow - 1500
+			east[2].passive = true
+		})
+		if got := east[0].cell(t, 0); got.Watermarks.East != int64(testNow-1500) {
+			t.Errorf("the answer is not the publisher's: %v", got)
+		}
+	})
+}

@@ -165,7 +165,7 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		queries[i] = forward.Query{Cell: cell, End: end}
 	}
 	var refused *refusal.Error
-	twin := standIn{peers: g.peers, region: region}
+	twin := standIn{g: g, region: region}
 	s := search[forward.Query, forward.Reading]{Questions: queries, Hedge: readHedge, Patience: timing.Stuck,
 		Nodes: func(q forward.Query) []*forward.Peer {
 			id := g.Cluster.RangeOf(q.Cell)
@@ -182,10 +182,11 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 				return best[i] == &r.Reading
 			}
 			if r.Refused != nil {
-				if r.Refused.Reason == refusal.Waking && live {
-					twin.callFor(g.Cluster.RangeOf(cells[i]))
+				fromStandby := r.Refused.Reason == refusal.Passive || r.Refused.Reason == refusal.Waking
+				if fromStandby && live {
+					twin.noteStandby(g.Cluster.RangeOf(cells[i]), r.Refused.Reason)
 				}
-				if r.Refused.Reason == refusal.Elsewhere || r.Refused.Reason == refusal.Waking {
+				if fromStandby || r.Refused.Reason == refusal.Elsewhere {
 					return false
 				}
 				if refused = r.Refused; refused.Reason == refusal.Overloaded {

@@ -5,27 +5,38 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/forward"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
-// standIn adds the twin's replicas to one search of this region, for the ranges whose passive standbys say that they are waking.
+// standIn adds the twin's replicas to one search of this region, for the ranges that only a passive standby is left to answer for.
 // A replica that is merely slow or overloaded sends no read across the link.
 type standIn struct {
-	peers  *forward.Peers
-	region event.Region // that is searched
-	ranges []event.Range
-	asked  []*forward.Peer
+	g        *Gateway
+	region   event.Region                   // that is searched
+	standbys map[event.Range]refusal.Reason // Passive or Waking
+	asked    []*forward.Peer
 }
 
-func (s *standIn) callFor(id event.Range) {
-	if s.region == s.peers.Region && !slices.Contains(s.ranges, id) {
-		s.ranges = append(s.ranges, id)
+func (s *standIn) noteStandby(id event.Range, state refusal.Reason) {
+	if s.region != s.g.Region {
+		return
 	}
+	if s.standbys == nil {
+		s.standbys = map[event.Range]refusal.Reason{}
+	}
+	s.standbys[id] = state
+}
+
+// needed doesn't wait for a standby to wake: that takes timing.Silence, and a probe finds a dead publisher at once.
+func (s *standIn) needed(own []*forward.Peer, id event.Range) bool {
+	silent := func(p *forward.Peer) bool { return !p.Reachable() || p.Suspect() && !s.g.meetsOverload() }
+	return s.standbys[id] == refusal.Waking || s.standbys[id] == refusal.Passive && slices.ContainsFunc(own, silent)
 }
 
 // after returns the nodes to ask for a range: the region's own, and then any of the twin's.
 func (s *standIn) after(own []*forward.Peer, id event.Range) []*forward.Peer {
-	twin := s.peers.Placement(s.region.Twin())
-	if !slices.Contains(s.ranges, id) || twin.Plan == nil {
+	twin := s.g.peers.Placement(s.region.Twin())
+	if !s.needed(own, id) || twin.Plan == nil {
 		return own
 	}
 	all := slices.Clone(own)

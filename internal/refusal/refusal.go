@@ -33,6 +33,9 @@ const (
 // its lease. The gateway acts on it; a client never sees it.
 const Elsewhere Reason = "elsewhere"
 
+// Passive is Elsewhere from a passive standby. If its publisher doesn't answer either, the gateway asks the other region for the windows.
+const Passive Reason = "passive"
+
 // Waking is Elsewhere from a passive standby that is taking its range over. The gateway asks the other region for the windows meanwhile.
 const Waking Reason = "waking"
 

@@ -35,7 +35,7 @@ func TestAPassiveStandbyIsPreloadedUnlessItsLoadIsShort(t *testing.T) {
 		g.coldLoad = coldLoad
 		silence := g.restartPassive()
 		preloaded := g.host.preloads[id].windows
-		if _, err := g.read(); refusal.ReasonOf(err) != refusal.Elsewhere || g.replayed > 0 || !g.host.Ready() || (preloaded != nil) != wantPreloaded {
+		if _, err := g.read(); refusal.ReasonOf(err) != refusal.Passive || g.replayed > 0 || !g.host.Ready() || (preloaded != nil) != wantPreloaded {
 			t.Fatalf("with %v: %v, %d events counted, preloaded is %t: %v", coldLoad, err, g.replayed, preloaded != nil, g.host.Status())
 		}
 		silence()

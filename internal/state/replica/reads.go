@@ -41,6 +41,7 @@ type Page struct {
 
 var (
 	errNotServing = refusal.New(refusal.Elsewhere, "this node isn't serving the cell's range")
+	errPassive    = refusal.New(refusal.Passive, "this node is a passive standby of the cell's range")
 	errWaking     = refusal.New(refusal.Waking, "this node is taking the cell's range over")
 )
 
@@ -85,10 +86,8 @@ func diskRefusal(id event.Range, err error) error {
 // Read implements gateway.State.
 func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
 	r := h.lockServing(h.cfg.Cluster.RangeOf(cell))
-	if r == nil && h.waking[h.cfg.Cluster.RangeOf(cell)].Load() {
-		return errWaking
-	} else if r == nil {
-		return errNotServing
+	if r == nil {
+		return h.whyNotServing(h.cfg.Cluster.RangeOf(cell))
 	}
 	if r.strayed() {
 		r.mu.Unlock()
@@ -103,6 +102,16 @@ func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
 		return nil
 	}
 	return diskRefusal(r.id, finish())
+}
+
+func (h *Host) whyNotServing(id event.Range) error {
+	switch {
+	case h.waking[id].Load():
+		return errWaking
+	case h.passive(id):
+		return errPassive
+	}
+	return errNotServing
 }
 
 // gapsMatterFor returns how long after its commit time an event may still be resent, or be in a window that can be read.
