@@ -116,6 +116,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 		if c.PassiveFrom >= 0 {
 			cfg.Publishes = func(r event.Range) bool { return leases.Keeps(r, a.State.Head(r.LeaseShard(c.Cluster.Shards))) }
 			cfg.Late = leases.Late
+			cfg.Starved = leases.Starved
 			cfg.Busy = func() bool { return a.State.EventRate() >= c.PassiveFrom }
 		}
 		a.Checkpoints = checkpoint.NewManager(env, cfg)

@@ -12,7 +12,6 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
@@ -212,12 +211,12 @@ func TestAReplicaThatKeepsFailingIsNotHandedTheLease(t *testing.T) {
 
 // It is never so far behind as to count as lagging, yet its moving prices are often partial.
 func TestAPublisherThatIsShortOfCPULosesItsPrices(t *testing.T) {
-	oneCell(t, starvePublisher(5*time.Second, t.Errorf))
+	oneCell(t, starvePublisher)
 }
 
-// A passive standby wakes only once the lateness has lasted, and must then keep up for timing.Gone.
+// STATE-39
 func TestAPublisherThatIsShortOfCPUWakesItsPassiveStandby(t *testing.T) {
-	oneCell(t, starvePublisher(2*timing.Gone, known.Bug(t, "STATE-39").Errorf), func(s *shape) { s.passive = true })
+	oneCell(t, starvePublisher, func(s *shape) { s.passive = true })
 }
 
 func TestNoPassiveStandbyWakesIfEveryNodeIsShortOfCPU(t *testing.T) {
@@ -240,42 +239,38 @@ func TestNoPassiveStandbyWakesIfEveryNodeIsShortOfCPU(t *testing.T) {
 	})
 }
 
-// starvePublisher returns a script that allows partial prices only for a time. Those that outlast the promised 5 s go to late.
-func starvePublisher(allowed time.Duration, late func(string, ...any)) func(*run, *region, event.Cell, event.Range) {
-	return func(r *run, g *region, cell event.Cell, id event.Range) {
-		r.pass(15 * time.Second)
-		preferred := g.find(g.plan.Ranges[id].Replicas[0])
-		var answers, partial int
-		var lastPartial, fedAt time.Duration
-		for start := r.Elapsed(); r.Elapsed()-start < 150*time.Second; {
-			if r.pass(20 * ms); r.Chance(0.04) {
-				r.crowdAt(g, cell, event.RideRequest, r.Now()-899_000)
-			}
-			if r.Elapsed() >= fedAt {
-				starved := r.Between(300*ms, 1100*ms)
-				preferred.Stall(actor.State, starved)
-				fedAt = r.Elapsed() + starved
-			}
-			for _, n := range g.nodes {
-				if got, err := n.Prices.Multiplier(cell); err == nil {
-					if answers++; r.Now()-got.Watermark >= 2000 {
-						partial, lastPartial = partial+1, r.Elapsed()-start
-					}
+// starvePublisher allows partial prices only for the promised 5 s.
+func starvePublisher(r *run, g *region, cell event.Cell, id event.Range) {
+	r.pass(15 * time.Second)
+	preferred := g.find(g.plan.Ranges[id].Replicas[0])
+	var answers, partial int
+	var lastPartial, fedAt time.Duration
+	for start := r.Elapsed(); r.Elapsed()-start < 150*time.Second; {
+		if r.pass(20 * ms); r.Chance(0.04) {
+			r.crowdAt(g, cell, event.RideRequest, r.Now()-899_000)
+		}
+		if r.Elapsed() >= fedAt {
+			starved := r.Between(300*ms, 1100*ms)
+			preferred.Stall(actor.State, starved)
+			fedAt = r.Elapsed() + starved
+		}
+		for _, n := range g.nodes {
+			if got, err := n.Prices.Multiplier(cell); err == nil {
+				if answers++; r.Now()-got.Watermark >= 2000 {
+					partial, lastPartial = partial+1, r.Elapsed()-start
 				}
 			}
 		}
-		if lastPartial > allowed || answers < 7350 {
-			r.fail(fmt.Errorf("%d of %d answers were partial, the last after %v", partial, answers, lastPartial))
-		} else if lastPartial > 5*time.Second {
-			late("prices were partial for %v", lastPartial)
-		}
-		r.expect(45*time.Second, func() error {
-			if _, err := preferred.Prices.Multiplier(cell); err != nil {
-				return fmt.Errorf("%s has not got its prices back: %w", preferred.Name, err)
-			}
-			return nil
-		})
 	}
+	if lastPartial > 5*time.Second || answers < 7350 {
+		r.fail(fmt.Errorf("%d of %d answers were partial, the last after %v", partial, answers, lastPartial))
+	}
+	r.expect(45*time.Second, func() error {
+		if _, err := preferred.Prices.Multiplier(cell); err != nil {
+			return fmt.Errorf("%s has not got its prices back: %w", preferred.Name, err)
+		}
+		return nil
+	})
 }
 
 func (r *run) ordersUnfinished() error {

@@ -29,6 +29,8 @@ type Candidate struct {
 	// Load is new each time that the range is loaded, so that a term never spans two copies of its prices.
 	Load    uint64
 	Fitness Fitness
+	// Starved says that the replica keeps being late, as no single pause would make it.
+	Starved bool
 	// OwnThrough and TwinThrough are as in a leasepb.Bid, or zero.
 	OwnThrough, TwinThrough event.Millis
 }

@@ -28,12 +28,19 @@ func (h *Holder) Keeps(r event.Range, head event.Millis) bool {
 
 // Late reports whether this node holds a lease that a steady replica would take from it. It may be called from any goroutine.
 func (h *Holder) Late() bool {
+	return h.holdsAny(func(c Candidate) bool { return c.Fitness != Steady })
+}
+
+// Starved reports whether this node holds the lease of a range that is Candidate.Starved. It may be called from any goroutine.
+func (h *Holder) Starved() bool { return h.holdsAny(func(c Candidate) bool { return c.Starved }) }
+
+func (h *Holder) holdsAny(such func(Candidate) bool) bool {
 	s := h.standing.Load()
 	if s == nil {
 		return false
 	}
 	for r, c := range s.Candidacy {
-		if _, given := h.shards[r.LeaseShard(len(h.shards))].granted.Load().steps[r]; given && c.Fitness != Steady {
+		if _, given := h.shards[r.LeaseShard(len(h.shards))].granted.Load().steps[r]; given && such(c) {
 			return true
 		}
 	}

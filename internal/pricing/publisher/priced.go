@@ -28,7 +28,7 @@ type priced struct {
 	logger      *slog.Logger
 
 	load   uint64 // its name in bids; zero until the first tick
-	lateAt time.Duration
+	late   lateness
 	heldAt time.Duration // when it last had the lease, or zero
 	// checkedAt is the latest watermark at which every price that the region owns is known to have been right.
 	checkedAt event.Millis

@@ -39,6 +39,8 @@ type Config struct {
 	Busy func() bool
 	// Late reports whether the node has been late with its prices in the last few seconds.
 	Late func() bool
+	// Starved reports whether the node keeps being late.
+	Starved func() bool
 }
 
 // Manager is the actor.Checkpoints actor. It saves the ranges that run on this

@@ -24,8 +24,6 @@ const (
 	silentBeats = int(timing.Silence / timing.Heartbeat)
 	// A node counts as busy for this many intervals after it was, and a standby that was needed stays active for that many.
 	busyIntervals, neededIntervals = 20, 2
-	// One pause leaves a publisher Config.Late for half of timing.Gone. Only repeated ones last for lateLimit.
-	lateLimit = timing.Gone * 3 / 4
 	// turningAtOnce bounds the ranges that have stopped counting and have yet to preload. Each would need a whole load to take over.
 	turningAtOnce = 4
 )
@@ -35,8 +33,7 @@ type heartbeat struct {
 	at        time.Duration
 	quick     bool // it sends or expects a Heartbeat at every timing.Heartbeat
 	busyUntil time.Duration
-	late      bool          // Config.Late, at the last beat
-	onTimeAt  time.Duration // the last beat at which the node was not
+	late      bool // Config.Late, at the last beat
 }
 
 // standby is what a replica knows of the other replica of its range.
@@ -61,12 +58,11 @@ func (c *Manager) beat() {
 		b.busyUntil = now + busyIntervals*c.cfg.Interval
 	}
 	b.quick = now < b.busyUntil
-	if b.late = c.cfg.Late(); !b.late {
-		b.onTimeAt = now
-	}
+	b.late = c.cfg.Late()
+	starved := c.cfg.Starved()
 	messages := map[string]*pb.Heartbeat{}
 	to := func(node string) *pb.Heartbeat {
-		messages[node] = cmp.Or(messages[node], &pb.Heartbeat{Late: now-b.onTimeAt > lateLimit})
+		messages[node] = cmp.Or(messages[node], &pb.Heartbeat{Late: starved})
 		return messages[node]
 	}
 	for _, h := range c.holdings {

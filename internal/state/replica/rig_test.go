@@ -84,7 +84,8 @@ func (g *rig) start() *rig {
 	g.loading, g.only = map[event.Range][]feed.Position{}, map[event.Range][]bool{}
 	g.Start(addr(actor.Checkpoints), func(env actor.Env) actor.Actor {
 		return checkpoint.NewManager(env, checkpoint.Config{Cluster: cluster, FS: errorfs.Wrap(g.disk, &g.full), Dir: "checkpoints",
-			Publishes: func(event.Range) bool { return false }, Busy: func() bool { return false }, Late: func() bool { return false }})
+			Publishes: func(event.Range) bool { return false }, Busy: func() bool { return false },
+			Late: func() bool { return false }, Starved: func() bool { return false }})
 	})
 	g.Start(addr(actor.State), func(env actor.Env) actor.Actor {
 		g.host = New(env, Config{Cluster: cluster, Prices: loadNoPrices, MaxUnsaved: g.maxUnsaved, ColdLoad: g.coldLoad})
