@@ -100,7 +100,7 @@ var Bugs = []Bug{
 	{"a claim leaves the other region's prices in place", "pricing/board/board.go",
 		"return b.Yields(e.Cell.Zone(), s) }", "return false }", "price reset:"},
 	{"a publisher that trails keeps its prices", "pricing/publisher/fitness.go",
-		"r.lateAt = p.tickedAt", "", "answers were partial"},
+		"l.to = now", "", "answers were partial"},
 
 	unconfirmed,
 	{"a bound region confirms its own reads", "log/shard/confirm.go",
