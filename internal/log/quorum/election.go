@@ -39,6 +39,7 @@ const (
 type election struct {
 	campaign   *campaign
 	nextSurvey time.Duration
+	preVotedAt time.Duration // when Raft last asked for pre-votes
 	waitingFor []string
 	seconded   bool                     // see Seconded
 	lost       bool                     // see campaign.misses

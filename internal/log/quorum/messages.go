@@ -72,6 +72,10 @@ func (g *Group) receiveRaft(from string, e *quorumpb.Envelope, data []byte) {
 		if m.Snapshot.GetMetadata() != nil { // Raft refuses a snapshot that doesn't name its receiver
 			m.Snapshot.Metadata.ConfState = placeholder(g.id).confState()
 		}
+	case raftpb.MsgPreVote:
+		if g.winsCrossedPreVote(m) {
+			return
+		}
 	case raftpb.MsgHeartbeatResp:
 		// A peer that wakes answers its whole backlog, and each answer would have us read from the disk.
 		if now-p.replied < timing.Beat/2 {
@@ -147,6 +151,9 @@ func (g *Group) sendRaft(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgSnap {
 		g.sendSnapshot(node, m)
 		return
+	}
+	if m.GetType() == raftpb.MsgPreVote {
+		g.preVotedAt = g.env.Uptime()
 	}
 	e := enclose(m)
 	e.Announcement = g.idle && g.onlyCommits(m) && g.progress(m.GetTo()).State == tracker.StateReplicate
