@@ -107,7 +107,10 @@ func TestTheTwinAnswersForASilentPublisherBeforeItsStandbyWakes(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w := newWorld(t)
 		east := w.nodes[event.East]
-		w.set(func() { east[2].passive = true })
+		w.set(func() {
+			east[2].passive = true
+			w.each(func(n *node) { n.watermarks[event.East] = testNow - 1000 }) // one of the east's logs is electing a leader
+		})
 		east[1].frozen.Store(true)
 		for _, asked := range []*node{east[0], east[2]} {
 			start := time.Now()

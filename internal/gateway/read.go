@@ -176,7 +176,7 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		},
 		Settle: func(i int, from *forward.Peer, r *forward.Reading) bool {
 			if twin.is(from) { // this region will soon give a whole answer, so only such a one will do
-				if r.Refused == nil && good(&r.Reading) && !r.Lacking && !partial(r.Watermarks.Least(), g.Clock.Now()+timing.Late) {
+				if r.Refused == nil && r.Watermarks.Least() >= minWatermark && !r.Lacking && !partial(r.Watermarks.Least(), g.Clock.Now()+timing.Late) {
 					best[i] = &r.Reading
 				}
 				return best[i] == &r.Reading
