@@ -113,13 +113,15 @@ func (v *voters) tally(region event.Region, s event.Shard, at *leasepb.ReadIndex
 }
 
 // probeMajority chooses the cheapest majority of a log of this region: first this node and those
-// that the round probes anyway, then followers, then the leader, and last any that has been slow or has restarted.
+// that the round probes anyway, then followers, then the leader, then any that has been slow, and last any that is silent or has restarted.
 func (v *voters) probeMajority(s event.Shard, at *leasepb.ReadIndex) {
 	self, now := v.env.Self(), v.env.Uptime()
 	cost := func(voter *leasepb.Voter) int {
 		to := site{self.Region, voter.Node}
 		switch p, h := v.peers[to], v.position(to, s); {
-		case p != nil && now < p.shunUntil, p.silentFor(v.trip.hedgeDelay(), now), h.seq != 0 && h.Id != voter.Id && now-p.probedAt < timing.Silence:
+		case p.silentFor(farHedge, now), h.seq != 0 && h.Id != voter.Id && now-p.probedAt < timing.Silence:
+			return 4
+		case p != nil && now < p.shunUntil, p.silentFor(v.trip.hedgeDelay(), now):
 			return 3
 		case voter.Node == self.Node || v.find(to) != nil:
 			return 0
