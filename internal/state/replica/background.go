@@ -63,7 +63,7 @@ func (h *Host) canWait(id event.Range) func() bool {
 }
 
 // Serving implements feed.Sink.
-func (s *sink) Serving(id event.Range) bool { return s.slots[id].Load().serving }
+func (s *sink) Serving(id event.Range) bool { return s.slots[id].Load().serving.Load() }
 
 // CanWait makes the replay that follows a load give way as the load did. So does that of a node
 // on probation with a backlog, as after a long pause, or a returning domain would take the cores of the logs that feed it.
@@ -72,7 +72,7 @@ func (s *sink) CanWait(id event.Range) bool {
 		return false
 	}
 	r := s.slots[id].Load()
-	if !r.serving {
+	if !r.serving.Load() {
 		return true
 	}
 	self, _ := s.plan.Member(s.node)

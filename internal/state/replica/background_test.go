@@ -144,7 +144,7 @@ func TestStandbysThatNobodyServesAreServedBeforeTheOthersLoad(t *testing.T) {
 		}
 		next := g.host.running[len(order)]
 		order, g.speed = append(order, next.id), 1000
-		g.RunUntil(5*time.Second, func() bool { return next.serving })
+		g.RunUntil(5*time.Second, func() bool { return next.serving.Load() })
 		g.speed = 0
 	}
 	if !slices.Equal(order, []event.Range{0, 2, 1}) {

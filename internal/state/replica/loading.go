@@ -38,7 +38,7 @@ func (h *Host) higherPriorityBusy(priority int) bool {
 	return slices.ContainsFunc(h.loading[:priority], func(n int) bool { return n > 0 }) ||
 		slices.ContainsFunc(h.parked, func(p parked) bool { return h.priority(p.Range) < priority }) ||
 		slices.ContainsFunc(h.running, func(r *running) bool {
-			return !r.serving && h.priority(r.id) < priority && h.env.Uptime()-r.loadedAt < timing.Restart
+			return !r.serving.Load() && h.priority(r.id) < priority && h.env.Uptime()-r.loadedAt < timing.Restart
 		})
 }
 
@@ -47,7 +47,7 @@ func (h *Host) higherPriorityBusy(priority int) bool {
 func (h *Host) Starting() bool { return h.starting.Load() }
 
 func (h *Host) noteStarting() {
-	h.starting.Store(!slices.ContainsFunc(h.running, func(r *running) bool { return r.serving }) && h.warming() && h.higherPriorityBusy(standby))
+	h.starting.Store(!slices.ContainsFunc(h.running, func(r *running) bool { return r.serving.Load() }) && h.warming() && h.higherPriorityBusy(standby))
 }
 
 // parked is a loaded range that waits for the others of its priority. Catching up

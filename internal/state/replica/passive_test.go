@@ -41,9 +41,12 @@ func TestAPassiveStandbyIsPreloadedUnlessItsLoadIsShort(t *testing.T) {
 		silence()
 		g.speed = 0
 		g.Run(1100 * time.Millisecond)
+		replaying := g.host.slots[id].Load()
+		replaying.mu.Lock() // a refusal must not wait for the replay
 		if _, err := g.read(); refusal.ReasonOf(err) != refusal.Waking {
 			t.Errorf("in the replay, a read got %v", err)
 		}
+		replaying.mu.Unlock()
 		g.speed = 1000
 		g.Run(300 * time.Millisecond)
 		if g.checkLevel(); wantPreloaded && g.host.slots[id].Load().windows != preloaded {

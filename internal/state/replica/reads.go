@@ -51,10 +51,10 @@ func (h *Host) lockServing(id event.Range) *running {
 		return nil
 	}
 	r := h.slots[id].Load()
-	if r == nil {
+	if r == nil || !r.serving.Load() { // a replay holds the lock nearly all the time, and one call may name its cells hundreds of times
 		return nil
 	}
-	if r.mu.Lock(); !r.serving || r.stopped || h.ahead(r) {
+	if r.mu.Lock(); r.stopped || h.ahead(r) {
 		r.mu.Unlock()
 		return nil
 	}
@@ -219,7 +219,7 @@ func (h *Host) describe(report checkpoint.Report) *apiv1.RangeCopy {
 			out.EventsPerS, out.MemoryBytes = r.eventRate, uint64(r.memoryBytes())
 			out.Reads = r.reads
 		}
-		if level = loaded && r.serving; level {
+		if level = loaded && r.serving.Load(); level {
 			marks := r.reached(h.region)
 			out.StrayedMs = int64(r.strayedAt())
 			out.Watermarks = &apiv1.Watermarks{East: int64(marks[event.East]), West: int64(marks[event.West])}

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -46,7 +47,7 @@ type running struct {
 	integrity []feed.Integrity // by shard
 	tentative []bool           // by shard: where it stands rests on Dated frames alone
 	mustSave  bool             // the node needs the memory of its unsaved events
-	serving   bool             // from when it is first level
+	serving   atomic.Bool      // from when it is first level
 	retired   bool             // it has moved away, and serves only a little longer
 	applied   uint64           // events since ratedAt
 	eventRate float64

@@ -39,7 +39,7 @@ func (h *Host) tick() {
 	}
 	for _, r := range h.running {
 		r.measure(h.heads, uptime)
-		if r.serving && uptime-r.ratedAt >= timing.Report || !r.serving && r.mayStart(now, uptime) {
+		if r.serving.Load() && uptime-r.ratedAt >= timing.Report || !r.serving.Load() && r.mayStart(now, uptime) {
 			r.keepUp(uptime)
 			h.waking[r.id].Store(false)
 		}
@@ -55,7 +55,7 @@ func (h *Host) tick() {
 func (h *Host) Lagging() bool { return h.lagging.Load() }
 
 func (h *Host) noteLagging(late time.Duration) {
-	behind := func(r *running) bool { return r.serving && !r.paused && r.progress.behind > timing.Lagging }
+	behind := func(r *running) bool { return r.serving.Load() && !r.paused && r.progress.behind > timing.Lagging }
 	h.lagging.Store(len(h.running) > 0 && event.Millis(late.Milliseconds()) > timing.Lagging || slices.ContainsFunc(h.running, behind))
 }
 
@@ -64,9 +64,11 @@ func (r *running) keepUp(uptime time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.advance(0, 0)
-	if r.serving {
+	if r.serving.Load() {
 		rate := float64(r.applied) / (uptime - r.ratedAt).Seconds()
 		r.eventRate += rateSmoothing * (rate - r.eventRate)
 	}
-	r.serving, r.applied, r.ratedAt = true, 0, uptime
+	r.serving.Store(true)
+	r.applied = 0
+	r.ratedAt = uptime
 }

@@ -20,7 +20,7 @@ const (
 // and a standby that is short of CPU replays slowly, so for such a range saturated cores are warning enough.
 func (h *Host) warnIfBehind(now event.Millis, uptime time.Duration) {
 	const saturated = 0.95
-	behind := func(r *running) bool { return r.serving && now-r.at.Least() > timing.Stale }
+	behind := func(r *running) bool { return r.serving.Load() && now-r.at.Least() > timing.Stale }
 	alone := func(r *running) bool { return h.reports[r.id].Alone }
 	if uptime-h.warnedAt < timing.Report {
 		return
