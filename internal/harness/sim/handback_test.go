@@ -247,6 +247,74 @@ func TestPricesThatOnlyRangesHoldOutlastARestartBeforeTheRebuild(t *testing.T) {
 	})
 }
 
+// A restart follows the override at once, or comes long after a second log has kept the range's windows from being saved.
+func TestPricesThatOnlyRangesHoldAreSavedAsSoonAsTheLogGoesOnWithoutThem(t *testing.T) {
+	for name, shards := range map[string]int{"one log": 1, "beside a dormant log": 2} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 2, func(s *shape) {
+				slowClimbs(9)(s)
+				s.cluster.Shards = shards
+				s.cluster.Ranges = 32
+				s.checkpointEvery = time.Minute
+			}, func(r *run, east, west *region) {
+				cells, release := east.holdStill()
+				first := east.servers(east.plan.LogNodes(0))
+				last := east.servers(east.plan.LogNodes(event.Shard(shards - 1)))
+				cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool {
+					inALog := func(n *server) bool { return slices.Contains(first, n) || slices.Contains(last, n) }
+					return east.rangeOf(c).LeaseShard(shards) == 0 && !slices.ContainsFunc(east.servers(east.replicasOf(c)), inALog)
+				})]
+				east.spared = true
+				heal := cutRegions(east, 0)
+				r.crowd(east, cell, event.RideRequest)
+				r.pass(time.Second)
+				first[0].Kill()
+				r.pass(3 * time.Second)
+				if shards > 1 {
+					for _, n := range last {
+						n.Reboot()
+						n.start()
+					}
+					r.pass(10 * time.Second)
+				}
+				east.goOnFrom(first, first[0])
+				startEmpty(first[1:])
+				r.await(func() error {
+					if east.leaderOf(0) == nil {
+						return errors.New("the first log has no leader")
+					}
+					return nil
+				})
+				r.pass(2 * time.Second)
+				held := east.scanned(cell, event.East)
+				if len(held) <= len(west.scanned(cell, event.East)) {
+					r.fail(errors.New("the west lacks none of the east's prices"))
+				}
+				for _, n := range east.servers(east.replicasOf(cell)) {
+					n.Kill()
+					n.start()
+				}
+				heal()
+				r.pass(45 * time.Second) // for the log to open, and the ranges to report them
+				east.spared = false
+				release()
+				r.pass(30 * time.Second)
+				r.await(r.unhealthy)
+				for _, g := range r.regions {
+					g.expectScanned(cell, event.East, held)
+				}
+			})
+		})
+	}
+}
+
+func (g *region) servers(names []string) (nodes []*server) {
+	for _, name := range names {
+		nodes = append(nodes, g.find(name))
+	}
+	return nodes
+}
+
 // rebuildEast has the east rebuilt and then the west, if status asks, and wants both to have the west's records that the east held.
 func (r *run) rebuildEast(cell event.Cell, held []history.Record) {
 	east, west := r.regions[event.East], r.regions[event.West]

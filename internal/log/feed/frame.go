@@ -33,8 +33,8 @@ type Position struct {
 	// Missed says that the range has strayed from such an entry. The history that is now
 	// in force may have steps in that hole, which the range will never get.
 	Missed bool
-	// Foreseen, unless zero, is the commit time of a later entry than Closed whose step the range's checkpoint has,
-	// as a holder takes its own from the leader. A log without that entry is of another history, though it has Closed.
+	// Foreseen, unless zero, is the commit time of a later entry than Closed up to which the range's checkpoint has steps: a holder
+	// takes its own from the leader, and prices are saved while windows can't be. A log without that entry is of another history, though it has Closed.
 	Foreseen event.Millis
 }
 

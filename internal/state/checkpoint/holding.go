@@ -67,7 +67,7 @@ func (h *holding) sound() bool { return h.saved != nil && !h.damaged && !h.stuck
 // Logs are trimmed behind a sound one, so that never gives way to a lower.
 func (h *holding) improvedBy(m *Manifest) bool {
 	if h.sound() {
-		return m.At.covers(h.saved.At) && !h.saved.At.covers(m.At)
+		return m.At.covers(h.saved.At) && (!h.saved.At.covers(m.At) || m.At.foreseen() > h.saved.At.foreseen())
 	}
 	return !h.stuck.deadEnd(m.At)
 }

@@ -125,6 +125,8 @@ func (c *Manager) Receive(from actor.Addr, msg any) {
 		for _, h := range c.holdings {
 			h.hurry = true
 		}
+	case SaveNow:
+		c.writer.roundAt = 0
 	case Behind:
 		c.writer.roundAt = min(c.writer.roundAt, c.writer.lastRound+c.cfg.Interval/2)
 	case damageFound:

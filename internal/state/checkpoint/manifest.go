@@ -37,6 +37,14 @@ func (p Positions) covers(q Positions) bool {
 	return true
 }
 
+// foreseen returns how far the prices go, if that is past the positions, and otherwise zero.
+func (p Positions) foreseen() (latest event.Millis) {
+	for _, at := range p {
+		latest = max(latest, at.Foreseen)
+	}
+	return latest
+}
+
 // after returns the positions that are d later in every shard.
 func (p Positions) after(d time.Duration) Positions {
 	later := slices.Clone(p)

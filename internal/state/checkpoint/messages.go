@@ -51,6 +51,9 @@ type Preloaded struct{ Range event.Range }
 // Hurry asks for the next checkpoints early, to free memory.
 type Hurry struct{}
 
+// SaveNow asks for a round of checkpoints at once: a log has lost entries, so the ranges' memory may have the last copy of some prices.
+type SaveNow struct{}
+
 // Behind says that ranges trail the clock for want of CPU, so the next round of checkpoints
 // may take much longer than the last. It then starts after half the interval.
 type Behind struct{}
@@ -58,8 +61,9 @@ type Behind struct{}
 // Live is a loaded range. It and its Cuts are used outside both actors, so that
 // a checkpoint never queues behind events.
 type Live interface {
-	// Cut marks everything applied so far. It returns nil if the range is gone, or has read what the log may not keep.
-	Cut() Cut
+	// Cut marks everything applied so far. If the range has read what a log may not keep, the Cut adds only prices
+	// to the last checkpoint. It is nil if there is nothing to add, or the range is gone.
+	Cut(last *Manifest) Cut
 }
 
 // Cut is a checkpoint in the making.

@@ -261,7 +261,7 @@ func (g *rig) restore(m *Manifest, disk window.Disk) (*chain, error) {
 	return &chain{g, m.Range, m.Pieces}, nil
 }
 
-func (c *chain) Cut() Cut { return &chainCut{chain: c, to: c.Now()} }
+func (c *chain) Cut(*Manifest) Cut { return &chainCut{chain: c, to: c.Now()} }
 
 type chainCut struct {
 	*chain

@@ -44,6 +44,7 @@ type entry struct {
 	holding  *holding // for the actor only
 	live     Live
 	floor    *Manifest // a cut below this isn't saved
+	base     *Manifest // the floor if that is sound, and otherwise empty
 	cut      Cut
 	manifest *Manifest
 	set      bool
@@ -139,7 +140,11 @@ func (c *Manager) gather(round, hurry, sweep bool) *job {
 		}
 		if h.advancing() && !h.inCommit && (round || hurry && h.hurry) {
 			h.inCommit, h.hurry = true, false
-			j.entries = append(j.entries, &entry{holding: h, live: h.live, floor: c.savedOrEmpty(h)})
+			e := &entry{holding: h, live: h.live, floor: c.savedOrEmpty(h), base: h.saved}
+			if !h.sound() {
+				e.base = c.empty(h.id)
+			}
+			j.entries = append(j.entries, e)
 		}
 	}
 	return j
@@ -150,7 +155,7 @@ func (j *job) run() {
 	// the ranges at nearly the same positions, so they replay the log together.
 	for _, e := range j.entries {
 		if e.live != nil {
-			e.cut = e.live.Cut()
+			e.cut = e.live.Cut(e.base)
 		}
 	}
 	b := j.store.begin()

@@ -261,6 +261,9 @@ func (s *sink) Apply(frame feed.Frame) {
 		}
 	})
 	h.sendSamples(samples)
+	if slices.ContainsFunc(frame.Parts, func(p feed.Part) bool { return p.Astray }) {
+		h.tellManager(checkpoint.SaveNow{})
+	}
 	for _, part := range frame.Parts {
 		h.heard(h.slots[part.Range].Load(), frame.Shard)
 	}

@@ -33,6 +33,10 @@ func (r *running) follow(frame *feed.Frame, astray bool) {
 	at.PastHole = frame.Integrity.MayLackPrices() || frame.Integrity.Unheard // an operator's word may be false
 	// A region that is rebuilt from this copy can't mend it, and would ask for rebuilds without end.
 	at.Missed = was.Missed && was.Incarnation == at.Incarnation || astray && was.PastHole && frame.Shard == r.leaseShard()
+	// Under slow clocks an override can open before the last saved step, and the Prices take its steps for a replay.
+	if at.Foreseen > frame.Head && at.Overridden > r.origin.At[frame.Shard].Overridden && !frame.Integrity.Unconfirmed && !frame.Dated {
+		at.Missed = true
+	}
 	if strayed != 0 && !r.agreedAfter(strayed) {
 		at.Strayed = strayed
 	}

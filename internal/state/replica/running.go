@@ -45,6 +45,7 @@ type running struct {
 	at        checkpoint.Positions
 	integrity []feed.Integrity // by shard
 	tentative []bool           // by shard: where it stands rests on Dated frames alone
+	pricesAt  feed.Position    // see notePrices
 	mustSave  bool             // the node needs the memory of its unsaved events
 	serving   bool             // from when it is first level
 	retired   bool             // it has moved away, and serves only a little longer
@@ -57,9 +58,6 @@ type running struct {
 	prices  Prices
 	waiters []waiter
 	stopped bool // the windows are closed
-	cutOpen bool // only one cut may be open at a time
-	// beforeDormancy is an open cut of the range as it stood before it followed a dormant life, until the checkpoint writer takes it.
-	beforeDormancy *cut
 }
 
 type waiter struct {
@@ -105,10 +103,6 @@ func (r *running) apply(frame *feed.Frame, part *feed.Part) {
 	defer r.feeding.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	// The new life may have lost prices that now only the range holds, and no later state can be saved while that life is dormant.
-	if frame.Integrity.Unconfirmed && !r.followsDormant() && r.unheard == nil && !r.isTentative() && !r.cutOpen {
-		r.beforeDormancy = r.openCut()
-	}
 	r.advance(frame.Shard, frame.Through.Closed)
 	r.countInSlices(part.Events)
 	r.windows.ApplyRepeats(part.Repeats)
@@ -117,9 +111,7 @@ func (r *running) apply(frame *feed.Frame, part *feed.Part) {
 	}
 	r.prices.Hear(part.Notices)
 	r.follow(frame, part.Astray)
-	if r.beforeDormancy != nil && !r.followsDormant() {
-		r.abandonHeldCut()
-	}
+	r.notePrices(frame, part)
 	r.applied += uint64(part.Len())
 	if len(r.waiters) > 0 {
 		r.wake(r.watermark())
@@ -183,76 +175,5 @@ func (r *running) stop() {
 	defer r.mu.Unlock()
 	r.stopped = true
 	r.wake(endOfTime)
-	r.abandonHeldCut()
 	r.windows.Close()
-}
-
-// Cut implements checkpoint.Live.
-func (r *running) Cut() checkpoint.Cut {
-	r.feeding.Lock()
-	defer r.feeding.Unlock()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.stopped || r.isTentative() || r.followsDormant() && !r.mustSave {
-		if held := r.beforeDormancy; held != nil {
-			r.beforeDormancy = nil
-			return held
-		}
-		return nil
-	}
-	r.abandonHeldCut()
-	return r.openCut()
-}
-
-// abandonHeldCut ends beforeDormancy, if there is one. It needs the lock.
-func (r *running) abandonHeldCut() {
-	if r.beforeDormancy != nil {
-		r.beforeDormancy.end(false)
-		r.beforeDormancy = nil
-	}
-}
-
-// openCut needs both locks.
-func (r *running) openCut() *cut {
-	r.cutOpen = true
-	at := slices.Clone(r.at)
-	if leased, foreseen := &at[r.leaseShard()], r.prices.Foreseen(); foreseen > leased.Closed {
-		leased.Foreseen = foreseen
-	}
-	return &cut{Cut: r.windows.Cut(), prices: r.prices.Cut(r.leastMark()), of: r, at: at}
-}
-
-type cut struct {
-	*window.Cut
-	prices PricesCut
-	of     *running
-	at     checkpoint.Positions
-}
-
-func (c *cut) At() checkpoint.Positions { return c.at }
-
-func (c *cut) Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, error) {
-	windows, err := c.Cut.Encode(put)
-	if err != nil {
-		return nil, err
-	}
-	prices, err := c.prices.Encode(put)
-	return append(windows, prices...), err
-}
-
-func (c *cut) End(saved bool) {
-	c.of.mu.Lock()
-	defer c.of.mu.Unlock()
-	c.end(saved)
-}
-
-// end needs the range's lock.
-func (c *cut) end(saved bool) {
-	c.of.cutOpen = false
-	c.prices.End(saved)
-	if saved {
-		c.of.windows.Saved(c.Cut)
-	} else {
-		c.of.windows.Abandon(c.Cut)
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
@@ -39,7 +40,7 @@ func TestACutHoldsWholeFrames(t *testing.T) {
 		}
 	})
 	for applied := uint64(0); applied < frames; {
-		c, disk := r.Cut(), new(shelf)
+		c, disk := r.Cut(&checkpoint.Manifest{At: make(checkpoint.Positions, len(r.at))}), new(shelf)
 		applied = uint64(c.At()[0].TwinClosed)
 		pieces, err := c.Encode(disk.put)
 		if c.End(false); err != nil {
