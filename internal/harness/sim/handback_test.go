@@ -279,12 +279,7 @@ func TestPricesThatOnlyRangesHoldAreSavedAsSoonAsTheLogGoesOnWithoutThem(t *test
 				}
 				east.goOnFrom(first, first[0])
 				startEmpty(first[1:])
-				r.await(func() error {
-					if east.leaderOf(0) == nil {
-						return errors.New("the first log has no leader")
-					}
-					return nil
-				})
+				r.await(east.someLogLeaderless)
 				r.pass(2 * time.Second)
 				held := east.scanned(cell, event.East)
 				if len(held) <= len(west.scanned(cell, event.East)) {
