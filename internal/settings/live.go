@@ -23,6 +23,8 @@ type Changes struct {
 	Products event.Products
 	Signals  event.Signals
 	Values   Values // of the Changeable settings. Zones that are not named keep their founding homes.
+
+	ProductsAt, SignalsAt []event.Millis // when each was declared
 }
 
 // Amended returns the founding settings c with changes made.
@@ -42,6 +44,8 @@ func (c *Cluster) Amended(changes Changes) (*Cluster, error) {
 	amended := *c
 	amended.heard = nil
 	amended.ChangedAt = changes.At
+	amended.productsAt = changes.ProductsAt
+	amended.signalsAt = changes.SignalsAt
 	amended.Products = slices.Concat(c.Products, changes.Products)
 	amended.Signals = slices.Concat(c.Signals, changes.Signals)
 	amended.History = parsed.History
@@ -50,6 +54,17 @@ func (c *Cluster) Amended(changes Changes) (*Cluster, error) {
 	maps.Copy(amended.ZoneHomes, c.ZoneHomes)
 	maps.Copy(amended.ZoneHomes, parsed.ZoneHomes)
 	return &amended, nil
+}
+
+// DeclaredAt returns when the later of an event's product and signal was declared. One that c lacks, or was founded with, counts as zero.
+func (c *Cluster) DeclaredAt(e *event.Event) (at event.Millis) {
+	if i := int(e.Cell.Product()) - 1 - (len(c.Products) - len(c.productsAt)); 0 <= i && i < len(c.productsAt) {
+		at = c.productsAt[i]
+	}
+	if i := int(e.Kind.Signal()) - 1; 0 <= i && i < len(c.signalsAt) {
+		at = max(at, c.signalsAt[i])
+	}
+	return at
 }
 
 // Overlaid returns the Changeable values v once later ones have been set too, in their usual text.

@@ -36,6 +36,8 @@ type Cluster struct {
 	Signals   event.Signals // no flag gives any
 	ChangedAt event.Millis  // see Changes
 	heard     *atomic.Pointer[Cluster]
+
+	productsAt, signalsAt []event.Millis // see Changes
 }
 
 // MaxHistory bounds both histories, and the age of an event.

@@ -40,8 +40,11 @@ func (g *region) reboot() {
 
 // offer sends a new event to one of a node's logs, and returns the answer. One that is acknowledged is owed like any other.
 func (n *server) offer(log event.Shard) error {
+	return n.offerEvent(log, event.Event{Time: n.Now(), Cell: n.region.run.clients.cells[0], Kind: event.DriverBusy})
+}
+
+func (n *server) offerEvent(log event.Shard, e event.Event) error {
 	r := n.region.run
-	e := event.Event{Time: n.Now(), Cell: r.clients.cells[0], Kind: event.DriverBusy}
 	seq := r.Rand.Uint64()
 	for event.ShardOf("offer", seq, r.shape.cluster.Shards) != log {
 		seq = r.Rand.Uint64()

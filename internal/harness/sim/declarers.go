@@ -41,22 +41,30 @@ func (r *run) newDeclaration() *registerpb.Declaration {
 		Signal: &apiv1.PutSignalRequest{Name: fmt.Sprint("s", r.Rand.IntN(2*event.MaxSignals)), Keep: keep.Names()}}}
 }
 
-func (r *run) declare(n *server, d *registerpb.Declaration) {
+// askToDeclare gives the order. If that succeeds, then is given the signals of the reply; it may be nil.
+func (r *run) askToDeclare(n *server, d *registerpb.Declaration, then func(event.Signals)) {
 	request := &registerpb.Request{Call: &registerpb.Request_Declare{Declare: d}, Have: new(registerpb.Have)}
 	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_Register{Register: request}}, Timeout: orderTimeout}
 	command.Done = func(err error) {
-		if err != nil || command.Reply.Reason != "" || d.GetSignal() == nil {
+		if err == nil && command.Reply.Reason == "" && then != nil {
+			then(catalog.Settings(register.Of(command.Reply.Update.GetRecords()), &r.shape.cluster).Signals)
+		}
+	}
+	n.Post(n.addr(actor.Orders, 0), command)
+}
+
+func (r *run) declare(n *server, d *registerpb.Declaration) {
+	r.askToDeclare(n, d, func(signals event.Signals) {
+		if d.GetSignal() == nil {
 			return
 		}
-		signals := catalog.Settings(register.Of(command.Reply.Update.GetRecords()), &r.shape.cluster).Signals
 		if signal, err := signals.Find(d.GetSignal().Name); err != nil || !slices.Equal(signals[signal-1].Keep.Names(), d.GetSignal().Keep) {
 			r.fail(fmt.Errorf("undeclared: %s acknowledged %v, and has %v", n.Name, d, signals))
 		}
 		r.noteSignals(n, signals)
 		r.clients.signals = max(r.clients.signals, len(signals))
 		r.Reached["signal declared"]++
-	}
-	n.Post(n.addr(actor.Orders, 0), command)
+	})
 }
 
 // noteSignals holds every list of signals that anyone has had to one numbering.

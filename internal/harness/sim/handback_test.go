@@ -279,8 +279,14 @@ func TestPricesThatOnlyRangesHoldAreSavedAsSoonAsTheLogGoesOnWithoutThem(t *test
 				}
 				east.goOnFrom(first, first[0])
 				startEmpty(first[1:])
-				r.await(east.someLogLeaderless)
-				r.pass(2 * time.Second)
+				stoppedAt := int64(r.Now())
+				r.await(func() error {
+					if !east.led() || slices.ContainsFunc(first[0].shards(), func(s *apiv1.ShardStatus) bool { return s.ClosedMs <= stoppedAt }) {
+						return errors.New("the log has yet to go on")
+					}
+					return nil
+				})
+				r.pass(time.Second)
 				held := east.scanned(cell, event.East)
 				if len(held) <= len(west.scanned(cell, event.East)) {
 					r.fail(errors.New("the west lacks none of the east's prices"))

@@ -53,13 +53,6 @@ func (g *region) leaderless() error {
 	return nil
 }
 
-func (g *region) someLogLeaderless() error {
-	if !g.led() {
-		return errors.New("some log has no leader")
-	}
-	return nil
-}
-
 // C is down, A and B acknowledge, both die, and only C and an old copy of B start.
 func TestLogWaitsForTheOnlyDiskThatHasEverything(t *testing.T) {
 	scenario(t, 3, func(s *shape) { s.sendEvery = 40 * ms }, func(r *run, east, _ *region) {

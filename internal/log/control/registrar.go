@@ -24,6 +24,7 @@ const maxRequestsWaiting = 1024
 //
 // Invariants:
 //   - draft is the tip's register and what the next entry adds.
+//   - No signal or product is proposed until both regions' leaders know every number that their ranges use.
 //   - A record that leaves the draft is archived by the same entry.
 //   - A request is answered only after an entry that was proposed after the request came (asserted as far as it has been carried out).
 //     That holds for a read too, since nothing else proves that this replica still leads.
@@ -31,6 +32,8 @@ type Registrar struct {
 	*ledger.View
 	draft    *register.Register
 	requests []*Request
+
+	numbers survey
 
 	archivist *register.Archivist
 	censusDue time.Duration
@@ -93,6 +96,7 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 	} else if agreed := r.draft.Agree(r.Region); agreed != r.draft {
 		r.redraft(agreed, nil)
 	}
+	r.surveyNumbers(event.Millis(e.Closed))
 	var proposals []*registerpb.Request
 	at := register.Stamp{Region: r.Region, Commit: event.Millis(e.Closed), Settled: min(r.Tip.Closed(), r.Tip.TwinClosed()), ArchiveFull: r.archivist.Full()}
 	r.requests = slices.DeleteFunc(r.requests, func(w *Request) bool {
@@ -100,7 +104,7 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 		if request.GetDeclare() != nil {
 			if w.reply = r.outcome(w, at); w.reply == nil {
 				// A proposal can't be withdrawn, so it is made only once the twin has answered since the request came.
-				if s.Linked && s.Acked >= w.came {
+				if s.Linked && s.Acked >= w.came && (request.GetDeclare().GetSettings() != nil || r.numbers.inBothRegions() != nil) {
 					proposals = append(proposals, request)
 				}
 				return false
@@ -122,8 +126,8 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 		answerable = append(answerable, w)
 		return true
 	})
-	if proposed := catalog.Propose(r.draft, proposals, r.Cluster, at); proposed != r.draft {
-		r.redraft(proposed, nil)
+	if len(proposals) > 0 {
+		r.redraft(catalog.Propose(r.draft, proposals, r.numbers.inBothRegions(), r.Cluster, at), nil)
 	}
 	return answerable
 }
@@ -132,6 +136,10 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 func (r *Registrar) outcome(w *Request, at register.Stamp) *registerpb.Reply {
 	if reply := catalog.Outcome(r.draft, w.order.GetRegister().GetDeclare(), r.Cluster); reply != nil || at.Commit-w.came < timing.Backlog {
 		return reply
+	}
+	if !r.numbers.complete && w.order.GetRegister().GetDeclare().GetSettings() == nil {
+		return &registerpb.Reply{Reason: string(refusal.Unavailable),
+			Message: "some range has yet to say which signals and products it has events of: send this again once 'twinsurge status' shows every range served"}
 	}
 	return &registerpb.Reply{Reason: string(refusal.Unavailable), Message: fmt.Sprintf(
 		"this change needs both regions, and %s is cut off or still catching up, so it may or may not be made: send it again once 'twinsurge status' shows no backlog", r.Region.Twin())}

@@ -84,6 +84,8 @@ func (s *stage) Room() *feedpb.Room { return nil }
 func (s *stage) DiskRoom() *feedpb.DiskRoom { return nil }
 func (s *stage) Busy() float64              { return s.busy }
 
+func (s *stage) HighestNumbers() (event.Product, event.Signal) { return 0, 0 }
+
 func (s *stage) Serving(r event.Range) bool { return !s.canWait[r] }
 func (s *stage) CanWait(r event.Range) bool { return s.canWait[r] }
 

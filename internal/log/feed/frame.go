@@ -111,6 +111,8 @@ type Sink interface {
 	Room() *feedpb.Room
 	// DiskRoom says the same of the node's checkpoints.
 	DiskRoom() *feedpb.DiskRoom
+	// HighestNumbers returns those of any product and any signal that the ranges have counted.
+	HighestNumbers() (event.Product, event.Signal)
 	// Serving reports whether r has caught up after its load.
 	Serving(r event.Range) bool
 	// CanWait reports whether r is catching up after a load or a pause, while another node serves it.

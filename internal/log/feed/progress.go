@@ -23,6 +23,7 @@ const (
 
 // reporter is the part of a Follower that tells the leaders about its node.
 type reporter struct {
+	cluster *settings.Cluster
 	session uint64
 	seq     uint64
 	saved   bookmarks
@@ -44,7 +45,7 @@ type report struct {
 }
 
 func newReporter(env actor.Env, cluster *settings.Cluster) reporter {
-	return reporter{session: env.Rand().Uint64(), saved: bookmarks{}, loading: bookmarks{}, last: make([]report, cluster.Shards)}
+	return reporter{cluster: cluster, session: env.Rand().Uint64(), saved: bookmarks{}, loading: bookmarks{}, last: make([]report, cluster.Shards)}
 }
 
 // Saved records that this node's disk holds a whole, verified checkpoint of r
@@ -105,6 +106,7 @@ func (f *Follower) report(s event.Shard, urgent bool) {
 	}
 	progress := &feedpb.Progress{Session: f.session, Seq: f.seq, Strained: f.strained, ValidForMs: uint32(3 * scale * timing.Report / time.Millisecond),
 		Applied: applied, Saved: f.saved.cursors(s), Loading: loading, Room: f.room, Disk: f.sink.DiskRoom(), Busy: last.busy}
+	f.addNumbers(s, progress)
 	nodes := []string{last.leader}
 	if last.leader == "" {
 		nodes = f.shards[s].replicas

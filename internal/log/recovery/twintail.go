@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -32,10 +33,14 @@ func (s *Stage) TakeTail(from actor.Addr, shipment *shardpb.Shipment, received e
 		return nil
 	}
 	// Whatever the twin acknowledged since its recorded life was last heard is younger than oldest.
-	ours := &memory{oldest: received - ledger.Millis(s.Cluster.MaxAge) - 2*ledger.AgeSlack, spared: ledger.Spared(s.Tip.Pairing())}
+	ours := &memory{oldest: received - ledger.Millis(s.Cluster.MaxAge) - 2*ledger.AgeSlack, spared: ledger.Spared(s.Tip.Pairing()), settings: s.Cluster.Current()}
 	s.incoming = &incomingTail{from: from, id: shipment.Salvage}
 	for _, e := range append(slices.Clip(shipment.Entries), new(shardpb.Shipped)) {
 		s.incoming.commits = append(s.incoming.commits, event.Millis(e.Closed))
+		ours.declaredBy = event.Millis(e.Closed) + timing.Ahead
+		if supersedes(s.Tip.Pairing(), theirs) { // it has agreed to nothing since it last exchanged entries
+			ours.declaredBy = min(ours.declaredBy, event.Millis(theirs.IntactThrough)+timing.Ahead)
+		}
 		before := ours.leftOut
 		spans := ours.known(e.Spans)
 		if ours.leftOut > before {
@@ -72,7 +77,7 @@ func pagesOf(steps []*leasepb.Step) []*leasepb.Step {
 	return slices.DeleteFunc(slices.Clone(steps), func(s *leasepb.Step) bool { return !lease.IsReturned(s) })
 }
 
-// known leaves out the events whose identities may have been forgotten.
+// known leaves out the events whose identities may have been forgotten, or whose numbers have been given again.
 func (m *memory) known(spans []byte) (kept []byte) {
 	_ = ledger.EachSpan(spans, func(s *event.Span) error {
 		events, _ := event.DecodeBlock(nil, s.Block)
@@ -97,12 +102,17 @@ type memory struct {
 	oldest  event.Millis
 	spared  []dedupe.Stretch
 	leftOut uint64 // by sift, so far
+
+	// A restore or an override may have taken a declaration back. So in the tail, a number that was declared after declaredBy has another meaning.
+	settings   *settings.Cluster
+	declaredBy event.Millis
 }
 
-// sift calls a span's events of other times duplicates.
+// sift calls those of a span's events duplicates.
 func (m *memory) sift(span *event.Span, events []event.Event, verdicts []dedupe.Verdict) []dedupe.Verdict {
 	for i, e := range events {
-		if verdicts[i] != dedupe.Duplicate && e.Time < m.oldest && !slices.ContainsFunc(m.spared, func(s dedupe.Stretch) bool { return s.From <= e.Time && e.Time <= s.Through }) {
+		forgotten := e.Time < m.oldest && !slices.ContainsFunc(m.spared, func(s dedupe.Stretch) bool { return s.From <= e.Time && e.Time <= s.Through })
+		if forgotten || m.settings.DeclaredAt(&e) > m.declaredBy {
 			verdicts[i] = dedupe.Duplicate
 			if !ledger.IsReservation(span) {
 				m.leftOut++

@@ -29,6 +29,7 @@ func (l *leader) greeting() *shardpb.Greeting {
 	}
 	g.WholeAt = int64(l.wholeAt())
 	g.RegisterDigest = l.ledger.Register().Digest()
+	g.Numbers = l.registrar.NumbersForTwin()
 	g.Limits = l.ingest.Limits()
 	l.ownership.Greet(g, l.standing())
 	return g
@@ -41,6 +42,7 @@ func (l *leader) greeted(node string, g *shardpb.Greeting) bool {
 		return false
 	}
 	l.shipper.HearRegister(g.RegisterDigest)
+	l.registrar.HearTwinNumbers(g.Numbers)
 	l.ingest.HearLimits(g.Limits)
 	l.ownership.Hear(g, l.standing())
 	return l.recovery.Exchanging()

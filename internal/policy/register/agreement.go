@@ -23,9 +23,16 @@ func joinAgreements(a, b *pb.Agreement) *pb.Agreement {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
-	joined := &pb.Agreement{Agreed: preferred(a.Agreed, b.Agreed), Proposed: preferred(a.Proposed, b.Proposed), Settled: max(a.Settled, b.Settled)}
-	if joined.Proposed.GetVersion() <= joined.Agreed.GetVersion() {
-		joined.Proposed = nil
+	// Times rise with the versions. If a restore has taken an agreed Catalog back, its successor is the later, whatever their versions.
+	later := a
+	if cmp.Or(cmp.Compare(b.Agreed.GetCommitMs(), a.Agreed.GetCommitMs()), cmp.Compare(b.Settled, a.Settled)) > 0 {
+		later = b
+	}
+	joined := &pb.Agreement{Agreed: later.Agreed, Settled: later.Settled}
+	for _, proposal := range []*pb.Catalog{a.Proposed, b.Proposed} {
+		if proposal.GetVersion() > joined.Agreed.GetVersion() && proposal.CommitMs > joined.Agreed.GetCommitMs() {
+			joined.Proposed = preferred(joined.Proposed, proposal)
+		}
 	}
 	if joined.Agreed == a.Agreed && joined.Proposed == a.Proposed && joined.Settled == a.Settled {
 		return a
@@ -63,7 +70,7 @@ func (r *Register) Agree(here event.Region) *Register {
 		}
 		return r.Apply(&pb.Records{Agreement: &pb.Agreement{Agreed: a.Proposed}})
 	case a.GetAgreed().GetSetIn() == here.String() && !r.Settled():
-		return r.Apply(&pb.Records{Agreement: &pb.Agreement{Settled: a.Agreed.Version}})
+		return r.Apply(&pb.Records{Agreement: &pb.Agreement{Agreed: a.Agreed, Settled: a.Agreed.Version}})
 	}
 	return r
 }

@@ -25,10 +25,12 @@ func Settings(r *register.Register, founding *settings.Cluster) *settings.Cluste
 	changes := settings.Changes{At: event.Millis(catalog.CommitMs), Values: catalog.Settings}
 	for _, p := range catalog.Products {
 		changes.Products = append(changes.Products, p.Name)
+		changes.ProductsAt = append(changes.ProductsAt, event.Millis(p.CommitMs))
 	}
 	for _, s := range catalog.Signals {
 		keep, _ := event.ParseKeep(s.Keep)
 		changes.Signals = append(changes.Signals, event.SignalSpec{Name: s.Name, Keep: keep})
+		changes.SignalsAt = append(changes.SignalsAt, event.Millis(s.CommitMs))
 	}
 	amended, err := founding.Amended(changes)
 	if err != nil {
@@ -60,12 +62,14 @@ func Outcome(r *register.Register, d *pb.Declaration, founding *settings.Cluster
 }
 
 // Propose puts some requests' declarations to the twin, all in one Catalog, unless an earlier one is under way.
-func Propose(r *register.Register, requests []*pb.Request, founding *settings.Cluster, at register.Stamp) *register.Register {
+// inUse has the numbers of both regions. It may be nil if the requests change only settings.
+func Propose(r *register.Register, requests []*pb.Request, inUse *pb.Numbers, founding *settings.Cluster, at register.Stamp) *register.Register {
 	if len(requests) == 0 || !r.MayPropose() {
 		return r
 	}
 	next := nextCatalog(r, at)
-	changed := false
+	changed := Lacks(next, inUse, founding)
+	redeclare(next, inUse, founding)
 	for _, request := range requests {
 		before := next.SetBy
 		next.SetBy = request.By

@@ -62,7 +62,7 @@ func TestNoVersionOfTheCatalogIsAgreedTwice(t *testing.T) {
 			case 0, 1, 2:
 				now += event.Millis(100 * random.IntN(2))
 				name := fmt.Sprint("n", random.IntN(20))
-				commit(r, Propose(tip(r), requestsFor(signalNamed(name, "sum"), productNamed(name)), founding, register.Stamp{Region: r, Commit: now}))
+				commit(r, Propose(tip(r), requestsFor(signalNamed(name, "sum"), productNamed(name)), nil, founding, register.Stamp{Region: r, Commit: now}))
 				if tip(r).Records().GetAgreement().GetProposed() != nil && tip(r.Twin()).Records().GetAgreement().GetProposed() != nil {
 					raced++
 				}
@@ -97,7 +97,7 @@ func TestADeclarationIsAnsweredOnlyOnceBothRegionsHaveIt(t *testing.T) {
 			return reply.Reason + ": " + reply.Message
 		}
 		before := east.Catalog()
-		east = Propose(east, requestsFor(d), founding, register.Stamp{Region: event.East, Commit: 5}).Agree(event.East)
+		east = Propose(east, requestsFor(d), nil, founding, register.Stamp{Region: event.East, Commit: 5}).Agree(event.East)
 		west = west.Merge(east.Records()).Agree(event.West)
 		if east.Catalog() != before || Outcome(east, d, founding) != nil || Outcome(west, d, founding) != nil {
 			t.Fatalf("%v is used or answered too soon", d)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
@@ -52,6 +53,17 @@ func (s *sink) DiskRoom() *feedpb.DiskRoom {
 	}
 	ranges := int64(len(s.slots))
 	return &feedpb.DiskRoom{Bytes: bytes * ranges / held, FreeBytes: min(free/held, budget.Unlimited.Free/2/ranges) * ranges}
+}
+
+func (s *sink) HighestNumbers() (product event.Product, signal event.Signal) {
+	for _, r := range s.running {
+		r.mu.Lock()
+		ofProduct, ofSignal := r.windows.HighestNumbers()
+		r.mu.Unlock()
+		product = max(product, ofProduct)
+		signal = max(signal, ofSignal)
+	}
+	return product, signal
 }
 
 func (s *sink) Busy() float64 { return s.cfg.Busy.Share() }

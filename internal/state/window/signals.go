@@ -18,7 +18,8 @@ const keyedKind = event.Kinds + event.TripCompleted
 // signalTable is what a range knows of signals beyond their keys.
 type signalTable struct {
 	declared event.Signals
-	highest  event.Signal // that any key has had, in memory or in the base
+	highest  event.Signal  // that any key has had, in memory or in the base
+	product  event.Product // the highest of those, likewise
 	watched  event.SignalSet
 	lasts    lastTable
 }
@@ -32,8 +33,14 @@ func (t *signalTable) keep(signal event.Signal) event.Keep {
 }
 
 func (t *signalTable) noteKey(key event.Cell) {
-	_, signal := event.SplitKey(key)
+	cell, signal := event.SplitKey(key)
 	t.highest = max(t.highest, signal)
+	t.product = max(t.product, cell.Product())
+}
+
+// HighestNumbers returns those of any product and any signal that the range has ever counted.
+func (r *Range) HighestNumbers() (event.Product, event.Signal) {
+	return r.live.signals.product, r.live.signals.highest
 }
 
 // SetSignals spares the range what the signals don't keep.

@@ -640,9 +640,12 @@ type Progress struct {
 	Room    *Room     `protobuf:"bytes,7,opt,name=room,proto3" json:"room,omitempty"`
 	Disk    *DiskRoom `protobuf:"bytes,60,opt,name=disk,proto3" json:"disk,omitempty"`
 	// As in PullResponse, for this node or the replica that feeds it, whichever is busier.
-	Busy          float32 `protobuf:"fixed32,9,opt,name=busy,proto3" json:"busy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Busy float32 `protobuf:"fixed32,9,opt,name=busy,proto3" json:"busy,omitempty"`
+	// These two are for log shard 0 alone. The numbers include those of every log's events up to that commit time, in the ranges that are applied.
+	Numbers        *registerpb.Numbers `protobuf:"bytes,70,opt,name=numbers,proto3" json:"numbers,omitempty"`
+	NumbersThrough int64               `protobuf:"varint,71,opt,name=numbers_through,json=numbersThrough,proto3" json:"numbers_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -741,6 +744,20 @@ func (x *Progress) GetDisk() *DiskRoom {
 func (x *Progress) GetBusy() float32 {
 	if x != nil {
 		return x.Busy
+	}
+	return 0
+}
+
+func (x *Progress) GetNumbers() *registerpb.Numbers {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *Progress) GetNumbersThrough() int64 {
+	if x != nil {
+		return x.NumbersThrough
 	}
 	return 0
 }
@@ -1059,7 +1076,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\aRepeats\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\rR\x06events\x12\x14\n" +
-	"\x05times\x18\x03 \x03(\rR\x05times\"\xf2\x02\n" +
+	"\x05times\x18\x03 \x03(\rR\x05times\"\xd2\x03\n" +
 	"\bProgress\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
@@ -1071,7 +1088,9 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\aloading\x18\x06 \x03(\v2\x16.twinsurge.feed.CursorR\aloading\x12(\n" +
 	"\x04room\x18\a \x01(\v2\x14.twinsurge.feed.RoomR\x04room\x12,\n" +
 	"\x04disk\x18< \x01(\v2\x18.twinsurge.feed.DiskRoomR\x04disk\x12\x12\n" +
-	"\x04busy\x18\t \x01(\x02R\x04busy\"p\n" +
+	"\x04busy\x18\t \x01(\x02R\x04busy\x125\n" +
+	"\anumbers\x18F \x01(\v2\x1b.twinsurge.register.NumbersR\anumbers\x12'\n" +
+	"\x0fnumbers_through\x18G \x01(\x03R\x0enumbersThrough\"p\n" +
 	"\x04Room\x12\x14\n" +
 	"\x05cells\x18\x01 \x01(\x03R\x05cells\x12\x1d\n" +
 	"\n" +
@@ -1108,21 +1127,22 @@ func file_twinsurge_feed_feed_proto_rawDescGZIP() []byte {
 
 var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_twinsurge_feed_feed_proto_goTypes = []any{
-	(*Position)(nil),          // 0: twinsurge.feed.Position
-	(*Cursor)(nil),            // 1: twinsurge.feed.Cursor
-	(*Pull)(nil),              // 2: twinsurge.feed.Pull
-	(*PullResponse)(nil),      // 3: twinsurge.feed.PullResponse
-	(*Integrity)(nil),         // 4: twinsurge.feed.Integrity
-	(*Repeats)(nil),           // 5: twinsurge.feed.Repeats
-	(*Progress)(nil),          // 6: twinsurge.feed.Progress
-	(*Room)(nil),              // 7: twinsurge.feed.Room
-	(*DiskRoom)(nil),          // 8: twinsurge.feed.DiskRoom
-	(*ListCells)(nil),         // 9: twinsurge.feed.ListCells
-	(*KnownCells)(nil),        // 10: twinsurge.feed.KnownCells
-	(*registerpb.Have)(nil),   // 11: twinsurge.register.Have
-	(*leasepb.Step)(nil),      // 12: twinsurge.lease.Step
-	(*registerpb.Update)(nil), // 13: twinsurge.register.Update
-	(*v1.Gap)(nil),            // 14: twinsurge.v1.Gap
+	(*Position)(nil),           // 0: twinsurge.feed.Position
+	(*Cursor)(nil),             // 1: twinsurge.feed.Cursor
+	(*Pull)(nil),               // 2: twinsurge.feed.Pull
+	(*PullResponse)(nil),       // 3: twinsurge.feed.PullResponse
+	(*Integrity)(nil),          // 4: twinsurge.feed.Integrity
+	(*Repeats)(nil),            // 5: twinsurge.feed.Repeats
+	(*Progress)(nil),           // 6: twinsurge.feed.Progress
+	(*Room)(nil),               // 7: twinsurge.feed.Room
+	(*DiskRoom)(nil),           // 8: twinsurge.feed.DiskRoom
+	(*ListCells)(nil),          // 9: twinsurge.feed.ListCells
+	(*KnownCells)(nil),         // 10: twinsurge.feed.KnownCells
+	(*registerpb.Have)(nil),    // 11: twinsurge.register.Have
+	(*leasepb.Step)(nil),       // 12: twinsurge.lease.Step
+	(*registerpb.Update)(nil),  // 13: twinsurge.register.Update
+	(*v1.Gap)(nil),             // 14: twinsurge.v1.Gap
+	(*registerpb.Numbers)(nil), // 15: twinsurge.register.Numbers
 }
 var file_twinsurge_feed_feed_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.feed.Cursor.at:type_name -> twinsurge.feed.Position
@@ -1139,11 +1159,12 @@ var file_twinsurge_feed_feed_proto_depIdxs = []int32{
 	1,  // 11: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
 	7,  // 12: twinsurge.feed.Progress.room:type_name -> twinsurge.feed.Room
 	8,  // 13: twinsurge.feed.Progress.disk:type_name -> twinsurge.feed.DiskRoom
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 14: twinsurge.feed.Progress.numbers:type_name -> twinsurge.register.Numbers
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_feed_feed_proto_init() }

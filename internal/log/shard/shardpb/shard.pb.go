@@ -1280,6 +1280,8 @@ type Greeting struct {
 	// No price under an earlier zone table was committed after this time.
 	ZonesAt        int64  `protobuf:"varint,16,opt,name=zones_at,json=zonesAt,proto3" json:"zones_at,omitempty"`
 	RegisterDigest uint64 `protobuf:"fixed64,20,opt,name=register_digest,json=registerDigest,proto3" json:"register_digest,omitempty"`
+	// Left out until the region's ranges have all reported theirs, and empty if its catalog has them all.
+	Numbers *registerpb.Numbers `protobuf:"bytes,22,opt,name=numbers,proto3" json:"numbers,omitempty"`
 	// Timed support, each way. Left out by regions that have never had a witness.
 	Ask    *witnesspb.Ask    `protobuf:"bytes,17,opt,name=ask,proto3" json:"ask,omitempty"`
 	Answer *witnesspb.Answer `protobuf:"bytes,18,opt,name=answer,proto3" json:"answer,omitempty"`
@@ -1405,6 +1407,13 @@ func (x *Greeting) GetRegisterDigest() uint64 {
 		return x.RegisterDigest
 	}
 	return 0
+}
+
+func (x *Greeting) GetNumbers() *registerpb.Numbers {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
 }
 
 func (x *Greeting) GetAsk() *witnesspb.Ask {
@@ -2918,7 +2927,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bgiven_up\x18\xad\x01 \x03(\v2\x18.twinsurge.shard.StretchR\agivenUpJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\"\xa3\x05\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\xda\x05\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x128\n" +
@@ -2931,7 +2940,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x0epriced_through\x18F \x01(\x03R\rpricedThrough\x12\x1a\n" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12\x19\n" +
 	"\bzones_at\x18\x10 \x01(\x03R\azonesAt\x12'\n" +
-	"\x0fregister_digest\x18\x14 \x01(\x06R\x0eregisterDigest\x12(\n" +
+	"\x0fregister_digest\x18\x14 \x01(\x06R\x0eregisterDigest\x125\n" +
+	"\anumbers\x18\x16 \x01(\v2\x1b.twinsurge.register.NumbersR\anumbers\x12(\n" +
 	"\x03ask\x18\x11 \x01(\v2\x16.twinsurge.witness.AskR\x03ask\x121\n" +
 	"\x06answer\x18\x12 \x01(\v2\x19.twinsurge.witness.AnswerR\x06answer\x12\x1a\n" +
 	"\bsucceeds\x18\x15 \x01(\x04R\bsucceeds\x12\x19\n" +
@@ -3125,15 +3135,16 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*leasepb.Leap)(nil),             // 33: twinsurge.lease.Leap
 	(*recoverypb.Greeting)(nil),      // 34: twinsurge.recovery.Greeting
 	(*leasepb.Zones)(nil),            // 35: twinsurge.lease.Zones
-	(*witnesspb.Ask)(nil),            // 36: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),         // 37: twinsurge.witness.Answer
-	(*leasepb.Terms)(nil),            // 38: twinsurge.lease.Terms
-	(*registerpb.Archived)(nil),      // 39: twinsurge.register.Archived
-	(*registerpb.Names)(nil),         // 40: twinsurge.register.Names
-	(*digestpb.Samples)(nil),         // 41: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),            // 42: twinsurge.lease.Table
-	(*registerpb.Request)(nil),       // 43: twinsurge.register.Request
-	(*registerpb.Reply)(nil),         // 44: twinsurge.register.Reply
+	(*registerpb.Numbers)(nil),       // 36: twinsurge.register.Numbers
+	(*witnesspb.Ask)(nil),            // 37: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),         // 38: twinsurge.witness.Answer
+	(*leasepb.Terms)(nil),            // 39: twinsurge.lease.Terms
+	(*registerpb.Archived)(nil),      // 40: twinsurge.register.Archived
+	(*registerpb.Names)(nil),         // 41: twinsurge.register.Names
+	(*digestpb.Samples)(nil),         // 42: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),            // 43: twinsurge.lease.Table
+	(*registerpb.Request)(nil),       // 44: twinsurge.register.Request
+	(*registerpb.Reply)(nil),         // 45: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	11, // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
@@ -3161,45 +3172,46 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	12, // 22: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
 	34, // 23: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
 	35, // 24: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	36, // 25: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	37, // 26: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	9,  // 27: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	38, // 28: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
-	14, // 29: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	16, // 30: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	17, // 31: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	31, // 32: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	39, // 33: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
-	30, // 34: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	39, // 35: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
-	14, // 36: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	40, // 37: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
-	14, // 38: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	41, // 39: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	15, // 40: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	18, // 41: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	19, // 42: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	36, // 43: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	37, // 44: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	12, // 45: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	27, // 46: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
-	42, // 47: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	29, // 48: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	31, // 49: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	39, // 50: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
-	10, // 51: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 52: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	33, // 53: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
-	5,  // 54: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
-	6,  // 55: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
-	24, // 56: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	43, // 57: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	44, // 58: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	36, // 25: twinsurge.shard.Greeting.numbers:type_name -> twinsurge.register.Numbers
+	37, // 26: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	38, // 27: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	9,  // 28: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	39, // 29: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
+	14, // 30: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	16, // 31: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	17, // 32: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	31, // 33: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	40, // 34: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
+	30, // 35: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	40, // 36: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
+	14, // 37: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	41, // 38: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
+	14, // 39: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	42, // 40: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	15, // 41: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	18, // 42: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	19, // 43: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	37, // 44: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	38, // 45: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	12, // 46: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	27, // 47: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	43, // 48: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	29, // 49: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	31, // 50: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	40, // 51: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
+	10, // 52: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 53: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	33, // 54: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	5,  // 55: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
+	6,  // 56: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
+	24, // 57: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	44, // 58: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	45, // 59: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }

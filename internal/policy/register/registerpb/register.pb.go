@@ -266,6 +266,60 @@ func (x *Catalog) GetSettingsRequests() []uint64 {
 	return nil
 }
 
+// Numbers are those of the signals and products that nodes know of, or have events of. Each list is in order from number 1.
+// An entry has no name if only its events are known.
+type Numbers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signals       []*v1.PutSignalRequest `protobuf:"bytes,1,rep,name=signals,proto3" json:"signals,omitempty"`
+	Products      []string               `protobuf:"bytes,2,rep,name=products,proto3" json:"products,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Numbers) Reset() {
+	*x = Numbers{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Numbers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Numbers) ProtoMessage() {}
+
+func (x *Numbers) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Numbers.ProtoReflect.Descriptor instead.
+func (*Numbers) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Numbers) GetSignals() []*v1.PutSignalRequest {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
+func (x *Numbers) GetProducts() []string {
+	if x != nil {
+		return x.Products
+	}
+	return nil
+}
+
 // Declaration is a change of the Catalog.
 type Declaration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -281,7 +335,7 @@ type Declaration struct {
 
 func (x *Declaration) Reset() {
 	*x = Declaration{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[3]
+	mi := &file_twinsurge_register_register_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +347,7 @@ func (x *Declaration) String() string {
 func (*Declaration) ProtoMessage() {}
 
 func (x *Declaration) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[3]
+	mi := &file_twinsurge_register_register_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +360,7 @@ func (x *Declaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declaration.ProtoReflect.Descriptor instead.
 func (*Declaration) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Declaration) GetWhat() isDeclaration_What {
@@ -379,7 +433,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[4]
+	mi := &file_twinsurge_register_register_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +445,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[4]
+	mi := &file_twinsurge_register_register_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +458,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Horizon) GetBefore() int64 {
@@ -447,7 +501,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[5]
+	mi := &file_twinsurge_register_register_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +513,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[5]
+	mi := &file_twinsurge_register_register_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +526,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Request) GetCall() isRequest_Call {
@@ -590,7 +644,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[6]
+	mi := &file_twinsurge_register_register_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +656,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[6]
+	mi := &file_twinsurge_register_register_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +669,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reply) GetReason() string {
@@ -671,7 +725,7 @@ type Have struct {
 
 func (x *Have) Reset() {
 	*x = Have{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[7]
+	mi := &file_twinsurge_register_register_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +737,7 @@ func (x *Have) String() string {
 func (*Have) ProtoMessage() {}
 
 func (x *Have) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[7]
+	mi := &file_twinsurge_register_register_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +750,7 @@ func (x *Have) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Have.ProtoReflect.Descriptor instead.
 func (*Have) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Have) GetDigest() uint64 {
@@ -728,7 +782,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[8]
+	mi := &file_twinsurge_register_register_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +794,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[8]
+	mi := &file_twinsurge_register_register_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +807,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Update) GetDigest() uint64 {
@@ -813,7 +867,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[9]
+	mi := &file_twinsurge_register_register_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +879,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[9]
+	mi := &file_twinsurge_register_register_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +892,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Archived) GetHead() isArchived_Head {
@@ -914,7 +968,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[10]
+	mi := &file_twinsurge_register_register_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +980,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[10]
+	mi := &file_twinsurge_register_register_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +993,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchiveChange) GetDropped() *Names {
@@ -967,7 +1021,7 @@ type Names struct {
 
 func (x *Names) Reset() {
 	*x = Names{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[11]
+	mi := &file_twinsurge_register_register_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1033,7 @@ func (x *Names) String() string {
 func (*Names) ProtoMessage() {}
 
 func (x *Names) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[11]
+	mi := &file_twinsurge_register_register_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1046,7 @@ func (x *Names) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Names.ProtoReflect.Descriptor instead.
 func (*Names) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Names) GetPolicies() []uint64 {
@@ -1021,7 +1075,7 @@ type ArchiveQuery struct {
 
 func (x *ArchiveQuery) Reset() {
 	*x = ArchiveQuery{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[12]
+	mi := &file_twinsurge_register_register_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1087,7 @@ func (x *ArchiveQuery) String() string {
 func (*ArchiveQuery) ProtoMessage() {}
 
 func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[12]
+	mi := &file_twinsurge_register_register_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1100,7 @@ func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
 func (*ArchiveQuery) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ArchiveQuery) GetCaps() bool {
@@ -1074,7 +1128,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[13]
+	mi := &file_twinsurge_register_register_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1140,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[13]
+	mi := &file_twinsurge_register_register_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1153,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchivePage) GetRecords() []*Archived {
@@ -1126,7 +1180,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[14]
+	mi := &file_twinsurge_register_register_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1192,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[14]
+	mi := &file_twinsurge_register_register_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1205,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Census) GetId() uint64 {
@@ -1175,7 +1229,7 @@ type CensusReturn struct {
 
 func (x *CensusReturn) Reset() {
 	*x = CensusReturn{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[15]
+	mi := &file_twinsurge_register_register_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1241,7 @@ func (x *CensusReturn) String() string {
 func (*CensusReturn) ProtoMessage() {}
 
 func (x *CensusReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[15]
+	mi := &file_twinsurge_register_register_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1254,7 @@ func (x *CensusReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusReturn.ProtoReflect.Descriptor instead.
 func (*CensusReturn) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CensusReturn) GetId() uint64 {
@@ -1258,7 +1312,10 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\x11settings_requests\x18\t \x03(\x06R\x10settingsRequests\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcf\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
+	"\aNumbers\x128\n" +
+	"\asignals\x18\x01 \x03(\v2\x1e.twinsurge.v1.PutSignalRequestR\asignals\x12\x1a\n" +
+	"\bproducts\x18\x02 \x03(\tR\bproducts\"\xcf\x01\n" +
 	"\vDeclaration\x128\n" +
 	"\x06signal\x18\x01 \x01(\v2\x1e.twinsurge.v1.PutSignalRequestH\x00R\x06signal\x12;\n" +
 	"\aproduct\x18\x02 \x01(\v2\x1f.twinsurge.v1.AddProductRequestH\x00R\aproduct\x12A\n" +
@@ -1344,76 +1401,78 @@ func file_twinsurge_register_register_proto_rawDescGZIP() []byte {
 	return file_twinsurge_register_register_proto_rawDescData
 }
 
-var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_twinsurge_register_register_proto_goTypes = []any{
 	(*Records)(nil),                  // 0: twinsurge.register.Records
 	(*Agreement)(nil),                // 1: twinsurge.register.Agreement
 	(*Catalog)(nil),                  // 2: twinsurge.register.Catalog
-	(*Declaration)(nil),              // 3: twinsurge.register.Declaration
-	(*Horizon)(nil),                  // 4: twinsurge.register.Horizon
-	(*Request)(nil),                  // 5: twinsurge.register.Request
-	(*Reply)(nil),                    // 6: twinsurge.register.Reply
-	(*Have)(nil),                     // 7: twinsurge.register.Have
-	(*Update)(nil),                   // 8: twinsurge.register.Update
-	(*Archived)(nil),                 // 9: twinsurge.register.Archived
-	(*ArchiveChange)(nil),            // 10: twinsurge.register.ArchiveChange
-	(*Names)(nil),                    // 11: twinsurge.register.Names
-	(*ArchiveQuery)(nil),             // 12: twinsurge.register.ArchiveQuery
-	(*ArchivePage)(nil),              // 13: twinsurge.register.ArchivePage
-	(*Census)(nil),                   // 14: twinsurge.register.Census
-	(*CensusReturn)(nil),             // 15: twinsurge.register.CensusReturn
-	nil,                              // 16: twinsurge.register.Catalog.SettingsEntry
-	nil,                              // 17: twinsurge.register.Horizon.KeptEntry
-	nil,                              // 18: twinsurge.register.CensusReturn.WatermarksEntry
-	(*v1.Cap)(nil),                   // 19: twinsurge.v1.Cap
-	(*v1.Policy)(nil),                // 20: twinsurge.v1.Policy
-	(*v1.Signal)(nil),                // 21: twinsurge.v1.Signal
-	(*v1.Product)(nil),               // 22: twinsurge.v1.Product
-	(*v1.PutSignalRequest)(nil),      // 23: twinsurge.v1.PutSignalRequest
-	(*v1.AddProductRequest)(nil),     // 24: twinsurge.v1.AddProductRequest
-	(*v1.UpdateSettingsRequest)(nil), // 25: twinsurge.v1.UpdateSettingsRequest
-	(*v1.SetCapRequest)(nil),         // 26: twinsurge.v1.SetCapRequest
-	(*v1.LiftCapRequest)(nil),        // 27: twinsurge.v1.LiftCapRequest
-	(*v1.PutPolicyRequest)(nil),      // 28: twinsurge.v1.PutPolicyRequest
+	(*Numbers)(nil),                  // 3: twinsurge.register.Numbers
+	(*Declaration)(nil),              // 4: twinsurge.register.Declaration
+	(*Horizon)(nil),                  // 5: twinsurge.register.Horizon
+	(*Request)(nil),                  // 6: twinsurge.register.Request
+	(*Reply)(nil),                    // 7: twinsurge.register.Reply
+	(*Have)(nil),                     // 8: twinsurge.register.Have
+	(*Update)(nil),                   // 9: twinsurge.register.Update
+	(*Archived)(nil),                 // 10: twinsurge.register.Archived
+	(*ArchiveChange)(nil),            // 11: twinsurge.register.ArchiveChange
+	(*Names)(nil),                    // 12: twinsurge.register.Names
+	(*ArchiveQuery)(nil),             // 13: twinsurge.register.ArchiveQuery
+	(*ArchivePage)(nil),              // 14: twinsurge.register.ArchivePage
+	(*Census)(nil),                   // 15: twinsurge.register.Census
+	(*CensusReturn)(nil),             // 16: twinsurge.register.CensusReturn
+	nil,                              // 17: twinsurge.register.Catalog.SettingsEntry
+	nil,                              // 18: twinsurge.register.Horizon.KeptEntry
+	nil,                              // 19: twinsurge.register.CensusReturn.WatermarksEntry
+	(*v1.Cap)(nil),                   // 20: twinsurge.v1.Cap
+	(*v1.Policy)(nil),                // 21: twinsurge.v1.Policy
+	(*v1.Signal)(nil),                // 22: twinsurge.v1.Signal
+	(*v1.Product)(nil),               // 23: twinsurge.v1.Product
+	(*v1.PutSignalRequest)(nil),      // 24: twinsurge.v1.PutSignalRequest
+	(*v1.AddProductRequest)(nil),     // 25: twinsurge.v1.AddProductRequest
+	(*v1.UpdateSettingsRequest)(nil), // 26: twinsurge.v1.UpdateSettingsRequest
+	(*v1.SetCapRequest)(nil),         // 27: twinsurge.v1.SetCapRequest
+	(*v1.LiftCapRequest)(nil),        // 28: twinsurge.v1.LiftCapRequest
+	(*v1.PutPolicyRequest)(nil),      // 29: twinsurge.v1.PutPolicyRequest
 }
 var file_twinsurge_register_register_proto_depIdxs = []int32{
-	19, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
-	20, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
-	4,  // 2: twinsurge.register.Records.horizon:type_name -> twinsurge.register.Horizon
+	20, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
+	21, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
+	5,  // 2: twinsurge.register.Records.horizon:type_name -> twinsurge.register.Horizon
 	1,  // 3: twinsurge.register.Records.agreement:type_name -> twinsurge.register.Agreement
 	2,  // 4: twinsurge.register.Agreement.agreed:type_name -> twinsurge.register.Catalog
 	2,  // 5: twinsurge.register.Agreement.proposed:type_name -> twinsurge.register.Catalog
-	21, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
-	22, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
-	16, // 8: twinsurge.register.Catalog.settings:type_name -> twinsurge.register.Catalog.SettingsEntry
-	23, // 9: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
-	24, // 10: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
-	25, // 11: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
-	17, // 12: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
-	26, // 13: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
-	27, // 14: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
-	28, // 15: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
-	12, // 16: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
-	3,  // 17: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
-	7,  // 18: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
-	19, // 19: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
-	20, // 20: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
-	8,  // 21: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
-	13, // 22: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
-	0,  // 23: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
-	20, // 24: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
-	19, // 25: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
-	11, // 26: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
-	9,  // 27: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
-	9,  // 28: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
-	18, // 29: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
-	11, // 30: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
-	11, // 31: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	22, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
+	23, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
+	17, // 8: twinsurge.register.Catalog.settings:type_name -> twinsurge.register.Catalog.SettingsEntry
+	24, // 9: twinsurge.register.Numbers.signals:type_name -> twinsurge.v1.PutSignalRequest
+	24, // 10: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
+	25, // 11: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
+	26, // 12: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
+	18, // 13: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
+	27, // 14: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
+	28, // 15: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
+	29, // 16: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
+	13, // 17: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
+	4,  // 18: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
+	8,  // 19: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
+	20, // 20: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
+	21, // 21: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
+	9,  // 22: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
+	14, // 23: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
+	0,  // 24: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
+	21, // 25: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
+	20, // 26: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
+	12, // 27: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
+	10, // 28: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
+	10, // 29: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
+	19, // 30: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
+	12, // 31: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
+	12, // 32: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_register_register_proto_init() }
@@ -1421,19 +1480,19 @@ func file_twinsurge_register_register_proto_init() {
 	if File_twinsurge_register_register_proto != nil {
 		return
 	}
-	file_twinsurge_register_register_proto_msgTypes[3].OneofWrappers = []any{
+	file_twinsurge_register_register_proto_msgTypes[4].OneofWrappers = []any{
 		(*Declaration_Signal)(nil),
 		(*Declaration_Product)(nil),
 		(*Declaration_Settings)(nil),
 	}
-	file_twinsurge_register_register_proto_msgTypes[5].OneofWrappers = []any{
+	file_twinsurge_register_register_proto_msgTypes[6].OneofWrappers = []any{
 		(*Request_SetCap)(nil),
 		(*Request_LiftCap)(nil),
 		(*Request_PutPolicy)(nil),
 		(*Request_SearchArchive)(nil),
 		(*Request_Declare)(nil),
 	}
-	file_twinsurge_register_register_proto_msgTypes[9].OneofWrappers = []any{
+	file_twinsurge_register_register_proto_msgTypes[10].OneofWrappers = []any{
 		(*Archived_Policy)(nil),
 		(*Archived_Cap)(nil),
 	}
@@ -1443,7 +1502,7 @@ func file_twinsurge_register_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_register_register_proto_rawDesc), len(file_twinsurge_register_register_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
