@@ -24,8 +24,31 @@ That costs one more round trip, and means that nothing can be declared while a b
 
 The next proposal waits until the last is settled. Otherwise two regions that set one setting to different values could overwrite each other until both calls timed out.
 
-**Not covered:** both regions losing an agreed catalog, as in a restore, or when one region is destroyed and the other's log 0 is then abandoned within moments of a declaration.
-Events that survive in other logs keep their number, which the next declaration reuses.
+## When both regions lose an agreed catalog
+
+That takes a restore, or one region destroyed and the other's log 0 abandoned. Events that survived in other logs or in ranges kept their number, and were read as the next declaration's.
+A second script showed the reverse: disks from before a restore brought their catalog back, and as the earlier it won, and renamed the signal that had its number since.
+
+| way | why not, or why |
+|---|---|
+| Skip the numbers that a lost life may have given | It may have given all 32 |
+| The name in every block | It costs every event, and checkpoints outlive the logs, so they would need it too |
+| The catalog in every log and checkpoint | A range would have to wait for log 0 before it counts another log's events, and a declaration for every log |
+| Nodes hand their catalog back | One that came late would rename what has been declared since |
+| **Ask the ranges before giving a number** | Chosen. No stored format changes |
+
+- Each node's progress report to log 0 has the names that it has heard, and the highest numbers that its ranges have ever counted.
+- A leader proposes no signal or product until every range of both regions has reported once in that region's term, having read all its logs that far. It needs no record of whether anything was lost, so the path runs in every cluster.
+- The proposal first declares any number that the catalog lacks: under its name if a node remembers it, and otherwise as `lost_N`, so the events can still be read.
+- Of two *agreed* catalogs the later wins. They can differ in their numbering only across such a loss.
+- A replayed tail leaves out, in a declared gap, events whose number was declared after their commit, or after their superseded log last exchanged entries.
+
+The cost is a report of at most 2 KB a second from each node, and that nothing new is numbered while a range has been down since log 0's last election.
+
+Left as they are: the last two rules go by commit times, as a restore does. A returning tail's policy that names a signal which is gone stops prices, with an error, until that name is declared or the policy replaced.
+A node that alone heard a lost name, reports nothing, and takes a send in the second before it hears the next catalog would still misnumber that send.
+
+`TestEventsThatOutliveTheirDeclarationKeepItsNumber` and `TestDisksFromBeforeARestoreRenameNothing` in internal/harness/sim failed before.
 
 ## Every node takes it, once the call has returned
 

@@ -5,14 +5,20 @@ The history had listed four publications, and then listed one. They lay in the d
 
 **Cause.** Since [STATE-35](STATE-35-a-dormant-life-spoils-checkpoints.md), a range that follows a dormant life was not saved at all, for however long the rebuild took to come.
 
-**Fix.** A range is cut just before the first frame of a dormant life, and the next round of checkpoints stores that cut. Its positions are in the earlier history, so the abandoned disks still go on from it.
+**The first fix** cut a range just before the first frame of a dormant life, and held that cut for the next round, up to 15 s later.
+It saved nothing if that write failed, if a checkpoint was being written at the override, if the range had last read a log without a leader, or if another log was dormant already.
+
+**Fix.** Prices no longer wait for the windows. While those can't be saved, each round stores the present prices beside the last checkpoint's windows and positions, and `Position.Foreseen` says how far they go.
+A holder's early step had needed that already, so a replay passes over them, and a log of another history refuses them. A round also begins at once when a log goes on without entries that a range has read. The held cut is gone.
 
 | instead | why not |
 |---|---|
 | Save the dormant life if the range holds lost prices | That is STATE-35 again, and risks a range's totals for a few prices |
 | Stop reading until the range is saved | A full disk would stop it for good, and the rebuild with it |
+| Add them as returned pages | A page has no place in a log, so a restore could not refuse it |
+| Write each step to the range's disk as it comes | A second log for every range, against the loss of a majority of disks and of both replicas' memory together |
 
-**What is left.** Such prices are on no surviving disk until that round, at most 15 s later. They stay in memory if that write fails, if a checkpoint that lacks them is still being written at the override,
-if the range last read a log without a leader, or if another log was dormant already. A restart of the replicas then loses them, in the gap, as promise 8 allows of what was only on lost disks.
+**What no checkpoint can do.** A price is only in the log and in memory until the next round. If the log's disks and the replicas go within that time, it was only on disks that were lost, as promise 8 allows.
+If one replica alone kept it, a move of that replica before the rebuild drops it too. A draft of the second test, whose restart came before the log's first new entry, showed both.
 
-**Test.** `TestPricesThatOnlyRangesHoldOutlastARestartBeforeTheRebuild` in internal/harness/sim. One of its two seeds failed before; in the other, a replica had saved them in time.
+**Tests.** `TestPricesThatOnlyRangesHoldOutlastARestartBeforeTheRebuild` and `TestPricesThatOnlyRangesHoldAreSavedAsSoonAsTheLogGoesOnWithoutThem` in internal/harness/sim.
