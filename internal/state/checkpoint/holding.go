@@ -39,7 +39,7 @@ type holding struct {
 	inquiry     *inquiry
 	transfer    *transfer
 	pinned      *Manifest  // being fetched, perhaps over several transfers
-	source      actor.Addr // the replica that a keeper follows
+	source      actor.Addr // the replica of this region that a keeper or a passive standby follows
 	adoptedAt   time.Duration
 	repairTried bool
 }
@@ -67,7 +67,7 @@ func (h *holding) sound() bool { return h.saved != nil && !h.damaged && !h.stuck
 // Logs are trimmed behind a sound one, so that never gives way to a lower.
 func (h *holding) improvedBy(m *Manifest) bool {
 	if h.sound() {
-		return m.At.covers(h.saved.At) && !h.saved.At.covers(m.At)
+		return m.At.covers(h.saved.At) && (!h.saved.At.covers(m.At) || m.At.foreseen() > h.saved.At.foreseen())
 	}
 	return !h.stuck.deadEnd(m.At)
 }
