@@ -123,6 +123,28 @@ func TestASilentNodeHoldsFewCallsAndHearsThatTheyAreGivenUp(t *testing.T) {
 	}
 }
 
+func TestOnlyAnOverloadedNodeIsKeptToFewConnections(t *testing.T) {
+	const calls = 2 * overloadedConnections
+	r, release := newRig(t, time.Minute), make(chan struct{})
+	r.server.Handle = func(ctx context.Context, call *Call) {
+		r.held.Add(1)
+		<-release
+		r.handle(ctx, call)
+	}
+	var callers sync.WaitGroup
+	for range calls {
+		callers.Go(func() { _ = r.call(t.Context(), GetCell, "x") })
+	}
+	await(t, "every call has a connection", func() bool { return r.held.Load() == calls })
+	close(release)
+	callers.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.open > overloadedConnections {
+		t.Errorf("%d connections outlasted the refusals", r.open)
+	}
+}
+
 func TestCallsInTurnDoNotSpillIntoHTTPUnlessTheNodeTakesNone(t *testing.T) {
 	r := newRig(t, time.Minute)
 	call := func() error {

@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	// maxConnections is for one node. A slow one makes calls pile up, and a connection for each would finish
-	// off both sides. But a call over HTTP costs that node several times as much, so few must spill there.
-	maxConnections = 64
+	// maxConnections is for one node. In a failover its calls wait for the twin or for a lease, and then hundreds are open at once.
+	// At an overloaded node they pile up without end, and a connection for each would finish off both sides,
+	// so for timing.Stuck after such a refusal the node gets only overloadedConnections.
+	maxConnections, overloadedConnections = 256, 64
 
 	dialLimit = 3 * time.Second
 	// The least time from one dial to the next: after a success, a failure, and a refusal to upgrade.
@@ -51,6 +52,8 @@ type Pool struct {
 	open     int           // idle, in use or being dialled
 	dialAt   time.Time     // no dial starts sooner
 	sweeping bool
+
+	overloadedAt time.Time // when the node last refused a call for that reason
 
 	waiters []chan *connection // calls in turn, the newest last
 	broken  atomic.Bool        // a dial or a call has failed, and no call has been answered since
@@ -103,11 +106,15 @@ func (p *Pool) Call(ctx context.Context, method Method, request, answer proto.Me
 	if err == nil {
 		err = readAnswer(c.in, answer)
 	}
-	_, wasRefused := err.(*refusal.Error)
+	refused, wasRefused := err.(*refusal.Error)
 	switch kept := c.unanswered.CompareAndSwap(call, 0); {
 	case kept && (err == nil || wasRefused):
 		p.broken.Store(false)
-		p.put(c)
+		if wasRefused && refused.Reason == refusal.Overloaded && p.noteOverload() {
+			p.drop(c)
+		} else {
+			p.put(c)
+		}
 		return err
 	case kept:
 		p.broken.Store(true)
@@ -117,6 +124,14 @@ func (p *Pool) Call(ctx context.Context, method Method, request, answer proto.Me
 	}
 	p.drop(c)
 	return ctx.Err()
+}
+
+// noteOverload lowers the limit, and reports whether more connections than that are open.
+func (p *Pool) noteOverload() (tooMany bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.overloadedAt = time.Now()
+	return p.open > overloadedConnections
 }
 
 // Prefer returns a method that calls on one of p's connections if any is free, and otherwise over HTTP.
@@ -183,7 +198,7 @@ func (p *Pool) await(ctx context.Context) *connection {
 // dialIfDue is called with the lock held. For waiters it comes back when a dial is due.
 func (p *Pool) dialIfDue() {
 	switch now := time.Now(); {
-	case p.open >= maxConnections:
+	case p.open >= maxConnections, p.open >= overloadedConnections && now.Sub(p.overloadedAt) < timing.Stuck:
 	case now.After(p.dialAt):
 		p.open, p.dialAt = p.open+1, now.Add(dialLimit)
 		go p.dial()
