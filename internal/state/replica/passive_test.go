@@ -35,15 +35,18 @@ func TestAPassiveStandbyIsPreloadedUnlessItsLoadIsShort(t *testing.T) {
 		g.coldLoad = coldLoad
 		silence := g.restartPassive()
 		preloaded := g.host.preloads[id].windows
-		if _, err := g.read(); refusal.ReasonOf(err) != refusal.Elsewhere || g.replayed > 0 || !g.host.Ready() || (preloaded != nil) != wantPreloaded {
+		if _, err := g.read(); refusal.ReasonOf(err) != refusal.Passive || g.replayed > 0 || !g.host.Ready() || (preloaded != nil) != wantPreloaded {
 			t.Fatalf("with %v: %v, %d events counted, preloaded is %t: %v", coldLoad, err, g.replayed, preloaded != nil, g.host.Status())
 		}
 		silence()
 		g.speed = 0
 		g.Run(1100 * time.Millisecond)
+		replaying := g.host.slots[id].Load()
+		replaying.mu.Lock() // a refusal must not wait for the replay
 		if _, err := g.read(); refusal.ReasonOf(err) != refusal.Waking {
 			t.Errorf("in the replay, a read got %v", err)
 		}
+		replaying.mu.Unlock()
 		g.speed = 1000
 		g.Run(300 * time.Millisecond)
 		if g.checkLevel(); wantPreloaded && g.host.slots[id].Load().windows != preloaded {
