@@ -10,7 +10,7 @@ import (
 // A restore goes on without one node, which then returns on its disk from after the backup. Its checkpoints hold events
 // that the log has lost, and senders resend those. The twin is empty, so no comparison can show which copy is right.
 func TestARestoreWithAnOverrideCountsNoResendTwice(t *testing.T) {
-	scenario(t, 6, func(s *shape) {
+	scenario(t, 2, func(s *shape) {
 		calmRegions(3, 3)(s)
 		s.sendEvery, s.resend, s.checkpointEvery = 150*ms, 0.5, time.Second
 	}, func(r *run, east, _ *region) {

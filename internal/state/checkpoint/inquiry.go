@@ -255,7 +255,7 @@ func (c *Manager) takeBest(h *holding, q *inquiry) {
 // to fetch is what keeps a keeper with one of them.
 func (c *Manager) best(h *holding, offers []offer) (best offer, found bool) {
 	// A region that is rebuilt from a strayed copy comes to agree with that copy, which would then pass for sound.
-	if slices.ContainsFunc(offers, func(o offer) bool { return c.abroad(o) && o.advancing && !o.At.strayed() }) {
+	if !c.twinHasOnlyStrayed(h, offers) {
 		offers = slices.DeleteFunc(offers, func(o offer) bool { return c.abroad(o) && o.At.strayed() })
 	}
 	offers = slices.DeleteFunc(offers, func(o offer) bool { return h.stuck.deadEnd(o.At) || h.setBackBy(o) })
@@ -278,6 +278,16 @@ func (c *Manager) best(h *holding, offers []offer) (best offer, found bool) {
 		cost = func(offer) int64 { return 0 }
 	}
 	return slices.MinFunc(offers, func(a, b offer) int { return cmp.Or(cmp.Compare(cost(a), cost(b)), byAge(b, a)) }), true
+}
+
+// twinHasOnlyStrayed reports whether every replica of the range in the other region has offered a strayed copy.
+func (c *Manager) twinHasOnlyStrayed(h *holding, offers []offer) bool {
+	if c.view.Twin == nil || int(h.id) >= len(c.view.Twin.Ranges) {
+		return false
+	}
+	return !slices.ContainsFunc(c.view.Twin.Ranges[h.id].Replicas, func(node string) bool {
+		return !slices.ContainsFunc(offers, func(o offer) bool { return c.abroad(o) && o.from.Node == node && o.At.strayed() })
+	})
 }
 
 // awaits reports whether a silent peer may yet offer a checkpoint. A node that an operator has removed is not waited for:
