@@ -29,7 +29,9 @@ func randomPlan(rng *rand.Rand, version uint64) *plan.Plan {
 			p.Members = append(p.Members, plan.Member{Name: name, PeerAddr: name, Down: rng.IntN(4) == 0, Coordinator: rng.IntN(4) == 0})
 		}
 	}
-	for range small.Shards {
+	added := rng.IntN(3)
+	p.Adding = rng.IntN(added + 1)
+	for range small.Shards + added {
 		at := rng.IntN(2)
 		p.Shards = append(p.Shards, plan.Shard{Nodes: names[at : at+3], Founders: names[:3]})
 	}

@@ -60,6 +60,8 @@ var Bugs = []Bug{
 		"min(count.Own, count.Twin) > self", "count.Own >= self", "lost:"},
 	{"the ranges aren't told of an added log", "log/ledger/frontier.go",
 		"i.Shards = int(p.GetShards())", "", "lost:"},
+	{"a region is rebuilt from a strayed copy", "state/checkpoint/inquiry.go",
+		"!c.twinHasOnlyStrayed(h, offers)", "false", "invented:"},
 	{"digests that differ go unnoticed", "log/digest/judge.go",
 		"differ || d.differs && !equal", "false && equal", "(lost|invented|diverged):"},
 	{"a log that has forgotten what its twin holds goes unnoticed", "log/recovery/continuity.go",

@@ -25,6 +25,7 @@ var scenarios = map[string]string{
 	"a log that has forgotten what its twin holds goes unnoticed": "WhatTheTwinHoldsComesBackAfterAnOverride",
 	"an added log takes events before it is counted":              "AnAddedLogTakesNothingUntilItIsCounted",
 	"the ranges aren't told of an added log":                      "AnAddedLogTakesNothingUntilItIsCounted",
+	"a region is rebuilt from a strayed copy":                     "ARestoreWithAnOverrideCountsNoResendTwice",
 	"digests that differ go unnoticed":                            "RangesThatCountWhatNoLogHoldsAreFound",
 	"a log starts over before its twin has all of it":             "ARebuildInPlaceWaitsForWhatIsOnItsWay",
 	"a lease has no margin for drift":                             "ALeaseEndsBeforeALogWithAFastClockExpiresIt",

@@ -235,3 +235,16 @@ func TestSeedsInWhichLogsAreAdded(t *testing.T) {
 		t.Error("no added log took an event")
 	}
 }
+
+// A log starts only with all of its founders.
+func TestAnAddedLogOutlivesAFounderThatNeverStartedIt(t *testing.T) {
+	scenario(t, 1, func(s *shape) { growable(s); s.nodes, s.replaceAfter = 4, 3*time.Second }, func(r *run, east, _ *region) {
+		for r.growTo(3); len(east.plan.Shards) == 1; {
+			r.pass(ms)
+		}
+		founder := east.find(east.plan.Shards[1].Founders[1])
+		founder.gone = true
+		founder.Kill()
+		r.useAddedLogs()
+	})
+}

@@ -33,8 +33,8 @@ type Host struct {
 	Wall func() event.Millis
 	// Inspect returns an entry's commit time, or zero, and its Scope. Nil takes every entry to outdate everything.
 	Inspect func(data []byte) (event.Millis, Scope)
-	// Added says that the log was added to a running cluster, so no operator attends its founding.
-	Added bool
+	// Adding reports whether the log was added to a running cluster, where no operator attends its founding, and has yet to open. It may be nil.
+	Adding func() bool
 }
 
 // mark is what a replica knew when a flush began. It is stored only once that flush has succeeded.

@@ -94,13 +94,18 @@ func (g *Group) meet(from string, theirs rival) {
 		}
 		g.log.SetState(state)
 		g.proof = proof{} // of a roster that the later lineage has replaced
-	case g.inForce(theirs) && (blank || theirs.chosenOver(state.Lineage)), blank && g.host.Added && g.unelected() && g.neverOpened():
+	case g.inForce(theirs) && (blank || theirs.chosenOver(state.Lineage)):
+		g.join(theirs)
+	case (blank && g.unelected() || theirs.verdict == quorumpb.Verdict_VERDICT_ADMITTED) && g.neverOpened():
 		g.join(theirs)
 	}
 }
 
-// neverOpened reports whether the log is whole, and no entry has a commit time. Two such foundings could otherwise wait for each other for good.
+// neverOpened reports whether this is an added log in which no entry has a commit time. No operator would choose another over it.
 func (g *Group) neverOpened() bool {
+	if g.host.Adding == nil || !g.host.Adding() || g.log.Damaged() {
+		return false
+	}
 	for index := g.applied + 1; index <= g.log.Last().Index; index++ {
 		e, err := g.log.Entry(index)
 		if err != nil {
@@ -112,7 +117,7 @@ func (g *Group) neverOpened() bool {
 			}
 		}
 	}
-	return g.machine.Standing() < quorumpb.Standing_STANDING_PAIRED && !g.log.Damaged()
+	return true
 }
 
 func (g *Group) running() bool { return g.Leader() != "" && !g.leaderless() }

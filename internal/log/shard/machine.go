@@ -81,7 +81,6 @@ func (s *Shard) Standing() quorumpb.Standing {
 	switch p := s.ledger.Pairing(); {
 	case p.GetShadowFrom() != 0:
 		return quorumpb.Standing_STANDING_REBUILT
-	case s.added() && p.GetPhase() == shardpb.Phase_PHASE_PAIRING: // its twin may pair with another, and no rebuild marks that
 	case p.GetTwinIncarnation() != 0:
 		return quorumpb.Standing_STANDING_PAIRED
 	}
