@@ -309,6 +309,23 @@ class ClusterTest(unittest.TestCase):
         ack = client.send("misspelt", 0, events[:-1])
         self.assertEqual((ack.accepted, ack.duplicates), (2, 20_000))
 
+    def test_with_added_shards_a_fresh_producer_spreads_its_events(self):
+        cell, client = "892a100d2d7ffff", self.connect("east")
+        fresh, named = Producer(client), Producer(client, source="named")
+        fresh.produce(**request(cell, 0))
+        command("settings", "set", "--total-shards", "5")
+        deadline = time.monotonic() + PATIENCE
+        while client.spread("a") == "a":
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.2)
+            client._learn_routes()
+        fresh.flush()
+        for producer in fresh, named:
+            producer.produce(**request(cell, 1))
+        self.assertEqual((fresh.flush().accepted, named.flush().accepted), (2, 1))
+        self.assertRegex(fresh.source, "~5shards-")
+        self.assertEqual(named.source, "named")
+
     def test_a_bad_event_costs_a_producer_only_that_event(self):
         cell, client = "892a100d223ffff", self.connect("east")
         events = [request(cell, actor) for actor in range(2000)]
