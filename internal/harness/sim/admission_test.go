@@ -47,7 +47,7 @@ func (n *server) offer(log event.Shard) error {
 		seq = r.Rand.Uint64()
 	}
 	unanswered := errors.New("no answer")
-	answer, send := unanswered, r.ledger.Send([]*audit.Fact{r.ledger.Add(e)}, n.Region, r.Elapsed())
+	answer, send := unanswered, r.ledger.Send([]*audit.Fact{r.ledger.Add(e)}, n.Region, log, r.Elapsed())
 	n.Post(n.addr(actor.Log, log), &shard.Append{Spans: []event.Span{event.NewSpan("offer", seq, []event.Event{e})}, Done: func(ack shard.Ack, err error) {
 		if answer = err; err == nil {
 			send.Ack(ack.Commit, r.Now())

@@ -48,8 +48,8 @@ type batch struct {
 	to    *region
 	try   int // the latest attempt; negative once the client is finished with it
 
-	rival    *batch  // the same identities with other content
-	storedBy [2]bool // the regions that took it as new, in their first life
+	rival    *batch // the same identities with other content
+	storedBy [2]int // by region: zero unless that took it as new, and then one more than the losses that it had had
 }
 
 func (r *run) startClients() {
@@ -173,7 +173,7 @@ func (r *run) attempt(b *batch, n *server) {
 	if again(sendTimeout, nil); !n.Running() {
 		return
 	}
-	send, life := r.ledger.Send(b.facts, n.Region, r.Elapsed()), n.life
+	send, life := r.ledger.Send(b.facts, n.Region, shardID, r.Elapsed()), n.life
 	n.Post(n.addr(actor.Log, shardID), &shard.Append{Spans: []event.Span{b.Span}, Done: func(ack shard.Ack, err error) {
 		refused, _ := errors.AsType[*refusal.Error](err)
 		switch {
@@ -216,8 +216,10 @@ func (r *run) acknowledged(b *batch, send *audit.Send, ack shard.Ack, by *server
 	if ack.Accepted+ack.Duplicates != b.Count {
 		r.fail(fmt.Errorf("miscounted: %s answered %d events with %+v", by.Name, b.Count, ack))
 	}
-	if b.rival != nil && ack.Accepted > 0 && !r.excuses.Grant("reuse_after_loss", by.region.incarnation != 0 || by.region.forfeited) {
-		if b.storedBy[by.Region] = true; b.rival.storedBy[by.Region] {
+	if b.rival != nil && ack.Accepted > 0 {
+		b.storedBy[by.Region] = 1 + len(by.region.lost)
+		rival := b.rival.storedBy[by.Region]
+		if rival != 0 && !r.excuses.Grant("reuse_after_loss", rival != b.storedBy[by.Region] || by.region.unmended) {
 			r.fail(fmt.Errorf("reuse unnoticed: the %v took two events as seq %d", by.Region, b.FirstSeq))
 		}
 	}

@@ -479,7 +479,7 @@ func TestTakeoversAreInOrderOnceTheClocksAreRightAgain(t *testing.T) {
 		scenario(t, 1, calmRegions(3, 1), func(r *run, east, _ *region) {
 			const year = 365 * 24 * 3600 * 1000
 			first, second := r.regions[id], r.regions[id.Twin()]
-			r.prices.Unordered = true // the east takes over from a living twin, so that both know of it
+			r.disorder() // the east takes over from a living twin, so that both know of it
 			east.takeOverAfter(zone.TermAt(r.Now() + year))
 			heal, restoreSecond := cutRegions(first, 0), losePowerEverywhere(second, 0)
 			term := first.takeOverAfter(0)

@@ -160,7 +160,7 @@ func TestATakeoverIsObeyedByALogThatItsTwinHoldsBack(t *testing.T) {
 // Each order used to wait longer for old answers to lapse than its sender waits for an order, so the command never ended.
 func TestATakeoverEndsThoughItsTwinHoldsARestartedLogBack(t *testing.T) {
 	steered(t, calmRegions(3, 3), func(r *run, east *region, _ []event.Cell) {
-		r.prices.Unordered = true
+		r.disorder()
 		west := east.twin()
 		for _, n := range r.nodes() {
 			n.Reboot()

@@ -21,7 +21,7 @@ func TestALeaderThatReturnsStoresWhatItCouldNotCommit(t *testing.T) {
 		a, e := east.leader(), event.Event{Time: r.Now(), Cell: r.clients.cells[0], Kind: event.RideRequest}
 		s := &source{name: "stranded", facts: []*audit.Fact{r.ledger.Add(e)}}
 		heal := r.Network.Sever(func(from, to *world.Machine) bool { return from == a.Machine || to == a.Machine })
-		r.ledger.Send(s.facts, east.id, r.Elapsed())
+		r.ledger.Send(s.facts, east.id, 0, r.Elapsed())
 		a.Post(a.addr(actor.Log, 0), &shard.Append{Spans: []event.Span{event.NewSpan(s.name, 0, []event.Event{e})}, Done: func(shard.Ack, error) {}})
 		r.pass(5 * time.Second)
 		heal()

@@ -52,6 +52,7 @@ func restoreBackup(g *region, d time.Duration) func() {
 func (g *region) restoreAfter(d time.Duration) map[*server]diskCopy {
 	r := g.run
 	backup, plans, nodes, forget := g.copyEveryDisk(), g.plans, g.present(), r.ledger.BackUp(g.id)
+	crossed := [2]event.Millis{r.ledger.Crossed(event.East), r.ledger.Crossed(event.West)}
 	if r.pass(d); !g.mayForfeit() || g.forfeited || !slices.Equal(nodes, g.present()) {
 		return nil
 	}
@@ -59,8 +60,11 @@ func (g *region) restoreAfter(d time.Duration) map[*server]diskCopy {
 	g.twin().wipe()
 	forget(r.Elapsed())
 	r.prices = r.prices.Restored(zone.RestoreTermAt(r.Now()))
-	g.plan, g.plans, g.seat, g.twinPrices = plans[len(plans)-1], slices.Clip(plans), nil, nil
-	g.incarnation, g.restored, g.copied, g.lostAt = g.incarnation+1, true, 0, r.Now()
+	g.plan, g.plans, g.seat = plans[len(plans)-1], slices.Clip(plans), nil
+	g.incarnation, g.restored, g.copied = g.incarnation+1, true, 0
+	for _, either := range r.regions {
+		either.noteLoss(crossed[either.id])
+	}
 	g.backedUpAt, g.restoredAt = backup[nodes[0]].at, r.Elapsed()
 	for _, n := range nodes {
 		n.restore(backup[n])

@@ -106,7 +106,7 @@ func resumeOldDisks(g *region, d time.Duration) func() {
 	goBack()
 	g.putBack = true
 	g.forfeit()
-	r.prices.Unordered = true // the copies may lack a move of a zone
+	r.disorder() // the copies may lack a move of a zone
 	r.prices.Abandon(r.Elapsed(), r.Elapsed()+abandonLasts)
 	for _, n := range g.present() {
 		n.restore(copies[n])
@@ -117,7 +117,7 @@ func resumeOldDisks(g *region, d time.Duration) func() {
 }
 
 // noteCopy goes with a copy of every disk. It returns a function that tells the judge that the copies are put back.
-// The loss needs a gap if each of the twin's logs has merged an entry that is later than the copies.
+// A log's loss needs a gap if its twin has merged an entry that is later than the copies.
 func (g *region) noteCopy() (goBack func()) {
 	r := g.run
 	copied := max(g.closed(), r.Now()) + event.Millis(2*timing.Skew.Milliseconds()) // past any entry that was not yet applied
@@ -126,11 +126,7 @@ func (g *region) noteCopy() (goBack func()) {
 		for _, s := range g.twin().shards() {
 			merged[s.Shard] = max(merged[s.Shard], event.Millis(s.TwinClosedMs))
 		}
-		if slices.Min(merged) > copied {
-			r.ledger.LoseRegion(g.id, r.Elapsed())
-		} else {
-			r.ledger.PutBack(g.id, r.Elapsed())
-		}
+		r.ledger.PutBack(g.id, r.Elapsed(), func(log event.Shard) bool { return merged[log] > copied })
 	}
 }
 

@@ -101,7 +101,7 @@ func (g *region) copyDisks() (putBack func()) {
 	}
 	return func() {
 		goBack()
-		g.forfeited = true
+		g.forfeited, g.unmended = true, true
 		for i, c := range copies {
 			g.nodes[i].restore(c)
 			g.nodes[i].start()

@@ -62,7 +62,8 @@ func TestOldDisksVouchForNoPricesUntilTheyHearTheTwin(t *testing.T) {
 			cells, release := east.holdStill()
 			putBack := east.snapshotInASurge(cells[0])
 			r.pass(15 * time.Second)
-			east.spared, r.prices.Unordered = true, true
+			r.disorder()
+			east.spared = true
 			heal, sink := done, &follower{cell: cells[0]}
 			if cut {
 				heal = cutRegions(east, 0)
@@ -93,7 +94,7 @@ func TestOldDisksThatAreToldToPriceGiveNoOldEpoch(t *testing.T) {
 			last := east.awaitPrice(cells[0])
 			defer cutRegions(east, 0)()
 			putBack()
-			r.prices.Unordered = true                              // the west runs on
+			r.disorder()                                           // the west runs on
 			r.prices.Abandon(r.Elapsed(), r.Elapsed()+time.Minute) // the price can't but jump
 			if east.insist(order, func() {}); !east.expectNothingBefore(last) {
 				r.fail(errors.New("the east doesn't resume"))
@@ -120,7 +121,8 @@ func TestWhatDisksFromBeforeARebuildPublishedStaysInTheHistory(t *testing.T) {
 			r.await(r.unhealthy)
 			r.crowd(west, cells[0], event.RideRequest)
 			r.pass(10 * time.Second)
-			r.prices.Unordered, west.spared = true, true
+			r.disorder()
+			west.spared = true
 			for _, n := range west.nodes {
 				n.Kill()
 			}

@@ -29,6 +29,7 @@ const (
 
 // attend does what status asks of an operator, and no more.
 func (r *run) attend() {
+	r.noteAgreement()
 	for _, g := range r.regions {
 		if g.unattended {
 			continue
@@ -40,7 +41,7 @@ func (r *run) attend() {
 				r.Reached["a log waits for checkpoints"] = 1
 			}
 			// Only then may a range have lost every checkpoint.
-			lost = lost || r.excuses.Grant("abandon_lost_entries", s.LostEntries) || s.AheadAlone != "" && r.excuses.Grant("range_lost", g.forfeited)
+			lost = lost || r.excuses.Grant("abandon_lost_entries", s.LostEntries) || s.AheadAlone != "" && r.excuses.Grant("range_lost", g.unmended)
 			if s.TrimmedMs > 0 {
 				r.Reached["log trimmed"] = 1
 			}
@@ -61,7 +62,7 @@ func (r *run) attend() {
 			r.Reached["lost entries given up"] = 1
 		}
 		if len(missing) > 0 || lost {
-			if r.Reached["override"]++; g.forfeited {
+			if r.Reached["override"]++; g.unmended {
 				g.forfeitUncopied()
 			}
 			g.overridden, g.badUntil = true, r.Elapsed()+abandonLasts
@@ -231,6 +232,9 @@ func (r *run) noteTakeover(from actor.Addr, line slog.Record) {
 	if line.Message != shard.HoldsTakeover || !r.regions[from.Region].toldToTakeOver {
 		return
 	}
+	if r.falseWord {
+		r.disorder()
+	}
 	c := &r.shape.cluster
 	for term := range line.Attrs {
 		r.prices.Takeover(term.Value.Uint64(), func(cell event.Cell) bool { return c.RangeOf(cell).LeaseShard(c.Shards) == from.Shard })
@@ -398,7 +402,7 @@ func takeOver(g *region, d time.Duration) func() {
 }
 
 func takeOverByMistake(g *region, _ time.Duration) func() {
-	g.run.prices.Unordered = true
+	g.run.disorder()
 	g.order(takeOverOrder, func(error) {})
 	return done
 }
@@ -427,6 +431,7 @@ func (g *region) wipe() {
 		n.former, n.copies = append(n.former, n.copies...), nil
 	}
 	g.plan, g.plans, g.seat, g.established, g.diskBudget = nil, nil, nil, false, diskBudget{}
-	g.twinPrices, g.copied, g.lostAt = nil, 0, g.run.Now()
+	g.copied = 0
+	g.noteLoss(g.run.ledger.Crossed(g.id))
 	g.incarnation++
 }

@@ -42,7 +42,7 @@ func (r *run) readPrice(n *server, cell event.Cell) bool {
 		return false
 	}
 	r.fail(r.checkSurvey(n, &got))
-	read := &priceRead{n: n, id: n.id, got: got, at: r.Elapsed(), now: r.Now()}
+	read := &priceRead{n: n, id: n.id, got: got, at: r.Elapsed(), now: r.Now(), twinHad: r.ledger.Crossed(n.Region)}
 	r.priceReads = append(r.priceReads, read)
 	settle := func(given bool) {
 		read.settled, read.given = true, given
@@ -72,6 +72,7 @@ type priceRead struct {
 	got            board.Publication
 	at             time.Duration
 	now            event.Millis // the true time
+	twinHad        event.Millis // see showing
 	settled, given bool
 }
 

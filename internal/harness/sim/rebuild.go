@@ -45,9 +45,10 @@ func (g *region) forfeit() {
 // forfeitUncopied is for an override that goes on from a sound disk. What every replica had is still owed.
 func (g *region) forfeitUncopied() {
 	g.forfeited = true
-	g.twinPrices = nil
+	g.unmended = true
+	g.run.unsettle()
 	g.run.ledger.LoseAfter(g.id, g.copied, g.run.Elapsed())
-	g.lostAt = g.run.Now()
+	g.noteLoss(g.run.ledger.Crossed(g.id))
 }
 
 // noteCopied finds the commit time up to which every log is on all its replicas.
@@ -67,7 +68,7 @@ func (g *region) noteCopied() {
 }
 
 // mayDiffer reports whether the region may be found to have lost something. After an override it can't tell what a restore gave up from what that did.
-func (g *region) mayDiffer() bool { return g.forfeited || g.restored && g.overridden }
+func (g *region) mayDiffer() bool { return g.unmended || g.restored && g.overridden }
 
 // attendRebuild does what "region rebuild" would, if status asks for it.
 func (g *region) attendRebuild() {
@@ -80,6 +81,8 @@ func (g *region) attendRebuild() {
 	lacksPrices := some(func(s *apiv1.ShardStatus) bool { return len(s.LackingPrices) > 0 })
 	if lacksPrices {
 		r.Reached["a log has forgotten only prices"] = 1
+		g.unmended = g.forfeited // no comparison covers prices, so a range may report their loss after one
+		g.twin().unmended = g.twin().forfeited
 	}
 	if len(status.GetDifferingRanges()) > 0 || forgetful || lacksPrices {
 		if r.Reached["regions found to differ"] = 1; !r.excuses.Grant("regions_differ", g.mayDiffer() || g.twin().mayDiffer()) {
@@ -93,11 +96,11 @@ func (g *region) attendRebuild() {
 		r.Reached["rebuild that could not end"] = 1
 	}
 	if slices.ContainsFunc(status.GetProblems(), func(p *apiv1.Problem) bool { return strings.Contains(p.What, "no node has a checkpoint") }) {
-		if r.Reached["range without a checkpoint"] = 1; !r.excuses.Grant("range_lost", g.forfeited) {
+		if r.Reached["range without a checkpoint"] = 1; !r.excuses.Grant("range_lost", g.unmended) {
 			r.fail(fmt.Errorf("false alarm: the %v says that it has lost a range: %v", g.id, status.Ranges))
 		}
 	}
-	if g.established && some(func(s *apiv1.ShardStatus) bool { return s.Pairing == "refused" }) && r.excuses.Grant("log_refused", g.forfeited) {
+	if g.established && some(func(s *apiv1.ShardStatus) bool { return s.Pairing == "refused" }) && r.excuses.Grant("log_refused", g.unmended) {
 		g.forfeit() // overrides have left nothing of that log
 		g.established, g.startedOver = false, true
 	}
@@ -121,9 +124,9 @@ func (g *region) attendClocks() {
 	if !r.shape.wildClocks || g.aheadBy() < recoverWithin*2/3 || g.spared || slices.ContainsFunc(r.nodes(), wrong) {
 		return
 	}
-	if twin.closed()-r.Now() > timing.Ahead || !twin.established || r.storm.takingOver {
+	if twin.closed()-r.Now() > timing.Ahead || !twin.established {
 		r.outOfTime, r.Reached["no sound twin for a region that ran ahead"] = true, 1
-	} else if r.excuses.Grant("wipe_after_wrong_clocks", twin.leader() != nil) {
+	} else if r.excuses.Grant("wipe_after_wrong_clocks", twin.leader() != nil && !r.storm.takingOver) {
 		r.strike(fault{"wipe after wrong clocks", loseRegion}, g, time.Second)
 	}
 }
@@ -147,7 +150,7 @@ func (g *region) startOver() {
 
 // wipeIfTold is for a region that an override has taken back to before it started over.
 func (g *region) wipeIfTold(refusal error) {
-	if refusal != nil && strings.Contains(refusal.Error(), "stop all its nodes, and start them on empty disks") && g.run.excuses.Grant("wipe_after_abandon", g.forfeited) {
+	if refusal != nil && strings.Contains(refusal.Error(), "stop all its nodes, and start them on empty disks") && g.run.excuses.Grant("wipe_after_abandon", g.unmended) {
 		g.run.After(0, func() { g.run.strike(fault{"wipe after an override", loseRegion}, g, time.Second) })
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
@@ -27,12 +28,16 @@ type showing struct {
 	first, last event.Millis
 	asOf        [2]event.Millis // the least and the greatest that came with it
 	latestDate  event.Millis    // see run.latestDate
+	twinHad     event.Millis    // at the last read, the twin had the region's entries up to this commit time
 }
 
-// mayBeLost goes by its making too, as a range that outlives its log's entries gives their last publication again.
+// mayBeLost reports whether a loss since it was made may have taken its region's entries up to a commit time.
+// It goes by its making too, as a range that outlives its log's entries gives their last publication again.
 // The date alone would also excuse one that a slow clock has put before the loss.
-func (s *showing) mayBeLost() bool {
-	return s.by.lostAt != 0 && min(s.first, max(s.Published, s.by.run.madeAt(&s.Quote))-lead) <= s.by.lostAt
+func (s *showing) mayBeLost(through event.Millis) bool {
+	return slices.ContainsFunc(s.by.lost, func(l loss) bool {
+		return through > l.kept && min(s.first, max(s.Published, s.by.run.madeAt(&s.Quote))-lead) <= l.at
+	})
 }
 
 // madeAt returns when a publication was first proposed. The log may have postponed the date that it had then.
@@ -101,10 +106,38 @@ func (r *run) noteShown(read *priceRead) {
 	shown := r.shown[read.got.Cell]
 	if n := len(shown) - 1; n >= 0 && shown[n].Epoch == read.got.Epoch && shown[n].Quote == read.got.Quote {
 		shown[n].last = read.now
+		shown[n].twinHad = read.twinHad
 		shown[n].asOf = [2]event.Millis{min(shown[n].asOf[0], read.got.AsOf), max(shown[n].asOf[1], read.got.AsOf)}
 		return
 	}
-	r.shown[read.got.Cell] = append(shown, showing{read.got, read.n.region, read.now, read.now, [2]event.Millis{read.got.AsOf, read.got.AsOf}, r.latestDate(read)})
+	r.shown[read.got.Cell] = append(shown, showing{read.got, read.n.region, read.now, read.now, [2]event.Millis{read.got.AsOf, read.got.AsOf}, r.latestDate(read), read.twinHad})
+	r.fail(r.checkSuccession(shown, read))
+}
+
+// checkSuccession wants a region that has taken a cell over to go on from the last publication that had crossed the link, or a later one.
+func (r *run) checkSuccession(shown []showing, read *priceRead) error {
+	if len(shown) == 0 {
+		return nil
+	}
+	last, taker := shown[len(shown)-1], read.n.region
+	if last.by == taker || r.prices.Disordered(read.at-time.Duration(read.now-last.last)*ms, read.at) {
+		return nil
+	}
+	for _, s := range slices.Backward(shown) {
+		lostSince := func(l loss) bool { return l.at >= s.first }
+		if s.Epoch>>32 != last.Epoch>>32 || taker.unmended || slices.ContainsFunc(taker.lost, lostSince) {
+			break
+		}
+		if s.Published > last.twinHad {
+			continue
+		}
+		r.Reached["a new owner held to what had crossed"]++
+		if forgotten := read.got.Published == 0 && s.Value == rule.Par; read.got.Published < s.Published && !forgotten {
+			return fmt.Errorf("price reset: %s gave %+v, though its region had %+v", read.n.Name, read.got, s.Publication)
+		}
+		break
+	}
+	return nil
 }
 
 // latestDate bounds the time that a publication may name. Once a log has run ahead in a spell, that goes by how far it came.
@@ -191,13 +224,13 @@ func (r *run) checkRecalled(h *recollection, cell event.Cell, final event.Millis
 		if s.Published > s.latestDate {
 			return fmt.Errorf("dated ahead: %+v was given out at %d", s.Publication, s.first)
 		}
-		if s.Published > final || r.excuses.Grant("lost_publication", s.mayBeLost() && !s.crossed()) {
+		if s.Published > final || r.excuses.Grant("lost_publication", s.mayBeLost(s.Published) && !s.crossed()) {
 			continue
 		}
 		if s.Published != 0 && !slices.ContainsFunc(h.listed, func(l history.Record) bool { return sameQuote(&l.Quote, &s.Quote) }) {
 			return fmt.Errorf("history lacks: %s has no %+v, which the %v gave out at %d", h.node, s.Publication, s.by.id, s.first)
 		}
-		if r.Reached["publication found in the history"]++; r.excuses.Grant("in_force_before_loss", s.mayBeLost()) { // which was in force then is not known
+		if r.Reached["publication found in the history"]++; r.excuses.Grant("in_force_before_loss", s.mayBeLost(max(s.asOf[1], s.last)+lead+skew)) { // which was in force then is not known
 			continue
 		}
 		if err := r.checkInForce(h, &s, final); err != nil {
@@ -210,7 +243,8 @@ func (r *run) checkRecalled(h *recollection, cell event.Cell, final event.Millis
 // checkInForce wants a publication to be in force at each as_of_ms that came with it, whatever the clocks read.
 // It must also be in force at the true times of its first read and its last, but for the error of the clocks.
 func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) error {
-	if r.excuses.Grant("in_force_unordered", r.prices.Unordered) {
+	elapsedAt := func(t event.Millis) time.Duration { return r.Elapsed() - time.Duration(r.Now()-t)*ms }
+	if r.excuses.Grant("in_force_unordered", r.prices.Disordered(elapsedAt(min(s.asOf[0], s.first)-lead-skew), elapsedAt(max(s.asOf[1], s.last)+lead+skew))) {
 		return nil
 	}
 	const earlier, same, later = -1, 0, 1

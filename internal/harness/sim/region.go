@@ -42,12 +42,13 @@ type region struct {
 	overridden  bool                            // an operator has had its logs go on without something
 	forfeited   bool                            // an operator has given up some of its acknowledged data
 	copied      event.Millis                    // see noteCopied
-	lostAt      event.Millis                    // when it was last wiped, or forfeited anything
-	spared      bool                            // the operator doesn't rebuild it for that yet
-	unattended  bool                            // nor does anything else that status asks
-	startedOver bool                            // at some time
-	unsureUntil time.Duration                   // an order to start over may still arrive
-	ranAhead    bool                            // its logs have been in the future, at some time
+	unmended    bool                            // it has forfeited, and the regions have not been found equal since
+	lost        []loss
+	spared      bool          // the operator doesn't rebuild it for that yet
+	unattended  bool          // nor does anything else that status asks
+	startedOver bool          // at some time
+	unsureUntil time.Duration // an order to start over may still arrive
+	ranAhead    bool          // its logs have been in the future, at some time
 	diskBudget
 
 	restored     bool          // from a backup, at some time

@@ -155,7 +155,8 @@ func TestARegionThatItsTwinRefusesAcknowledgesNoCap(t *testing.T) {
 			}
 			return nil
 		})
-		r.prices.Unordered, west.spared = true, true
+		r.disorder()
+		west.spared = true
 		putBack()
 		r.pass(15 * time.Second)
 		set := &registerpb.Request_SetCap{SetCap: &apiv1.SetCapRequest{Id: "00000000000000ff", Max: 1}}
@@ -181,7 +182,8 @@ func TestWhatDisksFromBeforeARebuildAcknowledgedIsKept(t *testing.T) {
 			}
 			return nil
 		})
-		r.prices.Unordered, west.spared = true, true
+		r.disorder()
+		west.spared = true
 		heal := cutRegions(east, 0)
 		putBack()
 		r.pass(15 * time.Second)
@@ -217,7 +219,7 @@ func TestACheckpointFromBeforeARestoreIsNotLoaded(t *testing.T) {
 		cells, release := east.holdStill()
 		defer release()
 		defer cutRegions(east, 0)() // so that the twin knows nothing of what is given up
-		r.prices.Unordered = true
+		r.disorder()
 		putBack := east.copyDisks()
 		r.crowd(east, cells[0], event.TripCompleted)
 		r.pass(5 * time.Second)

@@ -21,6 +21,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -55,9 +56,11 @@ type run struct {
 	excuses        excuses.Tally // but for those of the ledger and the prices
 	clients        clients
 	storm          storm
-	lastTakeover   uint32 // the term that it printed
-	outOfTime      bool   // see attendClocks
-	paused         bool   // some machine has been, with its clocks
+	lastTakeover   uint32              // the term that it printed
+	outOfTime      bool                // see attendClocks
+	paused         bool                // some machine has been, with its clocks
+	falseWord      bool                // an operator has given one, at some time
+	healthyAt      *replica.Watermarks // see noteAgreement
 	err            error
 }
 

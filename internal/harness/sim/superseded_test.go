@@ -99,7 +99,8 @@ func (g *region) returnWithUncrossedPrices() (cell event.Cell, given []history.R
 		return nil
 	})
 	r.await(r.unhealthy)
-	r.prices.Unordered, g.spared = true, true
+	r.disorder()
+	g.spared = true
 	for _, n := range g.nodes {
 		n.Kill()
 	}

@@ -60,6 +60,7 @@ func (f *Fact) Commit() event.Millis {
 // Send is one attempt to store some facts.
 type Send struct {
 	region  event.Region
+	log     event.Shard
 	at      time.Duration
 	refused bool
 	commit  event.Millis  // zero unless acknowledged
@@ -101,8 +102,8 @@ func (l *Ledger) Add(e event.Event) *Fact {
 }
 
 // Send records an attempt. Until it is answered, the facts may or may not count.
-func (l *Ledger) Send(facts []*Fact, to event.Region, at time.Duration) *Send {
-	s := &Send{region: to, at: at, voidAt: never}
+func (l *Ledger) Send(facts []*Fact, to event.Region, log event.Shard, at time.Duration) *Send {
+	s := &Send{region: to, log: log, at: at, voidAt: never}
 	for _, f := range facts {
 		f.sends = append(f.sends, s)
 	}
@@ -131,11 +132,11 @@ func (l *Ledger) LoseAfter(r event.Region, kept event.Millis, at time.Duration) 
 	})
 }
 
-// PutBack is LoseRegion for one whose disks are all replaced by old copies. Unless the twin
-// has heard of something later, that looks like a power cut, so no gap need be declared.
-func (l *Ledger) PutBack(r event.Region, at time.Duration) {
+// PutBack is LoseRegion for one whose disks are all replaced by old copies. Unless a log's twin
+// has heard of something later, that looks like a power cut, so the log need declare no gap.
+func (l *Ledger) PutBack(r event.Region, at time.Duration, noticed func(event.Shard) bool) {
 	l.LoseRegion(r, at)
-	l.eachSend(func(s *Send) { s.unnoticed = s.unnoticed || s.region == r && s.voidAt == at })
+	l.eachSend(func(s *Send) { s.unnoticed = s.unnoticed || s.region == r && s.voidAt == at && !noticed(s.log) })
 }
 
 // BackUp notes what a backup of a region is bound to hold, if taken now. The function that
@@ -163,6 +164,9 @@ func (l *Ledger) LoseFutureWatermarks(r event.Region, at time.Duration, now even
 		}
 	}
 }
+
+// Crossed returns the highest watermark for a region that its twin has given out.
+func (l *Ledger) Crossed(r event.Region) event.Millis { return l.shown[r] }
 
 // LastCommits returns each region's latest acknowledgement that still binds it.
 func (l *Ledger) LastCommits() (last replica.Watermarks) {

@@ -16,9 +16,6 @@ import (
 // Prices judges multipliers as they are read. A simulated read takes no time,
 // so the order of the calls is the order in real time.
 type Prices struct {
-	// Unordered is set once an operator has taken over from a living region.
-	// Epochs may then go back, but are still never shared.
-	Unordered bool
 	// EpochChanges counts the times that a cell was seen under a new epoch, and
 	// CarriedOn those at which it was off par and had to go on from the value before.
 	EpochChanges, CarriedOn int
@@ -27,6 +24,7 @@ type Prices struct {
 
 	step      rule.Tenths
 	overrides []span
+	disorders []span
 	takeovers []takeover
 	moves     uint64 // of zones, ever ordered
 	homings   uint64 // one, once zones have been sent home unordered
@@ -92,9 +90,29 @@ func (p *Prices) Restored(clock zone.Term) *Prices {
 		}
 	}
 	p.Excuses.Grant("price_after_restore", len(p.chains) > 0)
-	next.Unordered, next.overrides, next.moves, next.homings = p.Unordered, p.overrides, p.moves, p.homings
+	next.disorders, next.overrides, next.moves, next.homings = p.disorders, p.overrides, p.moves, p.homings
 	next.owners, next.values, next.takeovers = p.owners, p.values, p.takeovers
 	return next
+}
+
+// Disorder says that a zone may have two owners, as an operator has taken over from a living region.
+// Until Order, epochs may go back, but are still never shared.
+func (p *Prices) Disorder(at time.Duration) {
+	if n := len(p.disorders); n == 0 || p.disorders[n-1].to != never {
+		p.disorders = append(p.disorders, span{from: at, to: never})
+	}
+}
+
+// Order says that the regions have met.
+func (p *Prices) Order(at time.Duration) {
+	for i := range p.disorders {
+		p.disorders[i].to = min(p.disorders[i].to, at)
+	}
+}
+
+// Disordered reports whether a zone may have had two owners at any time between two.
+func (p *Prices) Disordered(from, to time.Duration) bool {
+	return slices.ContainsFunc(p.disorders, func(s span) bool { return s.from <= to && from <= s.to })
 }
 
 // Override says that a witness's takeover or a rebuild may take effect between those
@@ -132,7 +150,7 @@ func (p *Prices) Saw(owner string, got board.Publication, at time.Duration) erro
 		return fmt.Errorf("two owners: %s and %s published %v under epoch %#x", known, owner, got.Cell, got.Epoch)
 	}
 	wentBack := got.Epoch < last.Epoch || got.Epoch == last.Epoch && got.Version < last.Version
-	if wentBack && !p.Excuses.Grant("epoch_order", p.Unordered) {
+	if wentBack && !p.Excuses.Grant("epoch_order", p.Disordered(at, at)) {
 		return fmt.Errorf("went back: %s gave %v as (%#x, %d), after %s had given (%#x, %d)",
 			owner, got.Cell, got.Epoch, got.Version, last.owner, last.Epoch, last.Version)
 	}
