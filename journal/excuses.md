@@ -4,7 +4,7 @@
 Nobody could say whether an excuse matched a documented assumption, or whether any run used it. Some had outlived the rule that they were written for.
 
 **What was done.** Each judge has one function through which an excuse passes, under a name, and which counts it. [The table](../docs/reference/excuses.md) has 79:
-23 of `chaos`, 26 of the simulator and its operator, 17 of test/outside and 13 of test/promises. No verdict was meant to change, so every excuse below is still as wide as it was.
+23 of `chaos`, 26 of the simulator and its operator, 17 of test/outside and 13 of test/promises. No verdict was meant to change. [Some were narrowed afterwards](#narrowed-since).
 
 | option | |
 |---|---|
@@ -20,9 +20,9 @@ The test can't see a new condition that bypasses the function. That is left to w
 |---|---|---|
 | simulator | `restart_witness` | The operator restarts the witness after a takeover, "as the runbook says". That step left the runbook with the fix of [AUD-3](bugs/AUD-3-takeover-unheard-by-witness.md). So the seeds didn't try what an operator now does. Since removed. |
 | simulator | `range_lost` | In any seed with wrong clocks, a range may lose every checkpoint and be abandoned, though nothing was given up. No document says that wrong clocks can cost that. The reads are still recounted. Since removed for clocks. |
-| promises | `cap_late` | Both `shuffle` scenarios set the 2 s of promise 8 aside throughout, though it is promised in any fault. `chaos` and test/outside have no such excuse. |
-| promises | `slow_disks_partial` | It excuses a `partial` flag that contradicts its own watermark. Slow disks may make an answer old, but not mislabel it. |
-| chaos | `node_fails_in_rescale` | Any node may refuse everything for a whole rescale, and not only one that joins or leaves. test/outside times each node that stays. |
+| promises | `cap_late` | Both `shuffle` scenarios set the 2 s of promise 8 aside throughout, though it is promised in any fault. `chaos` and test/outside have no such excuse. Since removed. |
+| promises | `slow_disks_partial` | It excuses a `partial` flag that contradicts its own watermark. Slow disks may make an answer old, but not mislabel it. Since removed. |
+| chaos | `node_fails_in_rescale` | Any node may refuse everything for a whole rescale, and not only one that joins or leaves. test/outside times each node that stays. Since narrowed to that. |
 
 ## Excuses that are wider than their assumption
 
@@ -31,12 +31,8 @@ The test can't see a new condition that bypasses the function. That is left to w
 | promises | `price_jump` | The widest. It sets four rules aside for every cell of both regions, where the documents allow one jump at a change of owner. It is granted in 54 places, and in 23 of those until the scenario ends. The rule on `as_of_ms` is among the four, so `long_outage` doesn't judge it, even without a witness. |
 | promises | `epoch_order` | `python_client` has it from its start, though its false takeover comes last. |
 | promises | `clocks_partial`, `fall_under_caps` | Most last for the whole scenario. The second also excuses rises. |
-| simulator | `epoch_order`, `in_force_unordered` | The documents say "until the regions meet". These last for the rest of the run, and the second covers its past too, and every cell. |
-| simulator | `price_jump` | After a takeover the price may go on from anything. The other two judges that know of crossing require the last publication that crossed the link. |
-| simulator | `lost_publication`, `in_force_before_loss` | They reach back to the start of the run, and not only to what was on the lost disks. What the twin was seen to hold is still owed in the history. |
-| simulator | `regions_differ`, `reuse_after_loss`, `rebuild`, `order_refused` | `forfeited` and `overridden` are not cleared by a rebuild, so one abandon excuses these for good. |
-| simulator | `undeclared_loss` | One log of the twin that merged nothing later excuses every log. The assumption is of each log by itself. |
-| simulator | `never_recovers` | A twin that is only taking over, or being rebuilt, at that moment ends the run as if both regions had run ahead. |
+| simulator | `rebuild`, `order_refused` | One rebuild excuses the first for good, and one abandon the second. |
+| simulator | `never_recovers` | A twin that is being rebuilt at that moment ends the run as if both regions had run ahead. |
 | simulator | `clocks_margin` | One wrong clock widens it for the rest of the run, while the assumption is of most clocks. |
 | chaos | `pause_in_fault`, `stale_in_fault` | They cover every round that has a fault, even one dead node. test/outside holds that to 5 s and to fresh answers. |
 | chaos | `past_in_fault` | Any fault or cut, where the promise excepts only a takeover, a rebuild or an abandon. |
@@ -49,6 +45,33 @@ The test can't see a new condition that bypasses the function. That is left to w
 | outside | `zone_changes_region`, `reaffirmed` | Any fault of a whole region will do, also without a witness or a takeover. The second has no end. |
 
 No excuse stands for a known issue. None lets an event count twice, an epoch have two owners, or a multiplier exceed a cap that its watermark has reached.
+
+## Narrowed since
+
+The simulator's, which change no fault that a seed draws. The counts are the share of seeds that used each, of 300 before and 500 after, from 9100000.
+
+| excuse | it used to | it now | before | after |
+|---|---|---|--:|--:|
+| `lost_publication` | Reach back to the start of the run | Covers only what the twin's watermark had not passed at the loss | 23% | 5% |
+| `in_force_before_loss` | The same | The same. Its uses in a seed fell from 59 to 43 | 25% | 26% |
+| `reuse_after_loss` | Last for good | Needs a loss between the two versions, or one that is not mended. Only breaches count now | 12% | 0.2% |
+| `price_jump` | Allow any price | Wants the last publication that had crossed, or a later one. 796 changes of region were held to that | 62% | 59% |
+| `undeclared_loss` | Cover every log if one was unseen | Goes by the event's own log | 1 seed | 1 seed |
+| `epoch_order`, `in_force_unordered`, `regions_differ`, `range_lost`, `log_refused`, `wipe_after_abandon` | Last for good. So did the leave to lose uncopied events in any later abandon | End once both regions are healthy and a later comparison finds them equal, as in 8% of seeds | | |
+| `never_recovers` | End a run during a takeover | Waits for the takeover | none | none |
+
+A report of lost prices alone may still come at any time after an abandon. No comparison covers prices, and three scripts show a range that reports them after one.
+
+## Two allowances of 1 s in test/promises
+
+Each was added after a failure, and has been read again by one who didn't write it. Both failures were the judge's, and neither second followed from a promise.
+
+| rule | what the documents give | the rule now |
+|---|---|---|
+| `watermark_fell`, in `idle_power_cuts` | A dormant log's watermark goes back to what the twin last confirmed. Each entry of the twin carries that | The floor is what the twin had given out before the commit time up to which this region had merged the twin's log. It was met to the millisecond |
+| `signal_price` | A publication is committed before its date, and no other can be dated in the next 250 ms | A price may be off the target of inputs from before its date for those 250 ms. After that the history must show a next publication that was made within them |
+
+`restart_under_overload` judged only the recovery, and so held at a goodput of 0.015. It now wants half of the benchmark's 0.85, which leaves a crash 5 s in 10, and no pause of acks or prices over 5 s.
 
 ## Which scenarios `chaos` could take over
 

@@ -45,7 +45,7 @@ from scenarios import (
 
 
 @contextlib.contextmanager
-def benched(run, seconds, flags, steady=None):
+def benched(run, seconds, flags, steady=None, goodput=0):
     """The benchmark loads the cluster meanwhile, and then recounts. By the promise that `steady` names, none of its cells may pause for 5 s."""
     urls = [arg for region in REGIONS for arg in ("--" + region, ",".join(run.known[name]["url"] for name in run.nodes(region)))]
     command = [run.binary, "bench", *urls, "--json", "--duration", f"{seconds}s", "--settle", "2s", "--seed", str(seed := random.getrandbits(30)), *flags.split()]
@@ -69,6 +69,7 @@ def benched(run, seconds, flags, steady=None):
         run.say(f"bench: { {key: report.get(key) for key in ('events_per_s', 'cells_read_per_s', 'goodput_share', 'max_pause_ms', 'cells_checked', 'wrong')} }")
         run.expect(not report.get("wrong"), "P2", "bench_wrong", (said + progress.read())[-1500:])
         run.expect(not steady or report.get("max_pause_ms", 0) <= 5000, steady, "bench_paused", f"for {report.get('max_pause_ms')} ms")
+        run.expect(report.get("goodput_share", 0) >= goodput, "P74", "goodput", f"{report.get('goodput_share')} of the events were in time in the worst 10 s, not {goodput}")
         run.expect(not process.returncode, "P49", "bench_failed", (said + progress.read())[-600:])
 
 
@@ -372,8 +373,10 @@ def rescale_in_drain(run, shape="late"):
 
 @scenario(narrow=True, caps=True)
 def restart_under_overload(run, excess="reads"):
-    """While the benchmark offers too many reads (or :events), a node restarts, and then a region. Afterwards all is served again by itself."""
-    with benched(run, 60, f"--scenario overload --scale 0.01 --fill 20s --via http --excess-of {excess} --read-capacity 4000 --event-capacity 120000 --fault-for 40s"):
+    """While the benchmark offers too many reads (or :events), a node restarts, and then a region. Events and prices still come first, and afterwards all is served again."""
+    flags = f"--scenario overload --scale 0.01 --fill 20s --via http --excess-of {excess} --read-capacity 4000 --event-capacity 120000 --fault-for 40s"
+    goodput = 0.85 / 2  # the benchmark's gate, of which a crash may cost 5 s in 10
+    with benched(run, 60, flags, goodput=goodput), run.owe("P74", *[service for service in ALL if service.startswith(("acks", "prices"))]):
         sleep(22)
         for names in (E2, W1), EASTS:
             run.kill(*names)

@@ -129,14 +129,13 @@ def idle_power_cuts(run):
     """Idle regions lose power, and return with clocks that are behind. Nothing is acknowledged behind a watermark that was given, and none that the twin had goes back."""
     run.excuse("clocks_partial")
     for number, (names, behind, cut) in enumerate(((EASTS, 0, False), (WESTS, 1.8, False), (EASTS, 1.8, True), (EASTS + WESTS, 1.8, False), (WESTS, 8, False), (EASTS + WESTS, 0, False))):
-        sleep(5)
-        receipted = {region: run.crossed(region) for region in REGIONS}  # a dormant log goes by the twin's last receipt, which a cut may stop
-        sleep(1)
+        sleep(6)
         if cut:
             run.do("cluster cut")
             sleep(3)
         began = now()
         confirmed = {region: run.crossed(region) for region in REGIONS}
+        receipted = {region: run.receipted(region) for region in REGIONS}  # a dormant log goes by the twin's last receipt, which a cut may stop
         lose_power(run, *names)
         run.clocks(names, -behind)
         run.start(*names)

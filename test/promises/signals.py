@@ -45,6 +45,7 @@ class Signals:
         self.signals, self.products = {}, [""]  # a signal has its keep, and the time when that was acknowledged
         self.changes = []  # of the price history: (hours, when asked, when acknowledged)
         self.pool, self.tally = concurrent.futures.ThreadPoolExecutor(16), collections.Counter()
+        self.made_at = {}  # each publication's watermark, by cell and version
 
     def insist(self, method, path, body):
         for _ in range(20):
@@ -231,20 +232,30 @@ class Signals:
                 self.run.broken.append((t1, "P77", "signal_unlisted", f"{cell} at {name} lacks {missing}"))
 
     def judge_prices(self):
-        """A price whose watermark covers every event is at its target, or has stepped toward it, unless its last step is dated after that watermark."""
+        """A price whose watermark covers every event is at its target, has stepped toward it, or could not have yet."""
         for t1, m in self.prices:
             events, mark = [e for e in self.events[m["cell"], ""] if e.batch.sent < t1], int(m["watermark_ms"])
             if mark >= self.policy_ms and all(e.batch.within(dict.fromkeys(REGIONS, mark)) for e in events):
                 self.tally["prices"] += 1
                 target, value, previous = 10 + recount(events)["last"], round(m["multiplier"] * 10), round(m["previous"] * 10)
                 if value != target and not (previous < value < target or target < value < previous):
-                    self.tally["prices that awaited their date"] += (early := mark < int(m["published_ms"]) and int(m["as_of_ms"]) < int(m["published_ms"]) + 1000)
+                    self.tally["prices that awaited their date"] += (early := self.could_not_step(m))
                     if not early:
                         self.run.broken.append((t1, "P76", "signal_price", f"the target is {target / 10}: {m}"))
+
+    def could_not_step(self, m):
+        """A publication is committed before its date, and holds for a quarter of a second. So it is still right for any inputs from before that date.
+
+        If it was given for longer, the history must show that the next was made within that quarter, and only its commit was late.
+        """
+        date = int(m["published_ms"])
+        made_at = self.made_at.get((m["cell"], int(m["version"]) + 1), math.inf)
+        return int(m["watermark_ms"]) < date and min(int(m["as_of_ms"]), made_at) < date + 250
 
     def judge_inputs(self):
         for cell in self.priced:
             for m in self.insist("GET", f"/v1/cells/{cell}/multipliers", None)["publications"]:
+                self.made_at[cell, int(m["version"])] = int(m["watermark_ms"])
                 marks = dict.fromkeys(REGIONS, int(m["watermark_ms"]))
                 sure = [e for e in self.events[cell, ""] if e.batch.within(marks)]
                 unsure = [e for e in self.events[cell, ""] if not e.batch.within(marks) and e.batch.sent < int(m["published_ms"]) + 250]

@@ -19,9 +19,18 @@ const (
 )
 
 // rescale runs beside the round's other faults. Alone, it must hold nothing up.
-func (n *nemesis) rescale(change func() error) (await func() error) {
+func (n *nemesis) rescale(change func() error, leaving string) (await func() error) {
 	if n.alone {
-		n.declare(func(c *record.Conditions) { c.Mode = record.Rescaling })
+		var staying []string
+		for _, node := range n.cluster.Nodes() {
+			if node.Name != leaving {
+				staying = append(staying, node.Name)
+			}
+		}
+		n.declare(func(c *record.Conditions) {
+			c.Mode = record.Rescaling
+			c.Staying = staying
+		})
 	}
 	done := make(chan error, 1)
 	go func() { done <- change() }()
@@ -48,7 +57,7 @@ func (n *nemesis) addNode() (func() error, error) {
 			return nothing, err
 		}
 	}
-	return n.rescale(n.add), nil
+	return n.rescale(n.add, ""), nil
 }
 
 // removeNode sometimes kills the node in the middle of its draining.
@@ -62,11 +71,11 @@ func (n *nemesis) removeNode() (func() error, error) {
 	}
 	remove := func() error { return n.remove(node) }
 	if !dies {
-		return n.rescale(remove), nil
+		return n.rescale(remove, node.Name), nil
 	}
 	n.say("  which dies after %v", after)
 	n.alone = false
-	await := n.rescale(remove)
+	await := n.rescale(remove, node.Name)
 	time.Sleep(after)
 	_ = n.cluster.Kill(node.Name) // It may have gone by then.
 	removing, removed := context.WithCancel(context.Background())

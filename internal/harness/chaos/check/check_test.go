@@ -212,6 +212,11 @@ var doctorings = []struct {
 	}},
 	{"a rescale holds up a send", Paused, func(s *story) { s.under(record.Conditions{Mode: record.Rescaling}); s.unanswered.Since = at(1000) }},
 	{"one node fails every send", Paused, func(s *story) { refuse(s.send(west, 13_000, "f", record.Ack{}, rider), 503, "unavailable") }},
+	{"a node that stays fails every send in a rescale", Paused, func(s *story) {
+		call := s.send(west, 13_000, "f", record.Ack{}, rider)
+		refuse(call, 503, "unavailable")
+		s.under(record.Conditions{Mode: record.Rescaling, Staying: []string{call.Node}})
+	}},
 	{"nothing was published", Unexercised, func(s *story) { s.drop(s.price1, s.price2, s.price2Again, s.handedOver, s.settled, s.line1, s.line2) }},
 }
 

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
@@ -72,7 +73,8 @@ func (c *Checker) checkProgress(call *record.Call) {
 		c.blame(call, Paused, "a %s was held up for %v, ending in %d %s %s %v", workOf(call), pause, call.Status, call.Reason, call.Message, refusedOf(call))
 	}
 	// Clients get around a node that fails everything, but any node must answer.
-	c.track(call, nodeWork{call.Node, workOf(call)}, Served(call) || c.excuses.Grant("node_fails_in_rescale", mode == record.Rescaling), owedSince)
+	joinsOrLeaves := mode == record.Rescaling && !slices.Contains(c.timeline.at(call.End).Staying, call.Node)
+	c.track(call, nodeWork{call.Node, workOf(call)}, Served(call) || c.excuses.Grant("node_fails_in_rescale", joinsOrLeaves), owedSince)
 	// Clients don't ask again after not_owner, but only a cut excuses it for long.
 	if call.Price != nil && mode != record.OnlyCut {
 		region := record.Regions[call.Region]

@@ -100,6 +100,8 @@ type Conditions struct {
 	Wiped string `json:"wiped,omitempty"`
 	// Impaired names a lost failure domain's nodes, or a slow node, while nothing else is wrong and the 5 s that this may cost are over.
 	Impaired []string `json:"impaired,omitempty"`
+	// Staying names the nodes that neither join nor leave in the latest rescale.
+	Staying []string `json:"staying,omitempty"`
 	// Stampede is true while a region has too many reads and nothing else is wrong, and for 5 s after.
 	Stampede bool `json:"stampede,omitempty"`
 	// Moves counts the moves of a zone that the round has ordered.
