@@ -79,7 +79,7 @@ func TestEventsThatOutliveTheirDeclarationKeepItsNumber(t *testing.T) {
 						}
 					}
 				}
-				r.prices.Unordered = true
+				r.disorder()
 				east.goOnFrom(first, first[0])
 				startEmpty(first[1:])
 				for _, n := range west.present() {
@@ -107,7 +107,7 @@ func TestDisksFromBeforeARestoreRenameNothing(t *testing.T) {
 		putBack := west.copyDisks()
 
 		r.ledger.LoseRegion(west.id, r.Elapsed())
-		r.prices.Unordered = true
+		r.disorder()
 		east.forfeit()
 		west.wipe()
 		for _, n := range east.present() {
