@@ -60,6 +60,7 @@ The simulator's, which change no fault that a seed draws. The counts are the sha
 | `epoch_order`, `in_force_unordered`, `regions_differ`, `range_lost`, `log_refused`, `wipe_after_abandon` | Last for good. So did the leave to lose uncopied events in any later abandon | End once both regions are healthy and a later comparison finds them equal, as in 8% of seeds | | |
 | `never_recovers` | End a run during a takeover | Waits for the takeover | none | none |
 
+No false alarm came in those 500 seeds, nor in 1,000 from 1009200000.
 A report of lost prices alone may still come at any time after an abandon. No comparison covers prices, and three scripts show a range that reports them after one.
 
 ## Two allowances of 1 s in test/promises
@@ -72,6 +73,8 @@ Each was added after a failure, and has been read again by one who didn't write 
 | `signal_price` | A publication is committed before its date, and no other can be dated in the next 250 ms | A price may be off the target of inputs from before its date for those 250 ms. After that the history must show a next publication that was made within them |
 
 `restart_under_overload` judged only the recovery, and so held at a goodput of 0.015. It now wants half of the benchmark's 0.85, which leaves a crash 5 s in 10, and no pause of acks or prices over 5 s.
+
+Without their excuses, `every_disk_slow` had no wrong `partial`, and `shuffle` no late cap. **Both failed on time**, with passive standbys on four shared CPUs: a cell had no price for 5.3 s in the first, and the east gave no ack for 5.5 s in the second (seed 15887836).
 
 ## Which scenarios `chaos` could take over
 

@@ -190,3 +190,8 @@ Its median is 1,637 ms; at 5727bcf5 that was 1,635, and the worst 1,976. `gatewa
 The changes that this reading made were read in turn. Those to the relays' script, the backup's price and the later disk are at least as strict as before.
 The limit of 20 s for a passive standby is past promise 11, so that test is now marked as [STATE-39](bugs/STATE-39-a-passive-standby-relieves-late.md).
 Chaos's naming of old inputs as `stale` was read too: every mismatch is still a violation. `other_settings` rightly tries `--max-ahead`, now that any `--products` starts.
+
+## A survivor's last message
+
+`TestALifeThatWasNeverAdmittedCostsNoRangeItsCheckpoints` killed an override's leader, and started the abandoned nodes in the same instant. Once elections changed their timing, one of them heard that leader's last message, and rightly joined its log.
+The other then needs an abandon, which two of the four cases withhold. The nodes now start 10 ms later. Every check is as it was.

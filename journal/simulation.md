@@ -177,3 +177,7 @@ That is [LOG-5](bugs/LOG-5-clocks-ahead-at-start.md), and a storm can still meet
 - a8d71cc keeps the operator from wiping a region in the middle of one scenario's two overrides. Its checks are the same.
 - 5eef7c6 makes preallocation do nothing on the simulated disk. The real call leaves the length alone too, so a crash shows the same bytes; only the 8 MiB a log that it sets aside go uncounted.
 - 045b0b2 and 1512910 change only what the test of scale prints.
+
+## Where a seed's second goes
+
+A profile of 60 seeds is flat: no function has over 3.2% by itself. Allocation takes 22%, protobuf 12%, the judges 11% (7% asks the histories for past prices), and the snapshots of clients' holdings 5%. Nothing was changed.
