@@ -203,5 +203,9 @@ func (c *Client) Close() {
 func (c *Client) bound(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	stop := context.AfterFunc(c.life, cancel)
-	return ctx, func() { stop(); cancel() }
+	return context.WithValue(ctx, boundTo{c}, true), func() { stop(); cancel() }
 }
+
+// boundTo marks a context that ends with a Client. Binding takes a lock that all of the Client's calls share,
+// so a read of many cells does so once, and not for each attempt at each part.
+type boundTo struct{ client *Client }

@@ -217,7 +217,9 @@ func race[T any](ctx context.Context, c *Client, targets []target, wait time.Dur
 func resumeRace[T any](ctx context.Context, c *Client, targets []target, wait, headStart time.Duration, do call[T]) (value T, from target, err error) {
 	attempts, cancel := context.WithTimeout(ctx, raceLimit+wait)
 	defer cancel()
-	defer context.AfterFunc(c.life, cancel)()
+	if ctx != c.life && ctx.Value(boundTo{c}) == nil {
+		defer context.AfterFunc(c.life, cancel)()
+	}
 	won, asked, failure := false, 0, errNoAnswer
 	s := route.Search[target, []target, outcome[T]]{Questions: [][]target{targets}, Nodes: withinRegion, Once: true, Budget: &c.hedges,
 		Hedge: c.cfg.Patience / 3, Restraint: max(slowHedge, c.cfg.Patience) + wait, Patience: raceLimit + wait, HeadStart: headStart,

@@ -77,6 +77,8 @@ type Price struct {
 // Multipliers reads the multipliers of any number of cells, in order, with the
 // guarantee of Multiplier. A cell that can't be had now fails alone.
 func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error) {
+	ctx, unbind := c.bound(ctx)
+	defer unbind()
 	age := beginAgeing()
 	prices, err := scatter(ctx, c.divide(cells, false), func(ctx context.Context, g group) ([]Price, error) {
 		if g.heldBack() {

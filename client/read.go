@@ -68,6 +68,8 @@ func (c *Client) Cells(ctx context.Context, cells []Cell, o ReadOptions) ([]*api
 	if err := c.awaitRoom(ctx, groups); err != nil {
 		return nil, err
 	}
+	ctx, unbind := c.bound(ctx)
+	defer unbind()
 	age := beginAgeing()
 	answers, err := scatter(ctx, groups, func(ctx context.Context, g group) ([]*apiv1.Cell, error) { return c.readGroup(ctx, g, o) })
 	fresh := age.freshFrom()

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -91,5 +92,23 @@ func TestSmallReadsPassTheWideOnesThatANodeOwes(t *testing.T) {
 	}
 	if _, err := c.Cells(ctx, few, client.ReadOptions{}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestClosingTheClientEndsAWideRead(t *testing.T) {
+	ctx, f, c := dial(t, client.Config{Patience: 20 * time.Second})
+	busy := f.regions[0][1]
+	busy.refusesNext.Store(math.MaxInt64)
+	ended := make(chan error)
+	go func() {
+		_, err := c.Cells(ctx, cellsOfEveryNode(), client.ReadOptions{})
+		ended <- err
+	}()
+	for ctx.Err() == nil && busy.refusesNext.Load() == math.MaxInt64 {
+		time.Sleep(time.Millisecond)
+	}
+	c.Close()
+	if err := <-ended; !errors.Is(err, client.ErrClosed) {
+		t.Fatalf("the read ended with %v", err)
 	}
 }
