@@ -52,7 +52,7 @@ type Config struct {
 	// fsyncs. The default is 50 ms.
 	GatherWrites time.Duration
 	// GatherReads is the same for single reads that overlap. The default is 5 ms.
-	// A read that has no company leaves at once.
+	// Reads of many scattered cells gather for five times as long. A read that has no company leaves at once.
 	GatherReads time.Duration
 	// MaxBufferedEvents bounds the events that wait for an answer. At the
 	// bound, sending blocks. The default is 2,097,152.
@@ -117,6 +117,7 @@ type Client struct {
 	stuck       atomic.Int64  // requests that are resting after a long failure
 	stuckRounds chan struct{} // a slot for each such read that isn't
 	racingReads atomic.Int64  // see maxRacingReads
+	openParts   atomic.Int64  // see maxOpenParts
 
 	zoneOwners sync.Map // the region that last answered for each zone, of which there are 41,162
 

@@ -80,19 +80,31 @@ func (c *Client) Cells(ctx context.Context, cells []Cell, o ReadOptions) ([]*api
 }
 
 func (c *Client) readGroup(ctx context.Context, g group, o ReadOptions) ([]*apiv1.Cell, error) {
-	req := &apiv1.ReadCellsRequest{WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
-	req.Cells, req.Products = c.names(g.cells)
+	if g.thin {
+		defer c.openParts.Add(-1)
+	}
 	return readPart(ctx, c, g, o.wait(), forever, func(ctx context.Context, n *node) ([]*apiv1.Cell, error) {
-		method := n.api().smallCells
-		if g.wide {
-			method = n.api().ReadCells
+		alone := func() ([]*apiv1.Cell, error) { return c.callForCells(ctx, n, g.cells, g.wide, o) }
+		if g.thin && n == g.node && o == (ReadOptions{}) { // another node would pass the part on, and keep its companions waiting
+			return sharePart(ctx, n, g.cells, alone)
 		}
-		resp, err := message(method(ctx, connect.NewRequest(req)))
-		if err == nil && len(resp.Cells) != len(g.cells) {
-			return nil, &Error{Reason: Unavailable, Node: n.url, Message: "the answer has the wrong number of cells"}
-		}
-		return resp.GetCells(), err
+		return alone()
 	})
+}
+
+// callForCells makes one call, which the node sheds sooner if it is wide.
+func (c *Client) callForCells(ctx context.Context, n *node, cells []Cell, wide bool, o ReadOptions) ([]*apiv1.Cell, error) {
+	req := &apiv1.ReadCellsRequest{WindowEndMs: int64(o.WindowEnd), MinWatermarkMs: int64(o.MinWatermark)}
+	req.Cells, req.Products = c.names(cells)
+	method := n.api().smallCells
+	if wide {
+		method = n.api().ReadCells
+	}
+	resp, err := message(method(ctx, connect.NewRequest(req)))
+	if err == nil && len(resp.Cells) != len(cells) {
+		return nil, &Error{Reason: Unavailable, Node: n.url, Message: "the answer has the wrong number of cells"}
+	}
+	return resp.GetCells(), err
 }
 
 func message[T any](resp *connect.Response[T], err error) (*T, error) {

@@ -12,6 +12,14 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
+const (
+	// maxOpenParts bounds the parts of wide reads that are under way. The other reads wait before they begin, where
+	// they cost nothing. In a large region each has dozens of parts, and after a stall those would starve the sends.
+	maxOpenParts = 2048
+	// Parts share calls if they have no more than thinPart cells on average. A larger one is worth a call of its own.
+	thinPart = 2 * fewCells
+)
+
 // group is the cells of a call that one node is asked for.
 type group struct {
 	node    *node
@@ -20,6 +28,7 @@ type group struct {
 	indexes []int // of each in the call
 	alone   bool  // it is the whole call
 	wide    bool  // the call has over fewCells
+	thin    bool  // and is spread over so many nodes that its parts share calls
 }
 
 // divide groups cells by the node that holds them. If anyReplica will do, it
@@ -40,8 +49,9 @@ func (c *Client) divide(cells []Cell, anyReplica bool) (groups []*group) {
 		}
 		g.cells, g.indexes = append(g.cells, cell), append(g.indexes, i)
 	}
-	if len(groups) == 1 {
-		groups[0].alone = true
+	for _, g := range groups {
+		g.alone = len(groups) == 1
+		g.thin = g.wide && !g.alone && len(cells) <= thinPart*len(groups)
 	}
 	return groups
 }
@@ -77,11 +87,18 @@ func backlogged(n *node) *Error {
 	return &Error{Reason: Overloaded, Node: n.url, Message: "the node has more reads than it has CPU for, and has yet to answer earlier ones"}
 }
 
-// awaitRoom holds back a read that needs all of its groups while any of their nodes is backlogged. That costs no node anything.
+var errTooManyParts = &Error{Reason: Overloaded, Message: "this Client is waiting for too many earlier reads of many cells"}
+
+// awaitRoom holds back a read that needs all of its groups while any of their nodes is backlogged, or the Client has
+// maxOpenParts. That costs no node anything. On success each thin group counts in openParts, until the caller takes it out.
 func (c *Client) awaitRoom(ctx context.Context, groups []*group) error {
 	return c.retry(ctx, func(time.Duration) error {
 		if i := slices.IndexFunc(groups, (*group).heldBack); i >= 0 {
 			return backlogged(groups[i].node)
+		}
+		if parts := int64(len(groups)); parts > 0 && groups[0].thin && c.openParts.Add(parts)-parts >= maxOpenParts {
+			c.openParts.Add(-parts)
+			return errTooManyParts
 		}
 		return nil
 	})

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,5 +112,48 @@ func TestClosingTheClientEndsAWideRead(t *testing.T) {
 	c.Close()
 	if err := <-ended; !errors.Is(err, client.ErrClosed) {
 		t.Fatalf("the read ended with %v", err)
+	}
+}
+
+func TestWideReadsThatOverlapShareCalls(t *testing.T) {
+	const readers = 100
+	ctx, f, c := dial(t, client.Config{Patience: 20 * time.Second, GatherReads: 100 * time.Millisecond})
+	var reads sync.WaitGroup
+	for i := range readers {
+		cells := cellsOfEveryNode()[i:][:60]
+		reads.Go(func() {
+			got, err := c.Cells(ctx, cells, client.ReadOptions{})
+			if err != nil || !slices.EqualFunc(got, cells, func(a *apiv1.Cell, cell client.Cell) bool { return a.Cell == cell.String() }) {
+				t.Errorf("read %d did not get its own cells: %v", i, err)
+			}
+		})
+	}
+	if reads.Wait(); f.regions[0][0].answeredMany.Load() > readers/2 {
+		t.Errorf("%d reads took %d calls of one node", readers, f.regions[0][0].answeredMany.Load())
+	}
+}
+
+func TestWideReadsDoNotPileUpBehindASlowNode(t *testing.T) {
+	const readers = 3000
+	ctx, f, c := dial(t, client.Config{Patience: time.Minute})
+	f.regions[0][1].frozen.Store(true)
+	cells := cellsOfEveryNode()[:60]
+	var reads sync.WaitGroup
+	var neverBegun atomic.Int64
+	brief, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	for range readers {
+		reads.Go(func() {
+			if _, err := c.Cells(brief, cells, client.ReadOptions{}); strings.Contains(err.Error(), "too many earlier reads") {
+				neverBegun.Add(1)
+			}
+		})
+	}
+	if reads.Wait(); neverBegun.Load() == 0 {
+		t.Error("every read was begun")
+	}
+	f.regions[0][1].frozen.Store(false)
+	if _, err := c.Cells(ctx, cells, client.ReadOptions{}); err != nil {
+		t.Errorf("afterwards: %v", err)
 	}
 }

@@ -16,6 +16,8 @@ const (
 	foreignGathers = 4
 	// And one for a node whose answers are piling up, this many.
 	slowGathers = 2
+	// The parts of wide reads wait this many times longer, as nobody expects hundreds of cells at once.
+	partGathers = 5
 	// For a node that refuses reads, they wait up to longestGather.
 	longestGather = 100 * time.Millisecond
 	// How long a node may hold a shared request for one multiplier. The second is
@@ -35,7 +37,9 @@ type sharedReads struct {
 	// By whether the node's own region owns the cell: one that doesn't would
 	// make all its companions wait for the other region.
 	ownPrices, foreignPrices gather.Queue[Cell, portion[apiv1.Multiplier]]
-	alone                    chan struct{}
+	// A read of scattered cells calls nearly every node, so without sharing a node's calls would grow with the region's reads.
+	parts gather.Queue[Cell, *apiv1.Cell]
+	alone chan struct{}
 }
 
 // portion is one cell's part of a shared answer. If it is empty, the cell must be asked for alone.
@@ -51,10 +55,17 @@ func (c *Client) prepareSharing(n *node) {
 	s.cells.Gap, s.cells.LongestGap, s.cells.Max = gap, slowGathers*gap, maxRequestCells
 	s.ownPrices.Gap, s.ownPrices.LongestGap, s.ownPrices.Max = gap, slowGathers*gap, maxRequestCells
 	s.foreignPrices.Gap, s.foreignPrices.Max = foreignGathers*gap, maxRequestCells
+	s.parts.Gap, s.parts.LongestGap, s.parts.Max = partGathers*gap, longestGather, maxRequestCells
 	s.cells.OnBeat = true
+	s.parts.OnBeat = true
 	s.ownPrices.OnBeat = true
 	s.foreignPrices.OnBeat = true
 	setCall(&s.cells, func(cells []Cell) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) })
+	setCall(&s.parts, func(cells []Cell) ([]*apiv1.Cell, error) {
+		ctx, cancel := context.WithTimeout(c.life, max(slowHedge, c.cfg.Patience))
+		defer cancel()
+		return c.callForCells(ctx, n, cells, true, ReadOptions{})
+	})
 	setCall(&s.ownPrices, func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
 		return c.readSharedPrices(n, cells, ownPatienceMs)
 	})
@@ -153,7 +164,7 @@ func join[T any](n *node, q *gather.Queue[Cell, portion[T]], cell Cell) chan por
 		switch {
 		case err == nil:
 			shared <- portions[0]
-		case errorFrom(n, err).Reason == Overloaded || errorFrom(n, err).RetryAfter > 0:
+		case refusesAll(n, err):
 			shared <- portion[T]{err: err}
 		default:
 			shared <- portion[T]{}
@@ -162,10 +173,31 @@ func join[T any](n *node, q *gather.Queue[Cell, portion[T]], cell Cell) chan por
 	return shared
 }
 
-// askAlone asks for a cell that a shared request failed to bring. Only a few do
+// refusesAll reports whether a shared request's failure would also be that of each of its reads alone.
+func refusesAll(n *node, err error) bool {
+	why := errorFrom(n, err)
+	return why.Reason == Overloaded || why.RetryAfter > 0
+}
+
+// sharePart is share for one node's part of a wide read.
+func sharePart(ctx context.Context, n *node, cells []Cell, alone func() ([]*apiv1.Cell, error)) ([]*apiv1.Cell, error) {
+	shared := make(chan outcome[[]*apiv1.Cell], 1)
+	n.shared.parts.Ask(cells, func(part []*apiv1.Cell, err error) { shared <- outcome[[]*apiv1.Cell]{part, err} })
+	select {
+	case part := <-shared:
+		if part.err != nil && !refusesAll(n, part.err) {
+			return askAlone(ctx, n, alone)
+		}
+		return part.value, part.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// askAlone asks for what a shared request failed to bring. Only a few do
 // so at a time, or one slow answer would turn into thousands of calls; the rest
 // give up, to be tried again in company.
-func askAlone[T any](ctx context.Context, n *node, alone func() (*T, error)) (*T, error) {
+func askAlone[T any](ctx context.Context, n *node, alone func() (T, error)) (none T, _ error) {
 	select {
 	case n.shared.alone <- struct{}{}:
 		value, err := alone()
@@ -176,8 +208,8 @@ func askAlone[T any](ctx context.Context, n *node, alone func() (*T, error)) (*T
 		}
 		return value, err
 	case <-time.After(ownPatienceMs * time.Millisecond):
-		return nil, &Error{Reason: Unavailable, Node: n.url, Message: "the node is not keeping up with reads", silent: true}
+		return none, &Error{Reason: Unavailable, Node: n.url, Message: "the node is not keeping up with reads", silent: true}
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return none, ctx.Err()
 	}
 }
