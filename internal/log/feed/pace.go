@@ -32,10 +32,7 @@ func (f *Follower) hedgeAfter() time.Duration {
 // OrdinaryLag returns how much lag is no sign of an overload. In a large region some replica is always slow for
 // a moment, and its readers need a round to notice and one to ask another (journal/runs/scaling.md).
 func OrdinaryLag(p *plan.Plan) event.Millis {
-	if len(p.Members) < alwaysLoadedFrom {
-		return 0
-	}
-	return event.Millis(2 * (loadedPace - 1) * timing.Poll / time.Millisecond)
+	return event.Millis(2 * time.Duration(min(paceOf(p), loadedPace)-1) * timing.Poll / time.Millisecond)
 }
 
 // Round returns the time from one round of a node's pulls to the next.

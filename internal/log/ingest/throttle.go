@@ -43,6 +43,8 @@ const (
 	climbSpan, retreatSpan = 2 * time.Second, 500 * time.Millisecond
 	// A region's ordinary rate is its mean over ordinaryMemory outside overloads, and may be exceeded by ordinarySlack.
 	ordinaryMemory, ordinarySlack = 5 * time.Second, 1.2
+	// While only a few ranges lag, the rate stays at recentShare of its mean over ordinaryMemory, and so falls slowly.
+	recentShare = 0.85
 
 	twinMemory = usualSpan / 2 // of the moving average that is the usual rate of the twin's events
 
@@ -87,6 +89,7 @@ type throttle struct {
 	delayed     bool    // the delay is past calmDelay
 	ceiling     float64 // on the rate, unless zero; see twinLimit
 
+	recent    float64 // the mean load over ordinaryMemory
 	held      float64 // the greatest load without a delay, fading over timing.Lately
 	inherited float64 // the same of our own events alone, under earlier leaders
 	climbed   float64 // the part of the way from the load to held that is being tried
@@ -198,6 +201,7 @@ func strict(lag time.Duration) (gain float64) {
 func (t *throttle) remember(period time.Duration, p pressure, gain float64) {
 	t.held -= t.held * period.Seconds() / timing.Lately.Seconds()
 	t.inherited -= t.inherited * period.Seconds() / timing.Lately.Seconds()
+	t.recent += (t.load() - t.recent) * period.Seconds() / ordinaryMemory.Seconds()
 	if !t.delayed {
 		t.held = max(t.held, t.load())
 	}
@@ -231,6 +235,9 @@ func (t *throttle) rates(p pressure, gain float64) (own, twin float64) {
 	}
 	if p.lag < p.worstLag {
 		total = max(total, sure*(t.ordinary+t.twinOrdinary))
+	}
+	if p.lag+calmDelay < p.worstLag {
+		total = max(total, min(sure, 1)*recentShare*t.recent)
 	}
 	own, twin = t.divide(total, p.queued)
 	if t.wary == 0 {

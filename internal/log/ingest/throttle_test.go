@@ -314,3 +314,20 @@ func TestTheStartOfAFloodMakesNoReadPartial(t *testing.T) {
 		t.Errorf("the ranges fell %v behind", lag)
 	}
 }
+
+// In a large region some machine is always stalling, and a load that has just risen has no ordinary rate to fall back on.
+func TestOneMachinesStallsCostAFloodLittle(t *testing.T) {
+	const capacity = 16 << 20
+	p := newPlant(capacity)
+	p.shared = true
+	p.run(10*time.Second, 0)
+	p.run(30*time.Second, 2*capacity)
+	for range 5 {
+		p.fewLag = 1500 * time.Millisecond
+		if rate, _ := p.own(2*time.Second, 2*capacity); rate < capacity*2/3 {
+			t.Fatalf("during a stall it takes %.2f of the capacity", float64(rate)/capacity)
+		}
+		p.fewLag = 0
+		p.run(4*time.Second, 2*capacity)
+	}
+}

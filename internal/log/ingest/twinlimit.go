@@ -29,13 +29,15 @@ type twinLimit struct {
 	average float64       // bytes a second
 	sure    float64       // bytes a second that the twin is known to have kept up with just before a flood
 	matched float64       // the most bytes a second that the twin has kept up with, fading over peakMemory
+	climbed float64       // from 0 to 1, as a flood causes the twin no lag
 	excused time.Duration // the least that the twin has been behind, and the time without merging since
 }
 
 // beat returns the most bytes a second that may be accepted, or zero for no limit.
 //
 // Intake that is already being held back as a flood gives way to the twin's first sign of a lag, as it does to ours, down to a little over its average.
-// Once the lag is gone it may return to what the twin has lately matched. To grow back by the gain alone takes longer than the time between a large region's stalls.
+// Without a lag it may return to what the twin has lately matched, and climbs as the throttle does.
+// To grow back by the gain alone takes longer than the time between a large region's stalls.
 func (l *twinLimit) beat(period time.Duration, usual float64, flood, merging bool, behind time.Duration) (ceiling float64) {
 	if l.age == 0 {
 		l.excused = behind
@@ -54,12 +56,16 @@ func (l *twinLimit) beat(period time.Duration, usual float64, flood, merging boo
 	l.matched -= l.matched * period.Seconds() / peakMemory.Seconds()
 	if merging && lag <= twinJitter {
 		l.matched = max(l.matched, usual)
+		l.climbed = min(l.climbed+period.Seconds()/climbSpan.Seconds(), 1)
+	} else {
+		l.climbed = max(l.climbed-period.Seconds()/retreatSpan.Seconds(), 0)
 	}
 	switch {
 	case merging && flood && ledger.Millis(lag) < timing.Replaying: // beyond that, the flood is not what ails the twin
 		coldStart := leastUsualRate * (1 - float64(lag)/float64(2*twinJitter))
 		gain := strict(lag - twinJitter)
-		return max(ordinarySlack*l.average, l.sure, firstStep, max(usual, coldStart)*gain, l.matched*min(gain/strictGain, 1))
+		grown := max(usual*(1+climbGain*l.climbed), coldStart) * gain
+		return max(ordinarySlack*l.average, l.sure, firstStep, grown, l.matched*min(gain/strictGain, 1))
 	case merging && lag >= twinSlack:
 		return ordinary
 	}

@@ -26,3 +26,13 @@ func TestAFloodReturnsToWhatTheTwinMatchedAfterItsStall(t *testing.T) {
 		t.Fatalf("the twin had matched %d, and afterwards the ceiling is %.0f", flood, ceiling)
 	}
 }
+
+func TestAStepThatTheTwinKeepsUpWithIsSoonTaken(t *testing.T) {
+	const load = 8 << 20
+	p := &twinPlant{capacity: 3 * load, memory: usualSpan / 2}
+	p.run(time.Minute, 0)
+	p.flood = true
+	if p.run(5*time.Second, load); p.rate < load {
+		t.Errorf("after 5 s it takes %.2f of the load", p.rate/load)
+	}
+}

@@ -75,9 +75,13 @@ func (s *Shipper) Acked() event.Millis { return s.acked }
 // TwinHas returns the latest commit time of this region that the twin has shown, perhaps of an earlier life.
 func (s *Shipper) TwinHas() event.Millis { return s.twinHas }
 
-// TwinBehind returns how far the twin's windows are behind this log.
-func (s *Shipper) TwinBehind() time.Duration {
-	return time.Duration(s.Applied.Closed()-s.acked+s.twinLag) * time.Millisecond
+// TwinBehind returns how far most of the twin's windows are behind this log, whose last entry is so old.
+//
+// It leaves out the wait for the next receipt, and counts the wait for the next entry. So its
+// least is the link's round trip, whether the log is idle or busy, and anything more is a lag.
+func (s *Shipper) TwinBehind(quiet time.Duration) time.Duration {
+	behind := time.Duration(s.Applied.Closed()-s.acked+s.twinLag) * time.Millisecond
+	return behind + min(quiet, timing.IdleBeat) - min(s.Uptime()-s.receiptAt, timing.Heartbeat)
 }
 
 // TwinRegister returns the digest of the twin's register.

@@ -137,7 +137,7 @@ func (l *leader) sendReceipt(to actor.Addr, restart bool, rewinds uint32) {
 	if l.ledger.Pairing() == nil {
 		return
 	}
-	r := l.merger.Receipt(l.lag.Worst)
+	r := l.merger.Receipt(l.lag.Broad)
 	r.Restart = restart
 	r.Rewinds = rewinds
 	r.Wanted = l.registrar.TakeWanted()
