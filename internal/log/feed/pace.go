@@ -51,13 +51,26 @@ func paceOf(p *plan.Plan) int {
 			readers[node] = true
 		}
 	}
-	logsPerNode := 1 + (plan.Copies*len(p.Shards)-1)/max(len(p.Members), 1)
+	logsPerNode := max(1+(plan.Copies*len(p.Shards)-1)/max(len(p.Members), 1), mostLeaving(p))
 	messages := logsPerNode*max(len(readers)-plan.Copies, 0) + 2*min(len(p.Shards), len(readers))
 	pace := 1 + messages/messagesPerBeat
 	if p.UnderLoad || len(p.Members) >= alwaysLoadedFrom {
 		return max(pace, min(1+messages/loadedPerBeat, loadedPace))
 	}
 	return pace
+}
+
+// mostLeaving returns the most logs that one node has yet to hand over. While a
+// small region grows large, its few founders feed all the new readers.
+func mostLeaving(p *plan.Plan) (most int) {
+	logs := map[string]int{}
+	for _, s := range p.Shards {
+		for _, node := range s.Leaving {
+			logs[node]++
+			most = max(most, logs[node])
+		}
+	}
+	return most
 }
 
 // rankReplicas returns the order in which a node asks a shard's replicas: its

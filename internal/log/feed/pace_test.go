@@ -81,3 +81,13 @@ func TestAnOutpacedFollowerFeedsNobodyWhileTheOtherIsUp(t *testing.T) {
 		p.Members[2].Down = true
 	}
 }
+
+func TestThePaceAllowsForFoundersThatStillHoldEveryLog(t *testing.T) {
+	p := regionOf(45, 4)
+	for s := range p.Shards {
+		p.Shards[s].Leaving = p.Shards[s].Nodes
+	}
+	if pace := paceOf(p); pace != 3 || OrdinaryLag(p) != 400 {
+		t.Errorf("45 new readers pull every %d beats, and may lag by %d ms", pace, OrdinaryLag(p))
+	}
+}

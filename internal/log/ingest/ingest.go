@@ -9,6 +9,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
@@ -147,6 +148,7 @@ func (s *Stage) Regulate(delay ledger.Delay, twin Twin) Effects {
 	s.throttle.ceiling = s.twinLimit.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), s.throttle.strict > 0, twin.Merges, twin.Behind)
 	p := pressure{worstLag: time.Duration(delay.WorstLag) * time.Millisecond, lag: time.Duration(delay.Lag) * time.Millisecond, commitWait: delay.CommitWait, usualBytes: usual,
 		queued: s.heldBack, shared: s.waiting.shared()}
+	p.extraNodes = float64(max(len(s.Plan.Local.Members)-plan.Copies, 0)) / float64(s.Cluster.Shards)
 	// A shard that takes no events is not why the cores are busy, and measuring them would cost more than the rest of its beat.
 	p.busy = usual > 0 && s.config.Busy.Share() >= actor.BusyEnough
 	if next := s.next(); next != nil && !s.throttle.earned() && !s.modest(next.Client) {

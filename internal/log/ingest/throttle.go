@@ -31,6 +31,8 @@ const (
 	// the least is firstStep more than twice the usual rate, and gets there in about two seconds.
 	// In an overload there is no such step.
 	firstStep = leastUsualRate / 16
+	// Each node beyond the smallest region's adds this to its shards' first steps. It is a tenth of what one core can count.
+	stepPerNode = leastUsualRate / 2
 	// An equal part of trickle, in bytes a second, is too little to be the cause of a lag.
 	trickle = leastUsualRate / 4
 	// Modest clients may overdraw the bucket by overdraftSpan at the usual rate. Who is modest goes by about shareSpan of intake.
@@ -112,7 +114,12 @@ type pressure struct {
 	strained   bool  // the ranges are about to stop for their checkpoints
 	shared     bool  // there are other clients
 	busy       bool  // the node has no cores to spare, which it knows sooner than of a lag
+
+	extraNodes float64 // for each shard, beyond those of the smallest region
 }
+
+// firstStep returns the bytes a second that a shard may start at beside other clients.
+func (p pressure) firstStep() float64 { return min(firstStep+p.extraNodes*stepPerNode, leastUsualRate) }
 
 // beat moves the throttle on by one beat. Time is counted in beats, so a stall
 // of the whole process neither earns credit nor makes a queue look old.
@@ -222,7 +229,10 @@ func (t *throttle) remember(period time.Duration, p pressure, gain float64) {
 
 // rates returns those of our own events and of the twin's. The twin's counts only from a delay on.
 func (t *throttle) rates(p pressure, gain float64) (own, twin float64) {
-	held, least := t.held, float64(firstStep)
+	held, least := t.held, p.firstStep()
+	if t.delayed || t.wary > 0 { // the nodes may be sharing a machine
+		least = firstStep
+	}
 	if !p.shared {
 		held = max(held, leastUsualRate)
 	}
@@ -246,7 +256,7 @@ func (t *throttle) rates(p pressure, gain float64) (own, twin float64) {
 		case !p.shared:
 			least = leastUsualRate
 		case t.strict == 0:
-			least = min(leastUsualRate, firstStep+2*t.taken)
+			least = min(leastUsualRate, least+2*t.taken)
 		}
 		own = gain*max(t.taken, least) + climb
 		if p.lag < p.worstLag {
