@@ -59,6 +59,7 @@ func (r *round) openWindow(groups []*group) {
 	case w.deferring && waited >= widenEvery:
 		size = max(size-leastWindow, leastWindow)
 	}
+	size = min(size, r.widestWindow())
 	if size != w.size || !w.deferring && !r.lagging || r.now-w.resized >= widenEvery {
 		w.size = size
 		w.resized = r.now
@@ -70,6 +71,19 @@ func (r *round) openWindow(groups []*group) {
 	if w.deferring && r.now-w.admitted >= longestDeferral {
 		r.room = max(r.room, leastWindow)
 	}
+}
+
+// widestWindow is wholeWindow unless most nodes are new. Each new node that copies costs its sources
+// messages and calls, so three founders can't feed dozens at once. The logs go first, which frees the founders for the ranges.
+func (r *round) widestWindow() float64 {
+	publishers := map[string]bool{}
+	for _, g := range r.current.Ranges {
+		if len(g.Replicas) > 0 {
+			publishers[g.Replicas[0]] = true
+		}
+	}
+	established := float64(len(publishers)) / float64(max(min(len(r.open), len(r.current.Ranges)), 1))
+	return max(wholeWindow*min(2*established, 1), leastWindow)
 }
 
 // admits lets a first placement through, which copies nothing, and a copy of what is on one disk, which can't wait.

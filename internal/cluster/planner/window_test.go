@@ -238,3 +238,16 @@ func TestReplacingADeadDomainMovesNoLeader(t *testing.T) {
 		t.Fatalf("the leaders were %v, and are %v", elected, now)
 	}
 }
+
+func TestThreeFoundersFeedOnlyAFewOfManyNewNodesAtFirst(t *testing.T) {
+	w := newRegion(t, 3, 4, 128)
+	w.settle(time.Minute)
+	w.add(45)
+	for len(Moves(w.plan)) == 0 {
+		w.step()
+	}
+	if moves := Moves(w.plan); len(moves) > len(w.plan.Shards) {
+		t.Errorf("%d moves began at once", len(moves))
+	}
+	w.settle(3 * time.Minute)
+}

@@ -127,8 +127,8 @@ func TestAClusterOutgrowsItsFounding(t *testing.T) {
 		}
 		r.pass(3 * time.Second)
 		r.await(r.unhealthy)
-		t.Logf("grown in %v: the oldest watermark was %d ms, a range went %v without a publisher, and a node had %d messages a second for 2 s",
-			r.Elapsed()-began, oldest, unpriced.Round(ms), peaks[allKinds])
+		t.Logf("grown in %v: the oldest watermark was %d ms, a range went %v without a publisher, and for 2 s a node had these messages a second: %v",
+			r.Elapsed()-began, oldest, unpriced.Round(ms), peaks)
 		if oldest >= timing.Partial || unpriced >= time.Second {
 			t.Error("the growth made answers partial, or held them up for a second")
 		}
