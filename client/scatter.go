@@ -114,7 +114,7 @@ func readPart[T any](ctx context.Context, c *Client, g group, wait, patience tim
 	var final *Error
 	err = c.retryRead(ctx, g.via, func(targets []target) (err error) {
 		value, _, err = race(ctx, c, targets, wait, do)
-		settle()
+		defer settle() // only once the part is owed again, so that no new read slips in between
 		settle = func() {}
 		switch refused, _ := errors.AsType[*Error](err); {
 		case ReasonOf(err) != Overloaded:

@@ -32,7 +32,7 @@ func cellsOfEveryNode() (cells []client.Cell) {
 }
 
 func TestAWideReadWastesNoNodesWorkOnAnothersRefusal(t *testing.T) {
-	const begun = 8
+	const begun = 4 // as many as a node may owe, so that none is held back by the others
 	ctx, f, c := dial(t, client.Config{Patience: 20 * time.Second})
 	busy, idle := f.regions[0][1], f.regions[0][0]
 	busy.refusesNext.Store(math.MaxInt64)

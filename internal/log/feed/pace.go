@@ -32,7 +32,23 @@ func (f *Follower) hedgeAfter() time.Duration {
 // OrdinaryLag returns how much lag is no sign of an overload. In a large region some replica is always slow for
 // a moment, and its readers need a round to notice and one to ask another (journal/runs/scaling.md).
 func OrdinaryLag(p *plan.Plan) event.Millis {
-	return event.Millis(2 * time.Duration(min(paceOf(p), loadedPace)-1) * timing.Poll / time.Millisecond)
+	if len(p.Members) < alwaysLoadedFrom {
+		return 0
+	}
+	return detour(loadedPace)
+}
+
+func detour(pace int) event.Millis {
+	return event.Millis(2 * time.Duration(pace-1) * timing.Poll / time.Millisecond)
+}
+
+// StragglerLag is OrdinaryLag for Lag.Worst. Of a dozen machines one is always saving a checkpoint or kept waiting
+// by its host. In a region so small that one node's lag is Lag.Broad, that lag is the first sign of an overload.
+func StragglerLag(p *plan.Plan) event.Millis {
+	if len(p.Members) <= broadPart {
+		return 0
+	}
+	return max(detour(min(paceOf(p), loadedPace)), OrdinaryLag(p), timing.Lagging)
 }
 
 // Round returns the time from one round of a node's pulls to the next.

@@ -87,7 +87,7 @@ func TestThePaceAllowsForFoundersThatStillHoldEveryLog(t *testing.T) {
 	for s := range p.Shards {
 		p.Shards[s].Leaving = p.Shards[s].Nodes
 	}
-	if pace := paceOf(p); pace != 3 || OrdinaryLag(p) != 400 {
-		t.Errorf("45 new readers pull every %d beats, and may lag by %d ms", pace, OrdinaryLag(p))
+	if pace := paceOf(p); pace != 3 || StragglerLag(p) != 400 {
+		t.Errorf("45 new readers pull every %d beats, and may lag by %d ms", pace, StragglerLag(p))
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 const (
 	nodesPerReportPeriod = 50
+	broadPart            = 4 // see Lag.Broad
 	// A range that lags more than this no longer keeps the log from being trimmed.
 	waitForLaggard event.Millis = event.Millis(timing.Lately / time.Millisecond)
 )
@@ -204,7 +205,7 @@ func (t *Tracker) Assess(incarnation uint64, now time.Duration) (lag Lag, checkp
 		}
 	}
 	if slices.Sort(counting); len(counting) > 0 {
-		lag = Lag{Worst: counting[len(counting)-1], Broad: counting[len(counting)-1-len(counting)/4]}
+		lag = Lag{Worst: counting[len(counting)-1], Broad: counting[len(counting)-1-len(counting)/broadPart]}
 	}
 	return lag, checkpointed
 }

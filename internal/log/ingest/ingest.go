@@ -142,7 +142,8 @@ type Twin struct {
 func (s *Stage) Regulate(delay ledger.Delay, twin Twin) Effects {
 	usual := s.UsualBytes()
 	if s.twinLimit.age == 0 {
-		s.throttle.inherit(s.bestLately())
+		merged := s.History.VolumeAfter(s.Applied.Closed() - ledger.Millis(usualSpan)).Merged
+		s.throttle.inherit(float64(usual)/usualSpan.Seconds(), float64(merged)/usualSpan.Seconds(), s.bestLately())
 	}
 	s.twinLimit.sure = sureShare * s.throttle.ordinary
 	s.throttle.ceiling = s.twinLimit.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), s.throttle.strict > 0, twin.Merges, twin.Behind)

@@ -45,7 +45,7 @@ const (
 	climbSpan, retreatSpan = 2 * time.Second, 500 * time.Millisecond
 	// A region's ordinary rate is its mean over ordinaryMemory outside overloads, and may be exceeded by ordinarySlack.
 	ordinaryMemory, ordinarySlack = 5 * time.Second, 1.2
-	// While only a few ranges lag, the rate stays at recentShare of its mean over ordinaryMemory, and so falls slowly.
+	// While only a few ranges lag, the rate stays at recentShare of what it has just been, and so falls slowly.
 	recentShare = 0.85
 
 	twinMemory = usualSpan / 2 // of the moving average that is the usual rate of the twin's events
@@ -91,7 +91,7 @@ type throttle struct {
 	delayed     bool    // the delay is past calmDelay
 	ceiling     float64 // on the rate, unless zero; see twinLimit
 
-	recent    float64 // the mean load over ordinaryMemory
+	recent    float64 // the load, whose falls it follows over ordinaryMemory
 	held      float64 // the greatest load without a delay, fading over timing.Lately
 	inherited float64 // the same of our own events alone, under earlier leaders
 	climbed   float64 // the part of the way from the load to held that is being tried
@@ -154,9 +154,13 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	}
 }
 
-// inherit starts a new leader at the rate that the log took from its own senders before the election.
-func (t *throttle) inherit(rate float64) {
-	if t.inherited = rate; rate > 0 {
+// inherit starts a new leader at the rates that the log took before the election, and at the best of its own.
+// Without the twin's, divide would take the twin's ordinary rate for a fraction of what it is, and starve it.
+func (t *throttle) inherit(own, twin, best float64) {
+	t.twinUsual = twin
+	if t.inherited = best; best > 0 {
+		t.ordinary, t.twinOrdinary = own, twin
+		t.calmFor = ordinaryMemory
 		t.climbed = 1
 	}
 }
@@ -208,7 +212,7 @@ func strict(lag time.Duration) (gain float64) {
 func (t *throttle) remember(period time.Duration, p pressure, gain float64) {
 	t.held -= t.held * period.Seconds() / timing.Lately.Seconds()
 	t.inherited -= t.inherited * period.Seconds() / timing.Lately.Seconds()
-	t.recent += (t.load() - t.recent) * period.Seconds() / ordinaryMemory.Seconds()
+	t.recent = max(t.load(), t.recent+(t.load()-t.recent)*period.Seconds()/ordinaryMemory.Seconds())
 	if !t.delayed {
 		t.held = max(t.held, t.load())
 	}

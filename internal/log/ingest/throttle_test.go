@@ -190,7 +190,7 @@ func TestANewLeaderOnFullCoresStartsAtItsPredecessorsRate(t *testing.T) {
 	const usual = 48 << 20
 	p := newPlant(2 * usual)
 	p.busy = true
-	p.inherit(usual)
+	p.inherit(0, 0, usual)
 	if rate, _ := p.own(2*time.Second, usual); rate < usual*95/100 {
 		t.Errorf("it takes %.2f of that", float64(rate)/usual)
 	}
@@ -343,5 +343,18 @@ func TestALargeRegionTakesAStepFromNothingAtOnce(t *testing.T) {
 		if p.run(timing.Beat, load); p.refused > 0 || p.waiting > load/10 {
 			t.Fatalf("refused %d bytes, and held %d", p.refused, p.waiting)
 		}
+	}
+}
+
+func TestANewLeaderBesideAFloodKeepsUpWithTheTwin(t *testing.T) {
+	const usual = 2 << 20
+	p := newPlant(usual * 9 / 4)
+	p.flood = usual
+	p.run(time.Minute, usual)
+	p.throttle = throttle{}
+	p.inherit(usual, usual, usual)
+	p.backlog = 0
+	if p.run(30*time.Second, 3*usual); p.backlog > usual {
+		t.Errorf("%.1f s of the twin's events wait", float64(p.backlog)/usual)
 	}
 }

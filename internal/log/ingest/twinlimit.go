@@ -9,8 +9,8 @@ import (
 
 const (
 	// The twin is falling behind once its windows are this much further back than they have been. For a flood, what
-	// counts is anything over twinJitter, by which the periods of shipping and merging move that in a calm.
-	twinSlack, twinJitter = timing.Fresh, calmDelay
+	// counts is anything over twinJitter, by which the periods of shipping, merging and pulling move that in a calm.
+	twinSlack, twinJitter = timing.Fresh, calmDelay + timing.Poll
 	// A flood leaves sureShare of the throttle's ordinary rate, so that the twin can make up its lag with the rest.
 	sureShare = 0.95
 	// Otherwise intake is held to twinLimitGain times its average over twinLimitMemory.

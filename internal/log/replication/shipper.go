@@ -81,7 +81,7 @@ func (s *Shipper) TwinHas() event.Millis { return s.twinHas }
 // least is the link's round trip, whether the log is idle or busy, and anything more is a lag.
 func (s *Shipper) TwinBehind(quiet time.Duration) time.Duration {
 	behind := time.Duration(s.Applied.Closed()-s.acked+s.twinLag) * time.Millisecond
-	return behind + min(quiet, timing.IdleBeat) - min(s.Uptime()-s.receiptAt, timing.Heartbeat)
+	return max(behind+min(quiet, timing.IdleBeat)-min(s.Uptime()-s.receiptAt, timing.Heartbeat), 0)
 }
 
 // TwinRegister returns the digest of the twin's register.
