@@ -76,7 +76,7 @@ Each step is a run of 40 s from an idle cluster, with four senders of eight core
 | Trial: the twin's limit remembers, and allows 250 ms more; the client binds a wide read once | 6.0, 78 | 5.8 | **7.9**, 80 | 6.7 |
 
 The first also took 4.0 and 82, of 4 and 200. In every step acks took seconds and some answers were partial, so **the most that was held is the standard load**. The mean levels off, but single intervals fall by half, and reads end below what the standard load gets.
-The median machine was at most 60% busy. [The trials' code](../patches/large-regions.patch) (less the two changed numbers) is not in the product, since the gates on overload were not run with it.
+The median machine was at most 60% busy. The trials went into [the next changes](../large-regions.md).
 
 ### What fills first
 
