@@ -24,7 +24,8 @@ type Changes struct {
 	Signals  event.Signals
 	Values   Values // of the Changeable settings. Zones that are not named keep their founding homes.
 
-	ProductsAt, SignalsAt []event.Millis // when each was declared
+	ProductsAt, SignalsAt []event.Millis              // when each was declared
+	HomesAt               map[event.Cell]event.Millis // when each zone's home last changed
 }
 
 // Amended returns the founding settings c with changes made.
@@ -45,6 +46,7 @@ func (c *Cluster) Amended(changes Changes) (*Cluster, error) {
 	amended.heard = nil
 	amended.ChangedAt = changes.At
 	amended.productsAt = changes.ProductsAt
+	amended.HomesAt = changes.HomesAt
 	amended.signalsAt = changes.SignalsAt
 	amended.Products = slices.Concat(c.Products, changes.Products)
 	amended.Signals = slices.Concat(c.Signals, changes.Signals)
@@ -120,16 +122,15 @@ func (c *Cluster) Current() *Cluster {
 // Heard reports whether Current rests on any word from the log since the node started.
 func (c *Cluster) Heard() bool { return c.heard == nil || c.heard.Load() != nil }
 
-// Rehomed returns, in order, the zones whose Current home is not their founding one, and when the settings last changed.
-func (c *Cluster) Rehomed() (zones []event.Cell, changedAt event.Millis) {
-	current := c.Current()
+// RehomedBy returns, in order, the zones whose home in some Amended settings is not their founding one.
+func (c *Cluster) RehomedBy(current *Cluster) (zones []event.Cell) {
 	for zone, home := range current.ZoneHomes {
 		if home != c.Home(zone) {
 			zones = append(zones, zone)
 		}
 	}
 	slices.Sort(zones)
-	return zones, current.ChangedAt
+	return zones
 }
 
 // Binding returns the flags that a cluster holds a node to. The products and the Changeable settings only seed a new cluster.

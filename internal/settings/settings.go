@@ -33,8 +33,9 @@ type Cluster struct {
 	ZoneHomes       map[event.Cell]event.Region // zones not named here are homed by hash
 	Price           rule.Rule                   // where the policy has no other
 
-	Signals   event.Signals // no flag gives any
-	ChangedAt event.Millis  // see Changes
+	Signals   event.Signals               // no flag gives any
+	ChangedAt event.Millis                // see Changes
+	HomesAt   map[event.Cell]event.Millis // likewise
 	heard     *atomic.Pointer[Cluster]
 
 	productsAt, signalsAt []event.Millis // see Changes

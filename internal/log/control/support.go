@@ -68,7 +68,7 @@ func (o *Ownership) DecideSupport(e *shardpb.Entry, s Standing, now time.Duratio
 		o.Logger().Info(HandingBack)
 		change.HandBack = true
 	} else if !o.byOperator && change.Learned == nil && o.level(s) && o.twinCanPrice(s) {
-		o.leases.Rehome(change)
+		o.leases.Rehome(change, o.twin.last.GetArrivedMs())
 		o.leases.RepeatMoves(change)
 	}
 	if proto.Size(change) == 0 {

@@ -48,7 +48,7 @@ func (o *Ownership) Greet(g *shardpb.Greeting, s Standing) {
 	g.Held = o.held
 	g.PricedThrough = int64(o.twinThrough)
 	g.Terms = &leasepb.Terms{Ceiling: uint32(max(table.Top(), table.Proposed())), Floor: uint32(table.Floor()),
-		Dormant: s.Dormant, Outage: o.afterOutage(s), Bound: !table.Exempt(), NewLife: !table.MayBorrow()}
+		Dormant: s.Dormant, Outage: o.afterOutage(s), Bound: !table.Exempt(), NewLife: !table.MayBorrow(), ArrivedMs: table.Arrived()}
 	g.ZonesDigest = table.ZonesDigest()
 	g.ZonesAt = int64(o.zonesAt)
 	if g.ZonesDigest != o.twin.zones {

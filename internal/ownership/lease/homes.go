@@ -22,31 +22,59 @@ func (t *Table) homeBy(rehomed *leasepb.Rehomed, z event.Cell) event.Region {
 	return t.home(z)
 }
 
+// Arrived returns Rehomed.arrived_ms, for the twin.
+func (t *Table) Arrived() []int64 { return t.rehomed.GetArrivedMs() }
+
 // Rehome adds to a change the homes that the node has heard of since the table's, and the handovers that homes call for.
+// The tables must be level, and twinArrived must be the twin's Arrived as of its zones.
 //
-// A zone is handed over when its home changes, and when a takeover or a move has swept it along with its
-// founding home. One that an operator has moved since has a term of its own, and stays.
-func (t *Table) Rehome(c *leasepb.Change) {
-	if len(t.leaving) > 0 {
+// A zone is handed over from when its home changes until the taker says that it has arrived. Only the taker can
+// tell, since it may be about to give the zone away for an earlier home. An operator's later move therefore stays.
+// A zone is also handed over when a takeover or a move has swept it along with its founding home, so that it has no term of its own.
+func (t *Table) Rehome(c *leasepb.Change, twinArrived []int64) {
+	current := t.cluster.Current()
+	if len(t.leaving) > 0 || t.rehomed == nil && current.ChangedAt == 0 {
 		return
 	}
-	latest, zones := t.rehomed, t.rehomed.GetZones()
-	if t.cluster.Current().ChangedAt > event.Millis(t.rehomed.GetChangedMs()) {
-		rehomed, changedAt := t.cluster.Rehomed()
-		latest = &leasepb.Rehomed{ChangedMs: int64(changedAt)}
-		for _, z := range rehomed {
+	latest := &leasepb.Rehomed{Zones: t.rehomed.GetZones(), ChangedMs: t.rehomed.GetChangedMs(), ArrivedMs: make([]int64, 2)}
+	copy(latest.ArrivedMs, twinArrived)
+	for region, at := range t.Arrived() {
+		latest.ArrivedMs[region] = max(latest.ArrivedMs[region], at)
+	}
+	if int64(current.ChangedAt) > latest.ChangedMs {
+		latest.ChangedMs = int64(current.ChangedAt)
+		latest.Zones = nil
+		for _, z := range t.cluster.RehomedBy(current) {
 			latest.Zones = append(latest.Zones, uint64(z))
 		}
-		c.Rehomed = latest
-		zones = slices.Concat(zones, latest.Zones)
 	}
-	for _, raw := range zones {
-		z := event.Cell(raw)
-		home := t.homeBy(latest, z)
-		due := home != t.presentHome(z) || !t.hasOwnTerm(z)
-		if due && t.Owner(z) == t.region && t.Owner(zone.AllOf(home)) != t.region {
-			c.HandOver = append(c.HandOver, raw)
+	taker := func(z event.Cell) event.Region { return t.Owner(zone.AllOf(t.homeBy(latest, z))) }
+	var due []event.Cell
+	for _, z := range latest.Zones {
+		if !t.hasOwnTerm(event.Cell(z)) {
+			due = append(due, event.Cell(z))
 		}
+	}
+	if int64(current.ChangedAt) == latest.ChangedMs && slices.Min(latest.ArrivedMs) < latest.ChangedMs {
+		awaited := false
+		for z, at := range current.HomesAt {
+			if int64(at) > latest.ArrivedMs[taker(z)] {
+				due = append(due, z)
+				awaited = awaited || taker(z) == t.region && t.Owner(z) != t.region
+			}
+		}
+		if !awaited {
+			latest.ArrivedMs[t.region] = max(latest.ArrivedMs[t.region], latest.ChangedMs)
+		}
+	}
+	slices.Sort(due)
+	for _, z := range slices.Compact(due) {
+		if t.Owner(z) == t.region && taker(z) != t.region {
+			c.HandOver = append(c.HandOver, uint64(z))
+		}
+	}
+	if latest.ChangedMs != t.rehomed.GetChangedMs() || !slices.Equal(latest.ArrivedMs, t.Arrived()) {
+		c.Rehomed = latest
 	}
 }
 

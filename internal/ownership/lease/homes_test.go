@@ -22,7 +22,7 @@ func TestAZoneGoesWithItsNewHome(t *testing.T) {
 			tables[r] = NewTable(r, cluster, tables[r].Snapshot())
 			tables[r].Apply(&leasepb.Change{Learned: tables[r.Twin()].Zones()}, 0)
 			change := new(leasepb.Change)
-			tables[r].Rehome(change)
+			tables[r].Rehome(change, tables[r.Twin()].Arrived())
 			if tables[r].Apply(change, 0); round > 3 && (change.HandOver != nil || change.Rehomed != nil) {
 				t.Fatalf("%s, the tables never rest: %v", when, change)
 			}
@@ -32,7 +32,7 @@ func TestAZoneGoesWithItsNewHome(t *testing.T) {
 		}
 	}
 	rehome := func(at event.Millis, home event.Region) {
-		amended, err := founding.Amended(settings.Changes{At: at, Values: settings.Values{"zone-home": someZone.String() + "=" + home.String()}})
+		amended, err := founding.Amended(settings.Changes{At: at, HomesAt: map[event.Cell]event.Millis{someZone: at}, Values: settings.Values{"zone-home": someZone.String() + "=" + home.String()}})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
@@ -32,7 +31,7 @@ func (p *twins) move(from event.Region) {
 }
 
 func (p *twins) setHome(at event.Millis, home event.Region) {
-	amended, err := p.founding.Amended(settings.Changes{At: at, Values: settings.Values{"zone-home": someZone.String() + "=" + home.String()}})
+	amended, err := p.founding.Amended(settings.Changes{At: at, HomesAt: map[event.Cell]event.Millis{someZone: at}, Values: settings.Values{"zone-home": someZone.String() + "=" + home.String()}})
 	if err != nil {
 		p.Fatal(err)
 	}
@@ -49,7 +48,7 @@ func (p *twins) newLife(r event.Region) {
 func (p *twins) decide(r event.Region) {
 	if table := p.tables[r]; table.ZonesDigest() == p.tables[r.Twin()].ZonesDigest() {
 		c := &leasepb.Change{Level: table.AwaitsLevel()}
-		table.Rehome(c)
+		table.Rehome(c, p.tables[r.Twin()].Arrived())
 		table.RepeatMoves(c)
 		p.apply(r, c)
 	}
@@ -132,13 +131,26 @@ func TestAZoneFollowsAHomeThatChangesBack(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug := known.Bug(t, "ZONE-2")
 			p := newTwins(t)
 			p.setHome(1, west)
 			script(p)
 			if p.settle() != east {
-				bug.Errorf("the zone's home is the east, and it stays in the west")
+				t.Errorf("the zone's home is the east, and it stays in the west")
 			}
 		})
+	}
+}
+
+func TestAnOperatorsMoveOutlastsTheDisksOfEitherRegion(t *testing.T) {
+	for lost := range event.Region(2) {
+		p := newTwins(t)
+		p.setHome(1, event.West)
+		p.settle()
+		p.move(event.West)
+		p.settle()
+		p.tables[lost] = NewTable(lost, p.cluster, nil)
+		if p.newLife(lost.Twin()); p.settle() != event.East {
+			t.Errorf("the rebuild of the %v has undone the move", lost)
+		}
 	}
 }

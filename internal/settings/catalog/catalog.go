@@ -22,7 +22,10 @@ func Settings(r *register.Register, founding *settings.Cluster) *settings.Cluste
 	if catalog == nil {
 		return founding
 	}
-	changes := settings.Changes{At: event.Millis(catalog.CommitMs), Values: catalog.Settings}
+	changes := settings.Changes{At: event.Millis(catalog.CommitMs), Values: catalog.Settings, HomesAt: map[event.Cell]event.Millis{}}
+	for zone, at := range catalog.HomesMs {
+		changes.HomesAt[event.Cell(zone)] = event.Millis(at)
+	}
 	for _, p := range catalog.Products {
 		changes.Products = append(changes.Products, p.Name)
 		changes.ProductsAt = append(changes.ProductsAt, event.Millis(p.CommitMs))
@@ -120,10 +123,28 @@ func declareSettings(c *pb.Catalog, in *apiv1.UpdateSettingsRequest) (madeAt int
 		return 0, refusal.New(refusal.Invalid, `settings: there are none: give some, as in {"settings": {"price-history": "72h"}}`)
 	case !maps.Equal(values, c.Settings) && !slices.Contains(c.SettingsRequests, in.RequestId):
 		c.SettingsRequests = append(c.SettingsRequests[max(len(c.SettingsRequests)-rememberedRequests, 0):], in.RequestId)
+		dateHomes(c, values)
 		c.Settings = values
 		c.SettingsMs = c.CommitMs
 	}
 	return c.SettingsMs, nil
+}
+
+// dateHomes notes which zones' homes some valid settings are about to change.
+func dateHomes(c *pb.Catalog, next settings.Values) {
+	homes := func(values settings.Values) map[event.Cell]event.Region {
+		parsed, _ := new(settings.Default()).Amended(settings.Changes{Values: values})
+		return parsed.ZoneHomes
+	}
+	before := homes(c.Settings)
+	if c.HomesMs == nil {
+		c.HomesMs = map[uint64]int64{}
+	}
+	for zone, home := range homes(next) {
+		if was, named := before[zone]; !named || was != home {
+			c.HomesMs[uint64(zone)] = c.CommitMs
+		}
+	}
 }
 
 func declareSignal(c *pb.Catalog, in *apiv1.PutSignalRequest) (madeAt int64, _ *refusal.Error) {

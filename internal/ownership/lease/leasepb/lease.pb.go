@@ -865,7 +865,9 @@ type Rehomed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Zones []uint64               `protobuf:"fixed64,1,rep,packed,name=zones,proto3" json:"zones,omitempty"`
 	// Of the settings that say so.
-	ChangedMs     int64 `protobuf:"varint,2,opt,name=changed_ms,json=changedMs,proto3" json:"changed_ms,omitempty"`
+	ChangedMs int64 `protobuf:"varint,2,opt,name=changed_ms,json=changedMs,proto3" json:"changed_ms,omitempty"`
+	// By region: it has had every zone that the homes up to this time call for. Empty at first.
+	ArrivedMs     []int64 `protobuf:"varint,3,rep,packed,name=arrived_ms,json=arrivedMs,proto3" json:"arrived_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +914,13 @@ func (x *Rehomed) GetChangedMs() int64 {
 		return x.ChangedMs
 	}
 	return 0
+}
+
+func (x *Rehomed) GetArrivedMs() []int64 {
+	if x != nil {
+		return x.ArrivedMs
+	}
+	return nil
 }
 
 // Counters is what a log remembers so that terms can rise by fixed strides: see internal/ownership/lease/terms.go.
@@ -1042,7 +1051,9 @@ type Terms struct {
 	Outage bool `protobuf:"varint,4,opt,name=outage,proto3" json:"outage,omitempty"`
 	Bound  bool `protobuf:"varint,5,opt,name=bound,proto3" json:"bound,omitempty"`
 	// As in Counters. The twin may have raised the zones to a floor that this log has only recorded.
-	NewLife       bool `protobuf:"varint,6,opt,name=new_life,json=newLife,proto3" json:"new_life,omitempty"`
+	NewLife bool `protobuf:"varint,6,opt,name=new_life,json=newLife,proto3" json:"new_life,omitempty"`
+	// As in Rehomed.
+	ArrivedMs     []int64 `protobuf:"varint,7,rep,packed,name=arrived_ms,json=arrivedMs,proto3" json:"arrived_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1128,13 @@ func (x *Terms) GetNewLife() bool {
 		return x.NewLife
 	}
 	return false
+}
+
+func (x *Terms) GetArrivedMs() []int64 {
+	if x != nil {
+		return x.ArrivedMs
+	}
+	return nil
 }
 
 // Stance is how a log stands toward its twin and the witness. See internal/ownership/witness.
@@ -2559,11 +2577,13 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05renew\x18\x17 \x01(\bR\x05renew\x12\x1d\n" +
 	"\n" +
 	"must_renew\x18\x18 \x01(\bR\tmustRenew\x122\n" +
-	"\arehomed\x18\x1e \x01(\v2\x18.twinsurge.lease.RehomedR\arehomed\">\n" +
+	"\arehomed\x18\x1e \x01(\v2\x18.twinsurge.lease.RehomedR\arehomed\"]\n" +
 	"\aRehomed\x12\x14\n" +
 	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x1d\n" +
 	"\n" +
-	"changed_ms\x18\x02 \x01(\x03R\tchangedMs\"\xf8\x01\n" +
+	"changed_ms\x18\x02 \x01(\x03R\tchangedMs\x12\x1d\n" +
+	"\n" +
+	"arrived_ms\x18\x03 \x03(\x03R\tarrivedMs\"\xf8\x01\n" +
 	"\bCounters\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\rR\bproposed\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\rR\x05floor\x12\x12\n" +
@@ -2575,14 +2595,16 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\vdowntime_ms\x18\b \x01(\x03R\n" +
 	"downtimeMs\x12\x1d\n" +
 	"\n" +
-	"must_renew\x18\t \x01(\bR\tmustRenew\"\x9a\x01\n" +
+	"must_renew\x18\t \x01(\bR\tmustRenew\"\xb9\x01\n" +
 	"\x05Terms\x12\x18\n" +
 	"\aceiling\x18\x01 \x01(\rR\aceiling\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\rR\x05floor\x12\x18\n" +
 	"\adormant\x18\x03 \x01(\bR\adormant\x12\x16\n" +
 	"\x06outage\x18\x04 \x01(\bR\x06outage\x12\x14\n" +
 	"\x05bound\x18\x05 \x01(\bR\x05bound\x12\x19\n" +
-	"\bnew_life\x18\x06 \x01(\bR\anewLife\"N\n" +
+	"\bnew_life\x18\x06 \x01(\bR\anewLife\x12\x1d\n" +
+	"\n" +
+	"arrived_ms\x18\a \x03(\x03R\tarrivedMs\"N\n" +
 	"\x06Stance\x12)\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x15.twinsurge.lease.ModeR\x04mode\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"4\n" +

@@ -169,8 +169,10 @@ type Catalog struct {
 	SettingsMs int64 `protobuf:"varint,8,opt,name=settings_ms,json=settingsMs,proto3" json:"settings_ms,omitempty"`
 	// The latest requests that changed them, the oldest first.
 	SettingsRequests []uint64 `protobuf:"fixed64,9,rep,packed,name=settings_requests,json=settingsRequests,proto3" json:"settings_requests,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// By zone: the commit_ms of the version that last changed its home.
+	HomesMs       map[uint64]int64 `protobuf:"bytes,10,rep,name=homes_ms,json=homesMs,proto3" json:"homes_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -262,6 +264,13 @@ func (x *Catalog) GetSettingsMs() int64 {
 func (x *Catalog) GetSettingsRequests() []uint64 {
 	if x != nil {
 		return x.SettingsRequests
+	}
+	return nil
+}
+
+func (x *Catalog) GetHomesMs() map[uint64]int64 {
+	if x != nil {
+		return x.HomesMs
 	}
 	return nil
 }
@@ -1298,7 +1307,7 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\tAgreement\x123\n" +
 	"\x06agreed\x18\x01 \x01(\v2\x1b.twinsurge.register.CatalogR\x06agreed\x127\n" +
 	"\bproposed\x18\x02 \x01(\v2\x1b.twinsurge.register.CatalogR\bproposed\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\x04R\asettled\"\xa3\x03\n" +
+	"\asettled\x18\x03 \x01(\x04R\asettled\"\xa4\x04\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tcommit_ms\x18\x02 \x01(\x03R\bcommitMs\x12\x15\n" +
@@ -1309,10 +1318,15 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\bsettings\x18\a \x03(\v2).twinsurge.register.Catalog.SettingsEntryR\bsettings\x12\x1f\n" +
 	"\vsettings_ms\x18\b \x01(\x03R\n" +
 	"settingsMs\x12+\n" +
-	"\x11settings_requests\x18\t \x03(\x06R\x10settingsRequests\x1a;\n" +
+	"\x11settings_requests\x18\t \x03(\x06R\x10settingsRequests\x12C\n" +
+	"\bhomes_ms\x18\n" +
+	" \x03(\v2(.twinsurge.register.Catalog.HomesMsEntryR\ahomesMs\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fHomesMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"_\n" +
 	"\aNumbers\x128\n" +
 	"\asignals\x18\x01 \x03(\v2\x1e.twinsurge.v1.PutSignalRequestR\asignals\x12\x1a\n" +
 	"\bproducts\x18\x02 \x03(\tR\bproducts\"\xcf\x01\n" +
@@ -1401,7 +1415,7 @@ func file_twinsurge_register_register_proto_rawDescGZIP() []byte {
 	return file_twinsurge_register_register_proto_rawDescData
 }
 
-var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_twinsurge_register_register_proto_goTypes = []any{
 	(*Records)(nil),                  // 0: twinsurge.register.Records
 	(*Agreement)(nil),                // 1: twinsurge.register.Agreement
@@ -1421,58 +1435,60 @@ var file_twinsurge_register_register_proto_goTypes = []any{
 	(*Census)(nil),                   // 15: twinsurge.register.Census
 	(*CensusReturn)(nil),             // 16: twinsurge.register.CensusReturn
 	nil,                              // 17: twinsurge.register.Catalog.SettingsEntry
-	nil,                              // 18: twinsurge.register.Horizon.KeptEntry
-	nil,                              // 19: twinsurge.register.CensusReturn.WatermarksEntry
-	(*v1.Cap)(nil),                   // 20: twinsurge.v1.Cap
-	(*v1.Policy)(nil),                // 21: twinsurge.v1.Policy
-	(*v1.Signal)(nil),                // 22: twinsurge.v1.Signal
-	(*v1.Product)(nil),               // 23: twinsurge.v1.Product
-	(*v1.PutSignalRequest)(nil),      // 24: twinsurge.v1.PutSignalRequest
-	(*v1.AddProductRequest)(nil),     // 25: twinsurge.v1.AddProductRequest
-	(*v1.UpdateSettingsRequest)(nil), // 26: twinsurge.v1.UpdateSettingsRequest
-	(*v1.SetCapRequest)(nil),         // 27: twinsurge.v1.SetCapRequest
-	(*v1.LiftCapRequest)(nil),        // 28: twinsurge.v1.LiftCapRequest
-	(*v1.PutPolicyRequest)(nil),      // 29: twinsurge.v1.PutPolicyRequest
+	nil,                              // 18: twinsurge.register.Catalog.HomesMsEntry
+	nil,                              // 19: twinsurge.register.Horizon.KeptEntry
+	nil,                              // 20: twinsurge.register.CensusReturn.WatermarksEntry
+	(*v1.Cap)(nil),                   // 21: twinsurge.v1.Cap
+	(*v1.Policy)(nil),                // 22: twinsurge.v1.Policy
+	(*v1.Signal)(nil),                // 23: twinsurge.v1.Signal
+	(*v1.Product)(nil),               // 24: twinsurge.v1.Product
+	(*v1.PutSignalRequest)(nil),      // 25: twinsurge.v1.PutSignalRequest
+	(*v1.AddProductRequest)(nil),     // 26: twinsurge.v1.AddProductRequest
+	(*v1.UpdateSettingsRequest)(nil), // 27: twinsurge.v1.UpdateSettingsRequest
+	(*v1.SetCapRequest)(nil),         // 28: twinsurge.v1.SetCapRequest
+	(*v1.LiftCapRequest)(nil),        // 29: twinsurge.v1.LiftCapRequest
+	(*v1.PutPolicyRequest)(nil),      // 30: twinsurge.v1.PutPolicyRequest
 }
 var file_twinsurge_register_register_proto_depIdxs = []int32{
-	20, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
-	21, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
+	21, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
+	22, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
 	5,  // 2: twinsurge.register.Records.horizon:type_name -> twinsurge.register.Horizon
 	1,  // 3: twinsurge.register.Records.agreement:type_name -> twinsurge.register.Agreement
 	2,  // 4: twinsurge.register.Agreement.agreed:type_name -> twinsurge.register.Catalog
 	2,  // 5: twinsurge.register.Agreement.proposed:type_name -> twinsurge.register.Catalog
-	22, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
-	23, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
+	23, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
+	24, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
 	17, // 8: twinsurge.register.Catalog.settings:type_name -> twinsurge.register.Catalog.SettingsEntry
-	24, // 9: twinsurge.register.Numbers.signals:type_name -> twinsurge.v1.PutSignalRequest
-	24, // 10: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
-	25, // 11: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
-	26, // 12: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
-	18, // 13: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
-	27, // 14: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
-	28, // 15: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
-	29, // 16: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
-	13, // 17: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
-	4,  // 18: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
-	8,  // 19: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
-	20, // 20: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
-	21, // 21: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
-	9,  // 22: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
-	14, // 23: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
-	0,  // 24: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
-	21, // 25: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
-	20, // 26: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
-	12, // 27: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
-	10, // 28: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
-	10, // 29: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
-	19, // 30: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
-	12, // 31: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
-	12, // 32: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	18, // 9: twinsurge.register.Catalog.homes_ms:type_name -> twinsurge.register.Catalog.HomesMsEntry
+	25, // 10: twinsurge.register.Numbers.signals:type_name -> twinsurge.v1.PutSignalRequest
+	25, // 11: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
+	26, // 12: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
+	27, // 13: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
+	19, // 14: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
+	28, // 15: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
+	29, // 16: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
+	30, // 17: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
+	13, // 18: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
+	4,  // 19: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
+	8,  // 20: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
+	21, // 21: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
+	22, // 22: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
+	9,  // 23: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
+	14, // 24: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
+	0,  // 25: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
+	22, // 26: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
+	21, // 27: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
+	12, // 28: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
+	10, // 29: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
+	10, // 30: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
+	20, // 31: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
+	12, // 32: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
+	12, // 33: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_register_register_proto_init() }
@@ -1502,7 +1518,7 @@ func file_twinsurge_register_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_register_register_proto_rawDesc), len(file_twinsurge_register_register_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
