@@ -20,30 +20,30 @@ func (s *Shard) mustCross(e *shardpb.Entry) bool {
 	return len(e.Accepted) > 0 || e.Register != nil || slices.ContainsFunc(e.Steps, prices)
 }
 
-// givenUpThrough returns how much of this log was given up by a rival that replaced it at that time. The rival's gap begins at
-// the twin's position, which may be past what a resumed log has acknowledged. So none of a resumed log counts as given up.
-func (s *Shard) givenUpThrough(replacedMs int64) int64 {
-	if s.ledger.Recovery().GetResumedMs() != 0 {
-		return 0
-	}
-	return replacedMs
-}
-
 // Crossed implements quorum.Machine. The twin has merged whatever is trimmed.
 //
 // An entry which says that the twin has the tail is true even if it is never committed. The leader gives way
 // to another history as soon as it has applied that entry, so its followers never hear of the commit.
 func (s *Shard) Crossed(afterIndex uint64, afterMs int64, unapplied [][]byte) bool {
-	settled := max(s.givenUpThrough(afterMs), s.ledger.Pairing().GetSalvagedThrough())
+	// The rival's gap begins at the twin's position, which may be past what a resumed log has acknowledged. So none of that counts as given up.
+	resumed := s.ledger.Recovery().GetResumedMs() != 0
+	settled := s.ledger.Pairing().GetSalvagedThrough()
+	if !resumed {
+		settled = max(settled, afterMs)
+	}
 	for _, data := range slices.Backward(unapplied) {
 		e := new(shardpb.Entry)
-		if wire.Unmarshal(data, e) != nil || e.Recovery.GetStage() == recovery.Resumed { // givenUpThrough can't see that resume
+		if wire.Unmarshal(data, e) != nil || e.Recovery.GetStage() == recovery.Resumed {
 			return false
 		}
 		settled = max(settled, e.Pairing.GetSalvagedThrough())
 		if e.Closed > settled && s.mustCross(e) {
 			return false
 		}
+	}
+	// A resumed log may have gone on without this replica, and the others then need its vote to ship their tail.
+	if resumed && settled == 0 {
+		return false
 	}
 	at := max(s.ledger.TwinSaw(), event.Millis(settled), s.history.Extent().Trimmed, s.history.ClosedAt(afterIndex))
 	if s.ledger.LastAmended() > at {

@@ -6,18 +6,12 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
 
-// The gap, the status and the runbook's step are required even while the bug is open.
-func TestAnAbandonedNodeThatReturnsFirstStrandsNoEvent(t *testing.T) {
-	t.Parallel()
-	bug := known.Bug(t, "LOG-41")
-	w := newTwoLogsWithANodeBehind(t)
-	ahead, behind := w.abandoned[:2], w.abandoned[2]
-	acked := max(ahead[0].Status().ClosedMs, ahead[1].Status().ClosedMs)
-	for _, n := range ahead {
+// returnBehindFirst stops the abandoned nodes that run, starts all three with the last one first, and heals the cut.
+func (w *twoLogs) returnBehindFirst() {
+	for _, n := range w.abandoned[:2] {
 		w.kill(n)
 	}
 	w.apart = false
@@ -28,10 +22,32 @@ func TestAnAbandonedNodeThatReturnsFirstStrandsNoEvent(t *testing.T) {
 	}
 	w.cut = false
 	w.Run(time.Minute)
-	if len(w.recount(west, 0)) == 10 {
-		return
+}
+
+func TestAnAbandonedNodeThatReturnsFirstStrandsNoEvent(t *testing.T) {
+	t.Parallel()
+	w := newTwoLogsWithANodeBehind(t)
+	w.returnBehindFirst()
+	if got := len(w.recount(west, 0)); got != 10 {
+		t.Errorf("the west has %d of the 10 events that the east acknowledged", got)
 	}
-	bug.Errorf("the west lacks events that the east acknowledged")
+}
+
+// That node can't tell this from a side that was never resumed, and is gone for good.
+func TestEventsStrandedByANodeThatMissedTheResumeAreDeclaredAndCanBeFetched(t *testing.T) {
+	t.Parallel()
+	w := newTwoLogs(t, 1, true)
+	ahead, behind := w.abandoned[:2], w.abandoned[2]
+	w.kill(w.survivor)
+	w.goOnAlone(w.survivor)
+	w.restartAbandoned()
+	w.Run(5 * time.Second)
+	w.kill(behind)
+	w.Run(2 * time.Second)
+	w.on(ahead, func() { w.resume(east) })
+	w.sendTo(ahead, span("s", 0, 10))
+	acked := max(ahead[0].Status().ClosedMs, ahead[1].Status().ClosedMs)
+	w.returnBehindFirst()
 
 	covers := func(gap *apiv1.Gap) bool {
 		return gap.Region == "east" && gap.AfterMs < acked && acked <= gap.ThroughMs
