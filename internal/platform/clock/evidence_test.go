@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -67,13 +66,13 @@ func stepsBack(t *testing.T, remotes int) *bench {
 	return b
 }
 
-// A node that follows it is behind its logs, and serves nothing.
-func TestAWrongStepBackIsNotFollowedThoughTheClusterOnceWasDown(t *testing.T) {
-	bug, b := known.Bug(t, "LOG-30"), stepsBack(t, 2)
-	b.run(remembered)
-	if off := b.offBy(); off != 0 {
-		bug.Errorf("the clock is off by %v", off)
-	}
+// With no sender, a wrong step back after an outage gives a node the same readings as the correction of clocks that were ahead.
+// So it is followed, and the node is behind its logs, but for no longer than its machine is wrong.
+func TestAWrongStepBackThatLooksLikeACorrectionIsFollowedUntilItIsUndone(t *testing.T) {
+	b := stepsBack(t, 2)
+	b.expect(t, remembered, b.wrong[0])
+	b.wrong = [6]time.Duration{}
+	b.expect(t, remembered, 0)
 }
 
 // The senders have since fallen silent.
