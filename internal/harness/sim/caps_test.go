@@ -600,6 +600,22 @@ func TestADropToACapHasEveryInputOfItsPolicy(t *testing.T) {
 	})
 }
 
+func TestADropToACapBesideARangeThatIsDownInBothRegionsHasEveryInput(t *testing.T) {
+	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
+		cell, _, mend := east.withARangeDownInBothRegions(cells)
+		defer mend()
+		made := east.dropToACapWithNoEarlierRule(cell)
+		if len(made) != 1 || made[0].Value != 15 {
+			r.fail(fmt.Errorf("streams got %+v, and not a drop", made))
+		} else if inputs := made[0].Receipt.Values(); made[0].Policy != 0 && inputs["neighbours_target"] == 0 {
+			r.fail(fmt.Errorf("the drop's inputs are %v", inputs))
+		}
+		if got, ok := east.priceNow(cell); !ok || got.Value != 15 || r.Now()-got.Watermark < timing.Partial {
+			r.fail(fmt.Errorf("a read gives %+v, and not the cap's price as a partial one", got))
+		}
+	})
+}
+
 // dropToACapWithNoEarlierRule smooths a surge until its first rule has left the register, restarts its replicas, and returns what a cap then publishes.
 func (g *region) dropToACapWithNoEarlierRule(cell event.Cell) []board.Publication {
 	r := g.run

@@ -47,21 +47,6 @@ func TestACellBesideARangeThatIsDownInBothRegionsStaysFreshAsSmoothingBegins(t *
 	})
 }
 
-// As TestADropToACapHasEveryInputOfItsPolicy, likewise.
-func TestADropToACapBesideARangeThatIsDownInBothRegionsHasEveryInput(t *testing.T) {
-	bug := known.Bug(t, "PRICE-21")
-	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
-		cell, _, mend := east.withARangeDownInBothRegions(cells)
-		defer mend()
-		made := east.dropToACapWithNoEarlierRule(cell)
-		if len(made) != 1 || made[0].Value != 15 {
-			r.fail(fmt.Errorf("streams got %+v, and not a drop", made))
-		} else if inputs := made[0].Receipt.Values(); made[0].Policy != 0 && inputs["neighbours_target"] == 0 {
-			bug.Errorf("the drop's inputs are %v", inputs)
-		}
-	})
-}
-
 // calmRegions have right clocks, a sound network, the default lease, and hardly any events but the script's.
 func calmRegions(nodes, ranges int) func(*shape) {
 	return func(s *shape) {

@@ -477,6 +477,27 @@ func TestAMovingPriceOutlastsAPauseOfTheLog(t *testing.T) {
 	})
 }
 
+func TestAClimbingPriceIsFoundStillRightUpToItsDateAndNoFurther(t *testing.T) {
+	steered(t, calmRegions(3, 1), func(r *run, east *region, cells []event.Cell) {
+		r.crowd(east, cells[0], event.RideRequest)
+		r.pass(2 * time.Second)
+		var last board.Publication
+		rose := false
+		for range 200 {
+			r.pass(10 * ms)
+			got, _ := east.priceNow(cells[0])
+			if got.Watermark > got.Published {
+				r.fail(fmt.Errorf("%+v is off its target, and vouches for a time after its date", got))
+			}
+			rose = rose || got.Version == last.Version && got.Watermark > last.Watermark
+			last = got
+		}
+		if !rose {
+			r.fail(errors.New("no publication's watermark rose while it was in force"))
+		}
+	})
+}
+
 // The audit holds every read in between to the order of (epoch, version).
 func TestACellThatHasRestedIsForgottenAndSurgesAgain(t *testing.T) {
 	scenario(t, 2, func(s *shape) {

@@ -102,11 +102,7 @@ func (q *Quote) Toward(target rule.Tenths, terms rule.Terms, now event.Millis) (
 	if rested := (next.Published-q.Published)/Tick - 1; rested < event.Millis(len(next.earlier)) {
 		copy(next.earlier[rested:], moves[:])
 	}
-	left, ticks := terms.Step, rule.Tenths(ticksPerSecond)
-	for _, size := range next.earlier {
-		left, ticks = left-min(left, size), ticks-min(size, 1)
-	}
-	stride := min((left+ticks-1)/ticks, distance(q.Value, target))
+	stride := min(next.longestStride(terms), distance(q.Value, target))
 	if next.Value = q.Value + stride; target < q.Value {
 		next.Value = min(q.Value-stride, terms.Ceiling)
 	}
@@ -114,6 +110,21 @@ func (q *Quote) Toward(target rule.Tenths, terms rule.Terms, now event.Millis) (
 		return q.Toward(target, terms, q.Published+second) // a clock was far ahead, and to wait for its time would freeze the price
 	}
 	return next, next.Value != q.Value
+}
+
+// longestStride returns how far q may be from its Previous, after the earlier moves of its second.
+func (q *Quote) longestStride(terms rule.Terms) rule.Tenths {
+	left, ticks := terms.Step, rule.Tenths(ticksPerSecond)
+	for _, size := range q.earlier {
+		left, ticks = left-min(left, size), ticks-min(size, 1)
+	}
+	return (left + ticks - 1) / ticks
+}
+
+// OnItsWayTo reports whether q is a whole stride toward a goal that lies beyond it, and so is what that goal would have made it.
+func (q *Quote) OnItsWayTo(goal rule.Tenths, terms rule.Terms) bool {
+	between := min(q.Previous, goal) < q.Value && q.Value < max(q.Previous, goal)
+	return between && distance(q.Value, q.Previous) == q.longestStride(terms)
 }
 
 // postpone moves a publication's date on, unless it is that late already.

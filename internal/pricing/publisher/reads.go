@@ -85,7 +85,12 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 
 	edition, terms := books.of(cell)
 	if edition.Book == nil {
-		return board.Publication{}, errNoLease
+		if rebuilt := r.Rings.Reached() > r.Rings.CompleteForAll(); rebuilt || !r.premises.unready { // a rule is a moment away
+			return board.Publication{}, errNoLease
+		}
+		// The cell's rule is too old to recall. Its price stands until the neighbours are heard, and vouches for no time.
+		edition.Book = books.Book
+		edition.through = 1
 	}
 	locked.CountRead()
 	if at.now == 0 {
@@ -126,10 +131,15 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 		}
 		out.Heard = books.heard
 	}
-	switch checkedAt, inTerm := r.lastChecked(cell, next); {
+	goal := min(terms.Goal(out.Value, target), ceiling)
+	checkedAt, inTerm := r.lastChecked(cell, next)
+	if out.OnItsWayTo(goal, terms) { // it is still right, but only for its own date, so that a climb that stalls turns partial
+		checkedAt = max(checkedAt, out.Published)
+	}
+	switch {
 	case out.Value == target && out.Published == 0:
 		out.Cap = heldBy
-	case out.Value == min(terms.Goal(out.Value, target), ceiling):
+	case out.Value == goal:
 	case out.Value <= ceiling && (p.standsStill(r, tenure) || !p.worthAWait(r, checkedAt, out.Watermark, inTerm) && !p.worthItsDate(r, cell, checkedAt, next)):
 		out.Watermark = min(out.Watermark, checkedAt)
 	default: // the holder's next step is a moment away, and spares the reader a partial answer, or one above a cap

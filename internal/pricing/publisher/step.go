@@ -238,12 +238,20 @@ func approach(s *board.Step, r *priced, windows *window.Range, a *aim, neighbour
 // approachUnsmoothed moves a price that waits for its neighbours by its earlier rule, if it has one.
 // The latest rule's max needs no neighbours, and binds at once. So does a cap, even if there is no earlier rule to go by.
 // After a rebuild there is none, and the neighbours' targets stand as the twin last heard them.
+// Failing that, a drop to a cap keeps the policy and the inputs of the price that it lowers.
 func approachUnsmoothed(s *board.Step, r *priced, windows *window.Range, a *aim, books *books, now event.Millis) {
 	earlier, terms := books.of(a.Cell)
 	if q := r.Quote(a.Cell); q.Value > a.terms.Ceiling && (a.terms.Cap == 0 || earlier.Book == nil) {
 		next, _ := q.Toward(a.terms.Ceiling, a.terms, now)
 		next.Cap = a.terms.Cap
-		s.Published = append(s.Published, a.explain(next, windows, r.Rings.Inherited(a.Cell, books.oldest().Version, r.partitioner)))
+		neighbours := r.Rings.Inherited(a.Cell, books.oldest().Version, r.partitioner)
+		drop := a.explain(next, windows, neighbours)
+		if next.Cap != 0 && neighbours == rule.Unheard {
+			drop.Demand, drop.Supply = q.Demand, q.Supply
+			drop.Policy = q.Policy
+			drop.Receipt = r.Receipt(a.Cell)
+		}
+		s.Published = append(s.Published, drop)
 	} else if earlier.Book != nil {
 		in := inputs(terms.Rule, windows, a.Change)
 		approach(s, r, windows, &aim{a.Change, terms, earlier.Version, terms.Own(&in), a.zoneTerm, true}, rule.Unheard, a.terms.Ceiling, now)
