@@ -184,7 +184,9 @@ It also tried to break what is new, and found four faults:
 - [LOG-41](bugs/LOG-41-an-abandoned-node-returns-first.md) is open.
 
 Nothing broke in 40 seeds of handovers beside kills, pauses, stalls and one-way cuts (409 changes of holder), or in 160 storms with a send every 4 s, which lets logs go idle.
-`TestAMovingPriceOutlastsAPauseOfTheLog` fails 1 seed of 200, at 2,053 ms against 2,000, with 30 ms disks and clocks 125 ms off. It is left as it is.
+`TestAMovingPriceOutlastsAPauseOfTheLog` fails 1 seed of 200, at 2,053 ms against 2,000, with 30 ms disks and clocks 125 ms off.
+A step that sat out the pause was postponed to the next tick, and the price before it still bore the watermark of its draft. A climbing price is now found still right, up to its own date, while the present windows would give the same stride.
+The worst of 400 seeds went from 2,063 ms to 1,885. The test is unchanged.
 Its median is 1,637 ms; at 5727bcf5 that was 1,635, and the worst 1,976. `gateway/fastpath` was only read.
 
 The changes that this reading made were read in turn. Those to the relays' script, the backup's price and the later disk are at least as strict as before.

@@ -1,6 +1,6 @@
 # LOG-30: A wrong step back that looks like a correction stops service
 
-**Open.** It came with the fix of [LOG-5](LOG-5-clocks-ahead-at-start.md), which was a wrong price and so the worse bug. The check against the promises found it.
+It is now [an assumption](../../docs/guarantees.md#clocks), by the proof below. It came with the fix of [LOG-5](LOG-5-clocks-ahead-at-start.md), which was a wrong price and so the worse bug. The check against the promises found it.
 
 **How it shows.** A cluster has been down for 30 s. Later, while nothing is sent, every clock steps back 25 s for 15 s. Both regions give no reads and no prices until the clocks are right, and status says why.
 A step is promised to cost only freshness (P23), and cd4a5653 served throughout. No answer is wrong, and events get `unavailable`.
@@ -13,7 +13,7 @@ What is left needs a cluster that has had no event since its outage, or whose yo
 
 **What failed.** With no sender, following only if no log has passed the new time. Prices are `partial` meanwhile, but an idle cluster that did run ahead then gave whole windows of a time to come, which `TestBothRegionsThatRanAheadRefuseOnceTheClocksAreRight` forbids.
 
-**Why no fix keeps LOG-5's.** In one run the cluster was down for an hour, and its clocks are now wrongly set back by an hour. In the other it restarted at once with its clocks an hour ahead, and they are now put right.
+**Why no system can tell, and so no fix keeps LOG-5's.** In one run the cluster was down for an hour, and its clocks are now wrongly set back by an hour. In the other it restarted at once with its clocks an hour ahead, and they are now put right.
 With no sender, every disk, clock and message is the same in both. The first must go on by the old time. In the second that prices a crowd of a minute ago at 1.0, and calls the answer whole.
 
-**Shown by** `TestAWrongStepBackIsNotFollowedThoughTheClusterOnceWasDown` in internal/platform/clock.
+**Shown by** `TestAWrongStepBackThatLooksLikeACorrectionIsFollowedUntilItIsUndone` in internal/platform/clock.

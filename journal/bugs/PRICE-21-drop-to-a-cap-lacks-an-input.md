@@ -1,6 +1,6 @@
 # PRICE-21: A drop to a cap can lack `neighbours_target`
 
-**Open.** It is fixed after a rebuild, where it was seen, and beside a range that is down in one region. It came with the fix of [PRICE-17](PRICE-17-no-drop-without-a-rule.md), where streams stayed above the cap, which was worse.
+It came with the fix of [PRICE-17](PRICE-17-no-drop-without-a-rule.md), where streams stayed above the cap, which was worse.
 
 **How it showed.** `chaos` with seed 3437220142 reported `price_step` just after a rebuild: a price came down to a cap under a policy that smooths, and its inputs had no `neighbours_target`. The price was the cap's, and so right.
 
@@ -12,8 +12,9 @@
 
 **Beside a range that is down,** the cell no longer waits: it [borrows the twin's targets](PRICE-18-smoothing-begins-beside-a-range-that-is-down.md), so it needs no earlier rule, and its drop has every input.
 
-**What is left** follows from PRICE-18, and the guide to the history states it. A neighbour's range is down in both regions, or in a cut, from before a cell is first smoothed until over 64 more policies have been stored, and the cell's holder restarts.
+**The last case** follows from PRICE-18. A neighbour's range is down in both regions, or in a cut, from before a cell is first smoothed until over 64 more policies have been stored, and the cell's holder restarts.
 Nobody knows the neighbours' targets then, as [PRICE-18](PRICE-18-smoothing-begins-beside-a-range-that-is-down.md) shows, and the cell's earlier rule has left the register.
-The drop is owed (P31), so it can only leave the input out, make one up, or name a policy that `policy log` no longer has, from which nobody could work it out either. It leaves it out. A longer register would only move the number.
+The drop is owed (P31). It now keeps the policy and the inputs of the price that it lowers, which [the archive](../policy-archive.md) has for as long as any price names it.
+The cell's reads used to be refused, and now give that standing price as partial. A longer register would only have moved the number, and the cell's own target in place of its neighbours' would have been given to streams as whole.
 
-**Tests.** `TestADropToACapHasEveryInputOfItsPolicy` and `TestADropToACapAfterARebuildHasTheNeighboursTargets` in internal/harness/sim. `TestADropToACapBesideARangeThatIsDownInBothRegionsHasEveryInput` is marked with what is left.
+**Tests.** `TestADropToACapHasEveryInputOfItsPolicy` and `TestADropToACapAfterARebuildHasTheNeighboursTargets` in internal/harness/sim. `TestADropToACapBesideARangeThatIsDownInBothRegionsHasEveryInput` has the last case.

@@ -1,6 +1,6 @@
 # ZONE-2: A zone may not follow a home that changes back
 
-**Open.** No price is wrong, and `zone move` mends it. It was found by reading, and has been shown only on the tables.
+No price was wrong. It was found by reading, and has been shown only on the tables.
 
 **How it shows.** A zone stays in the region that is not its home, and status is healthy.
 
@@ -9,6 +9,12 @@
 - If the home changes back during the first handover, the taker records that before the zone arrives.
 - If the home changes back to the founding one and the owner loses its disks, the rebuilt log sees no change of home at all.
 
-**What was considered.** Sending every such zone home would undo operators' moves. A fix needs the reason for a handover to travel with its term, which is a change to the greetings.
+**Fix.** The catalog dates each zone's last change of home. A log hands a zone over for as long as that date is after the taker's *arrived* time, which the taker raises once it holds every such zone with none leaving.
+Both logs store both times, and trade them in their greetings, so a rebuilt log learns them again. An operator's move comes after the arrival, and stays.
 
-**Test.** `TestAZoneFollowsAHomeThatChangesBack`.
+| instead | why not |
+|---|---|
+| Send every such zone home | It would undo operators' moves |
+| Have the reason for a handover travel with its term | Every renewal, claim and witness would have to carry it |
+
+**Tests.** `TestAZoneFollowsAHomeThatChangesBack` and `TestAnOperatorsMoveOutlastsTheDisksOfEitherRegion` in internal/ownership/lease.
