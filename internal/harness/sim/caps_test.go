@@ -554,7 +554,7 @@ func TestACapBringsDownAPriceThatHasNoRuleToGoBy(t *testing.T) {
 				began := r.Now()
 				east.acknowledge(capOrder(1.5))
 				r.pass(timing.Fresh)
-				if made := east.published(cell, began); len(made) != 1 || made[0].Value != 15 || made[0].Cap != 0xff || (made[0].Policy == 0) != (policies == 1) {
+				if made := east.published(cell, began); len(made) != 1 || made[0].Value != 15 || made[0].Cap != 0xff || made[0].Policy != 0 {
 					r.fail(fmt.Errorf("streams got %+v, and not the drop to the cap", made))
 				}
 			})
