@@ -23,6 +23,8 @@ type decoded struct {
 	// These are the records' own identities, if the mapping has those.
 	sources []string
 	seqs    []uint64
+
+	sourcesExpected int
 }
 
 // column is what one shape makes of some records. An event that comes with an error is what an earlier release may have made of the record.
@@ -79,6 +81,9 @@ func (d *decoder) decode(records []*kgo.Record, grid event.Grid, byTimestamp boo
 		out.sources = make([]string, len(records))
 		out.seqs = make([]uint64, len(records))
 	}
+	if d.Identity != nil && d.Identity.ID != nil {
+		out.sourcesExpected = len(records)
+	}
 	var working sync.WaitGroup
 	workers := min(runtime.GOMAXPROCS(0), 1+len(records)/recordsAWorker)
 	for n := range workers {
@@ -131,11 +136,11 @@ func (w *worker) decodeRecord(i int) (err error) {
 	}
 	unnamed := w.identify(i)
 	for n, shape := range w.Shapes {
-		e, err := shape.Event(w.values, &w.grid, written)
+		e := &w.out.shapes[n].events[i]
+		err := shape.Fill(e, w.values, &w.grid, written)
 		if err == nil {
 			err = e.Check(w.grid) // or it would fail its whole run before it is sent
 		}
-		w.out.shapes[n].events[i] = e
 		if err != nil || doubt != nil || unnamed != nil {
 			w.out.shapes[n].errs[i] = mapping.Gravest(doubt, err, unnamed)
 		}

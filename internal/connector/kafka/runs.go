@@ -131,29 +131,8 @@ const fieldsReused = "another record has the same values at the mapping's identi
 
 // runsByFields gathers each source's events from all partitions. Of two records with one identity, the second is a duplicate or a dead letter.
 func (s *session) runsByFields(d *decoded, c column, suffix string) (runs []run, reused []letter) {
-	type key struct {
-		source, index int32
-		seq           uint64
-	}
-	keys := make([]key, 0, len(d.records))
-	numbers := map[string]int32{}
-	for i, source := range d.sources {
-		if c.errs[i] != nil {
-			continue
-		}
-		number, known := numbers[source]
-		if !known {
-			number = int32(len(numbers))
-			numbers[source] = number
-		}
-		keys = append(keys, key{number, int32(i), d.seqs[i]})
-	}
-	slices.SortFunc(keys, func(a, b key) int {
-		if a.source != b.source {
-			return int(a.source - b.source)
-		}
-		return cmp.Or(cmp.Compare(a.seq, b.seq), int(a.index-b.index))
-	})
+	keys, sources := inIdentityOrder(d, c)
+	runs = make([]run, 0, sources)
 	sorted := stretch{slices.Grow(d.records[:0:0], len(keys)), slices.Grow(c.events[:0:0], len(keys))}
 	var from, copies int
 	for n, k := range keys {
@@ -177,4 +156,49 @@ func (s *session) runsByFields(d *decoded, c column, suffix string) (runs []run,
 	}
 	s.meters.count(duplicate, copies)
 	return runs, reused
+}
+
+// identityKey is a record's identity, with a number for its source, and the record's index.
+type identityKey struct {
+	source, index int32
+	seq           uint64
+}
+
+// inIdentityOrder is a counting sort by source of the records that make an event. A producer's seqs are mostly in order already.
+func inIdentityOrder(d *decoded, c column) (sorted []identityKey, sources int) {
+	keys := make([]identityKey, 0, len(d.records))
+	numbers := make(map[string]int32, d.sourcesExpected)
+	var next []int32 // by source: how many keys it has, and then where the next goes
+	for i, source := range d.sources {
+		if c.errs[i] != nil {
+			continue
+		}
+		number, known := numbers[source]
+		if !known {
+			number = int32(len(next))
+			numbers[source] = number
+			next = append(next, 0)
+		}
+		next[number]++
+		keys = append(keys, identityKey{number, int32(i), d.seqs[i]})
+	}
+	if len(next) == len(keys) {
+		return keys, len(next)
+	}
+	var total int32
+	for source, count := range next {
+		next[source] = total
+		total += count
+	}
+	sorted = make([]identityKey, len(keys))
+	for _, k := range keys {
+		sorted[next[k.source]] = k
+		next[k.source]++
+	}
+	var from int32
+	for _, to := range next {
+		slices.SortFunc(sorted[from:to], func(a, b identityKey) int { return cmp.Or(cmp.Compare(a.seq, b.seq), int(a.index-b.index)) })
+		from = to
+	}
+	return sorted, len(next)
 }

@@ -17,9 +17,12 @@ type Condition struct {
 	// Missing is "keep" or "skip". If it is neither, a record without the value doesn't fit:
 	// otherwise a misspelt place would keep or skip every record without a word.
 	Missing string
+
+	ofBooleans bool
 }
 
-func (c *Condition) check() error {
+func (c *Condition) compile() error {
+	c.ofBooleans = c.isOfBooleans()
 	switch {
 	case !c.From.given():
 		return errors.New("a condition under where has no from")
@@ -52,7 +55,7 @@ func (c *Condition) judge(record Record) error {
 		return errMissing(&c.From)
 	case value.Missing() && c.Missing != skip:
 		return nil
-	case !value.Missing() && c.isOfBooleans() && asBool(value.String()) == "":
+	case !value.Missing() && c.ofBooleans && asBool(value.String()) == "":
 		return blame(&c.From, value.String(), errors.New("is neither true nor false"))
 	case value.Missing(), c.In != nil && !among(c.In, value), c.NotIn != nil && among(c.NotIn, value):
 		return ErrSkipped
@@ -97,6 +100,9 @@ func isBoolWord(text string) bool {
 
 // asBool returns "true", "false", or "" for text that spells neither.
 func asBool(text string) string {
+	if text == "true" || text == "false" {
+		return text
+	}
 	switch strings.ToLower(asCode(text)) {
 	case "true", "t", "yes", "y", "1":
 		return "true"

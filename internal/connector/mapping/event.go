@@ -17,19 +17,26 @@ import (
 
 // Event returns the event that the shape makes of a record, also with a Doubt. An error starts with the place to blame.
 // written is when the record was written, or zero. It only decides a local time in the hour that repeats.
-func (s *Shape) Event(record Record, g *event.Grid, written time.Time) (event.Event, error) {
-	e, err := s.event(record, g, written)
-	if err != nil && err != ErrSkipped && s.name != "" {
-		err = fmt.Errorf("%w (in events.%s)", err, s.name)
-	}
+func (s *Shape) Event(record Record, g *event.Grid, written time.Time) (e event.Event, err error) {
+	err = s.Fill(&e, record, g, written)
 	return e, err
 }
 
-func (s *Shape) event(record Record, g *event.Grid, written time.Time) (e event.Event, err error) {
+// Fill is Event in place. To copy an event just after its fields were stored stalls the CPU.
+func (s *Shape) Fill(e *event.Event, record Record, g *event.Grid, written time.Time) error {
+	*e = event.Event{}
+	err := s.fill(e, record, g, written)
+	if err != nil && err != ErrSkipped && s.name != "" {
+		err = fmt.Errorf("%w (in events.%s)", err, s.name)
+	}
+	return err
+}
+
+func (s *Shape) fill(e *event.Event, record Record, g *event.Grid, written time.Time) (err error) {
 	// These come first, since a record to be skipped may lack the rest.
 	unmet := meets(record, s.Where)
 	if unmet == ErrSkipped {
-		return e, unmet
+		return unmet
 	}
 	if s.isSignal(record) {
 		e.Kind, err = s.signal(record, g.Signals)
@@ -37,22 +44,22 @@ func (s *Shape) event(record Record, g *event.Grid, written time.Time) (e event.
 		e.Kind, err = s.kind(record)
 	}
 	if err != nil {
-		return e, err
+		return err
 	}
 	product, err := s.product(record, g.Products)
 	if err != nil {
-		return e, err
+		return err
 	}
 	var badTime, badPlace, badActor error
 	e.Time, badTime = s.time(record, written)
 	e.Cell, badPlace = s.place(record, g.Resolution)
 	e.Cell = e.Cell.For(product)
 	e.Actor, badActor = s.actor(record, e.Kind)
-	badAmount := s.setAmount(record, &e)
+	badAmount := s.setAmount(record, e)
 	if unmet == nil && badTime == nil && badPlace == nil && badActor == nil {
-		return e, badAmount
+		return badAmount
 	}
-	return e, Gravest(unmet, badTime, badPlace, badActor, badAmount)
+	return Gravest(unmet, badTime, badPlace, badActor, badAmount)
 }
 
 func parse[T any](place *Place, value *Value, read func(string) (T, error)) (parsed T, err error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -81,7 +82,10 @@ func (id *Identity) Of(record Record, buffer []byte) (source []byte, seq uint64,
 	parts := id.parts()
 	for i := range parts {
 		value := parts[i].in(record)
-		if value.kind == compoundKind {
+		if value.kind == wholeKind {
+			source = strconv.AppendUint(append(source, '/'), value.number, 10)
+			continue
+		} else if value.kind == compoundKind {
 			return source, 0, blame(&parts[i], value.text, errCompound)
 		}
 		text, err := parse(&parts[i], value, func(text string) (string, error) { return text, checkID(text) })

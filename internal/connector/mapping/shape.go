@@ -168,8 +168,8 @@ func (s *Shape) compile() (err error) {
 			return err
 		}
 	}
-	for _, condition := range s.Where {
-		if err := condition.check(); err != nil {
+	for i := range s.Where {
+		if err := s.Where[i].compile(); err != nil {
 			return err
 		}
 	}

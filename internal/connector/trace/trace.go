@@ -78,8 +78,7 @@ func (raw *rawRecord) events(m *mapping.Mapping, grid *event.Grid, yield func(Re
 		source, record.Seq, unnamed = m.Identity.Of(raw.values, make([]byte, 0, event.MaxSourceBytes))
 	}
 	for _, shape := range m.Shapes {
-		var err error
-		record.Event, err = shape.Event(raw.values, grid, time.Time{})
+		err := shape.Fill(&record.Event, raw.values, grid, time.Time{})
 		if source != nil {
 			record.Source = string(source) + shape.Suffix()
 		}
