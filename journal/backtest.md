@@ -39,4 +39,7 @@ The target of 3 million events a second for each core is missed: [performance](.
 What is left is flat: Parquet 55, the mapping 130, the cell 75, sorting 45, the windows 95, and 35 for checkpoints, without which a range frees no event.
 A mapping that works a column at a time might save 100, but would be a second copy of every rule about records. CSV takes 1,270.
 
+Later the mapping filled each event in place. The hour took 6.2, 7.1 and 5.9 CPU-seconds, against 6.9, 7.9 and 5.7 in turn: about 6%, and within the noise. The rest of the figures' rise was there before that change, and was not traced.
+Before it, the hour spent 27% in the mapping, 12% in Parquet, 10% in sorting and 32% in the windows. The sparse day spent 45% in the windows, much of it in advancing them each second.
+
 Files from pyarrow in four sets of encodings, with `INT96`, decimals, UUIDs and nulls, gave the very rows that the same records gave as JSON. None of 150 damaged files crashed it.

@@ -52,6 +52,9 @@ By ID every record is a batch with a source of its own, and the nodes take only 
 | A cache of H3's lattice | A point's cell from 1,350 ns to about 75: see below |
 | Decoding on every core, with several polls in flight | Not measured alone. Two cores don't show how one source scales |
 
+Later, gathering by a counting sort, conditions that are classified once, and events filled in place gave 487,000 for mapped JSON, 463,000 by counter and 157,000 by ID, in one run each. All three still miss.
+The run before them gave 378,000, 408,000 and 128,000, but at idle priority and under a profiler, so **no gain is shown**. The changes were not timed apart.
+
 ### A point's cell
 
 H3 was over half of the budget of 2 µs. A tile now has a fitted map to H3's local coordinates and a table, and H3 decides the points near an edge.
