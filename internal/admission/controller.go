@@ -8,7 +8,6 @@ package admission
 
 import (
 	"context"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,20 +50,26 @@ type Controller struct {
 	// second, so they have slots of their own, which leave half of the cores alone, and more while others wait.
 	Background *Queue
 	Refusals   Refusals
+	// Sensors may be replaced before the first request or sample.
+	Sensors Sensors
 
 	cores         int
 	reads, writes pacer
 	overloaded    atomic.Bool
 	backoff       backoff
+	held          heldRefusals
 
-	mu              sync.Mutex
-	readLimit       readLimit
-	writeLimit      writeLimit
-	delay           time.Duration // as last observed
-	observedAt      time.Time
-	backgroundSlots int
-	starved         int // samples in a row
-	debts           map[Flow]debt
+	mu                    sync.Mutex
+	readLimit             readLimit
+	writeLimit            writeLimit
+	delay                 time.Duration // as last observed
+	sampled, probed       observation
+	probes                meanDelay // since the last sample
+	probing               bool
+	batchedAt, probeUntil time.Time
+	backgroundSlots       int
+	starved               int // samples in a row
+	debts                 map[Flow]debt
 }
 
 // debt is what a flow owes for requests that were refused.
@@ -76,10 +81,14 @@ type debt struct {
 // New returns the controller of a node with so many cores, and bytes for its requests.
 func New(cores int, bytes int64) *Controller {
 	// The spare slot keeps one permit that waits for a lock from stopping a small node.
-	return &Controller{Memory: NewBudget("request memory", bytes), CPU: NewQueue("CPU", cores+1),
+	c := &Controller{Memory: NewBudget("request memory", bytes), CPU: NewQueue("CPU", cores+1),
 		Background: NewQueue("CPU for past windows", max(cores/2, 1)), backgroundSlots: max(cores/2, 1),
-		cores: cores, reads: pacer{yields: true}, readLimit: readLimit{rates: rates{cores: float64(cores), yields: true}}, writeLimit: writeLimit{rates{cores: float64(cores)}},
-		observedAt: time.Now(), debts: map[Flow]debt{}}
+		cores: cores, readLimit: readLimit{cores: float64(cores), floor: leastRate, calmFor: 2 * settling}, writeLimit: writeLimit{cores: float64(cores)},
+		sampled: observation{at: time.Now()}, debts: map[Flow]debt{}}
+	c.reads = pacer{watch: c.watchReads}
+	c.writes = pacer{watch: func() {}}
+	c.Sensors = c.sampledOnly()
+	return c
 }
 
 var (
@@ -113,14 +122,13 @@ func (c *Controller) Admit(ctx context.Context, f Flow, cost time.Duration) *ref
 // PacesReads reports whether reads have a limit.
 func (c *Controller) PacesReads() bool { return c.reads.limited.Load() }
 
-// Shed reports whether Admit would refuse a flow's read at once. If so the read
-// counts as refused with ErrTooManyReads, and hold is as Refuse returns it.
-func (c *Controller) Shed(f Flow) (hold time.Duration, shed bool) {
-	if !c.reads.sheds(f) {
-		return 0, false
+// Shed reports whether Admit would refuse a flow's read at once. If so the read counts as refused with ErrTooManyReads.
+func (c *Controller) Shed(f Flow, now time.Time) bool {
+	shed := c.reads.sheds(f)
+	if shed {
+		c.Refusals.Count(f.Client, ErrTooManyReads.Resource, now)
 	}
-	now := time.Now()
-	return c.Refuse(f, ErrTooManyReads, Cost{Arrived: now}, now), true
+	return shed
 }
 
 // Charge tells of more work that an admitted request is about to cause.
@@ -139,45 +147,6 @@ func (c *Controller) Handshake(from Client) {
 	time.AfterFunc(handshakeCost, func() { permit.End() })
 }
 
-// Observe takes the node's signal of overload, and sets every limit by it.
-func (c *Controller) Observe(s Sample) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := time.Now()
-	period := max(now.Sub(c.observedAt), timing.Beat)
-	c.observedAt = now
-	c.delay = s.Delay
-	reads := c.reads.drain()
-	c.backoff.observe(reads, period)
-	c.readLimit.observe(s, reads, period)
-	c.reads.limit(c.readLimit.limit)
-	c.writeLimit.observe(s, c.writes.drain(), period)
-	c.writes.limit(c.writeLimit.limit)
-
-	if c.starved++; s.Delay < starvedDelay {
-		c.starved = 0
-	}
-	overloaded := c.starved >= overloadSamples || c.readLimit.binding() || c.writeLimit.binding()
-	c.overloaded.Store(overloaded)
-	if overloaded {
-		c.backgroundSlots = max(c.backgroundSlots/2, 1)
-	} else if c.backgroundSlots < c.cores/2 {
-		c.backgroundSlots++
-	}
-	c.Background.resize(c.backgroundSlots)
-	maps.DeleteFunc(c.debts, func(_ Flow, d debt) bool { return now.Sub(d.paidAt) > settling })
-}
-
-// Limits returns the last delay observed, and the cores that reads and writes are held to by estimate, or zero for no limit.
-func (c *Controller) Limits() (delay time.Duration, reads, writes float64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.delay, c.readLimit.limit, c.writeLimit.limit
-}
-
-// Overloaded reports whether the node is starved of CPU, or is pacing requests so as not to be. Work that can wait should then.
-func (c *Controller) Overloaded() bool { return c.overloaded.Load() }
-
 // Cost is what a refused request has cost.
 type Cost struct {
 	Arrived   time.Time
@@ -191,6 +160,11 @@ type Cost struct {
 // soon as it is answered, and refusing it quickly would have the node do nothing else.
 func (c *Controller) Refuse(f Flow, why *refusal.Error, w Cost, now time.Time) (hold time.Duration) {
 	c.Refusals.Count(f.Client, why.Resource, now)
+	return c.Owe(f, why, w, now)
+}
+
+// Owe is Refuse for a refusal that has been counted.
+func (c *Controller) Owe(f Flow, why *refusal.Error, w Cost, now time.Time) (hold time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	d, longest := c.debts[f], longestHold

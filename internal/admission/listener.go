@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"net"
 	"time"
@@ -8,8 +9,13 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 )
 
-// An overloaded node accepts one connection for each core, and then rests for acceptRest. The kernel keeps enough for backlogRests.
-const acceptRest, backlogRests = time.Millisecond, 32
+const (
+	// An overloaded node accepts one connection for each core in acceptRest, and at most one for each
+	// readsPerConnection that reads may spend. But it accepts one in longestAcceptGap.
+	acceptRest, readsPerConnection, longestAcceptGap = time.Millisecond, requestCost, 2 * time.Millisecond
+	// The kernel keeps as many connections as are accepted in backlogSpan.
+	backlogSpan = briefHold
+)
 
 // Pace returns a listener that accepts slowly in an overload.
 //
@@ -28,32 +34,45 @@ func (c *Controller) Pace(l net.Listener) net.Listener {
 type pacedListener struct {
 	net.Listener
 	controller *Controller
-	pacing     bool
-	accepted   int // since the last rest
+	backlog    int           // as last set, or zero outside an overload
+	owed       time.Duration // of rest
+}
+
+// acceptGap returns the time between two new connections, or zero outside an overload.
+func (c *Controller) acceptGap() time.Duration {
+	if !c.Overloaded() {
+		return 0
+	}
+	gap := acceptRest / time.Duration(c.cores)
+	if _, reads, _ := c.Limits(); reads > 0 {
+		gap = max(gap, time.Duration(float64(readsPerConnection)/reads))
+	}
+	return min(gap, longestAcceptGap)
 }
 
 func (l *pacedListener) Accept() (net.Conn, error) {
-	if l.pacing && l.accepted >= l.controller.cores {
-		time.Sleep(acceptRest)
-		l.accepted = 0
+	if l.owed >= acceptRest {
+		time.Sleep(l.owed)
+		l.owed = 0
 	}
-	l.accepted++
 	for {
 		conn, err := l.Listener.Accept()
-		if l.follow(l.controller.Overloaded()); err != nil || !l.pacing || !socket.HungUp(conn) {
+		gap := l.controller.acceptGap()
+		if l.fitBacklog(gap); err != nil || gap == 0 || !socket.HungUp(conn) {
+			l.owed += gap
 			return conn, err
 		}
 		conn.Close()
 	}
 }
 
-func (l *pacedListener) follow(overloaded bool) {
-	if overloaded == l.pacing {
-		return
+func (l *pacedListener) fitBacklog(gap time.Duration) {
+	backlog := 0
+	if gap > 0 {
+		backlog = int(backlogSpan/longestAcceptGap) * int(longestAcceptGap/gap)
 	}
-	backlog := math.MaxInt32 // which the kernel cuts to its own limit
-	if l.pacing = overloaded; overloaded {
-		backlog = backlogRests * l.controller.cores
+	if backlog != l.backlog {
+		l.backlog = backlog
+		socket.SetBacklog(l.Listener, cmp.Or(backlog, math.MaxInt32)) // which the kernel cuts to its own limit
 	}
-	socket.SetBacklog(l.Listener, backlog)
 }

@@ -33,7 +33,7 @@ func TestNoClientQueuesLongOrBehindAbandonedConnectionsInAnOverload(t *testing.T
 		t.Fatalf("an abandoned connection was accepted, or %v", err)
 	}
 	defer first.Close()
-	for range 2 * backlogRests {
+	for range 2 * backlogSpan / acceptRest {
 		conn, err := net.DialTimeout("tcp", plain.Addr().String(), 200*time.Millisecond)
 		if err != nil {
 			return

@@ -1,35 +1,29 @@
 package admission
 
 import (
-	"math"
+	"maps"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
-	// A node is overloaded while a goroutine waits longer than starvedDelay to run, in overloadSamples in a row.
-	// One stall is not that. The limit is strictDelay while reads are likely to be the cause: see readLimit.
-	starvedDelay, strictDelay = 20 * time.Millisecond, 4 * time.Millisecond
-	// Writes give way only at writeDelay, by when reads have.
-	writeDelay      = 2 * starvedDelay
+	// A node starves while a goroutine waits longer than starvedDelay to run, in overloadSamples in a row. One stall is not that.
+	starvedDelay    = 20 * time.Millisecond
 	overloadSamples = 2
+	// While a limit holds or may soon be needed, and for probeFor after, the delay is probed every probeGap.
+	probeGap = 3 * time.Millisecond
+	probeFor = 2 * timing.Poll
+	// While some reads are refused, the others start up to batchGap apart, in batches too small to be a delay themselves.
+	// Those of a batch share their calls to other nodes and their quorum read.
+	batchGap = 18 * time.Millisecond
 
-	// In each sample a limit falls by one part in gainDivisor for each multiple of its target that the delay is over, up to deepestCut.
-	// It grows by the part growth when it is all the cores, and faster the smaller it is, so that nodes which share cores come to equal limits.
-	growth                  = 0.012
-	gainDivisor, deepestCut = 20, 8
-	// Reads or writes that take under blamelessShare of the node's CPU time or under leastRate cores, are not the cause of an overload.
-	// A limit stays above both, unless the node is close to starving: then that of reads may be starvedCut times less.
-	starvedCut                = 5
+	// Reads or writes that take under blamelessShare of the node's CPU time, or under leastRate cores, are not the cause of an overload.
 	blamelessShare, leastRate = 0.15, 0.02
-	// Reads have surged once they are surgeFactor times their mean over ordinaryMemory.
-	surgeFactor, ordinaryMemory = 1.3, time.Minute
-	// One late sample is enough if the spending has just jumped by jumpFactor.
-	jumpFactor = 2
-	// Writes may be writeSlack times what the logs take of them, so that the logs' queues stay full.
-	writeSlack = 1.2
+	// A rate has surged once it is surgeFactor times what it was.
+	surgeFactor = 1.3
 	// An overload is over once a limit has held nothing back for settling, over which rates are averaged too.
-	// The limit stays for lingering, as clients that were told to wait come back together.
-	settling, lingering = time.Second, 4 * time.Second
+	settling = time.Second
 )
 
 // Sample is a node's signal of overload, and what it is judged by. There are ten a second.
@@ -40,98 +34,157 @@ type Sample struct {
 	Cores float64
 	// Lagging says that the node's ranges aren't keeping up with what they are fed.
 	Lagging bool
+	// Connections is how many the client port has open.
+	Connections int64
 }
 
-// rates are a pacer's recent usage, in cores.
-type rates struct {
-	yields        bool    // to a node that starves, even if it takes little
-	cores         float64 // that the node has
-	limit         float64 // zero for none
-	spent, wasted float64
-	slack         time.Duration // for how long the limit has held nothing back
-	before        float64       // spent, as of the last sample that was on time
-	late          int           // samples in a row
+// Sensors take the measures that are too dear to take in a calm.
+type Sensors struct {
+	// Probe measures the delay once more, after a gap, and reports it on another goroutine. One probe is out at a time.
+	Probe func(gap time.Duration, report func(delay time.Duration))
+	// Busy returns the share of the node's cores that anyone has used in the last second or so.
+	Busy func() float64
 }
 
-func (r *rates) note(u usage, period time.Duration) {
-	weight := min(period.Seconds()/settling.Seconds(), 1)
-	average := func(mean *float64, used time.Duration) { *mean += (used.Seconds()/period.Seconds() - *mean) * weight }
-	average(&r.spent, u.spent)
-	average(&r.wasted, u.wasted)
-	if r.slack += period; u.binding {
-		r.slack = 0
-	}
+// sampledOnly returns sensors that know no more than the last sample.
+func (c *Controller) sampledOnly() Sensors {
+	return Sensors{Busy: func() float64 { return 1 }, Probe: func(gap time.Duration, report func(time.Duration)) {
+		delay := c.sampled.delay
+		time.AfterFunc(gap, func() { report(delay) })
+	}}
 }
-
-func (r *rates) binding() bool { return r.limit > 0 && r.slack < settling }
 
 func blameless(s Sample) (cores float64) { return max(blamelessShare*s.Cores, leastRate) }
 
-// steer moves the limit so as to bring the delay to a target, given what was spent since the last sample.
-func (r *rates) steer(s Sample, target time.Duration, spent float64) {
-	room := max(1-s.Delay.Seconds()/target.Seconds(), -deepestCut)
-	gain, least, used := math.Exp(room/gainDivisor), blameless(s), max(spent, r.spent)
-	before := r.before
-	if r.late++; room >= 0 {
-		r.before = r.spent
-		r.late = 0
+// average moves a moving average on by a period.
+func average(mean *float64, value float64, period, memory time.Duration) {
+	*mean += (value - *mean) * min(period.Seconds()/memory.Seconds(), 1)
+}
+
+// observation is the state of things at a sample or a probe.
+type observation struct {
+	at            time.Time
+	delay         time.Duration
+	reads, writes usage
+}
+
+// advance moves an observation on to the present, and returns what has happened since it was made.
+func (c *Controller) advance(o *observation, delay time.Duration) (reads, writes usage, period time.Duration) {
+	last := *o
+	*o = observation{time.Now(), delay, c.reads.total(), c.writes.total()}
+	return o.reads.since(last.reads), o.writes.since(last.writes), o.at.Sub(last.at)
+}
+
+// meanDelay weighs each probe by the time that it stands for, since a late one has kept others from being made.
+type meanDelay struct{ weighted, span float64 }
+
+func (m *meanDelay) add(delay time.Duration) {
+	m.weighted += float64(delay) * float64(delay+probeGap)
+	m.span += float64(delay + probeGap)
+}
+
+// Observe takes a sample.
+func (c *Controller) Observe(s Sample) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	reads, writes, period := c.advance(&c.sampled, s.Delay)
+	period = max(period, timing.Beat)
+	if c.probes.span > float64(period/2) { // one probe is too noisy to steer by
+		c.probes.add(s.Delay)
+		s.Delay = time.Duration(c.probes.weighted / c.probes.span)
 	}
-	switch limited := r.limit > 0 && r.slack < lingering; {
-	case limited && room < 0 && r.binding():
-		if r.yields && (s.Lagging || s.Delay > starvedDelay/2) {
-			least /= starvedCut
+	c.probes = meanDelay{}
+	c.delay = s.Delay
+	c.writeLimit.observe(s, writes, period)
+	c.readLimit.observe(s, reads, period, s.Lagging || c.writeLimit.binding(), c.Sensors.Busy)
+	c.backoff.observe(reads, period)
+	c.held.observe(c.readLimit.refused > 0, s.Connections, period)
+	if c.starved++; s.Delay < starvedDelay {
+		c.starved = 0
+	}
+	if c.starved > 0 || c.writeLimit.limit > 0 {
+		c.startProbing()
+	}
+
+	if c.judge(); c.Overloaded() {
+		c.backgroundSlots = max(c.backgroundSlots/2, 1)
+	} else if c.backgroundSlots < c.cores/2 {
+		c.backgroundSlots++
+	}
+	c.Background.resize(c.backgroundSlots)
+	maps.DeleteFunc(c.debts, func(_ Flow, d debt) bool { return c.sampled.at.Sub(d.paidAt) > settling })
+}
+
+func (c *Controller) judge() {
+	c.overloaded.Store(c.starved >= overloadSamples || c.readLimit.binding() || c.writeLimit.binding())
+}
+
+// watchReads meets a flood, which can't wait for the next sample. It starts the probes if
+// reads have outrun their floor since the last one, and a limit if the probe that is out is overdue.
+func (c *Controller) watchReads() {
+	if c.PacesReads() {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch r := &c.readLimit; {
+	case c.probing:
+		if r.limit == 0 && r.start(time.Since(c.probed.at)-probeGap) {
+			c.reads.pace(r.limit, 0, false)
 		}
-		r.limit = max(min(r.limit, used)*gain, min(least, r.limit/gain))
-	case limited && room >= 0 && r.slack == 0: // a limit that isn't reached has proved nothing
-		r.limit *= math.Exp(room * min(growth/math.Sqrt(r.limit/r.cores), 2.0/gainDivisor))
-	case limited:
-	case r.late >= overloadSamples && r.spent > least || room < 0 && spent > jumpFactor*max(before, least):
-		r.limit, r.slack = max(min(used*gain, surgeFactor*before), least), 0
-	default:
-		r.limit = 0
+	case c.reads.total().since(c.sampled.reads).spent > worth(r.floor, time.Since(c.sampled.at)+startExcess)+watchStep:
+		c.startProbing()
+		r.recent = max(r.recent, r.floor)
 	}
 }
 
-// readLimit finds the rate of reads that leaves a node's other work on time.
-//
-// It can't tell who is using the cores. So it holds only the reads beyond the ordinary rate to a strict delay.
-// A busy neighbour or a checkpoint costs no others until the node starves or its ranges lag, and then none that are few.
-type readLimit struct {
-	rates
-	ordinary float64       // the mean of what was spent while there was no limit and little delay
-	calmFor  time.Duration // how much of ordinaryMemory that is the mean of
-}
-
-func (r *readLimit) observe(s Sample, u usage, period time.Duration) {
-	r.note(u, period)
-	spent, target := u.spent.Seconds()/period.Seconds(), starvedDelay
-	if r.limit == 0 && s.Delay < starvedDelay/2 {
-		r.calmFor = min(r.calmFor+period, max(ordinaryMemory, period))
-		r.ordinary += (spent - r.ordinary) * period.Seconds() / r.calmFor.Seconds()
-	}
-	switch surged := surgeFactor * r.ordinary; {
-	case s.Lagging || r.limit > surged:
-		target = strictDelay
-	case r.limit == 0 && r.spent > surged:
-		target = starvedDelay / 2
-	}
-	r.steer(s, target, spent)
-}
-
-// writeLimit keeps a node from decoding events which the logs will only refuse, and from
-// starving on very many small writes. How many events the region can take is for the logs to find.
-type writeLimit struct{ rates }
-
-func (w *writeLimit) observe(s Sample, u usage, period time.Duration) {
-	w.note(u, period)
-	useful := max(w.spent-w.wasted, 0)
-	wasting := u.wasted > 0 && (w.binding() || w.spent > max(writeSlack*useful, blameless(s))) && s.Delay > strictDelay
-	w.steer(s, writeDelay, u.spent.Seconds()/period.Seconds())
-	switch {
-	case w.late > 0 && w.limit > 0:
-	case wasting:
-		w.limit, w.slack = max(writeSlack*useful, blameless(s)), 0
-	case u.binding && u.wasted == 0 && s.Delay < starvedDelay: // the logs have room again
-		w.limit *= writeSlack
+func (c *Controller) startProbing() {
+	c.probeUntil = time.Now().Add(probeFor)
+	if !c.probing {
+		c.probing = true
+		c.advance(&c.probed, 0)
+		c.readLimit.recent = c.readLimit.spent
+		c.readLimit.excess = 0
+		c.Sensors.Probe(probeGap, c.onProbe)
 	}
 }
+
+// onProbe is the pacers' clock: requests that wait start only once the node has got round to a probe.
+func (c *Controller) onProbe(delay time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	reads, _, period := c.advance(&c.probed, delay)
+	c.probes.add(delay)
+	c.writes.pace(c.writeLimit.limit, worth(c.writeLimit.limit, period), true)
+	r := &c.readLimit
+	reads.spent += r.released
+	r.steer(delay, reads, period)
+	// Time in which the node was late earns only the floor, or each delay would end in a burst.
+	onTime := min(period, probeGap+readDelay)
+	r.released = c.held.release(r.limit > 0, worth(max(r.limit, refusalsShare*r.used), onTime))
+	gathered := c.probed.at.Sub(c.batchedAt)
+	due := r.refused == 0 || gathered >= batchGap || worth(r.limit, gathered) >= worth(r.cores, readDelay/2)
+	if due {
+		c.batchedAt = c.probed.at
+	}
+	c.reads.pace(r.limit, max(worth(r.limit, onTime)-r.released, worth(r.floor, period)), due)
+	c.judge()
+	if c.readLimit.limit > 0 || c.writeLimit.limit > 0 || c.readLimit.recent > c.readLimit.floor {
+		c.probeUntil = c.probed.at.Add(probeFor)
+	}
+	if c.probed.at.Before(c.probeUntil) {
+		c.Sensors.Probe(probeGap, c.onProbe)
+	} else {
+		c.probing = false
+	}
+}
+
+// Limits returns the last delay observed, and the cores that reads and writes are held to by estimate, or zero for no limit.
+func (c *Controller) Limits() (delay time.Duration, reads, writes float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.delay, c.readLimit.limit, c.writeLimit.limit
+}
+
+// Overloaded reports whether the node is starved of CPU, or is pacing requests so as not to be. Work that can wait should then.
+func (c *Controller) Overloaded() bool { return c.overloaded.Load() }

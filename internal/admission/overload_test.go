@@ -11,28 +11,72 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// machine is a node of one core in made-up time. Its delay is that of a queue, by how much of the core is asked for.
+// machine is a node of one core in made-up time. Its delay is the work of the requests that it has admitted and not yet done.
 type machine struct {
 	*Controller
 	other    atomic.Int64 // nanoseconds of each second that are not requests'
-	asked    atomic.Int64 // by the requests admitted since the last sample
+	asked    atomic.Int64 // by the requests admitted since the last look
 	noise    atomic.Int64 // a delay that nothing here causes
+	crowded  atomic.Bool  // a neighbour takes what the node leaves
+	lagging  atomic.Bool
 	worst    atomic.Int64 // delay
 	requests sync.WaitGroup
+
+	mu            sync.Mutex
+	at            time.Time
+	backlog, done time.Duration
+	busy          float64
+}
+
+func (m *machine) delay() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	period := time.Since(m.at)
+	other := worth(float64(m.other.Load())/1e9, period)
+	m.at = time.Now()
+	m.backlog += time.Duration(m.asked.Swap(0))
+	work := min(m.backlog, period-other)
+	m.backlog -= work
+	if m.done += work + other; period > 0 {
+		average(&m.busy, float64(work+other)/float64(period), period, 1500*time.Millisecond)
+	}
+	delay := time.Millisecond/2 + m.backlog + time.Duration(m.noise.Load())
+	m.worst.Store(max(m.worst.Load(), int64(delay)))
+	return delay
+}
+
+func (m *machine) sample() Sample {
+	s := Sample{Delay: m.delay(), Lagging: m.lagging.Load()}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s.Cores = m.done.Seconds() / timing.Poll.Seconds()
+	m.done = 0
+	return s
 }
 
 func onMachine(t *testing.T, other float64, test func(*machine)) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &machine{Controller: New(1, 1<<20)}
+		m := &machine{Controller: New(1, 1<<20), at: time.Now(), busy: other}
 		m.other.Store(int64(other * 1e9))
+		m.Sensors.Probe = func(gap time.Duration, report func(time.Duration)) {
+			time.AfterFunc(gap, func() {
+				delay := m.delay()
+				time.AfterFunc(min(delay, timing.Poll), func() { report(delay) })
+			})
+		}
+		m.Sensors.Busy = func() float64 {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			if m.crowded.Load() {
+				return 1
+			}
+			return m.busy
+		}
 		ctx, stop := context.WithCancel(t.Context())
 		var sampling sync.WaitGroup
 		sampling.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(timing.Poll) {
-				used := float64(m.other.Load())/1e9 + time.Duration(m.asked.Swap(0)).Seconds()/timing.Poll.Seconds()
-				delay := time.Duration(float64(time.Millisecond)/2/max(1-used, 0.005)) + time.Duration(m.noise.Load())
-				m.worst.Store(max(m.worst.Load(), int64(delay)))
-				m.Observe(Sample{Delay: delay, Cores: min(used, 1)})
+				m.Observe(m.sample())
 			}
 		})
 		test(m)
@@ -152,16 +196,97 @@ func TestWritesThatTheLogsWouldRefuseAreRefusedUndecoded(t *testing.T) {
 	})
 }
 
-func TestReadsEarnLittleWhileTheirTimerIsLate(t *testing.T) {
-	credit := func(p *pacer) time.Duration {
-		p.rate = 1
-		p.earnedAt = time.Now()
-		p.due = p.earnedAt.Add(time.Millisecond)
-		p.earn(p.earnedAt.Add(20 * time.Millisecond))
-		return p.credit
-	}
-	c := New(1, 1<<20)
-	if reads, writes := credit(&c.reads), credit(&c.writes); reads < 2*time.Millisecond || reads > 5*time.Millisecond || writes != 20*time.Millisecond {
-		t.Errorf("in 20 ms, reads earned %v and writes %v", reads, writes)
+func TestTheStartOfAFloodOfReadsLeavesTheNodeOnTime(t *testing.T) {
+	const cost, capacity = 1900 * time.Microsecond, 200
+	onMachine(t, 0.5, func(m *machine) {
+		for _, factor := range []int{1, 3} {
+			m.ask(smallReader, cost, factor*capacity, 3, nil)
+			m.requests.Wait()
+		}
+		if worst := time.Duration(m.worst.Load()); worst >= starvedDelay {
+			t.Errorf("each step of an ack waited up to %v", worst)
+		}
+	})
+}
+
+func TestANeighbourThatStarvesANodeCostsItsOrdinaryReadsOnlyOnceEventsLag(t *testing.T) {
+	const perSecond, seconds = 500, 10
+	onMachine(t, 0.1, func(m *machine) {
+		m.ask(smallReader, 0, perSecond, seconds, nil)
+		m.requests.Wait()
+		m.noise.Store(int64(2 * starvedDelay))
+		m.crowded.Store(true)
+		for _, lagging := range []bool{false, true} {
+			m.lagging.Store(lagging)
+			reads := m.ask(smallReader, 0, perSecond, seconds, nil)
+			m.requests.Wait()
+			if refused := reads.refused.Load(); !lagging && refused > 0 || lagging && refused < perSecond*seconds/2 {
+				t.Errorf("with lagging %t, %d of %d reads were refused", lagging, refused, perSecond*seconds)
+			}
+		}
+	})
+}
+
+func TestASlowMachineWithIdleCoresTakesNewReads(t *testing.T) {
+	onMachine(t, 0.3, func(m *machine) {
+		m.noise.Store(int64(starvedDelay / 2))
+		time.Sleep(time.Minute)
+		reads := m.ask(smallReader, 0, 3000, 5, nil)
+		time.Sleep(time.Second)
+		early := reads.refused.Load()
+		if m.requests.Wait(); early > 600 || reads.refused.Load() > early {
+			t.Errorf("%d reads were refused, %d of them in the first second", reads.refused.Load(), early)
+		}
+	})
+}
+
+func TestReadsAreAllServedASecondAfterAStall(t *testing.T) {
+	onMachine(t, 0.3, func(m *machine) {
+		reads := m.ask(smallReader, 0, 4000, 10, nil)
+		time.Sleep(3 * time.Second)
+		m.noise.Store(int64(time.Second))
+		m.lagging.Store(true)
+		time.Sleep(2 * time.Second)
+		m.noise.Store(0)
+		m.lagging.Store(false)
+		time.Sleep(time.Second)
+		early := reads.refused.Load()
+		if m.requests.Wait(); early == 0 || reads.refused.Load() > early || m.PacesReads() {
+			t.Errorf("%d reads were refused, %d of them in the stall; pacing is %t", reads.refused.Load(), early, m.PacesReads())
+		}
+	})
+}
+
+func TestRefusalsAreHeldLongOnlyIfThatCostsNoConnections(t *testing.T) {
+	const perSecond = 5000
+	for name, c := range map[string]struct {
+		connections func(hold time.Duration) int64
+		long        bool
+	}{
+		"a fixed pool":      {func(time.Duration) int64 { return 500 }, true},
+		"at their own pace": {func(hold time.Duration) int64 { return int64(perSecond * max(hold, 0).Seconds()) }, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node := New(1, 1<<20)
+			h := &node.held
+			h.observe(false, c.connections(0), timing.Poll)
+			for range timing.Stuck / timing.Poll {
+				h.observe(true, c.connections(h.hold), timing.Poll)
+			}
+			h.release(true, 0)
+			var left atomic.Int64
+			for range 100 {
+				go func() {
+					node.HoldRefusal(time.Now())
+					left.Add(1)
+				}()
+			}
+			time.Sleep(briefHold / 5)
+			h.release(true, 10*refusalCost)
+			if synctest.Wait(); c.long && left.Load() != 0 || !c.long && left.Load() != 10 {
+				t.Errorf("%s: %d refusals have left", name, left.Load())
+			}
+			h.release(false, 0)
+		})
 	}
 }

@@ -15,10 +15,14 @@ const (
 	leastPaced, laneSpan = 16, timing.Beat
 	// No request waits longer than pacedPatience for its turn.
 	pacedPatience = timing.Fresh / 4
-	// So much of the rate may be saved up, and so much of it counts as lately when clients are compared.
-	pacedBurst, pacedMemory = timing.Beat / 2, time.Second
-	// A timer may be timerSlack late on an idle machine. Any more time counts for one part in lateDiscount.
-	timerSlack, lateDiscount = time.Millisecond, 10
+	// So much of the rate may be saved up.
+	pacedBurst = timing.Beat / 2
+	// What another node has let in, and has made wait, may overdraw the bucket by so much of the rate.
+	relayedDebt = timing.Beat
+	// So much of the rate counts as lately when clients are compared.
+	pacedMemory = time.Second
+	// Without a limit, a pacer tells of each watchStep that is spent.
+	watchStep = 2 * time.Millisecond
 )
 
 // pacer limits the CPU that one kind of request may start, as a token bucket. It has
@@ -26,39 +30,56 @@ const (
 //
 // Cost is estimated, and is charged as a request's size becomes known, so the bucket may go into debt.
 // Only the ratios of costs matter, since the Controller finds the rate by trial.
+// A pacer has no timer: while it has a limit, the Controller must keep calling pace.
 type pacer struct {
-	yields  bool // it earns less while its timer is late
+	watch   func()
 	limited atomic.Bool
-	// Since the last call of drain, in nanoseconds: what was charged, and the part of that which ended in a refusal.
+	// In nanoseconds: all that was ever charged, and the part of that which ended in a refusal.
 	spent, wasted atomic.Int64
 
-	mu       sync.Mutex
-	rate     float64 // cores
-	credit   time.Duration
-	earnedAt time.Time
-	clients  Fair[backlog]
-	due      time.Time // when a timer should call release, unless zero
-	// Requests since the last call of drain, under a limit.
+	mu      sync.Mutex
+	rate    float64 // cores
+	credit  time.Duration
+	clients Fair[backlog]
+	// All requests that have come under a limit.
 	admitted, turnedAway int
+	shed                 time.Duration // the cost of those turned away
 }
 
-// usage is what a pacer has seen in one period.
+// usage is what a pacer has seen, ever or in one period.
 type usage struct {
-	spent, wasted time.Duration
-	binding       bool // the limit has held some request back
-
+	spent, wasted, shed  time.Duration
 	admitted, turnedAway int
+	waiting              bool // some request is, at the end
+}
+
+func (u usage) since(earlier usage) usage {
+	return usage{u.spent - earlier.spent, u.wasted - earlier.wasted, u.shed - earlier.shed, u.admitted - earlier.admitted, u.turnedAway - earlier.turnedAway, u.waiting}
+}
+
+// binding reports whether the limit has held some request back.
+func (u usage) binding() bool { return u.waiting || u.turnedAway > 0 }
+
+// worth returns the CPU time that so many cores have in a period.
+func worth(cores float64, period time.Duration) time.Duration {
+	return time.Duration(cores * float64(period))
+}
+
+// spend counts a cost. The caller must not hold mu.
+func (p *pacer) spend(cost time.Duration) {
+	if total := time.Duration(p.spent.Add(int64(cost))); total%watchStep < cost {
+		p.watch()
+	}
 }
 
 // await reports whether a request may start, once it is its turn.
 func (p *pacer) await(ctx context.Context, f Flow, cost time.Duration) bool {
 	if !p.limited.Load() {
-		p.spent.Add(int64(cost))
+		p.spend(cost)
 		return true
 	}
 	p.mu.Lock()
-	now := time.Now()
-	if p.earn(now); p.rate == 0 || p.credit > 0 && p.clients.Next() == nil {
+	if p.rate == 0 || p.credit > 0 && p.clients.Next() == nil || f.Priority == Relayed && p.credit > -worth(p.rate, relayedDebt) {
 		p.admit(f, cost)
 		p.mu.Unlock()
 		return true
@@ -67,10 +88,9 @@ func (p *pacer) await(ctx context.Context, f Flow, cost time.Duration) bool {
 		p.mu.Unlock()
 		return false
 	}
-	w, l := &waiter{since: now, ctx: ctx, cost: cost, slot: make(chan time.Duration, 1)}, &p.clients.Wait(f.Client).Backlog[f.Priority]
+	w, l := &waiter{since: time.Now(), ctx: ctx, cost: cost, slot: make(chan time.Duration, 1)}, &p.clients.Wait(f.Client).Backlog[f.Priority]
 	l.overflowed = l.overflowed && len(l.waiters) > 0
 	l.waiters = append(l.waiters, w)
-	p.releaseLater()
 	p.mu.Unlock()
 	_, admitted := <-w.slot
 	return admitted
@@ -98,6 +118,7 @@ func (p *pacer) overflows(f Flow) bool {
 	}
 	l.overflowed = true
 	p.turnedAway++
+	p.shed += l.waiters[0].cost
 	return true
 }
 
@@ -109,12 +130,13 @@ func (p *pacer) admit(f Flow, cost time.Duration) {
 
 func (p *pacer) turnAway(w *waiter) {
 	p.turnedAway++
+	p.shed += w.cost
 	close(w.slot)
 }
 
 // charge counts more work of a request that has started.
 func (p *pacer) charge(f Flow, cost time.Duration) {
-	if p.spent.Add(int64(cost)); p.limited.Load() {
+	if p.spend(cost); p.limited.Load() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.debit(f, cost)
@@ -129,84 +151,55 @@ func (p *pacer) debit(f Flow, cost time.Duration) {
 	}
 }
 
-// earn forgives a debt that would keep every waiter beyond its patience.
-//
-// A checkpoint or a collection fills the cores for less time than the Controller needs to notice.
-// The pacer's own timer is late at once, so one that yields leaves such a burst the cores.
-func (p *pacer) earn(now time.Time) {
-	worth := func(d time.Duration) time.Duration { return time.Duration(p.rate * float64(d)) }
-	elapsed := min(now.Sub(p.earnedAt), time.Second)
-	if p.yields && !p.due.IsZero() {
-		late := min(max(now.Sub(p.due)-timerSlack, 0), elapsed)
-		elapsed -= late - late/lateDiscount
-	}
-	p.credit = min(max(p.credit, -worth(pacedPatience/2))+worth(elapsed), worth(pacedBurst))
-	p.earnedAt = now
-}
-
-func (p *pacer) releaseLater() {
-	if !p.due.IsZero() || p.clients.Next() == nil {
+// pace sets the rate, or with zero lifts the limit, and if due starts as many waiters as have been earned.
+// It forgives a debt that would keep every waiter beyond its patience.
+func (p *pacer) pace(rate float64, earned time.Duration, due bool) {
+	if rate == 0 && !p.limited.Load() {
 		return
 	}
-	wait := min(max(time.Duration(float64(-p.credit)/p.rate), time.Millisecond), timing.Beat)
-	p.due = time.Now().Add(wait)
-	time.AfterFunc(wait, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.due = time.Time{}
-		p.release()
-	})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.rate = rate
+	p.limited.Store(rate > 0)
+	p.credit = min(max(p.credit, -worth(rate, pacedPatience/2))+earned, max(worth(rate, pacedBurst), min(earned, worth(rate, timing.Poll))))
+	if !due && rate > 0 {
+		return
+	}
+	p.expire(time.Now())
+	if p.release(); rate == 0 {
+		p.clients = Fair[backlog]{}
+	}
+}
+
+// expire turns away whoever has waited too long.
+func (p *pacer) expire(now time.Time) {
+	for s := range p.clients.Waiting() {
+		for i := range s.Backlog {
+			for l := &s.Backlog[i]; len(l.waiters) > 0 && now.Sub(l.waiters[0].since) > pacedPatience; {
+				p.turnAway(l.pop())
+			}
+		}
+	}
 }
 
 // release starts as many waiters as there is credit for: first those of the client that has had the least.
 func (p *pacer) release() {
-	now := time.Now()
-	p.earn(now)
 	for s := p.clients.Next(); s != nil && (p.credit > 0 || p.rate == 0); s = p.clients.Next() {
 		l, priority := s.Backlog.next()
 		if l == nil {
 			p.clients.Done(s)
-		} else if w := l.take(l.overflowed); w.ctx.Err() != nil || now.Sub(w.since) > pacedPatience {
+		} else if w := l.take(l.overflowed); w.ctx.Err() != nil {
 			p.turnAway(w)
 		} else {
 			p.admit(Flow{s.Client, priority}, w.cost)
 			w.slot <- 0
 		}
 	}
-	p.releaseLater()
 }
 
-// limit sets the rate, or with zero lifts the limit.
-func (p *pacer) limit(rate float64) {
+// total returns the usage so far.
+func (p *pacer) total() usage {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.earn(time.Now()); p.rate == 0 {
-		p.credit = 0
-	}
-	p.rate = rate
-	p.limited.Store(rate > 0)
-	if p.release(); rate == 0 {
-		p.clients = Fair[backlog]{}
-	}
-}
-
-// drain returns the usage since its last call, and turns away whoever has waited too long.
-func (p *pacer) drain() usage {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now, waiting := time.Now(), false
-	for s := range p.clients.Waiting() {
-		for i := range s.Backlog {
-			l := &s.Backlog[i]
-			for len(l.waiters) > 0 && now.Sub(l.waiters[0].since) > pacedPatience {
-				p.turnAway(l.pop())
-			}
-			waiting = waiting || len(l.waiters) > 0
-		}
-	}
-	u := usage{spent: time.Duration(p.spent.Swap(0)), wasted: time.Duration(p.wasted.Swap(0)), binding: waiting || p.turnedAway > 0,
-		admitted: p.admitted, turnedAway: p.turnedAway}
-	p.admitted = 0
-	p.turnedAway = 0
-	return u
+	return usage{time.Duration(p.spent.Load()), time.Duration(p.wasted.Load()), p.shed, p.admitted, p.turnedAway, p.clients.Next() != nil}
 }

@@ -35,6 +35,12 @@ func (g *memoryGauge) measure() {
 	g.latest.Store(&budget.Memory{Limit: limit, Available: available - limit/64})
 }
 
+// free returns the most that the node might yet take.
+func (g *memoryGauge) free() int64 {
+	m := g.read()
+	return min(m.Available, m.Limit/2)
+}
+
 // period is long while a node is far from running out, since a measure reads up to ten files.
 func (g *memoryGauge) period() time.Duration {
 	if m := g.read(); m.Available > m.Limit/2 {

@@ -48,7 +48,13 @@ func (n *node) observe(s cores.Sample) {
 	if n.delays.Observe(s.Late); before <= planner.Stalling && n.delays.Mean() > planner.Stalling {
 		n.coordinator.ReportNow()
 	}
-	n.gateway.Admission.Observe(admission.Sample{Delay: s.Delay, Cores: s.Used, Lagging: n.actors.State.Lagging()})
+	n.gateway.Admission.Observe(admission.Sample{Delay: s.Late, Cores: s.Used, Lagging: n.actors.State.Lagging(), Connections: n.gateway.Connections()})
+	if n.gateway.Admission.Overloaded() {
+		select {
+		case n.overloads <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // busy counts a node as full whenever the admission control finds it overloaded, whatever its cores say.

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
 )
 
 // watchAfter is how long a request runs before anything looks whether its client
@@ -66,11 +68,25 @@ type conn struct {
 	response   response
 	bodyLeft   int64
 	remoteAddr string
+	address    admission.Client
+
+	readBy, writeBy deadline
 
 	idle     atomic.Bool // between requests
 	watch    *time.Timer // its function alone uses in, from when it fires until it signals watched
 	watching bool        // watch was set for the last request
 	watched  chan struct{}
+}
+
+// deadline is one of a socket's, as last set.
+type deadline struct{ at time.Time }
+
+// renew leaves a deadline that is within a hundredth of its timeout. Setting one costs a twentieth of a refusal.
+func (d *deadline) renew(now time.Time, timeout time.Duration, set func(time.Time) error) {
+	if at := now.Add(timeout); at.Sub(d.at).Abs() > timeout/100 {
+		d.at = at
+		set(at)
+	}
 }
 
 func newConn(s *Server, socket net.Conn, buffers *bufio.ReadWriter) *conn {
@@ -88,6 +104,7 @@ func (c *conn) serve(r *http.Request, handler http.Handler) (unusual bool) {
 	ctx, hungUp := context.WithCancel(r.Context())
 	defer hungUp()
 	c.remoteAddr = r.RemoteAddr
+	c.address = admission.Address(r.RemoteAddr)
 	c.watch = time.AfterFunc(time.Hour, func() {
 		if _, err := c.in.Peek(1); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			hungUp()
@@ -101,11 +118,11 @@ func (c *conn) serve(r *http.Request, handler http.Handler) (unusual bool) {
 			c.socket.Close()
 		}
 	})()
-	for handler != nil {
-		if !c.answer(r.WithContext(ctx), handler) || !c.awaitRequest() {
+	for refused := c.shedParsed(r); handler != nil; refused = false {
+		if !refused && !c.answer(r.WithContext(ctx), handler) || !c.awaitRequest() {
 			return false
 		}
-		for c.shed(ctx) {
+		for c.shed() {
 			if !c.awaitRequest() {
 				return false
 			}
@@ -120,9 +137,9 @@ func (c *conn) serve(r *http.Request, handler http.Handler) (unusual bool) {
 // answer reports whether the connection can take another request.
 func (c *conn) answer(r *http.Request, handler http.Handler) bool {
 	now := time.Now()
-	c.socket.SetWriteDeadline(now.Add(c.server.WriteTimeout))
+	c.writeBy.renew(now, c.server.WriteTimeout, c.socket.SetWriteDeadline)
 	if r.ContentLength > int64(c.in.Buffered()) {
-		c.socket.SetReadDeadline(now.Add(c.server.ReadTimeout))
+		c.readBy.renew(now, c.server.ReadTimeout, c.socket.SetReadDeadline)
 	}
 	c.bodyLeft = r.ContentLength
 	c.watchAfterBody()
@@ -144,7 +161,7 @@ func (c *conn) watchAfterBody() {
 
 // awaitRequest reports whether another request has begun to come.
 func (c *conn) awaitRequest() bool {
-	c.socket.SetReadDeadline(time.Now().Add(c.server.IdleTimeout))
+	c.readBy.renew(time.Now(), c.server.IdleTimeout, c.socket.SetReadDeadline)
 	if c.idle.Store(true); c.server.draining.Err() != nil {
 		return false
 	}

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
 )
 
 // rig is a server whose fast routes begin with /fast. It sheds /fast/shed for the token "flood".
@@ -76,7 +78,7 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 
 func (*rig) Shedding() bool { return true }
 
-func (r *rig) Shed(_ context.Context, target, authorization string) []byte {
+func (r *rig) Shed(_ admission.Client, target, authorization string, _ time.Time) []byte {
 	if target != "/fast/shed" || authorization != "flood" {
 		return nil
 	}

@@ -2,37 +2,51 @@ package fastpath
 
 import (
 	"bytes"
-	"context"
+	"net/http"
 	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/twinsurge/twinsurge/internal/admission"
 )
 
 // Shedder refuses GET requests before they are parsed.
 type Shedder interface {
 	// Shedding reports whether Shed may refuse anything. It is called for every request.
 	Shedding() bool
-	// Shed returns the whole response that refuses a request, or nil. ctx is the connection's.
-	Shed(ctx context.Context, target, authorization string) []byte
+	// Shed returns the whole response that refuses a request, or nil. It must keep no part of target.
+	Shed(from admission.Client, target, authorization string, now time.Time) []byte
 }
 
 // shed reports whether it has taken the next request, and refused it.
-func (c *conn) shed(ctx context.Context) bool {
+func (c *conn) shed() bool {
 	if !c.server.shedder.Shedding() {
 		return false
 	}
 	head := c.peekHead()
-	target, authorization, ok := plainGet(string(head))
-	if !ok {
-		return false
-	}
-	refusal := c.server.shedder.Shed(ctx, target, authorization)
-	if refusal == nil {
+	target, authorization, ok := plainGet(unsafe.String(unsafe.SliceData(head), len(head)))
+	if !ok || !c.refuse(target, strings.Clone(authorization)) {
 		return false
 	}
 	c.in.Discard(len(head))
-	c.socket.SetWriteDeadline(time.Now().Add(c.server.WriteTimeout))
+	return true
+}
+
+// shedParsed is shed for a connection's first request, which net/http has read.
+func (c *conn) shedParsed(r *http.Request) bool {
+	return c.server.shedder.Shedding() && r.Method == http.MethodGet && r.ContentLength == 0 && c.refuse(r.RequestURI, r.Header.Get("Authorization"))
+}
+
+// refuse reports whether the shedder has refused a request.
+func (c *conn) refuse(target, authorization string) bool {
+	now := time.Now()
+	refusal := c.server.shedder.Shed(c.address, target, authorization, now)
+	if refusal == nil {
+		return false
+	}
+	c.writeBy.renew(now, c.server.WriteTimeout, c.socket.SetWriteDeadline)
 	if _, err := c.socket.Write(refusal); err != nil {
 		c.socket.Close()
 	}

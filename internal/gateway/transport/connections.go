@@ -43,6 +43,9 @@ func (p *Port) newHoldings() holdings {
 	}
 }
 
+// Connections counts those that are open.
+func (p *Port) Connections() int64 { return p.holdings.connections.Len() }
+
 // maxConnections leaves half of the descriptors to the logs, which fail without one.
 func (p *Port) maxConnections() int {
 	most := admission.MaxOpenFiles() / 2

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -36,23 +35,21 @@ func (p *Port) newShedder() *shedder {
 func (s *shedder) Shedding() bool { return s.Admission.PacesReads() }
 
 // Shed implements fastpath.Shedder.
-func (s *shedder) Shed(ctx context.Context, target, authorization string) []byte {
+func (s *shedder) Shed(from admission.Client, target, authorization string, now time.Time) []byte {
 	path, _, _ := strings.Cut(target, "?")
 	cell, rest := cutCell(path)
 	count := s.counts[rest]
 	if cell == "" || count == nil {
 		return nil
 	}
-	conn, _ := connectionOf(ctx)
-	grant, err := s.authorize(conn.address, authorization, security.Read)
+	grant, err := s.authorize(from, authorization, security.Read)
 	if err != nil {
 		return nil
 	}
-	hold, shed := s.Admission.Shed(admission.Flow{Client: clientOf(grant, conn.address), Priority: admission.SmallRead})
-	if !shed {
+	if !s.Admission.Shed(admission.Flow{Client: clientOf(grant, from), Priority: admission.SmallRead}, now) {
 		return nil
 	}
 	count()
-	time.Sleep(hold)
+	s.Admission.HoldRefusal(now)
 	return s.responses[s.Admission.Backoff()]
 }

@@ -30,12 +30,13 @@ func (s *stream) sheds(call *streamCall) bool {
 	if call.method.countShed == nil {
 		return false
 	}
-	hold, shed := s.visit.port.Admission.Shed(admission.Flow{Client: s.visit.Client, Priority: admission.SmallRead})
+	flow, now := admission.Flow{Client: s.visit.Client, Priority: admission.SmallRead}, time.Now()
+	shed := s.visit.port.Admission.Shed(flow, now)
 	if shed {
 		call.method.countShed()
 		refused := admission.Backoffs[s.visit.port.Admission.Backoff()]
 		s.refuseSoon(shedCall{call, refusalMessage(refused, retryAfter(refused))})
-		time.Sleep(hold)
+		time.Sleep(s.visit.port.Admission.Owe(flow, refused, admission.Cost{Arrived: now}, now))
 	}
 	return shed
 }

@@ -20,6 +20,8 @@ const (
 const (
 	// A ramp multiplies the load by rampGain in each slot, until under heldShare of it is served in time.
 	rampGain, heldShare, maxRampSteps = 1.25, 0.97, 40
+	// One slot can miss the checkpoints. A capacity that isn't held again is lowered by half a step, up to maxRetreats times.
+	maxRetreats = 4
 	// After an excess, the first slot is for recovering and the others must be steady.
 	recoverySlots = 3
 )
@@ -54,7 +56,7 @@ type Tally struct {
 	Events, Acked   [2]uint64 // by region; Acked counts only acks within giveUpAfter
 	Reads, Answered uint64
 	Prompt          uint64 // reads answered within giveUpAfter
-	Cells           uint64 // in the answers
+	Asked, Cells    uint64 // cells in the reads, and in the answers
 	Partial         uint64 // answers
 }
 
@@ -66,15 +68,17 @@ func (t *Tally) add(u Tally) {
 	t.Reads += u.Reads
 	t.Answered += u.Answered
 	t.Prompt += u.Prompt
+	t.Asked += u.Asked
 	t.Cells += u.Cells
 	t.Partial += u.Partial
 }
 
 func (t Tally) acked() float64 { return float64(t.Acked[0] + t.Acked[1]) }
 
-// held reports whether nearly all of the load was served in time.
+// held reports whether nearly all of the load was served in time. Wide reads are too few to show in the count of reads.
 func (t Tally) held() bool {
-	return t.acked() >= heldShare*float64(t.Events[0]+t.Events[1]) && float64(t.Prompt) >= heldShare*float64(t.Reads) && t.Partial == 0
+	return t.acked() >= heldShare*float64(t.Events[0]+t.Events[1]) && float64(t.Prompt) >= heldShare*float64(t.Reads) &&
+		float64(t.Cells) >= heldShare*float64(t.Asked) && t.Partial == 0
 }
 
 // Slots is a run of slots, of which To is not one.
@@ -117,26 +121,38 @@ func (r *run) playOverload(ctx context.Context) error {
 			times = func(factor float64) pace { return pace{1, factor} }
 			capacity = r.Excess.Reads / r.readRate()
 		}
-		if capacity == 0 {
+		ramped := capacity == 0
+		if ramped {
 			if capacity = r.ramp(ctx, times); capacity == 0 {
 				return errors.New("the cluster held no more than the run's own load: lower --scale")
 			}
 			r.offer(ctx, ownPace, recoverySlots)
 			r.awaitLevel(ctx, 0, patience)
 		}
-		for _, factor := range r.Excess.Factors {
+		for i, factor := range r.Excess.Factors {
 			if of == OfEvents { // a shard's intake grows by steps
 				r.offer(ctx, times(math.Sqrt(capacity)), 1)
 				r.offer(ctx, times(capacity), 1)
 			}
 			trial := Trial{Of: of, Factor: factor}
 			trial.Before = r.offer(ctx, times(capacity), int(worstOf/slotLength))
+			for tries := 0; ramped && i == 0 && tries < maxRetreats && !r.holding(trial.Before) && ctx.Err() == nil; tries++ {
+				capacity /= math.Sqrt(rampGain)
+				r.offer(ctx, times(capacity), 1)
+				trial.Before = r.offer(ctx, times(capacity), int(worstOf/slotLength))
+			}
 			trial.During = r.offer(ctx, times(capacity*factor), int(r.FaultFor/slotLength))
 			r.offer(ctx, ownPace, recoverySlots)
 			r.note(func(record *Record) { record.Trials.List = append(record.Trials.List, trial) })
 		}
 	}
 	return nil
+}
+
+// holding reports whether a stretch that is about to end will count as held in the report.
+func (r *run) holding(s Slots) bool {
+	t := r.tallied(s)
+	return t.acked() >= heldShare*float64(t.Events[0]+t.Events[1]) && float64(t.Answered) >= heldShare*float64(t.Reads)
 }
 
 // ramp returns the greatest factor at which the load was held, or zero.
