@@ -129,10 +129,11 @@ func (c *Controller) watchReads() {
 	defer c.mu.Unlock()
 	switch r := &c.readLimit; {
 	case c.probing:
-		if r.limit == 0 && r.start(time.Since(c.probed.at)-probeGap) {
-			c.reads.pace(r.limit, 0, false)
+		if out := time.Since(c.probed.at); r.limit == 0 && r.start(out-probeGap) {
+			c.reads.pace(r.limit, -worth(r.floor, out), false) // the probe will earn what has been spent already
 		}
 	case c.reads.total().since(c.sampled.reads).spent > worth(r.floor, time.Since(c.sampled.at)+startExcess)+watchStep:
+		r.excess = readDelay // one late probe will do
 		c.startProbing()
 		r.recent = max(r.recent, r.floor)
 	}
@@ -144,7 +145,6 @@ func (c *Controller) startProbing() {
 		c.probing = true
 		c.advance(&c.probed, 0)
 		c.readLimit.recent = c.readLimit.spent
-		c.readLimit.excess = 0
 		c.Sensors.Probe(probeGap, c.onProbe)
 	}
 }
@@ -176,6 +176,7 @@ func (c *Controller) onProbe(delay time.Duration) {
 		c.Sensors.Probe(probeGap, c.onProbe)
 	} else {
 		c.probing = false
+		r.excess = 0
 	}
 }
 

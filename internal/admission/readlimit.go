@@ -31,7 +31,7 @@ const (
 	refusalCost = 20 * time.Microsecond
 	// Refusals come out of the limit before answers do. However low that is, they may take refusalsShare of the node's CPU time.
 	refusalsShare = 0.4
-	// While events suffer and reads are being refused, the floor is starvedCut times less than the blameless rate.
+	// While the node starves or events suffer, and reads are being refused, the blameless rate is starvedCut times less.
 	starvedCut = 5
 )
 
@@ -71,10 +71,10 @@ func (r *readLimit) observe(s Sample, u usage, period time.Duration, behind bool
 		r.calmFor = min(r.calmFor+period, ordinaryMemory)
 		average(&r.ordinary, spent, period, r.calmFor)
 	}
-	switch r.floor = blameless(s); {
-	case behind && r.refused > 0:
+	if r.floor = blameless(s); r.refused > 0 && (behind || s.Delay >= starvedDelay) {
 		r.floor /= starvedCut
-	case !behind:
+	}
+	if !behind {
 		r.floor = max(r.floor, surgeFactor*r.ordinary-floodDiscount*max(shed, r.shed))
 		if r.limit > 0 || spent > r.floor {
 			r.floor = max(r.floor, r.affordable(busy()))

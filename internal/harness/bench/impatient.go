@@ -122,7 +122,7 @@ func (r *run) readImpatiently(via way, region event.Region, due time.Time) ended
 }
 
 func (r *run) recordRead(read endedRead) {
-	t, took := Tally{Reads: 1}, forever
+	t, took := Tally{Reads: 1, Asked: uint64(read.cells)}, forever
 	if read.err == nil {
 		t.Answered, t.Cells, took = 1, uint64(read.cells), read.ended.Sub(read.due)
 		r.countCells(read.ended, read.cells)
