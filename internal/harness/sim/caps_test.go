@@ -554,7 +554,7 @@ func TestACapBringsDownAPriceThatHasNoRuleToGoBy(t *testing.T) {
 				began := r.Now()
 				east.acknowledge(capOrder(1.5))
 				r.pass(timing.Fresh)
-				if made := east.published(cell, began); len(made) != 1 || made[0].Value != 15 || made[0].Cap != 0xff || (made[0].Policy == 0) != (policies == 1) {
+				if made := east.published(cell, began); len(made) != 1 || made[0].Value != 15 || made[0].Cap != 0xff || made[0].Policy != 0 {
 					r.fail(fmt.Errorf("streams got %+v, and not the drop to the cap", made))
 				}
 			})
@@ -596,6 +596,22 @@ func TestADropToACapHasEveryInputOfItsPolicy(t *testing.T) {
 		defer mend()
 		if made := east.dropToACapWithNoEarlierRule(cell); len(made) != 1 || made[0].Value != 15 || made[0].Receipt.Values()["neighbours_target"] != 1 {
 			r.fail(fmt.Errorf("streams got %+v, and not a drop with its neighbours' target", made))
+		}
+	})
+}
+
+func TestADropToACapBesideARangeThatIsDownInBothRegionsHasEveryInput(t *testing.T) {
+	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
+		cell, _, mend := east.withARangeDownInBothRegions(cells)
+		defer mend()
+		made := east.dropToACapWithNoEarlierRule(cell)
+		if len(made) != 1 || made[0].Value != 15 {
+			r.fail(fmt.Errorf("streams got %+v, and not a drop", made))
+		} else if inputs := made[0].Receipt.Values(); made[0].Policy != 0 && inputs["neighbours_target"] == 0 {
+			r.fail(fmt.Errorf("the drop's inputs are %v", inputs))
+		}
+		if got, ok := east.priceNow(cell); !ok || got.Value != 15 || r.Now()-got.Watermark < timing.Partial {
+			r.fail(fmt.Errorf("a read gives %+v, and not the cap's price as a partial one", got))
 		}
 	})
 }
