@@ -2137,6 +2137,9 @@ components:
                     type: integer
                     description: How many logs the ranges read. From the leader of log 0 only, while that is paired.
                     format: uint32
+                only_strayed:
+                    type: boolean
+                    description: Every copy of some range, in both regions, has read entries that a log has lost. It gives no counts until those are abandoned.
             description: One replica's view of a log shard.
         Shards:
             type: object

@@ -51,6 +51,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
 | [neighbours](neighbours.md) | Why a range is the hash of a parent cell, and the skew that this costs |
 | [outgrowing](outgrowing.md) | What limits a cluster that grew from the defaults, and each kind of message from 12 nodes to 500 |
+| [adding-logs](adding-logs.md) | How logs are added to a running cluster with no identity moved, and who can use them |
 | [hot-cell](hot-cell.md) | Why 359 machines gave out with idle cores, and what a large cluster costs |
 | [giving-way](giving-way.md) | How a move stays beneath live traffic, and what that costs |
 | [beside-live-traffic](beside-live-traffic.md) | What a restart, a drain and a move still took from live traffic, and why |

@@ -39,7 +39,7 @@ Reads favour the cluster with fewer logs, which has over twice the nodes to answ
 | More followers for each log | The leader fills first, and would have more to send |
 | A cheaper leader | It would have to be 3.5 times cheaper, and no part of it is over a fifth |
 | Found many logs, and use four until the region grows | An event's log follows from its identity, which the user chooses. Using more logs later is the switch of the next row, and idle logs still commit |
-| Add shards while the cluster runs | The right answer, and not built: see below |
+| Add shards while the cluster runs | The right answer, and [since built](adding-logs.md), though not as sketched below |
 
 So the default stays 4, and the guide says when to found with 16. If a shard becomes nearly free, the default is one line: `migrate.EarlierDefaults` already keeps earlier clusters on theirs.
 

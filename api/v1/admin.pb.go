@@ -992,6 +992,8 @@ type ShardStatus struct {
 	WantedShards uint32 `protobuf:"varint,281,opt,name=wanted_shards,json=wantedShards,proto3" json:"wanted_shards,omitempty"`
 	// How many logs the ranges read. From the leader of log 0 only, while that is paired.
 	CountedShards uint32 `protobuf:"varint,283,opt,name=counted_shards,json=countedShards,proto3" json:"counted_shards,omitempty"`
+	// Every copy of some range, in both regions, has read entries that a log has lost. It gives no counts until those are abandoned.
+	OnlyStrayed   bool `protobuf:"varint,284,opt,name=only_strayed,json=onlyStrayed,proto3" json:"only_strayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1488,13 @@ func (x *ShardStatus) GetCountedShards() uint32 {
 		return x.CountedShards
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetOnlyStrayed() bool {
+	if x != nil {
+		return x.OnlyStrayed
+	}
+	return false
 }
 
 // A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
@@ -2670,7 +2679,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf5\x11\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x99\x12\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2746,7 +2755,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05added\x18\x9a\x02 \x01(\bR\x05added\x12\x17\n" +
 	"\x06adding\x18\x98\x02 \x01(\bR\x06adding\x12$\n" +
 	"\rwanted_shards\x18\x99\x02 \x01(\rR\fwantedShards\x12&\n" +
-	"\x0ecounted_shards\x18\x9b\x02 \x01(\rR\rcountedShards\"\xa1\x01\n" +
+	"\x0ecounted_shards\x18\x9b\x02 \x01(\rR\rcountedShards\x12\"\n" +
+	"\fonly_strayed\x18\x9c\x02 \x01(\bR\vonlyStrayed\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +

@@ -180,6 +180,12 @@ back on an old disk, they may be running on nodes that it has never heard of, an
 start a second log beside the real one. Go on only if its status lists every node that you have.
 `
 
+const strayedRisk = `SOME EVENTS MAY COUNT TWICE.
+
+Every copy of some ranges has counted entries that a log then lost. Those of their
+events that were resent count twice: in the windows for 15 minutes, and in the totals for good.
+`
+
 func newAbandonCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "abandon [NODE...]",
@@ -209,6 +215,12 @@ func newAbandonCommand() *cobra.Command {
 		names, shards := strings.Join(named, ", "), operator.WaitingFor(status, nodes, *lostEntries)
 		if len(shards) == 0 {
 			return fmt.Errorf("no log of %s is waiting for %s; 'twinsurge node remove' retires a node without risk", region, names)
+		}
+		if len(nodes) == 0 && !slices.ContainsFunc(status.Shards, func(s *apiv1.ShardStatus) bool { return s.Role != "leader" }) {
+			if err := consent(ctx, strayedRisk); err != nil {
+				return err
+			}
+			return confirmed(cmd, survivors.Abandon(ctx, what, progressTo(cmd)), "The ranges give their counts as they are.")
 		}
 		if err := survivors.ConfirmSilent(ctx, status, nodes); err != nil {
 			return err

@@ -108,6 +108,8 @@ func (a admin) AbandonReplicas(ctx context.Context, r *connect.Request[apiv1.Aba
 	if stopped { // logs that run give up nothing
 		what := &shardpb.Abandonment{Names: r.Msg.Nodes, LostEntries: r.Msg.LostEntries}
 		err = a.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: what}})
+	} else if r.Msg.LostEntries {
+		err = a.order(&shardpb.Order{What: &shardpb.Order_AcceptStrayed{AcceptStrayed: true}})
 	}
 	return respond(&apiv1.AbandonReplicasResponse{}, err)
 }

@@ -86,10 +86,10 @@ func (r Region) unfinishedAbandon(ctx context.Context, cause error) (waitingFor 
 }
 
 // WaitingFor returns the log shards that can't go on without one of the nodes,
-// and if lostEntries is set, those that lack entries which no replica holds, or a range's checkpoint.
+// and if lostEntries is set, those that lack entries which no replica holds, a range's checkpoint, or a copy of it that has not read lost entries.
 func WaitingFor(status *apiv1.Status, nodes []string, lostEntries bool) (shards []uint32) {
 	for _, s := range status.Shards {
-		if lostEntries && (s.LostEntries || s.AheadAlone != "") || slices.ContainsFunc(s.WaitingFor, func(name string) bool { return slices.Contains(nodes, name) }) {
+		if lostEntries && (s.LostEntries || s.AheadAlone != "" || s.OnlyStrayed) || slices.ContainsFunc(s.WaitingFor, func(name string) bool { return slices.Contains(nodes, name) }) {
 			shards = append(shards, s.Shard)
 		}
 	}

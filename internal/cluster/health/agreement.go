@@ -210,7 +210,9 @@ func (a *assessment) checkStrayed(ours suspicion) {
 		return
 	}
 	advice := "that ends once the regions are found equal, which takes ten seconds in which no sender gives events to both"
-	if overdue && ours != blameless && !a.lacksPrices(a.Region.Twin()) {
+	if slices.ContainsFunc(a.status.Shards, (*apiv1.ShardStatus).GetOnlyStrayed) {
+		advice = fmt.Sprintf("neither region has another copy, so events of the gap that were resent may count twice; restore a backup, or accept that with `twinsurge region abandon --lost-entries --region %s`", a.Region)
+	} else if overdue && ours != blameless && !a.lacksPrices(a.Region.Twin()) {
 		a.status.NeedsRebuild, advice = true, advice+"; or "+a.adviseRebuild(a.Region)
 	}
 	a.add(degraded, counted("range", slices.Compact(strayed))+": a copy had read entries that a log has lost, and refuses its counts", advice)

@@ -23,7 +23,7 @@ func (a *assessment) checkGrowth() {
 	}
 	if open := a.Plan.OpenShards(); open < wanted {
 		a.add(notice, fmt.Sprintf("log shards are being added: %d of %d take events", open, wanted),
-			"wait: each takes about a second, given the link, and at most two nodes down in each region; start or remove any others")
+			"wait: each takes a second or two, given the link, and at most two nodes down in each region; start or remove any others")
 	}
 }
 

@@ -62,6 +62,8 @@ var Bugs = []Bug{
 		"i.Shards = int(p.GetShards())", "", "lost:"},
 	{"a region is rebuilt from a strayed copy", "state/checkpoint/inquiry.go",
 		"!c.twinHasOnlyStrayed(h, offers)", "false", "invented:"},
+	{"strayed copies vouch for each other", "log/digest/judge.go",
+		"sound = sound || !h.Strayed", "sound = true", "invented:"},
 	{"digests that differ go unnoticed", "log/digest/judge.go",
 		"differ || d.differs && !equal", "false && equal", "(lost|invented|diverged):"},
 	{"a log that has forgotten what its twin holds goes unnoticed", "log/recovery/continuity.go",

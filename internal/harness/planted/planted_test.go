@@ -26,6 +26,7 @@ var scenarios = map[string]string{
 	"an added log takes events before it is counted":              "AnAddedLogTakesNothingUntilItIsCounted",
 	"the ranges aren't told of an added log":                      "AnAddedLogTakesNothingUntilItIsCounted",
 	"a region is rebuilt from a strayed copy":                     "ARestoreWithAnOverrideCountsNoResendTwice",
+	"strayed copies vouch for each other":                         "RangesWithOnlyStrayedCopiesGiveNoResendTwice",
 	"digests that differ go unnoticed":                            "RangesThatCountWhatNoLogHoldsAreFound",
 	"a log starts over before its twin has all of it":             "ARebuildInPlaceWaitsForWhatIsOnItsWay",
 	"a lease has no margin for drift":                             "ALeaseEndsBeforeALogWithAFastClockExpiresIt",

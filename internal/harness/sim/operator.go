@@ -56,6 +56,7 @@ func (r *run) attend() {
 				}
 			}
 		}
+		g.attendStrayed()
 		g.attendHistories()
 		g.attendStrangers()
 		g.attendRebuild()

@@ -173,3 +173,11 @@ func (r *run) uncompared(through replica.Watermarks) (err error) {
 	}
 	return err
 }
+
+// attendStrayed accepts ranges that have only strayed copies, as status asks. No count is excused for that.
+func (g *region) attendStrayed() {
+	if (g.overridden || g.twin().overridden) && !g.wary && slices.ContainsFunc(g.shards(), (*apiv1.ShardStatus).GetOnlyStrayed) {
+		g.run.Reached["strayed copies are accepted"] = 1
+		g.order(&shardpb.Order{What: &shardpb.Order_AcceptStrayed{AcceptStrayed: true}}, func(error) {})
+	}
+}

@@ -46,6 +46,7 @@ type region struct {
 	lost        []loss
 	spared      bool          // the operator doesn't rebuild it for that yet
 	unattended  bool          // nor does anything else that status asks
+	wary        bool          // the operator accepts no strayed copies yet
 	startedOver bool          // at some time
 	unsureUntil time.Duration // an order to start over may still arrive
 	ranAhead    bool          // its logs have been in the future, at some time

@@ -32,6 +32,9 @@ type docket struct {
 	differs  bool
 	in       [2]bool // what each region took in
 	strayed  [2]bool // by region
+	// onlyStrayed says that the copies are equal and all have strayed, as when one region was rebuilt from the other's.
+	// They may all count an event twice, so they pass for equal only once an operator has accepted that.
+	onlyStrayed, accepted bool
 }
 
 type heard struct {
@@ -74,10 +77,12 @@ func (d *docket) add(h heard) {
 func (d *docket) decide(mark int64) {
 	copies := new([2][]heard)
 	var strayed [2]bool
+	sound := false
 	for _, h := range d.heard {
 		if h.MarkMs == mark {
 			copies[h.region] = append(copies[h.region], h)
 			strayed[h.region] = strayed[h.region] || h.Strayed
+			sound = sound || !h.Strayed
 		}
 	}
 	differ, equal, in := false, true, [2]bool{}
@@ -92,7 +97,11 @@ func (d *docket) decide(mark int64) {
 		// Being settled speaks of the mark before.
 		d.latest, d.compared, d.differs = mark, mark-int64(Period), differ || d.differs && !equal
 		d.strayed = strayed
-		if d.in = in; equal {
+		d.accepted = d.accepted && !sound
+		d.onlyStrayed = !sound && !d.accepted && !d.differs
+		if d.in = in; d.onlyStrayed {
+			d.equal = 0
+		} else if equal {
 			d.equal = d.compared
 		} else if differ || d.equal == d.compared { // a further copy has spoken
 			d.equal = 0
@@ -105,6 +114,13 @@ func complete(copies []heard) bool {
 	return len(copies) >= replicas || len(copies) == 1 && copies[0].Alone
 }
 
+// AcceptStrayed lets the next comparison clear the ranges that have only strayed copies.
+func (j *Judge) AcceptStrayed() {
+	for _, d := range j.dockets {
+		d.accepted = d.accepted || d.onlyStrayed
+	}
+}
+
 // Verdict returns nil unless samples have come since it was last asked.
 func (j *Judge) Verdict() *digestpb.Verdict {
 	if !j.changed {
@@ -113,6 +129,7 @@ func (j *Judge) Verdict() *digestpb.Verdict {
 	j.changed = false
 	v := &digestpb.Verdict{ComparedMs: math.MaxInt64, EqualMs: math.MaxInt64}
 	for r, d := range j.dockets {
+		v.OnlyStrayed = v.OnlyStrayed || d.onlyStrayed
 		if v.ComparedMs, v.EqualMs = min(v.ComparedMs, d.compared), min(v.EqualMs, d.equal); d.differs {
 			v.Differing = append(v.Differing, r)
 			v.InEast, v.InWest = v.InEast || d.in[event.East], v.InWest || d.in[event.West]

@@ -25,6 +25,9 @@ func (s *Stage) HearSamples(region event.Region, samples *digestpb.Samples) {
 	s.judge.Hear(region, samples, event.Millis(rebuilt))
 }
 
+// AcceptStrayed carries out that order.
+func (s *Stage) AcceptStrayed() { s.judge.AcceptStrayed() }
+
 // recordFindings puts a new verdict in an entry, and what either log is now known to have gone through.
 func (s *Stage) recordFindings(e *shardpb.Entry, elections ledger.Elections) {
 	if e.Pairing != nil { // the entry adopts a twin

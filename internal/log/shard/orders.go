@@ -28,6 +28,9 @@ func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 		}
 	case int(l.env.Self().Shard) >= l.view.Local.OpenShards() && l.tip.Pairing().GetPhase() == shardpb.Phase_PHASE_PAIRING:
 		return // the log has nothing to act on yet, and the Dispatcher doesn't wait for it
+	case msg.GetAcceptStrayed():
+		l.recovery.AcceptStrayed()
+		outcome.Done = true
 	case msg.GetDrain() || msg.GetStartOver():
 		outcome.Done, outcome.Refused = l.prepareRebuild(msg)
 	case known != nil:

@@ -97,6 +97,7 @@ var phaseNames = map[shardpb.Phase]string{shardpb.Phase_PHASE_PAIRING: "pairing"
 // describeFindings adds to a status what the log has recorded of the regions' agreement.
 func describeFindings(l *ledger.Ledger, status *apiv1.ShardStatus) {
 	status.ComparedMs = l.Verdict().GetComparedMs()
+	status.OnlyStrayed = l.Verdict().GetOnlyStrayed()
 	status.DifferingRanges = l.Verdict().GetDiffering()
 	status.OverriddenMs = l.Pairing().GetOverriddenAt()
 	status.TwinOverriddenMs = l.Pairing().GetTwinOverriddenAt()

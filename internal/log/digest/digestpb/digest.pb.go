@@ -192,8 +192,10 @@ type Verdict struct {
 	// Every copy of each was found equal at a mark after this time. A comparison may prove neither that nor a difference. Since cluster version 3.
 	EqualMs int64 `protobuf:"varint,5,opt,name=equal_ms,json=equalMs,proto3" json:"equal_ms,omitempty"`
 	// A copy in that region, of a range that differs, has strayed.
-	StrayedEast   bool `protobuf:"varint,6,opt,name=strayed_east,json=strayedEast,proto3" json:"strayed_east,omitempty"`
-	StrayedWest   bool `protobuf:"varint,7,opt,name=strayed_west,json=strayedWest,proto3" json:"strayed_west,omitempty"`
+	StrayedEast bool `protobuf:"varint,6,opt,name=strayed_east,json=strayedEast,proto3" json:"strayed_east,omitempty"`
+	StrayedWest bool `protobuf:"varint,7,opt,name=strayed_west,json=strayedWest,proto3" json:"strayed_west,omitempty"`
+	// Some range is equal in both regions, but every copy of it has strayed, so that proves nothing.
+	OnlyStrayed   bool `protobuf:"varint,8,opt,name=only_strayed,json=onlyStrayed,proto3" json:"only_strayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *Verdict) GetStrayedWest() bool {
 	return false
 }
 
+func (x *Verdict) GetOnlyStrayed() bool {
+	if x != nil {
+		return x.OnlyStrayed
+	}
+	return false
+}
+
 var File_twinsurge_digest_digest_proto protoreflect.FileDescriptor
 
 const file_twinsurge_digest_digest_proto_rawDesc = "" +
@@ -293,7 +302,7 @@ const file_twinsurge_digest_digest_proto_rawDesc = "" +
 	"\x05alone\x18\b \x01(\bR\x05alone\"Q\n" +
 	"\aSamples\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x122\n" +
-	"\asamples\x18\x02 \x03(\v2\x18.twinsurge.digest.SampleR\asamples\"\xdb\x01\n" +
+	"\asamples\x18\x02 \x03(\v2\x18.twinsurge.digest.SampleR\asamples\"\xfe\x01\n" +
 	"\aVerdict\x12\x1f\n" +
 	"\vcompared_ms\x18\x01 \x01(\x03R\n" +
 	"comparedMs\x12\x1c\n" +
@@ -302,7 +311,8 @@ const file_twinsurge_digest_digest_proto_rawDesc = "" +
 	"\ain_west\x18\x04 \x01(\bR\x06inWest\x12\x19\n" +
 	"\bequal_ms\x18\x05 \x01(\x03R\aequalMs\x12!\n" +
 	"\fstrayed_east\x18\x06 \x01(\bR\vstrayedEast\x12!\n" +
-	"\fstrayed_west\x18\a \x01(\bR\vstrayedWestB=Z;github.com/twinsurge/twinsurge/internal/log/digest/digestpbb\x06proto3"
+	"\fstrayed_west\x18\a \x01(\bR\vstrayedWest\x12!\n" +
+	"\fonly_strayed\x18\b \x01(\bR\vonlyStrayedB=Z;github.com/twinsurge/twinsurge/internal/log/digest/digestpbb\x06proto3"
 
 var (
 	file_twinsurge_digest_digest_proto_rawDescOnce sync.Once

@@ -2441,6 +2441,7 @@ type Order struct {
 	//	*Order_Abandon
 	//	*Order_Drain
 	//	*Order_StartOver
+	//	*Order_AcceptStrayed
 	//	*Order_Register
 	What isOrder_What `protobuf_oneof:"what"`
 	// Where the sender's plan has the receiving shard's log. The receiver's own may be as old as its disk.
@@ -2562,6 +2563,15 @@ func (x *Order) GetStartOver() bool {
 	return false
 }
 
+func (x *Order) GetAcceptStrayed() bool {
+	if x != nil {
+		if x, ok := x.What.(*Order_AcceptStrayed); ok {
+			return x.AcceptStrayed
+		}
+	}
+	return false
+}
+
 func (x *Order) GetRegister() *registerpb.Request {
 	if x != nil {
 		if x, ok := x.What.(*Order_Register); ok {
@@ -2631,6 +2641,11 @@ type Order_StartOver struct {
 	StartOver bool `protobuf:"varint,9,opt,name=start_over,json=startOver,proto3,oneof"`
 }
 
+type Order_AcceptStrayed struct {
+	// See digest.Verdict.only_strayed.
+	AcceptStrayed bool `protobuf:"varint,30,opt,name=accept_strayed,json=acceptStrayed,proto3,oneof"`
+}
+
 type Order_Register struct {
 	// For the shard that keeps the register alone.
 	Register *registerpb.Request `protobuf:"bytes,20,opt,name=register,proto3,oneof"`
@@ -2649,6 +2664,8 @@ func (*Order_Abandon) isOrder_What() {}
 func (*Order_Drain) isOrder_What() {}
 
 func (*Order_StartOver) isOrder_What() {}
+
+func (*Order_AcceptStrayed) isOrder_What() {}
 
 func (*Order_Register) isOrder_What() {}
 
@@ -3191,7 +3208,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12/\n" +
 	"\x06makers\x18> \x01(\v2\x17.twinsurge.shard.MakersR\x06makers\x126\n" +
-	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\xe7\x03\n" +
+	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\x90\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -3201,7 +3218,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aabandon\x18\x06 \x01(\v2\x1c.twinsurge.shard.AbandonmentH\x00R\aabandon\x12\x16\n" +
 	"\x05drain\x18\b \x01(\bH\x00R\x05drain\x12\x1f\n" +
 	"\n" +
-	"start_over\x18\t \x01(\bH\x00R\tstartOver\x129\n" +
+	"start_over\x18\t \x01(\bH\x00R\tstartOver\x12'\n" +
+	"\x0eaccept_strayed\x18\x1e \x01(\bH\x00R\racceptStrayed\x129\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RequestH\x00R\bregister\x12\x18\n" +
 	"\aplanned\x18\a \x03(\tR\aplanned\x12\"\n" +
 	"\n" +
@@ -3385,6 +3403,7 @@ func file_twinsurge_shard_shard_proto_init() {
 		(*Order_Abandon)(nil),
 		(*Order_Drain)(nil),
 		(*Order_StartOver)(nil),
+		(*Order_AcceptStrayed)(nil),
 		(*Order_Register)(nil),
 	}
 	type x struct{}

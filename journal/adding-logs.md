@@ -1,0 +1,56 @@
+# Adding logs to a running cluster
+
+## The problem
+
+Four log leaders hold an [estimated quarter](outgrowing.md) of the events that 100 one-core nodes could, and 16 logs by default cost three nodes 40% more CPU. Clusters of earlier versions have four in any case.
+
+There are two questions. Which log takes an identity, so that every copy of an event meets one dedupe table? And how does a range learn of a log before its watermark passes an event there?
+
+## Which log takes an identity
+
+None of the others was built. Each was given up on paper.
+
+| option | why not |
+|---|---|
+| Split each log, and copy its identities | Both regions must seal the moving pages first. A cut between the two seals refuses most events until the heal, and the table can be 2 GiB |
+| Move only pages that neither region knows, by an agreed filter | The same seal. Old disks that are resumed in a cut also take such a page in its old log, and their tail would count twice |
+| Route by the event's time | The same doubt, from that time on. A reuse with another time meets the other table, and so do lists of batches and reserved pages |
+| Agree, source by source, on a page far ahead | A table that grows, and that every gateway and client needs. Old disks break it as above |
+| Split the files while a region is stopped | Not live |
+| Keep four tables, and store the events elsewhere | A second commit for every batch, and ranges that must join two logs |
+| **The source's name says how many logs it uses** | Chosen |
+
+So `ShardOf` is still a pure function of the identity and the founding. No state moves and nothing is agreed: a stale client, gateway or disk can only be refused.
+
+**The price is that a name must change.** A `Producer` with a fresh name does that by itself between two batches. The Kafka source, `send` and programs with names of their own stay on the founding logs until someone tags them, at a point where nothing will be resent.
+A cluster that is fed mostly from Kafka gains nothing by itself.
+
+The tag was first `#shards=20`. A user's source could already have that, and would have changed its log at the upgrade. It now has twelve random letters.
+
+Leases and prices stay in the founding logs. Moving them would have touched the terms, the confirmation of reads and the streams, and four logs [did better at reads](runs/separate-machines-again.md) than 14.
+
+## How a range learns of a log
+
+[`growth.go`](../internal/log/recovery/growth.go) has the steps, and `models/growth.pml` checks them.
+
+| question | chosen | instead of | why |
+|---|---|---|---|
+| Where is the count? | In log 0, and in each of its frames and greetings | The plan | A plan may be old |
+| When does it rise? | Once the added twins are both open | With the operator's order | A cut after the order would stop the region's own watermark, and every load of a range |
+| How many at a time? | One | All | Then at most one log is half paired when a region is lost, and the count is a number and not a set |
+| What is a range's position in a log that it has yet to hear? | Its watermarks of the moment before | Zero | Every answer would be partial for a round of pulls |
+| When do a log's actors start? | With the node, all 64 | With the plan | They sleep, as on any node without that log |
+
+## What failed
+
+The simulator's seeds from 500000000 add one to three logs in the storm.
+
+- A node with only keepers never reported to an added log, so a rebuild of that log never had its third checkpoint.
+- Only nodes with ranges hear the settings. Where log 0's nodes had none, nobody told the planner.
+- Status waited for added logs to compare ranges, of which they have none.
+- A log that had recorded its twin and not yet opened kept that life's record when the twin was wiped, and refused the new one.
+- Two unpaired foundings of one log, as after a boot without volumes, waited for each other. The first fix let any unopened replica give way, and so lost logs that the twin had opened with.
+- After a restore, one disk from after the backup brought an added log back, since no other replica had that log. It was counted, and stranded every range. A log is now counted only if the ranges can follow it, and status names such a disk.
+- **Seed 500001145 counted events twice, and the cause needs no growth.** A restore went on without a node, which returned with later checkpoints. The empty twin was rebuilt from that strayed copy, and so came to agree with it.
+  A script did the same in 3 of 6 seeds. A rebuild now waits for a sound copy, and strayed copies no longer clear each other without an operator.
+  Preferring a sound copy only if one had been offered was not enough for that seed.
