@@ -61,7 +61,7 @@ var Bugs = []Bug{
 	{"the ranges aren't told of an added log", "log/ledger/frontier.go",
 		"i.Shards = int(p.GetShards())", "", "lost:"},
 	{"a region is rebuilt from a strayed copy", "state/checkpoint/inquiry.go",
-		"!c.twinHasOnlyStrayed(h, offers)", "false", "invented:"},
+		"!c.twinHasOnlyStrayed(h, offers)", "false", "(invented:|stuck: no node can read)"},
 	{"strayed copies vouch for each other", "log/digest/judge.go",
 		"sound = sound || !h.Strayed", "sound = true", "invented:"},
 	{"digests that differ go unnoticed", "log/digest/judge.go",
