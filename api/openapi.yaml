@@ -2140,6 +2140,9 @@ components:
                 only_strayed:
                     type: boolean
                     description: Every copy of some range, in both regions, has read entries that a log has lost. It gives no counts until those are abandoned.
+                refilled:
+                    type: boolean
+                    description: The log began as a copy of its twin, in a rebuild.
             description: One replica's view of a log shard.
         Shards:
             type: object

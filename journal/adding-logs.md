@@ -50,6 +50,8 @@ The simulator's seeds from 500000000 add one to three logs in the storm.
 - Status waited for added logs to compare ranges, of which they have none.
 - A log that had recorded its twin and not yet opened kept that life's record when the twin was wiped, and refused the new one.
 - Two unpaired foundings of one log, as after a boot without volumes, waited for each other. The first fix let any unopened replica give way, and so lost logs that the twin had opened with.
+- A log that opened just as its region started over was left out of the rebuild, which then never ended. Status now asks for it to start over too.
+- An unpaired log with a stray replica showed in status as `both_empty`, which held a rebuild back.
 - After a restore, one disk from after the backup brought an added log back, since no other replica had that log. It was counted, and stranded every range. A log is now counted only if the ranges can follow it, and status names such a disk.
 - **Seed 500001145 counted events twice, and the cause needs no growth.** A restore went on without a node, which returned with later checkpoints. The empty twin was rebuilt from that strayed copy, and so came to agree with it.
   A script did the same in 3 of 6 seeds. A rebuild now waits for a sound copy, and strayed copies no longer clear each other without an operator.

@@ -993,7 +993,9 @@ type ShardStatus struct {
 	// How many logs the ranges read. From the leader of log 0 only, while that is paired.
 	CountedShards uint32 `protobuf:"varint,283,opt,name=counted_shards,json=countedShards,proto3" json:"counted_shards,omitempty"`
 	// Every copy of some range, in both regions, has read entries that a log has lost. It gives no counts until those are abandoned.
-	OnlyStrayed   bool `protobuf:"varint,284,opt,name=only_strayed,json=onlyStrayed,proto3" json:"only_strayed,omitempty"`
+	OnlyStrayed bool `protobuf:"varint,284,opt,name=only_strayed,json=onlyStrayed,proto3" json:"only_strayed,omitempty"`
+	// The log began as a copy of its twin, in a rebuild.
+	Refilled      bool `protobuf:"varint,285,opt,name=refilled,proto3" json:"refilled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1493,6 +1495,13 @@ func (x *ShardStatus) GetCountedShards() uint32 {
 func (x *ShardStatus) GetOnlyStrayed() bool {
 	if x != nil {
 		return x.OnlyStrayed
+	}
+	return false
+}
+
+func (x *ShardStatus) GetRefilled() bool {
+	if x != nil {
+		return x.Refilled
 	}
 	return false
 }
@@ -2679,7 +2688,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x99\x12\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xb6\x12\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2756,7 +2765,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06adding\x18\x98\x02 \x01(\bR\x06adding\x12$\n" +
 	"\rwanted_shards\x18\x99\x02 \x01(\rR\fwantedShards\x12&\n" +
 	"\x0ecounted_shards\x18\x9b\x02 \x01(\rR\rcountedShards\x12\"\n" +
-	"\fonly_strayed\x18\x9c\x02 \x01(\bR\vonlyStrayed\"\xa1\x01\n" +
+	"\fonly_strayed\x18\x9c\x02 \x01(\bR\vonlyStrayed\x12\x1b\n" +
+	"\brefilled\x18\x9d\x02 \x01(\bR\brefilled\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +

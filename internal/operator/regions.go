@@ -138,6 +138,9 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, after uint32, p
 // refilled, since no range could go on from both the twin's checkpoints and an old log.
 func Emptied(status *apiv1.Status) bool {
 	return !slices.ContainsFunc(status.Shards, func(s *apiv1.ShardStatus) bool {
+		if s.Adding && s.Pairing == "both_empty" { // it waits for its turn to pair
+			return false
+		}
 		return s.Superseded || s.Pairing != "refused" && s.Pairing != "pairing" && s.Pairing != "rebuilding"
 	})
 }

@@ -59,7 +59,12 @@ func (a *assessment) checkRebuild() {
 	open, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Pairing == "paired" })
 	refilled, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Pairing == "rebuilding" })
 	// One range's reports may be older than a log's, but not those of every range.
-	if open == nil || refilled == nil || slices.ContainsFunc(a.status.Ranges, runs) || !slices.ContainsFunc(a.status.Ranges, a.lacksCheckpoint) {
+	noneRuns := !slices.ContainsFunc(a.status.Ranges, runs) && slices.ContainsFunc(a.status.Ranges, a.lacksCheckpoint)
+	// A log that was added about then is no copy of its twin, though ranges whose checkpoints are from before it can run.
+	first := a.status.Shards[0]
+	leftOut := led(first) && first.Pairing == "rebuilding" &&
+		slices.ContainsFunc(open, func(s *apiv1.ShardStatus) bool { return s.Added && led(s) && !s.Refilled })
+	if open == nil || refilled == nil || !noneRuns && !leftOut {
 		return
 	}
 	a.status.NeedsRebuild = true

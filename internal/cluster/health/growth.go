@@ -13,7 +13,8 @@ func Unpaired(s *apiv1.ShardStatus) bool {
 
 // unbegun reports whether a log that is being added is left out of the status: it holds nothing, or no order can help it.
 func unbegun(s *apiv1.ShardStatus) bool {
-	return s.LostEntries || Unpaired(s) && (len(s.WaitingFor) == 0 || len(s.Voters) == 0) && len(s.LaterHistoryOn) == 0
+	waits := !led(s) && (len(s.WaitingFor) > 0 && len(s.Voters) > 0 || len(s.LaterHistoryOn) > 0)
+	return s.LostEntries || Unpaired(s) && !waits
 }
 
 func (a *assessment) checkGrowth() {

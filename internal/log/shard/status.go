@@ -65,6 +65,7 @@ func (s *Shard) publishStatus() {
 	status.Life = fmt.Sprintf("%016x", l.Recovery().GetLife())
 	status.LeapInDoubtMs = l.Leap().GetByMs()
 	status.Gaps = l.Recovery().GetGaps()
+	status.Refilled = l.Pairing().GetShadowFrom() != 0
 	status.Resumed = l.Recovery().GetStage() == recovery.Resumed
 	status.Pairing = phaseNames[l.Pairing().GetPhase()]
 	status.PricingMuted = !s.unmuted && l.Pairing().GetPhase() == shardpb.Phase_PHASE_OPEN
