@@ -60,7 +60,7 @@ func (g *Gateway) readArea(ctx context.Context, req *apiv1.ReadAreaRequest) (*ap
 	res, now := &apiv1.ReadAreaResponse{Multipliers: make([]*apiv1.Multiplier, len(quotes)), Refused: a.refusals()}, g.Latest()
 	watermark := a.watermark()
 	for i, q := range quotes {
-		res.Multipliers[i] = g.present(q, now)
+		res.Multipliers[i] = g.present(new(apiv1.Multiplier), q, now)
 		watermark = min(watermark, q.Watermark)
 	}
 	if g.spoiledByOverload(watermark, now, time.Since(start)) {

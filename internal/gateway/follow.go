@@ -125,7 +125,7 @@ func (g *Gateway) lines(u update) iter.Seq[*apiv1.Multiplier] {
 	return func(yield func(*apiv1.Multiplier) bool) {
 		for _, step := range u.steps {
 			for p := range step.Publications {
-				if !yield(g.present(&forward.Quote{Publication: p.Publication, Region: p.Region, Node: p.Node}, g.Latest())) {
+				if !yield(g.present(new(apiv1.Multiplier), &forward.Quote{Publication: p.Publication, Region: p.Region, Node: p.Node}, g.Latest())) {
 					return
 				}
 			}

@@ -332,7 +332,7 @@ func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Mi
 
 // recorded returns a publication as it was when it was made, and so the same from either region.
 func (g *Gateway) recorded(r *history.Record) *apiv1.Multiplier {
-	m := g.message(&forward.Quote{Publication: r.Publication, Region: r.Region, Node: r.Node}, r.Since())
+	m := g.message(new(apiv1.Multiplier), &forward.Quote{Publication: r.Publication, Region: r.Region, Node: r.Node}, r.Since())
 	m.AsOfMs = int64(max(r.Since(), r.Published))
 	if r.Reaffirmed {
 		m.ReaffirmedMs = new(int64(r.Commit))

@@ -32,6 +32,11 @@ const (
 	bytesPerCell = 4 << 10 // a reading, its message and its JSON
 )
 
+var (
+	cellMessages transport.Slabs[cellMessage]
+	ownReadings  transport.Slabs[replica.Reading]
+)
+
 func (g *Gateway) getCell(ctx context.Context, req *apiv1.GetCellRequest) (*apiv1.Cell, error) {
 	cell, refused := schema.Subject(req, g.grid())
 	if refused != nil {
@@ -74,7 +79,7 @@ func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, mi
 	if slices.ContainsFunc(readings, func(r *replica.Reading) bool { return g.spoiledByOverload(r.Watermarks.Least(), now, waited) }) {
 		return nil, errAgedInQueue
 	}
-	messages, answers := make([]cellMessage, len(cells)), make([]*apiv1.Cell, len(cells))
+	messages, answers := cellMessages.Borrow(ctx, len(cells)), make([]*apiv1.Cell, len(cells))
 	signals := g.grid().Signals
 	for i, r := range readings {
 		answers[i] = messages[i].fill(cells[i], end, r, now)
@@ -148,8 +153,8 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		return r.Watermarks.Least() >= minWatermark && now-r.Watermarks[region] < timing.Stale
 	}
 	live := end >= now.Second() // and so in memory
-	if len(cells) <= transport.FewCells && live && region == g.Region {
-		if readings := g.readAtOnce(cells, end, good); readings != nil {
+	if (len(cells) <= transport.FewCells || routed(ctx)) && live && region == g.Region {
+		if readings := g.readAtOnce(ctx, cells, end, good); readings != nil {
 			return readings, nil
 		}
 	}
@@ -242,11 +247,15 @@ func (g *Gateway) replicas(region event.Region, id event.Range) []*forward.Peer 
 	return g.peers.SelfFirst(planned)
 }
 
-// readAtOnce spares a small read the search, if this node has a good reading of every cell.
-func (g *Gateway) readAtOnce(cells []event.Cell, end event.Second, good func(*replica.Reading) bool) []*replica.Reading {
+// readAtOnce spares a read the search, if this node has a good reading of every cell.
+func (g *Gateway) readAtOnce(ctx context.Context, cells []event.Cell, end event.Second, good func(*replica.Reading) bool) []*replica.Reading {
+	if slices.ContainsFunc(cells, func(cell event.Cell) bool { return !g.State.Runs(g.Cluster.RangeOf(cell)) }) {
+		return nil
+	}
+	slab := ownReadings.Borrow(ctx, len(cells))
 	readings := make([]*replica.Reading, len(cells))
 	for i, cell := range cells {
-		readings[i] = new(replica.Reading)
+		readings[i] = &slab[i]
 		if g.State.Read(cell, end, readings[i]) != nil || !good(readings[i]) {
 			return nil
 		}

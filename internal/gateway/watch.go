@@ -69,7 +69,7 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 func (g *Gateway) messages(published []watch.Publication) iter.Seq[*apiv1.Multiplier] {
 	return func(yield func(*apiv1.Multiplier) bool) {
 		for _, p := range published {
-			if !yield(g.present(&forward.Quote{Publication: p.Publication, Region: p.Region, Node: p.Node}, g.Latest())) {
+			if !yield(g.present(new(apiv1.Multiplier), &forward.Quote{Publication: p.Publication, Region: p.Region, Node: p.Node}, g.Latest())) {
 				return
 			}
 		}

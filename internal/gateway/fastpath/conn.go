@@ -2,7 +2,6 @@ package fastpath
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,11 +9,8 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/net/http/httpguts"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 )
@@ -65,6 +61,7 @@ type conn struct {
 	server     *Server
 	socket     *rewound
 	in         *bufio.Reader
+	heads      heads
 	response   response
 	bodyLeft   int64
 	remoteAddr string
@@ -177,23 +174,11 @@ func (c *conn) awaitRequest() bool {
 	return c.idle.Swap(false) && err == nil
 }
 
-// parser reads a copy of a request's head, so that the connection keeps the original.
-type parser struct {
-	head bytes.Reader
-	in   bufio.Reader
-}
-
-var parsers = sync.Pool{New: func() any { return new(parser) }}
-
 // readHead takes a request's head if all of that has come, and the request is for the fast path. Otherwise it takes nothing.
 func (c *conn) readHead() (*http.Request, http.Handler) {
 	head := c.peekHead()
-	p := parsers.Get().(*parser)
-	defer parsers.Put(p)
-	p.head.Reset(head)
-	p.in.Reset(&p.head)
-	r, err := http.ReadRequest(&p.in)
-	if err != nil || p.in.Buffered()+p.head.Len() > 0 || !wellFormed(r) { // lines that end without CR can end a head sooner
+	r := c.heads.parse(head)
+	if r == nil {
 		return nil, nil
 	}
 	handler := c.server.handlerOf(r)
@@ -201,16 +186,6 @@ func (c *conn) readHead() (*http.Request, http.Handler) {
 		c.in.Discard(len(head))
 	}
 	return r, handler
-}
-
-// wellFormed makes the checks that http.Server adds to those of http.ReadRequest.
-func wellFormed(r *http.Request) bool {
-	for name, values := range r.Header {
-		if !httpguts.ValidHeaderFieldName(name) || slices.ContainsFunc(values, func(v string) bool { return !httpguts.ValidHeaderFieldValue(v) }) {
-			return false
-		}
-	}
-	return r.URL.Host == "" && r.Host != "" && httpguts.ValidHostHeader(r.Host)
 }
 
 // body is a connection as its request's handler reads it.

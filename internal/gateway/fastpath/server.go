@@ -15,7 +15,7 @@ import (
 )
 
 // Router returns the handler of a fast route, or nil. Such a handler must set
-// Content-Length, and may not flush, hijack, set deadlines or keep the request.
+// Content-Length, and may not flush, hijack, set deadlines, keep the request or change its header.
 type Router func(method, path string) http.Handler
 
 // Server is an http.Server with a fast path.

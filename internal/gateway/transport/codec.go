@@ -65,7 +65,8 @@ func (protoCodec) MarshalAppend(dst []byte, m any) ([]byte, error) {
 	if e, ok := m.(*encoded); ok {
 		return e.appendTo(dst)
 	}
-	return proto.MarshalOptions{}.MarshalAppend(dst, m.(proto.Message))
+	answer := m.(proto.Message)
+	return express.AppendAnswer(dst, answer, express.AnswerSize(answer))
 }
 
 func (c protoCodec) Unmarshal(data []byte, into any) error {

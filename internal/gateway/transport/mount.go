@@ -107,7 +107,7 @@ func charged[Req, Res any](answer func(context.Context, *Req) (*Res, error)) fun
 		held := v.held
 		res, err := answer(ctx, req)
 		if err == nil && v.held == held {
-			err = v.HoldAnswer(proto.Size(any(res).(proto.Message)))
+			err = v.HoldAnswer(express.AnswerSize(any(res).(proto.Message)))
 		}
 		return res, err
 	}

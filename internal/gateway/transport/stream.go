@@ -18,6 +18,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -124,9 +125,10 @@ type encoded struct {
 }
 
 func (e *encoded) appendTo(dst []byte) ([]byte, error) {
+	size := express.AnswerSize(e.answer)
 	dst = protowire.AppendVarint(protowire.AppendTag(dst, idField, protowire.VarintType), e.id)
-	dst = protowire.AppendVarint(protowire.AppendTag(dst, e.field, protowire.BytesType), uint64(proto.Size(e.answer)))
-	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(dst, e.answer)
+	dst = protowire.AppendVarint(protowire.AppendTag(dst, e.field, protowire.BytesType), uint64(size))
+	return express.AppendAnswer(dst, e.answer, size)
 }
 
 // stream serves one client's stream of calls.

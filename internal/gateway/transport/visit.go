@@ -66,6 +66,7 @@ type Visit struct {
 	queued        bool           // it has waited for its first permit
 	charged       bool           // for its refusal
 	refused       *refusal.Error // the outcome, for the metrics
+	loans         loan           // the last that it took from any Slabs
 }
 
 // door is what all requests for one method, over one protocol, have in common.
@@ -82,11 +83,19 @@ type door struct {
 // admit starts a visit, which must be ended even if it is refused, and returns
 // the request as its handler should see it. A stranger's body is never decoded.
 func (d *door) admit(w http.ResponseWriter, r *http.Request) (*Visit, *http.Request, error) {
-	v, err := d.enter(r.Context(), admission.Address(r.RemoteAddr), r.Header.Get("Authorization"), r.Body, r.ContentLength)
+	v, err := d.enter(r.Context(), addressOf(r), r.Header.Get("Authorization"), r.Body, r.ContentLength)
 	v.writer, r = w, r.WithContext(v)
 	v.Gathered = r.Header.Get(apiv1.GatheredHeader) == "true"
 	r.Body = v
 	return v, r, err
+}
+
+// addressOf parses an address only for a request that the other region has passed on.
+func addressOf(r *http.Request) admission.Client {
+	if conn, ok := connectionOf(r.Context()); ok {
+		return conn.address
+	}
+	return admission.Address(r.RemoteAddr)
 }
 
 // enter is admit for any protocol.
@@ -360,6 +369,9 @@ func (v *Visit) tooLarge() *refusal.Error {
 func (v *Visit) end() {
 	v.release()
 	v.observe(v.start, v.refused)
+	for v.loans != nil {
+		v.loans = v.loans.repay()
+	}
 }
 
 func (v *Visit) release() {

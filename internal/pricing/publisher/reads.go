@@ -51,6 +51,11 @@ func (p *Publisher) Multipliers(cells []event.Cell, answer func(i int, _ board.P
 		p.with(id, func(r *priced, locked replica.Locked) {
 			served = true
 			tenure, books := p.Leases.Tenure(id, r.load), p.latestBooks().neededBy(r)
+			if tenure.Term != 0 && len(same) > 1 {
+				cell := func(i int) event.Cell { return cells[uint32(same[i])] }
+				r.Prefetch(len(same), cell)
+				locked.Windows().PrefetchDistinct(len(same), cell)
+			}
 			var at instant
 			for _, key := range same {
 				got, err := p.multiplier(id, r, locked, tenure, &books, &at, cells[uint32(key)])

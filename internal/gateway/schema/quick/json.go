@@ -117,15 +117,9 @@ func (s *scanner) signed() (int32, bool) {
 
 // digits also takes the closing quote of a number that is in quotes.
 func (s *scanner) digits(quoted bool) (n uint64, ok bool) {
-	digits := s.data[s.at:]
-	for i, c := range digits {
-		if c -= '0'; c > 9 {
-			digits = digits[:i]
-			break
-		}
-		n = n*10 + uint64(c)
-	}
-	s.at += len(digits)
+	n, count := decimal(s.data[s.at:])
+	digits := s.data[s.at : s.at+count]
+	s.at += count
 	const greatest = "18446744073709551615"
 	fits := len(digits) < len(greatest) || len(digits) == len(greatest) && string(digits) <= greatest
 	return n, fits && (len(digits) == 1 || len(digits) > 1 && digits[0] != '0') && (!quoted || s.word(`"`))

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -197,7 +198,11 @@ func TestAnswersAreWrittenAsProtojsonWould(t *testing.T) {
 }
 
 func BenchmarkDecode500(b *testing.B) {
-	text := `{"batches":[{"source":"a","events":[` + strings.Repeat(good+",", 499) + good + `]}]}`
+	events := make([]string, 500)
+	for i := range events {
+		events[i] = strings.NewReplacer("42", strconv.Itoa(i*i*i), "RIDE_REQUEST", apiv1.Kind(1+i*i/7%4).String()).Replace(good)
+	}
+	text := `{"batches":[{"source":"a","events":[` + strings.Join(events, ",") + `]}]}`
 	asJSON, asProto := []byte(text), encode(b, text)
 	b.Run("JSON", func(b *testing.B) {
 		for b.Loop() {
