@@ -102,6 +102,8 @@ type Client struct {
 	proxied *http.Client // for the calls to an entrance
 	life    context.Context
 	end     context.CancelFunc
+	// closings end with life. Waiting on a channel takes its lock, and after a stall tens of thousands of reads back off at once.
+	closings [64]chan struct{}
 
 	table   atomic.Pointer[table]
 	grid    atomic.Pointer[Grid]
@@ -144,6 +146,10 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		nodes:       map[string]*node{},
 	}
 	c.life, c.end = context.WithCancel(context.Background())
+	for i := range c.closings {
+		c.closings[i] = make(chan struct{})
+		context.AfterFunc(c.life, func() { close(c.closings[i]) })
+	}
 	if err := c.retry(ctx, func(time.Duration) error { return c.learnRoutes(ctx) }); err != nil {
 		c.Close()
 		return nil, err

@@ -187,7 +187,7 @@ func (c *Client) sleep(ctx context.Context, d time.Duration) error {
 	select {
 	case <-time.After(d):
 		return nil
-	case <-c.life.Done():
+	case <-c.closings[rand.N(len(c.closings))]:
 		return ErrClosed
 	case <-ctx.Done():
 		return c.whyEnded(ctx)

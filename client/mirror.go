@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -31,9 +32,10 @@ type Mirror struct {
 	client  *Client
 	options MirrorOptions
 	stop    context.CancelFunc
+	// area is nil until a node has said which cells it has. Every price that the Client reads is checked against it, so it takes no lock.
+	area atomic.Pointer[event.Area]
 
 	mu     sync.RWMutex
-	area   *event.Area // nil until a node has said which cells it has
 	prices map[Cell]mirrored
 	owners []owner
 	// unread has the cells that the Client knows of as surging, and that the present stream has not named.
@@ -123,7 +125,8 @@ func (m *Mirror) Watermark() Millis {
 }
 
 func (m *Mirror) holds(cell Cell) bool {
-	return m.area != nil && m.area.Contains(cell) && cell.Product() == m.options.Product
+	area := m.area.Load()
+	return area != nil && area.Contains(cell) && cell.Product() == m.options.Product
 }
 
 // now returns the later of this machine's time and the node's, so that a slow clock here hides no staleness.
@@ -209,10 +212,7 @@ func (m *Mirror) store(cell Cell, p mirrored, unread bool) {
 
 // hear takes a multiplier that the Client is about to return by another way.
 func (m *Mirror) hear(cell Cell, given *apiv1.Multiplier) {
-	m.mu.RLock()
-	holds := m.holds(cell)
-	m.mu.RUnlock()
-	if holds {
+	if m.holds(cell) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.keep(cell, m.mirroredOf(given), false)
@@ -238,10 +238,10 @@ func (m *Mirror) begin(parts []uint64) error {
 	defer m.mu.Unlock()
 	m.stream++
 	m.live = false
-	if m.area != nil {
+	if m.area.Load() != nil {
 		return nil
 	}
-	m.area = event.NewArea(cells, resolution)
+	m.area.Store(event.NewArea(cells, resolution))
 	for cell, seen := range m.client.seen.all { // from here on, hear is told
 		if m.holds(cell) {
 			m.keep(cell, mirrored{stamp: seen}, false)

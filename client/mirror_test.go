@@ -170,3 +170,18 @@ func TestAMirror(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadElsewhereDoesNotWaitForAMirrorsUpdate(t *testing.T) {
+	r := newMirrorRig(t, MirrorOptions{})
+	r.open()
+	elsewhere, _ := ParseCell("8928308280fffff")
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	admitted := make(chan bool, 1)
+	go func() { admitted <- r.client.admit(elsewhere, readOf(1, 1)) }()
+	select {
+	case <-admitted:
+	case <-time.After(10 * time.Second):
+		t.Error("the read is waiting for the mirror's lock")
+	}
+}

@@ -77,10 +77,17 @@ type Price struct {
 // Multipliers reads the multipliers of any number of cells, in order, with the
 // guarantee of Multiplier. A cell that can't be had now fails alone.
 func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error) {
+	groups := c.divide(cells, false)
+	if len(cells) > fewCells {
+		if err := c.retry(ctx, func(time.Duration) error { return c.openMoreParts(len(groups)) }); err != nil {
+			return nil, err
+		}
+		defer c.openParts.Add(-int64(len(groups)))
+	}
 	ctx, unbind := c.bound(ctx)
 	defer unbind()
 	age := beginAgeing()
-	prices, err := scatter(ctx, c.divide(cells, false), func(ctx context.Context, g group) ([]Price, error) {
+	prices, err := scatter(ctx, groups, func(ctx context.Context, g group) ([]Price, error) {
 		if g.heldBack() {
 			return slices.Repeat([]Price{{Err: backlogged(g.node)}}, len(g.cells)), nil
 		}
@@ -100,14 +107,11 @@ func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error)
 		if refused, _ := errors.AsType[*Error](err); ReasonOf(err) == Overloaded && ctx.Err() == nil {
 			return slices.Repeat([]Price{{Err: refused}}, len(g.cells)), nil
 		}
-		given := make(map[Cell]*apiv1.Multiplier, len(g.cells))
-		for _, m := range resp.GetMultipliers() {
-			cell, _ := c.CellOf(m)
-			given[cell] = m
-		}
-		prices := make([]Price, len(g.cells))
+		prices, given := make([]Price, len(g.cells)), resp.GetMultipliers()
 		for i, cell := range g.cells {
-			prices[i].Multiplier = given[cell]
+			if len(given) > 0 && given[0].Cell == req.Cells[i] && given[0].Product == c.productOf(cell) {
+				prices[i].Multiplier, given = given[0], given[1:]
+			}
 		}
 		return prices, err
 	})

@@ -96,12 +96,20 @@ func (c *Client) awaitRoom(ctx context.Context, groups []*group) error {
 		if i := slices.IndexFunc(groups, (*group).heldBack); i >= 0 {
 			return backlogged(groups[i].node)
 		}
-		if parts := int64(len(groups)); parts > 0 && groups[0].thin && c.openParts.Add(parts)-parts >= maxOpenParts {
-			c.openParts.Add(-parts)
-			return errTooManyParts
+		if len(groups) > 0 && groups[0].thin {
+			return c.openMoreParts(len(groups))
 		}
 		return nil
 	})
+}
+
+// openMoreParts counts a read's parts in openParts, unless there is no room.
+func (c *Client) openMoreParts(n int) error {
+	if parts := int64(n); c.openParts.Add(parts)-parts >= maxOpenParts {
+		c.openParts.Add(-parts)
+		return errTooManyParts
+	}
+	return nil
 }
 
 const forever = time.Duration(math.MaxInt64)

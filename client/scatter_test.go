@@ -134,6 +134,21 @@ func TestWideReadsThatOverlapShareCalls(t *testing.T) {
 }
 
 func TestWideReadsDoNotPileUpBehindASlowNode(t *testing.T) {
+	t.Run("windows", func(t *testing.T) {
+		expectNoPileUp(t, func(ctx context.Context, c *client.Client, cells []client.Cell) error {
+			_, err := c.Cells(ctx, cells, client.ReadOptions{})
+			return err
+		})
+	})
+	t.Run("prices", func(t *testing.T) {
+		expectNoPileUp(t, func(ctx context.Context, c *client.Client, cells []client.Cell) error {
+			_, err := c.Multipliers(ctx, cells)
+			return err
+		})
+	})
+}
+
+func expectNoPileUp(t *testing.T, read func(context.Context, *client.Client, []client.Cell) error) {
 	const readers = 3000
 	ctx, f, c := dial(t, client.Config{Patience: time.Minute})
 	f.regions[0][1].frozen.Store(true)
@@ -144,7 +159,7 @@ func TestWideReadsDoNotPileUpBehindASlowNode(t *testing.T) {
 	defer cancel()
 	for range readers {
 		reads.Go(func() {
-			if _, err := c.Cells(brief, cells, client.ReadOptions{}); strings.Contains(err.Error(), "too many earlier reads") {
+			if err := read(brief, c, cells); strings.Contains(err.Error(), "too many earlier reads") {
 				neverBegun.Add(1)
 			}
 		})
@@ -153,7 +168,7 @@ func TestWideReadsDoNotPileUpBehindASlowNode(t *testing.T) {
 		t.Error("every read was begun")
 	}
 	f.regions[0][1].frozen.Store(false)
-	if _, err := c.Cells(ctx, cells, client.ReadOptions{}); err != nil {
+	if err := read(ctx, c, cells); err != nil {
 		t.Errorf("afterwards: %v", err)
 	}
 }

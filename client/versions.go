@@ -52,7 +52,7 @@ func newVersions(cells int) *versions {
 	v := &versions{}
 	v.perGeneration = max(1, cells/2/len(v.stripes))
 	for i := range v.stripes {
-		v.stripes[i].recent, v.stripes[i].forgotten = map[Cell]stamp{}, map[ownership]uint64{}
+		v.stripes[i] = stripe{recent: map[Cell]stamp{}, older: map[Cell]stamp{}, forgotten: map[ownership]uint64{}}
 	}
 	return v
 }
@@ -62,7 +62,9 @@ func (v *versions) admit(cell Cell, p event.Partitioner, next stamp, via channel
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last, known := s.recent[cell]
-	if !known {
+	if known && last == next {
+		return admitted
+	} else if !known {
 		last, known = s.older[cell]
 	}
 	if !known {
@@ -110,5 +112,6 @@ func (s *stripe) forgetOlder(p event.Partitioner) {
 			s.forgotten[key] = max(s.forgotten[key], last.epoch)
 		}
 	}
-	s.recent, s.older = map[Cell]stamp{}, s.recent
+	clear(s.older)
+	s.recent, s.older = s.older, s.recent
 }

@@ -1,7 +1,7 @@
 package forward
 
 import (
-	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -60,12 +60,24 @@ func (p *Peer) Read(client admission.Client, queries []Query, minWatermark event
 		req.Cells[i], req.Ends[i] = uint64(q.Cell), int64(q.End)
 	}
 	res, err := Call(p, limit, req, express.Prefer(p.express, express.RelayRead, p.Relay.Read))
-	if err != nil || len(res.Numbers) != len(queries)*numbersPerReading {
-		return nil, cmp.Or(err, ErrBadAnswer)
+	if err != nil {
+		return nil, err
 	}
-	readings := make([]Reading, len(queries))
+	return decodeReadings(res, len(queries))
+}
+
+func decodeReadings(res *relaypb.ReadResponse, n int) ([]Reading, error) {
+	readings, rest := make([]Reading, n), res.Numbers
+	var numbers [numbersPerReading]uint64
 	for i := range readings {
-		r, numbers := &readings[i], res.Numbers[i*numbersPerReading:]
+		for at := range numbers {
+			var size int
+			if numbers[at], size = binary.Uvarint(rest); size <= 0 {
+				return nil, ErrBadAnswer
+			}
+			rest = rest[size:]
+		}
+		r := &readings[i]
 		r.Watermarks = replica.Watermarks{event.Millis(numbers[0]), event.Millis(numbers[1])}
 		r.Lives = [2]uint32{uint32(numbers[2]), uint32(numbers[3])}
 		r.Gaps = res.Gaps
@@ -76,18 +88,23 @@ func (p *Peer) Read(client admission.Client, queries []Query, minWatermark event
 		r.Refused = DecodeRefusal(res.Refusals[uint32(i)])
 		_, r.Lacking = slices.BinarySearch(res.Lacking, uint32(i))
 	}
+	if len(rest) > 0 {
+		return nil, ErrBadAnswer
+	}
 	return readings, nil
 }
 
 // EncodeReadings answers Peer.Read.
 func EncodeReadings(readings []Reading) *relaypb.ReadResponse {
-	res := &relaypb.ReadResponse{Numbers: make([]uint64, 0, len(readings)*numbersPerReading), Refusals: map[uint32]*relaypb.Refusal{}}
+	res := &relaypb.ReadResponse{Numbers: make([]byte, 0, 2*len(readings)*numbersPerReading), Refusals: map[uint32]*relaypb.Refusal{}}
 	for i := range readings {
 		r := &readings[i]
-		res.Numbers = append(res.Numbers, uint64(r.Watermarks[0]), uint64(r.Watermarks[1]), uint64(r.Lives[0]), uint64(r.Lives[1]))
+		for _, n := range [...]uint64{uint64(r.Watermarks[0]), uint64(r.Watermarks[1]), uint64(r.Lives[0]), uint64(r.Lives[1])} {
+			res.Numbers = binary.AppendUvarint(res.Numbers, n)
+		}
 		res.Gaps = gaps.Union(res.Gaps, r.Gaps)
 		for _, count := range countsOf(&r.Reading.Reading) {
-			res.Numbers = append(res.Numbers, *count)
+			res.Numbers = binary.AppendUvarint(res.Numbers, *count)
 		}
 		if r.Refused != nil {
 			res.Refusals[uint32(i)] = EncodeRefusal(r.Refused)

@@ -446,9 +446,9 @@ func (x *ReadRequest) GetClient() string {
 
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The same count of numbers for each cell. As messages, a reading would be
+	// The same count of varints for each cell. As messages, a reading would be
 	// thirteen allocations at each end.
-	Numbers []uint64 `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	Numbers []byte `protobuf:"bytes,1,opt,name=numbers,proto3" json:"numbers,omitempty"`
 	// By the cell's index.
 	Refusals map[uint32]*Refusal `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The indexes of the readings that lack events which the other region has.
@@ -491,7 +491,7 @@ func (*ReadResponse) Descriptor() ([]byte, []int) {
 	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *ReadResponse) GetNumbers() []uint64 {
+func (x *ReadResponse) GetNumbers() []byte {
 	if x != nil {
 		return x.Numbers
 	}
@@ -2023,7 +2023,7 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\x12\x16\n" +
 	"\x06client\x18\x04 \x01(\tR\x06client\"\x8b\x03\n" +
 	"\fReadResponse\x12\x18\n" +
-	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12G\n" +
+	"\anumbers\x18\x01 \x01(\fR\anumbers\x12G\n" +
 	"\brefusals\x18\x02 \x03(\v2+.twinsurge.relay.ReadResponse.RefusalsEntryR\brefusals\x12\x18\n" +
 	"\alacking\x18\x03 \x03(\rR\alacking\x12%\n" +
 	"\x04gaps\x18\x04 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12D\n" +

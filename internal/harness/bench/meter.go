@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -61,6 +62,24 @@ type meter struct {
 	mu    sync.Mutex
 	start time.Time // zero until it is known
 	slots []*liveSlot
+
+	buffers [64]buffer
+}
+
+// buffer holds samples on their way to the slots. The rush takes half a million a second, which would queue for one lock.
+type buffer struct {
+	mu      sync.Mutex
+	samples []sample
+}
+
+const bufferedSamples = 256
+
+// sample is one value of a metric, or else a number of cells that were read.
+type sample struct {
+	at    time.Time
+	name  metric
+	took  time.Duration
+	cells int
 }
 
 type liveSlot struct {
@@ -78,23 +97,65 @@ func (m *meter) startAt(t time.Time) {
 func (m *meter) update(at time.Time, change func(*liveSlot)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if slot := m.slotAt(at); slot != nil {
+		change(slot)
+	}
+}
+
+// slotAt is called with the lock held. It returns nil for a time before the measurement.
+func (m *meter) slotAt(at time.Time) *liveSlot {
 	if m.start.IsZero() || at.Before(m.start) {
-		return
+		return nil
 	}
 	i := int(at.Sub(m.start) / slotLength)
 	for len(m.slots) <= i {
 		m.slots = append(m.slots, &liveSlot{times: map[metric]*hdrhistogram.Histogram{}})
 	}
-	change(m.slots[i])
+	return m.slots[i]
 }
 
 func (m *meter) record(name metric, due time.Time, took time.Duration) {
-	m.update(due, func(s *liveSlot) {
-		if s.times[name] == nil {
-			s.times[name] = newHistogram()
+	m.add(sample{at: due, name: name, took: took})
+}
+
+func (m *meter) add(s sample) {
+	b := &m.buffers[rand.N(len(m.buffers))]
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.samples = append(b.samples, s); len(b.samples) == bufferedSamples {
+		m.drain(b)
+	}
+}
+
+// drain is called with the buffer's lock held.
+func (m *meter) drain(b *buffer) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, s := range b.samples {
+		if slot := m.slotAt(s.at); slot != nil {
+			slot.add(s)
 		}
-		_ = s.times[name].RecordValue(min(max(0, int64((took+histogramUnit-1)/histogramUnit)), histogramLimit))
-	})
+	}
+	b.samples = b.samples[:0]
+}
+
+func (m *meter) flush() {
+	for i := range m.buffers {
+		b := &m.buffers[i]
+		b.mu.Lock()
+		m.drain(b)
+		b.mu.Unlock()
+	}
+}
+
+func (slot *liveSlot) add(s sample) {
+	if slot.cellsRead += uint64(s.cells); s.name == "" {
+		return
+	}
+	if slot.times[s.name] == nil {
+		slot.times[s.name] = newHistogram()
+	}
+	_ = slot.times[s.name].RecordValue(min(max(0, int64((s.took+histogramUnit-1)/histogramUnit)), histogramLimit))
 }
 
 // finish records a request that has just ended.
@@ -108,6 +169,7 @@ func (m *meter) finish(name metric, due time.Time, err error) {
 
 // recent returns a metric's p99 in the slot that holds at.
 func (m *meter) recent(name metric, at time.Time) (p99 time.Duration) {
+	m.flush()
 	m.update(at, func(s *liveSlot) {
 		if h := s.times[name]; h != nil {
 			p99 = percentile(h, 99)
@@ -117,6 +179,7 @@ func (m *meter) recent(name metric, at time.Time) (p99 time.Duration) {
 }
 
 func (m *meter) export(end time.Time) []Slot {
+	m.flush()
 	m.update(end.Add(-1), func(*liveSlot) {})
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -57,6 +57,7 @@ func (s *sender) askQuotes(ctx context.Context, tickDue time.Time) {
 	s.tasks.Go(func() {
 		for i, cell := range cells {
 			due := tickDue.Add(traffic.Tick * time.Duration(i) / time.Duration(len(cells)))
+			time.Sleep(time.Until(due)) // so that 200 sources don't take the lock of ctx's channel for each quote
 			if !s.awaitTurn(ctx, due) {
 				return
 			}

@@ -80,7 +80,7 @@ func (s *scanner) take(c byte) bool {
 
 // word takes exactly that text, if it is next. It alone skips no spaces.
 func (s *scanner) word(text string) bool {
-	if len(s.data)-s.at < len(text) || string(s.data[s.at:s.at+len(text)]) != text {
+	if rest := s.data[s.at:]; len(rest) < len(text) || string(rest[:len(text)]) != text {
 		return false
 	}
 	s.at += len(text)
@@ -230,15 +230,15 @@ func (s *scanner) event(p *packer) bool {
 
 // eventKey returns the number of the field that is named next, or zero.
 func (s *scanner) eventKey() int {
-	switch s.peek(); {
-	case s.word(`"time_ms"`):
-		return timeField
+	switch s.peek(); { // the compiler compares up to eight bytes without a call, so the short names come first
 	case s.word(`"cell"`):
 		return cellField
 	case s.word(`"kind"`):
 		return kindField
 	case s.word(`"actor"`):
 		return actorField
+	case s.word(`"time_ms"`):
+		return timeField
 	case s.word(`"fare_cents"`), s.word(`"fareCents"`):
 		return fareField
 	case s.word(`"timeMs"`):
