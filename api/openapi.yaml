@@ -1732,6 +1732,14 @@ components:
                     type: array
                     items:
                         $ref: '#/components/schemas/Routes_Choice'
+                added_shards:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Routes_Choice'
+                    description: The logs that were added after the founding, and take events. They are numbered on from shards.
+                spread_tag:
+                    type: string
+                    description: A source with this in its name is spread over the added logs too. Empty if there are none.
         Rule:
             type: object
             properties:
@@ -2115,6 +2123,23 @@ components:
                 twin_refused:
                     type: boolean
                     description: The other region's log is refused, so neither ships to the other. From the leader only.
+                added:
+                    type: boolean
+                    description: The log was added to a running cluster, so it keeps no leases or prices, and compares no ranges.
+                adding:
+                    type: boolean
+                    description: It takes no events yet.
+                wanted_shards:
+                    type: integer
+                    description: How many logs the region should have, as far as this replica knows. Zero until that is more than it was founded with.
+                    format: uint32
+                counted_shards:
+                    type: integer
+                    description: How many logs the ranges read. From the leader of log 0 only, while that is paired.
+                    format: uint32
+                only_strayed:
+                    type: boolean
+                    description: Every copy of some range, in both regions, has read entries that a log has lost. It gives no counts until those are abandoned.
             description: One replica's view of a log shard.
         Shards:
             type: object

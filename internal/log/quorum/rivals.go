@@ -96,7 +96,28 @@ func (g *Group) meet(from string, theirs rival) {
 		g.proof = proof{} // of a roster that the later lineage has replaced
 	case g.inForce(theirs) && (blank || theirs.chosenOver(state.Lineage)):
 		g.join(theirs)
+	case (blank && g.unelected() || theirs.verdict == quorumpb.Verdict_VERDICT_ADMITTED) && g.neverOpened():
+		g.join(theirs)
 	}
+}
+
+// neverOpened reports whether this is an added log in which no entry has a commit time. No operator would choose another over it.
+func (g *Group) neverOpened() bool {
+	if g.host.Adding == nil || !g.host.Adding() || g.log.Damaged() {
+		return false
+	}
+	for index := g.applied + 1; index <= g.log.Last().Index; index++ {
+		e, err := g.log.Entry(index)
+		if err != nil {
+			return false
+		}
+		if !e.Roster {
+			if closed, _ := g.host.Inspect(e.Data); closed != 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (g *Group) running() bool { return g.Leader() != "" && !g.leaderless() }

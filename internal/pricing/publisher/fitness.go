@@ -45,7 +45,7 @@ func (l *lateness) starved(now time.Duration) bool {
 func (p *Publisher) candidate(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure) lease.Candidate {
 	c := lease.Candidate{Load: r.load, Fitness: p.fitness(id, r, locked, tenure)}
 	c.Starved = r.late.starved(p.tickedAt)
-	if p.Cluster.Shards == 1 { // a lone log's receipts say as much
+	if len(locked.At()) == 1 { // a lone log's receipts say as much
 		return c
 	}
 	if !locked.Abstains() { // or any windows are better than these
