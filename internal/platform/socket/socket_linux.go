@@ -1,10 +1,12 @@
 package socket
 
 import (
+	"bufio"
 	"crypto/tls"
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -18,14 +20,25 @@ type conn struct {
 	*net.TCPConn
 	raw   syscall.RawConn
 	meter *Meter
+
+	reading sync.Mutex
+	ahead   *bufio.Reader
 }
+
+// readAheadBytes is room for a few small frames. Without TLS, Go's HTTP/2 server reads each frame's head and body by themselves.
+const readAheadBytes = 256
+
+// unbuffered reads a conn's socket.
+type unbuffered struct{ *conn }
 
 // Wrap returns a connection that behaves like c, which may be nil or of any kind.
 func Wrap(c net.Conn, meter *Meter) net.Conn {
 	if tcp, ok := c.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			meter.add(raw)
-			return &conn{tcp, raw, meter}
+			wrapped := &conn{TCPConn: tcp, raw: raw, meter: meter}
+			wrapped.ahead = bufio.NewReaderSize(unbuffered{wrapped}, readAheadBytes)
+			return wrapped
 		}
 	}
 	return c
@@ -45,7 +58,16 @@ func (c *conn) Close() error {
 	return c.TCPConn.Close()
 }
 
-func (c *conn) Read(p []byte) (n int, err error) {
+func (c *conn) Read(p []byte) (int, error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	return c.ahead.Read(p)
+}
+
+// WriteTo hides that of net.TCPConn, which would skip what has been read ahead.
+func (c *conn) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ io.Reader }{c}) }
+
+func (c unbuffered) Read(p []byte) (n int, err error) {
 	if len(p) == 0 || len(p) > maxQuietBytes {
 		return c.TCPConn.Read(p)
 	}
