@@ -62,7 +62,7 @@ type Controller struct {
 	mu                    sync.Mutex
 	readLimit             readLimit
 	writeLimit            writeLimit
-	delay                 time.Duration // as last observed
+	delay                 time.Duration // see delaySamples
 	sampled, probed       observation
 	probes                meanDelay // since the last sample
 	probing               bool

@@ -11,6 +11,8 @@ const (
 	// A node starves while a goroutine waits longer than starvedDelay to run, in overloadSamples in a row. One stall is not that.
 	starvedDelay    = 20 * time.Millisecond
 	overloadSamples = 2
+	// The delay that others are told is a moving average of about delaySamples.
+	delaySamples = 4
 	// While a limit holds or may soon be needed, and for probeFor after, the delay is probed every probeGap.
 	probeGap = 3 * time.Millisecond
 	probeFor = 2 * timing.Poll
@@ -94,7 +96,7 @@ func (c *Controller) Observe(s Sample) {
 		s.Delay = time.Duration(c.probes.weighted / c.probes.span)
 	}
 	c.probes = meanDelay{}
-	c.delay = s.Delay
+	c.delay += (min(s.Delay, timing.Poll) - c.delay) / delaySamples
 	c.writeLimit.observe(s, writes, period)
 	c.readLimit.observe(s, reads, period, s.Lagging || c.writeLimit.binding(), c.Sensors.Busy)
 	c.backoff.observe(reads, period)
@@ -180,7 +182,7 @@ func (c *Controller) onProbe(delay time.Duration) {
 	}
 }
 
-// Limits returns the last delay observed, and the cores that reads and writes are held to by estimate, or zero for no limit.
+// Limits returns the recent delay, and the cores that reads and writes are held to by estimate, or zero for no limit.
 func (c *Controller) Limits() (delay time.Duration, reads, writes float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

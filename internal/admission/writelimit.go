@@ -8,6 +8,8 @@ import (
 const (
 	// Writes give way only at writeDelay, by when reads have.
 	writeDelay = 2 * starvedDelay
+	// Decoding events that the logs then refuse does no harm under wasteDelay.
+	wasteDelay = 2 * readDelay
 	// In each sample the limit falls by one part in gainDivisor for each multiple of writeDelay that the delay is over, up to deepestCut.
 	// It grows by the part growth when it is all the cores, and faster the smaller it is, so that nodes which share cores come to equal limits.
 	growth                  = 0.012
@@ -42,7 +44,7 @@ func (w *writeLimit) observe(s Sample, u usage, period time.Duration) {
 		w.slack = 0
 	}
 	useful := max(w.spent-w.wasted, 0)
-	wasting := u.wasted > 0 && (w.binding() || w.spent > max(writeSlack*useful, blameless(s))) && s.Delay > readDelay
+	wasting := u.wasted > 0 && (w.binding() || w.spent > max(writeSlack*useful, blameless(s))) && s.Delay > wasteDelay
 	w.steer(s, spent)
 	switch {
 	case w.late > 0 && w.limit > 0:

@@ -45,6 +45,7 @@ type Core struct {
 	Cores           int
 	Background      actor.Background
 	Busy            actor.Busy
+	RunDelay        func() time.Duration
 	Memory          func() budget.Memory // nil sets no limits
 	// Wall reads the machine's own time of day, with the jumps that the actors' clock may hide.
 	Wall func() event.Millis
@@ -89,7 +90,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	for s := range event.Shard(c.Cluster.Shards) {
 		spawn(c.Addr(actor.Log, s), func(env actor.Env) actor.Actor {
 			dir := c.FS.PathJoin(c.Dir, logDir, fmt.Sprint(s))
-			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Busy: c.Busy, Tuning: c.Log,
+			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Busy: c.Busy, RunDelay: c.RunDelay, Tuning: c.Log,
 				HasWitness: c.Witness != "", Wall: c.Wall, Synchronised: c.Synchronised, Timekeeper: c.Timekeeper, ThirdCopyLag: c.thirdCopyLag(),
 				CheckpointEvery: c.CheckpointEvery, Awaited: func() int64 { return a.Checkpoints.Awaited() }, Quoteless: board.Quoteless, DateAfter: board.DateAfter, OneClock: c.OneClock,
 				Mark: c.Marks.of(s), BootedFor: c.Marks.BootedFor})

@@ -24,6 +24,7 @@ type Config struct {
 	StepWork int
 	Memory   func() budget.Memory // nil sets no limits
 	Busy     actor.Busy
+	RunDelay func() time.Duration // the node's signal of overload; it may be nil
 	// CheckpointEvery is how late a checkpoint may show an event; zero is the usual time.
 	CheckpointEvery time.Duration
 }
@@ -149,6 +150,10 @@ func (s *Stage) Regulate(delay ledger.Delay, twin Twin) Effects {
 		queued: s.heldBack, shared: s.waiting.shared()}
 	// A shard that takes no events is not why the cores are busy, and measuring them would cost more than the rest of its beat.
 	p.busy = usual > 0 && s.config.Busy.Share() >= actor.BusyEnough
+	if p.busy && s.config.RunDelay != nil {
+		p.runDelay = s.config.RunDelay()
+	}
+	p.twinAge = time.Duration(s.Tip.Closed()-s.Tip.TwinClosed()) * time.Millisecond
 	if next := s.next(); next != nil && !s.throttle.earned() && !s.modest(next.Client) {
 		p.hogging = next.Backlog.bytes
 		p.strained = s.Readers.Strained(s.Tip.Pairing().GetIncarnation())

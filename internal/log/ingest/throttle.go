@@ -24,6 +24,11 @@ const (
 	strictGain, strainedGain       = 1.25, 0.25
 	strictTo, strictSpan, lagDrift = overloadDelay, timing.Report, 100
 
+	// A node hears of its own cores long before a lag. While they are full, intake beyond crowdedSlack times the ordinary rate
+	// stops growing once goroutines wait crowdedDelay to run, and shrinks beyond that. A flood so leaves the ranges no backlog.
+	crowdedDelay                   = 15 * time.Millisecond
+	crowdedSlack, leastCrowdedGain = 1.1, 0.25
+
 	// The usual rate is that of the last usualSpan. A cold shard starts as if that had been leastUsualRate bytes a second.
 	usualSpan      = ledger.UsualSpan
 	leastUsualRate = 1 << 20
@@ -43,6 +48,9 @@ const (
 	climbSpan, retreatSpan = 2 * time.Second, 500 * time.Millisecond
 	// A region's ordinary rate is its mean over ordinaryMemory outside overloads, and may be exceeded by ordinarySlack.
 	ordinaryMemory, ordinarySlack = 5 * time.Second, 1.2
+
+	// A twin whose events are overloadDelay old gets catchUpShare of the whole rate beyond its part, or a flood here would keep it so.
+	catchUpShare = 0.05
 
 	twinMemory = usualSpan / 2 // of the moving average that is the usual rate of the twin's events
 
@@ -103,12 +111,14 @@ type pressure struct {
 	worstLag   time.Duration // of any range
 	lag        time.Duration // of many: see feed.Lag
 	commitWait time.Duration
-	usualBytes int64 // accepted in the last usualSpan
-	queued     bool  // requests are being held back
-	hogging    int   // the bytes of those, if they wait for credit and are of the client that takes the most
-	strained   bool  // the ranges are about to stop for their checkpoints
-	shared     bool  // there are other clients
-	busy       bool  // the node has no cores to spare, which it knows sooner than of a lag
+	runDelay   time.Duration // how long the node's goroutines wait to run
+	twinAge    time.Duration // of what was last merged
+	usualBytes int64         // accepted in the last usualSpan
+	queued     bool          // requests are being held back
+	hogging    int           // the bytes of those, if they wait for credit and are of the client that takes the most
+	strained   bool          // the ranges are about to stop for their checkpoints
+	shared     bool          // there are other clients
+	busy       bool          // the node has no cores to spare, which it knows sooner than of a lag
 }
 
 // beat moves the throttle on by one beat. Time is counted in beats, so a stall
@@ -129,6 +139,10 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	if t.ceiling > 0 {
 		t.rate = min(t.rate, t.ceiling)
 	}
+	crowded := p.busy && t.crowdedRate(p.runDelay) < t.rate && p.runDelay > crowdedDelay/3
+	if crowded {
+		t.rate = t.crowdedRate(p.runDelay)
+	}
 	t.credit = ledger.Earn(t.credit, t.rate, period)
 	t.overdrawn = max(0, t.overdrawn-t.rate*period.Seconds())
 	t.trickled = max(0, t.trickled-t.rate*period.Seconds())
@@ -139,7 +153,7 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	switch {
 	case !p.queued:
 		t.standing = 0
-	case t.delayed || t.ceiling > 0 || t.strict > 0 || p.shared && p.hogging > 0:
+	case t.delayed || crowded || t.ceiling > 0 || t.strict > 0 || p.shared && p.hogging > 0:
 		t.standing += period
 	}
 }
@@ -185,6 +199,11 @@ func (t *throttle) gain(p pressure) float64 {
 
 // full reports whether the cores are taken, and this shard's events may be why.
 func (t *throttle) full(p pressure) bool { return p.busy && t.taken > 2*firstStep }
+
+func (t *throttle) crowdedRate(runDelay time.Duration) float64 {
+	gain := waryGain - (waryGain-1)*runDelay.Seconds()/crowdedDelay.Seconds()
+	return max(max(gain, leastCrowdedGain)*t.taken, crowdedSlack*t.ordinary, leastUsualRate/2)
+}
 
 func eased(delay time.Duration) (gain float64) {
 	return waryGain * min(1, max(0, float64(easeTo-delay))/float64(easeTo-easeFrom))
@@ -232,7 +251,7 @@ func (t *throttle) rates(p pressure, gain float64) (own, twin float64) {
 	if p.lag < p.worstLag {
 		total = max(total, sure*(t.ordinary+t.twinOrdinary))
 	}
-	own, twin = t.divide(total, p.queued)
+	own, twin = t.divide(total, p)
 	if t.wary == 0 {
 		switch {
 		case t.full(p):
@@ -253,11 +272,14 @@ func (t *throttle) rates(p pressure, gain float64) (own, twin float64) {
 }
 
 // divide gives each region half of a rate, or up to three quarters if its ordinary rate needs that, and also what the other leaves.
-func (t *throttle) divide(total float64, ownWaits bool) (own, twin float64) {
+func (t *throttle) divide(total float64, p pressure) (own, twin float64) {
 	beyondHalf := func(ordinary float64) float64 { return max(ordinarySlack*ordinary-total/2, 0) }
 	ownShare := total/2 + min(max(beyondHalf(t.ordinary)-beyondHalf(t.twinOrdinary), -total/4), total/4)
+	if p.twinAge > overloadDelay && t.strict > 0 {
+		ownShare -= catchUpShare * total
+	}
 	ownNeeds, twinNeeds := ownShare, total-ownShare
-	if !ownWaits {
+	if !p.queued {
 		ownNeeds = min(ownNeeds, t.taken)
 	}
 	if t.twinWaits == 0 {

@@ -20,6 +20,8 @@ type plant struct {
 	applied, refused int
 	backlog          int           // of the twin's bytes
 	fewLag           time.Duration // of a few ranges, whatever is taken
+	hostsRanges      bool          // the leader's node does, so its goroutines wait while they have work left
+	runDelay         time.Duration
 	shared, busy     bool
 }
 
@@ -45,7 +47,8 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 		}
 		heard := p.lags[len(p.lags)-newsBeats]
 		p.beat(timing.Beat, pressure{lag: heard, worstLag: max(heard, p.fewLag), usualBytes: int64(total - p.accepted[last-int(usualSpan/timing.Beat)]),
-			queued: p.waiting > 0, hogging: hogging, shared: p.shared, busy: p.busy})
+			queued: p.waiting > 0, hogging: hogging, shared: p.shared, busy: p.busy, runDelay: p.runDelay,
+			twinAge: time.Duration(float64(p.backlog) / float64(max(p.flood, 1)) * float64(time.Second))})
 		p.waiting += offered / beatsPerSecond
 		excess := max(0, p.waiting-p.room())
 		taken := min(p.waiting-excess, max(0, int(p.credit)))
@@ -63,6 +66,9 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 		var lag time.Duration
 		for i := last + 1; p.entered[i] > p.applied; i-- {
 			lag += timing.Beat
+		}
+		if p.hostsRanges {
+			p.runDelay += (min(lag, 40*time.Millisecond) - p.runDelay) / 8
 		}
 		p.lags, worst = append(p.lags, lag), max(worst, lag)
 	}
@@ -153,6 +159,35 @@ func TestAStallsBacklogOfTheTwinDrainsBesideAFloodHere(t *testing.T) {
 	p.capacity = 4 * usual
 	if rate, _ := p.own(15*time.Second, 5*usual); rate < usual || p.backlog > usual/4 {
 		t.Errorf("it takes %.2f times its usual rate, and %d bytes of the twin's wait", float64(rate)/usual, p.backlog)
+	}
+}
+
+func TestARegionCatchesUpWithItsTwinThoughBothAreOfferedTooMuch(t *testing.T) {
+	const capacity = 16 << 20
+	p := newPlant(capacity)
+	p.flood = capacity / 2
+	p.run(time.Minute, capacity/2)
+	p.backlog += 5 * p.flood
+	p.busy = true
+	if rate, _ := p.own(time.Minute, 3*capacity); rate < capacity*4/10 || p.backlog > 3*p.flood/2 {
+		t.Errorf("it takes %.2f of the capacity, and is %.1f s behind", float64(rate)/capacity, float64(p.backlog)/float64(p.flood))
+	}
+}
+
+// The twin's lag adds to this region's, so a lag of half of promise 4 in each makes reads partial.
+func TestAFloodLeavesRoomForARoundOfCheckpoints(t *testing.T) {
+	const capacity = 2 << 20
+	p := newPlant(capacity)
+	p.shared = true
+	p.hostsRanges = true
+	p.run(10*time.Second, capacity/10)
+	p.busy = true
+	if rate, _ := p.run(time.Minute, 10*capacity); rate < capacity*3/4 {
+		t.Errorf("a flood gets %.2f of the capacity", float64(rate)/capacity)
+	}
+	p.capacity = capacity / 3
+	if _, lag := p.run(3*time.Second, 10*capacity); lag >= overloadDelay {
+		t.Errorf("the ranges fell %v behind", lag)
 	}
 }
 
