@@ -36,6 +36,8 @@ const (
 	// the least is firstStep more than twice the usual rate, and gets there in about two seconds.
 	// In an overload there is no such step.
 	firstStep = leastUsualRate / 16
+	// Each node beyond the smallest region's adds this to its shards' first steps. It is a tenth of what one core can count.
+	stepPerNode = leastUsualRate / 2
 	// An equal part of trickle, in bytes a second, is too little to be the cause of a lag.
 	trickle = leastUsualRate / 4
 	// Modest clients may overdraw the bucket by overdraftSpan at the usual rate. Who is modest goes by about shareSpan of intake.
@@ -48,6 +50,8 @@ const (
 	climbSpan, retreatSpan = 2 * time.Second, 500 * time.Millisecond
 	// A region's ordinary rate is its mean over ordinaryMemory outside overloads, and may be exceeded by ordinarySlack.
 	ordinaryMemory, ordinarySlack = 5 * time.Second, 1.2
+	// While only a few ranges lag, the rate stays at recentShare of what it has just been, and so falls slowly.
+	recentShare = 0.85
 
 	// A twin whose events are overloadDelay old gets catchUpShare of the whole rate beyond its part, or a flood here would keep it so.
 	catchUpShare = 0.05
@@ -95,6 +99,7 @@ type throttle struct {
 	delayed     bool    // the delay is past calmDelay
 	ceiling     float64 // on the rate, unless zero; see twinLimit
 
+	recent    float64 // the load, whose falls it follows over ordinaryMemory
 	held      float64 // the greatest load without a delay, fading over timing.Lately
 	inherited float64 // the same of our own events alone, under earlier leaders
 	climbed   float64 // the part of the way from the load to held that is being tried
@@ -119,7 +124,12 @@ type pressure struct {
 	strained   bool          // the ranges are about to stop for their checkpoints
 	shared     bool          // there are other clients
 	busy       bool          // the node has no cores to spare, which it knows sooner than of a lag
+
+	extraNodes float64 // for each shard, beyond those of the smallest region
 }
+
+// firstStep returns the bytes a second that a shard may start at beside other clients.
+func (p pressure) firstStep() float64 { return min(firstStep+p.extraNodes*stepPerNode, leastUsualRate) }
 
 // beat moves the throttle on by one beat. Time is counted in beats, so a stall
 // of the whole process neither earns credit nor makes a queue look old.
@@ -158,9 +168,13 @@ func (t *throttle) beat(period time.Duration, p pressure) {
 	}
 }
 
-// inherit starts a new leader at the rate that the log took from its own senders before the election.
-func (t *throttle) inherit(rate float64) {
-	if t.inherited = rate; rate > 0 {
+// inherit starts a new leader at the rates that the log took before the election, and at the best of its own.
+// Without the twin's, divide would take the twin's ordinary rate for a fraction of what it is, and starve it.
+func (t *throttle) inherit(own, twin, best float64) {
+	t.twinUsual = twin
+	if t.inherited = best; best > 0 {
+		t.ordinary, t.twinOrdinary = own, twin
+		t.calmFor = ordinaryMemory
 		t.climbed = 1
 	}
 }
@@ -217,6 +231,7 @@ func strict(lag time.Duration) (gain float64) {
 func (t *throttle) remember(period time.Duration, p pressure, gain float64) {
 	t.held -= t.held * period.Seconds() / timing.Lately.Seconds()
 	t.inherited -= t.inherited * period.Seconds() / timing.Lately.Seconds()
+	t.recent = max(t.load(), t.recent+(t.load()-t.recent)*period.Seconds()/ordinaryMemory.Seconds())
 	if !t.delayed {
 		t.held = max(t.held, t.load())
 	}
@@ -237,7 +252,10 @@ func (t *throttle) remember(period time.Duration, p pressure, gain float64) {
 
 // rates returns those of our own events and of the twin's. The twin's counts only from a delay on.
 func (t *throttle) rates(p pressure, gain float64) (own, twin float64) {
-	held, least := t.held, float64(firstStep)
+	held, least := t.held, p.firstStep()
+	if t.delayed || t.wary > 0 { // the nodes may be sharing a machine
+		least = firstStep
+	}
 	if !p.shared {
 		held = max(held, leastUsualRate)
 	}
@@ -251,6 +269,9 @@ func (t *throttle) rates(p pressure, gain float64) (own, twin float64) {
 	if p.lag < p.worstLag {
 		total = max(total, sure*(t.ordinary+t.twinOrdinary))
 	}
+	if p.lag+calmDelay < p.worstLag {
+		total = max(total, min(sure, 1)*recentShare*t.recent)
+	}
 	own, twin = t.divide(total, p)
 	if t.wary == 0 {
 		switch {
@@ -258,7 +279,7 @@ func (t *throttle) rates(p pressure, gain float64) (own, twin float64) {
 		case !p.shared:
 			least = leastUsualRate
 		case t.strict == 0:
-			least = min(leastUsualRate, firstStep+2*t.taken)
+			least = min(leastUsualRate, least+2*t.taken)
 		}
 		own = gain*max(t.taken, least) + climb
 		if p.lag < p.worstLag {

@@ -23,6 +23,7 @@ type plant struct {
 	hostsRanges      bool          // the leader's node does, so its goroutines wait while they have work left
 	runDelay         time.Duration
 	shared, busy     bool
+	extraNodes       float64
 }
 
 const (
@@ -47,7 +48,7 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 		}
 		heard := p.lags[len(p.lags)-newsBeats]
 		p.beat(timing.Beat, pressure{lag: heard, worstLag: max(heard, p.fewLag), usualBytes: int64(total - p.accepted[last-int(usualSpan/timing.Beat)]),
-			queued: p.waiting > 0, hogging: hogging, shared: p.shared, busy: p.busy, runDelay: p.runDelay,
+			queued: p.waiting > 0, hogging: hogging, shared: p.shared, busy: p.busy, extraNodes: p.extraNodes, runDelay: p.runDelay,
 			twinAge: time.Duration(float64(p.backlog) / float64(max(p.flood, 1)) * float64(time.Second))})
 		p.waiting += offered / beatsPerSecond
 		excess := max(0, p.waiting-p.room())
@@ -224,7 +225,7 @@ func TestANewLeaderOnFullCoresStartsAtItsPredecessorsRate(t *testing.T) {
 	const usual = 48 << 20
 	p := newPlant(2 * usual)
 	p.busy = true
-	p.inherit(usual)
+	p.inherit(0, 0, usual)
 	if rate, _ := p.own(2*time.Second, usual); rate < usual*95/100 {
 		t.Errorf("it takes %.2f of that", float64(rate)/usual)
 	}
@@ -347,5 +348,48 @@ func TestTheStartOfAFloodMakesNoReadPartial(t *testing.T) {
 	p.capacity = capacity / 4
 	if _, lag := p.run(15*time.Second, 10*capacity); lag >= timing.Fresh {
 		t.Errorf("the ranges fell %v behind", lag)
+	}
+}
+
+// In a large region some machine is always stalling, and a load that has just risen has no ordinary rate to fall back on.
+func TestOneMachinesStallsCostAFloodLittle(t *testing.T) {
+	const capacity = 16 << 20
+	p := newPlant(capacity)
+	p.shared = true
+	p.run(10*time.Second, 0)
+	p.run(30*time.Second, 2*capacity)
+	for range 5 {
+		p.fewLag = 1500 * time.Millisecond
+		if rate, _ := p.own(2*time.Second, 2*capacity); rate < capacity/2 { // it swings nearly that far without a stall
+			t.Fatalf("during a stall it takes %.2f of the capacity", float64(rate)/capacity)
+		}
+		p.fewLag = 0
+		p.run(4*time.Second, 2*capacity)
+	}
+}
+
+func TestALargeRegionTakesAStepFromNothingAtOnce(t *testing.T) {
+	const load = 2 << 20
+	p := newPlant(4 * load)
+	p.shared = true
+	p.extraNodes = (12 - 3) / 4.0
+	p.run(10*time.Second, 0)
+	for range 10 * beatsPerSecond {
+		if p.run(timing.Beat, load); p.refused > 0 || p.waiting > load/10 {
+			t.Fatalf("refused %d bytes, and held %d", p.refused, p.waiting)
+		}
+	}
+}
+
+func TestANewLeaderBesideAFloodKeepsUpWithTheTwin(t *testing.T) {
+	const usual = 2 << 20
+	p := newPlant(usual * 9 / 4)
+	p.flood = usual
+	p.run(time.Minute, usual)
+	p.throttle = throttle{}
+	p.inherit(usual, usual, usual)
+	p.backlog = 0
+	if p.run(30*time.Second, 3*usual); p.backlog > usual {
+		t.Errorf("%.1f s of the twin's events wait", float64(p.backlog)/usual)
 	}
 }
