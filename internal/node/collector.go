@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -12,7 +13,7 @@ const (
 	// leastShare of the heap is taken to be at work, whatever the shards say.
 	leastShare = 0.2
 	// In an overload garbage may take a further part in spareDivisor of the memory that is free, up to mostSpare bytes.
-	// Afterwards that room halves at each steerEvery.
+	// The room is taken back just after a collection. At any other time that would start one, on every node at once.
 	spareDivisor, mostSpare = 16, 512 << 20
 	// leastHeap is what Go takes a smaller heap for.
 	leastHeap = 4 << 20
@@ -28,18 +29,23 @@ func (n *node) steerCollector(ctx context.Context) {
 	metrics.Read(samples)
 	configured := int(samples[0].Value.Uint64())
 	var spare int64
-	for tick, overloads := time.Tick(steerEvery), n.overloads; configured > 0; {
+	overloads, collected := n.overloads, make(chan struct{}, 1)
+	for tick := time.Tick(steerEvery); configured > 0; {
 		select {
 		case <-overloads:
 			overloads = nil
+			spare = mostSpare
+			runtime.AddCleanup(new(*byte), func(c chan struct{}) { c <- struct{}{} }, collected)
+		case <-collected:
+			if overloads = n.overloads; !n.gateway.Admission.Overloaded() {
+				spare = 0
+			}
 		case <-tick:
-			overloads = n.overloads
-			spare /= 2
+			if overloads != nil {
+				spare = 0
+			}
 		case <-ctx.Done():
 			return
-		}
-		if n.gateway.Admission.Overloaded() {
-			spare = mostSpare
 		}
 		spare = min(spare, max(n.memory.free(), 0)/spareDivisor)
 		var identities uint64
