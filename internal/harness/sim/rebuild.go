@@ -58,7 +58,7 @@ func (g *region) noteCopied() {
 	}
 	least, replicas := g.closed(), make([]int, len(g.plan.Shards))
 	for _, s := range g.shards() {
-		if slices.Contains(s.Voters, s.Node) && len(s.Voters) >= plan.Copies && slices.Contains(g.plan.Shards[s.Shard].Nodes, s.Node) {
+		if int(s.Shard) < len(replicas) && slices.Contains(s.Voters, s.Node) && len(s.Voters) >= plan.Copies && slices.Contains(g.plan.Shards[s.Shard].Nodes, s.Node) {
 			least, replicas[s.Shard] = min(least, event.Millis(s.ClosedMs)), replicas[s.Shard]+1
 		}
 	}
@@ -172,4 +172,12 @@ func (r *run) uncompared(through replica.Watermarks) (err error) {
 		}
 	}
 	return err
+}
+
+// attendStrayed accepts ranges that have only strayed copies, as status asks. No count is excused for that.
+func (g *region) attendStrayed() {
+	if (g.overridden || g.twin().overridden) && !g.wary && slices.ContainsFunc(g.shards(), (*apiv1.ShardStatus).GetOnlyStrayed) {
+		g.run.Reached["strayed copies are accepted"] = 1
+		g.order(&shardpb.Order{What: &shardpb.Order_AcceptStrayed{AcceptStrayed: true}}, func(error) {})
+	}
 }

@@ -46,17 +46,23 @@ type report struct {
 }
 
 func newReporter(env actor.Env, cluster *settings.Cluster) reporter {
-	return reporter{cluster: cluster, session: env.Rand().Uint64(), saved: bookmarks{}, loading: bookmarks{}, last: make([]report, cluster.Shards)}
+	return reporter{cluster: cluster, session: env.Rand().Uint64(), saved: bookmarks{}, loading: bookmarks{}, last: make([]report, cluster.Shards, event.MaxShards)}
 }
 
 // Saved records that this node's disk holds a whole, verified checkpoint of r
 // at those positions, or with nil that it no longer does. Logs are trimmed on
 // the strength of it.
-func (f *Follower) Saved(r event.Range, at []Position) { f.saved.set(r, at) }
+func (f *Follower) Saved(r event.Range, at []Position) {
+	f.saved.set(r, at)
+	f.addSources(len(at))
+}
 
 // Loading has the logs kept from those positions, or with nil no longer. Otherwise
 // a load that outlasts a few checkpoints would be stranded, and so would the next.
-func (f *Follower) Loading(r event.Range, at []Position) { f.loading.set(r, at) }
+func (f *Follower) Loading(r event.Range, at []Position) {
+	f.loading.set(r, at)
+	f.addSources(len(at))
+}
 
 // Strained tells the logs whether this node's checkpoints are falling behind its ranges.
 func (f *Follower) Strained(strained bool) { f.strained = strained }
@@ -72,7 +78,9 @@ func (b bookmarks) set(r event.Range, at []Position) {
 
 func (b bookmarks) cursors(s event.Shard) (list cursors) {
 	for _, r := range slices.Sorted(maps.Keys(b)) {
-		list.add(r, b[r][s])
+		if int(s) < len(b[r]) {
+			list.add(r, b[r][s])
+		}
 	}
 	return list
 }

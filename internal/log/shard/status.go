@@ -10,11 +10,15 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 )
 
 func (s *Shard) publishStatus() {
 	self := s.env.Self()
 	status := &apiv1.ShardStatus{Shard: uint32(self.Shard), Node: self.Node, Role: "joining"}
+	status.WantedShards = s.wantedShards()
+	status.Added = s.added()
+	status.Adding = status.Added && (s.replica == nil || s.ledger.Pairing().GetCountedLife() == 0)
 	defer s.status.Store(status)
 	if s.replica == nil {
 		if s.failure != nil {
@@ -72,12 +76,28 @@ func (s *Shard) publishStatus() {
 	}
 }
 
+// wantedShards also goes by the twin's plan, since a region that is to be rebuilt has yet to hear the settings.
+func (s *Shard) wantedShards() uint32 {
+	wanted := max(s.Cluster.TotalShards, int(s.env.Self().Shard)+1)
+	if s.view != nil && s.view.Twin != nil {
+		wanted = max(wanted, len(s.view.Twin.Shards))
+	}
+	if s.replica != nil {
+		wanted = max(wanted, int(s.ledger.Pairing().GetShards()), catalog.TotalShards(s.ledger.Register().Catalog().GetSettings()))
+	}
+	if wanted <= s.Cluster.Shards {
+		return 0
+	}
+	return uint32(wanted)
+}
+
 var phaseNames = map[shardpb.Phase]string{shardpb.Phase_PHASE_PAIRING: "pairing", shardpb.Phase_PHASE_SEEDING: "rebuilding",
 	shardpb.Phase_PHASE_SHADOWING: "rebuilding", shardpb.Phase_PHASE_OPEN: "paired"}
 
 // describeFindings adds to a status what the log has recorded of the regions' agreement.
 func describeFindings(l *ledger.Ledger, status *apiv1.ShardStatus) {
 	status.ComparedMs = l.Verdict().GetComparedMs()
+	status.OnlyStrayed = l.Verdict().GetOnlyStrayed()
 	status.DifferingRanges = l.Verdict().GetDiffering()
 	status.OverriddenMs = l.Pairing().GetOverriddenAt()
 	status.TwinOverriddenMs = l.Pairing().GetTwinOverriddenAt()
