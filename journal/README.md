@@ -45,6 +45,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [placement](placement.md) | How one function places 3 nodes or 500 |
 | [window-of-moves](window-of-moves.md) | Why a lost domain starts few moves, and what made its return dear |
 | [reads-at-scale](reads-at-scale.md) | How many nodes read the caps without crowding one log, and why a wide read is finished or not begun |
+| [large-regions](large-regions.md) | What the throttles make of one late machine among dozens, and how wide reads share calls |
 | [catching-up](catching-up.md) | What a replay and a backlog are guaranteed, and what a partitioned domain still cost |
 | [reads-at-rest](reads-at-rest.md) | Why leases kept moving under a steady load of reads |
 | [probation](probation.md) | How a slow node is told from an overload, and loses its duties with nothing copied |
@@ -133,6 +134,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
 | [separate-machines](runs/separate-machines.md) | Real power cuts, and the standard reads on 24 and 96 machines |
 | [separate-machines-again](runs/separate-machines-again.md) | The same with the reworked reads, a lost domain, rising load and growth; what fills first |
+| [separate-machines-third](runs/separate-machines-third.md) | The same, after the throttles and wide reads were mended |
 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
 and [certificates and tokens](../docs/guides/security.md).
