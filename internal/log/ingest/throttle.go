@@ -28,6 +28,8 @@ const (
 	// stops growing once goroutines wait crowdedDelay to run, and shrinks beyond that. A flood so leaves the ranges no backlog.
 	crowdedDelay                   = 15 * time.Millisecond
 	crowdedSlack, leastCrowdedGain = 1.1, 0.25
+	// Intake keeps crowdedParity of the twin's rate, or a delay that the twin's flood causes would hold back only our own senders.
+	crowdedParity = 0.85
 
 	// The usual rate is that of the last usualSpan. A cold shard starts as if that had been leastUsualRate bytes a second.
 	usualSpan      = ledger.UsualSpan
@@ -216,7 +218,7 @@ func (t *throttle) full(p pressure) bool { return p.busy && t.taken > 2*firstSte
 
 func (t *throttle) crowdedRate(runDelay time.Duration) float64 {
 	gain := waryGain - (waryGain-1)*runDelay.Seconds()/crowdedDelay.Seconds()
-	return max(max(gain, leastCrowdedGain)*t.taken, crowdedSlack*t.ordinary, leastUsualRate/2)
+	return max(max(gain, leastCrowdedGain)*t.taken, crowdedParity*t.twinUsual, crowdedSlack*t.ordinary, leastUsualRate/2)
 }
 
 func eased(delay time.Duration) (gain float64) {

@@ -175,6 +175,20 @@ func TestARegionCatchesUpWithItsTwinThoughBothAreOfferedTooMuch(t *testing.T) {
 	}
 }
 
+func TestAStrongerTwinsFloodLeavesALateNodeItsOwnShare(t *testing.T) {
+	const capacity = 16 << 20
+	p := newPlant(capacity)
+	p.hostsRanges = true
+	p.flood = capacity / 10
+	p.run(time.Minute, capacity/10)
+	p.flood = capacity
+	p.busy = true
+	p.run(30*time.Second, 3*capacity)
+	if rate, _ := p.own(30*time.Second, 3*capacity); rate < capacity*4/10 {
+		t.Errorf("it takes %.2f of the capacity", float64(rate)/capacity)
+	}
+}
+
 // The twin's lag adds to this region's, so a lag of half of promise 4 in each makes reads partial.
 func TestAFloodLeavesRoomForARoundOfCheckpoints(t *testing.T) {
 	const capacity = 2 << 20
