@@ -10,11 +10,18 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/memory"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // assumedMemory stands in where the system doesn't say.
 const assumedMemory = 8 << 30
+
+// With less than leastGoMemory, the collector of a node under load would never rest.
+const leastGoMemory = 256 << 20
+
+// goMemLimit is GOMEMLIMIT, which the node takes for the limit of the whole process.
+var goMemLimit = debug.SetMemoryLimit(-1)
 
 // memoryGauge holds the latest measure of the node's memory, for actors, which may not read files.
 type memoryGauge struct {
@@ -26,14 +33,19 @@ func (g *memoryGauge) read() budget.Memory { return *g.latest.Load() }
 
 func (g *memoryGauge) measure() {
 	limit, available := memory.Measure(os.DirFS("/"))
-	if limit = min(limit, debug.SetMemoryLimit(-1)); g.told > 0 {
+	if limit = min(limit, goMemLimit); g.told > 0 {
 		limit = min(limit, g.told)
 	} else if limit == memory.Unknown {
 		limit = assumedMemory
 	}
+	debug.SetMemoryLimit(goMemoryLimit(limit, arena.ResidentBytes()))
 	// The kernel would kill something before the last of it was gone.
 	g.latest.Store(&budget.Memory{Limit: limit, Available: available - limit/64})
 }
+
+// goMemoryLimit returns what is left for Go's heap and its garbage beside the windows, which lie outside that heap.
+// The limit is soft, and leaves out the program's own pages, so an eighth is kept back.
+func goMemoryLimit(limit, windows int64) int64 { return max(limit-limit/8-windows, leastGoMemory) }
 
 // period is long while a node is far from running out, since a measure reads up to ten files.
 func (g *memoryGauge) period() time.Duration {

@@ -26,6 +26,13 @@ var heap struct {
 	preparing, shrinking bool
 }
 
+// ResidentBytes returns how much of the system's memory all arenas hold. Go's collector knows nothing of it.
+func ResidentBytes() int64 {
+	heap.Lock()
+	defer heap.Unlock()
+	return int64(len(heap.slabs)-len(heap.released)) * slabBytes
+}
+
 // readySlabs is how many empty slabs are made resident ahead of need. A node
 // with large windows also takes them faster, above all in a drain.
 func readySlabs() int { return 4 + (len(heap.slabs)-len(heap.released))/64 }
