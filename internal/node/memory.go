@@ -47,6 +47,12 @@ func (g *memoryGauge) measure() {
 // The limit is soft, and leaves out the program's own pages, so an eighth is kept back.
 func goMemoryLimit(limit, windows int64) int64 { return max(limit-limit/8-windows, leastGoMemory) }
 
+// free returns the most that the node might yet take.
+func (g *memoryGauge) free() int64 {
+	m := g.read()
+	return min(m.Available, m.Limit/2)
+}
+
 // period is long while a node is far from running out, since a measure reads up to ten files.
 func (g *memoryGauge) period() time.Duration {
 	if m := g.read(); m.Available > m.Limit/2 {
