@@ -29,6 +29,7 @@ type priced struct {
 
 	load   uint64 // its name in bids; zero until the first tick
 	late   lateness
+	waits  waits
 	heldAt time.Duration // when it last had the lease, or zero
 	// checkedAt is the latest watermark at which every price that the region owns is known to have been right.
 	checkedAt event.Millis

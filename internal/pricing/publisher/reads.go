@@ -142,6 +142,9 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 	case out.Value == goal:
 	case out.Value <= ceiling && (p.standsStill(r, tenure) || !p.worthAWait(r, checkedAt, out.Watermark, inTerm) && !p.worthItsDate(r, cell, checkedAt, next)):
 		out.Watermark = min(out.Watermark, checkedAt)
+		r.waits.noteTurn(p.env.Uptime())
+	case out.Value <= ceiling && !r.waits.allow(p.env.Uptime()):
+		out.Watermark = min(out.Watermark, checkedAt)
 	default: // the holder's next step is a moment away, and spares the reader a partial answer, or one above a cap
 		return board.Publication{}, errNoLease
 	}
