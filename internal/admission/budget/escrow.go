@@ -28,7 +28,7 @@ func (e *Escrow) Kept(used, twins int64, level bool) int64 {
 
 // The merge can fill the room for windows, since it refuses nobody. Clients that hold little must go on even then, so the
 // store may be overdrawn by one part in overdraftParts. One such client gets under a hundredth of the store.
-const overdraftParts, overdraftDivisor = 4, 64
+const overdraftParts, overdraftDivisor = 16, 16
 
 // Overdraft returns the least free room by which clients are let into windows that have this much.
 func (r Room) Overdraft() int64 {

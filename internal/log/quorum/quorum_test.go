@@ -586,8 +586,8 @@ func TestAVoterThatWasCutOffCatchesUpWithRestsUnlessTheLogNeedsIt(t *testing.T) 
 	}
 }
 
-func TestAMoveCopiesTheLogWithRestsAndARepairWithout(t *testing.T) {
-	copyTime := func(lose bool) time.Duration {
+func TestAMoveAndARepairCopyTheLogWithRestsWhileTheyGain(t *testing.T) {
+	copyTime := func(lose, gains bool) time.Duration {
 		w := newTrio(t, 1)
 		for i := range 24 {
 			w.write(fmt.Sprint(i, strings.Repeat("x", maxMessageBytes)))
@@ -603,6 +603,9 @@ func TestAMoveCopiesTheLogWithRestsAndARepairWithout(t *testing.T) {
 			each.SetWish(plan.Shard{Nodes: []string{"a", "b", "d"}})
 		}
 		w.RunUntil(time.Minute, func() bool { return len(d.entries) > 1 })
+		if !gains {
+			w.leader().peers[d.id].began = w.Uptime() - 2*timing.Restart
+		}
 		began, took := w.Uptime(), time.Minute
 		if w.RunUntil(timing.Stuck, func() bool { return len(d.entries) == 25 }) {
 			took = w.Uptime() - began
@@ -612,7 +615,9 @@ func TestAMoveCopiesTheLogWithRestsAndARepairWithout(t *testing.T) {
 		}
 		return took
 	}
-	if move, repair := copyTime(false), copyTime(true); move < repair*3/2 || move > timing.Stuck {
-		t.Errorf("a move took %v, and a repair %v", move, repair)
+	for _, lose := range []bool{false, true} {
+		if rested, hurried := copyTime(lose, true), copyTime(lose, false); rested < hurried*3/2 || rested > timing.Stuck {
+			t.Errorf("a voter is lost: %t; the copy took %v, and %v once it had long failed to gain", lose, rested, hurried)
+		}
 	}
 }
