@@ -133,7 +133,7 @@ func (c *Manager) whyActive(h *holding) string {
 		return "the publisher is down or slow"
 	case h.standby.beatsLeft == 0:
 		return "the publisher's heartbeats have stopped"
-	case h.standby.relieves:
+	case h.standby.relieves && !c.unfit[self]: // a node on probation wouldn't get the lease
 		return "the publisher keeps being late"
 	case h.stuck.rebuiltFrom != 0:
 		return "the region is being rebuilt"

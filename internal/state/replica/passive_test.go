@@ -58,6 +58,23 @@ func TestAPassiveStandbyIsPreloadedUnlessItsLoadIsShort(t *testing.T) {
 	}
 }
 
+func TestOnlyATrustedStandbyWakesForALatePublisher(t *testing.T) {
+	for slow, wakes := range map[plan.Slowness]bool{"": true, plan.Probation: false} {
+		g := newRig(t)
+		g.restartPassive()()
+		placed := plan.Range{Replicas: []string{"b", "a"}}
+		g.Tell(addr(actor.Checkpoints), &plan.View{Local: &plan.Plan{Version: 2,
+			Members: []plan.Member{{Name: "a", Slow: slow}, {Name: "b"}}, Ranges: []plan.Range{placed, placed, placed}}})
+		g.Start(addr(actor.State).At("b"), func(env actor.Env) actor.Actor {
+			env.Send(addr(actor.Checkpoints), &checkpointpb.Heartbeat{Publishing: []uint32{0, 1, 2}, Late: true})
+			return g
+		})
+		if g.Run(300 * time.Millisecond); g.host.passive(0) == wakes {
+			t.Errorf("with the mark %q: %v", slow, g.host.Status())
+		}
+	}
+}
+
 func TestATakeoverDoesNotGiveWayThoughItsRangeIsMoving(t *testing.T) {
 	g, id := newRig(t), cluster.RangeOf(stadium)
 	silence := g.restartPassive()
