@@ -47,6 +47,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [reads-at-scale](reads-at-scale.md) | How many nodes read the caps without crowding one log, and why a wide read is finished or not begun |
 | [catching-up](catching-up.md) | What a replay and a backlog are guaranteed, and what a partitioned domain still cost |
 | [reads-at-rest](reads-at-rest.md) | Why leases kept moving under a steady load of reads |
+| [failover](failover.md) | What held up a whole region's reads when one node died, and what a takeover costs |
 | [probation](probation.md) | How a slow node is told from an overload, and loses its duties with nothing copied |
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
 | [neighbours](neighbours.md) | Why a range is the hash of a parent cell, and the skew that this costs |
@@ -129,6 +130,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [one-machine](runs/one-machine.md) | Cost and latency on one machine, against earlier commits |
 | [full-load](runs/full-load.md) | The full load and its failures, on eight machines; version 4 against version 3 on one |
 | [catch-up](runs/catch-up.md) | Drains, moves and restarts, on small machines and at the full load |
+| [failover](runs/failover.md) | A dead, frozen or slow node, a lost domain and a concert, with passive standbys |
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
 | [separate-machines](runs/separate-machines.md) | Real power cuts, and the standard reads on 24 and 96 machines |
 | [separate-machines-again](runs/separate-machines-again.md) | The same with the reworked reads, a lost domain, rising load and growth; what fills first |
