@@ -52,7 +52,7 @@ type Config struct {
 	// fsyncs. The default is 50 ms.
 	GatherWrites time.Duration
 	// GatherReads is the same for single reads that overlap. The default is 5 ms.
-	// A read that has no company leaves at once.
+	// Reads of many scattered cells gather for five times as long. A read that has no company leaves at once.
 	GatherReads time.Duration
 	// MaxBufferedEvents bounds the events that wait for an answer. At the
 	// bound, sending blocks. The default is 2,097,152.
@@ -102,6 +102,8 @@ type Client struct {
 	proxied *http.Client // for the calls to an entrance
 	life    context.Context
 	end     context.CancelFunc
+	// closings end with life. Waiting on a channel takes its lock, and after a stall tens of thousands of reads back off at once.
+	closings [64]chan struct{}
 
 	table   atomic.Pointer[table]
 	grid    atomic.Pointer[Grid]
@@ -117,6 +119,7 @@ type Client struct {
 	stuck       atomic.Int64  // requests that are resting after a long failure
 	stuckRounds chan struct{} // a slot for each such read that isn't
 	racingReads atomic.Int64  // see maxRacingReads
+	openParts   atomic.Int64  // see maxOpenParts
 
 	zoneOwners sync.Map // the region that last answered for each zone, of which there are 41,162
 
@@ -143,6 +146,10 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		nodes:       map[string]*node{},
 	}
 	c.life, c.end = context.WithCancel(context.Background())
+	for i := range c.closings {
+		c.closings[i] = make(chan struct{})
+		context.AfterFunc(c.life, func() { close(c.closings[i]) })
+	}
 	if err := c.retry(ctx, func(time.Duration) error { return c.learnRoutes(ctx) }); err != nil {
 		c.Close()
 		return nil, err
@@ -157,8 +164,23 @@ func (c *Client) Region() string { return c.table.Load().own.name }
 // ClusterName returns the cluster's name, as status shows it.
 func (c *Client) ClusterName() string { return c.table.Load().name }
 
-// Shards returns how many logs each region has.
-func (c *Client) Shards() int { return len(c.table.Load().own.shards) }
+// Shards returns how many logs each region was founded with.
+func (c *Client) Shards() int { return c.table.Load().own.founding }
+
+// Spread returns a source's name that uses all of the cluster's logs, those added by --total-shards included.
+// It is name itself if none has been added, and otherwise up to 22 bytes longer.
+//
+// The result is the source, and changes as the cluster grows. So keep it with the events: resent under another, they count again.
+func (c *Client) Spread(name string) string {
+	own := c.table.Load().own
+	if len(own.shards) == own.founding {
+		return name
+	}
+	if spread := event.Spread(name, len(own.shards)); len(spread) <= event.MaxSourceBytes {
+		return spread
+	}
+	return name
+}
 
 // Resolution returns the H3 resolution of the cluster's cells. It refuses any other.
 func (c *Client) Resolution() int { return c.Grid().Resolution }
@@ -203,5 +225,9 @@ func (c *Client) Close() {
 func (c *Client) bound(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	stop := context.AfterFunc(c.life, cancel)
-	return ctx, func() { stop(); cancel() }
+	return context.WithValue(ctx, boundTo{c}, true), func() { stop(); cancel() }
 }
+
+// boundTo marks a context that ends with a Client. Binding takes a lock that all of the Client's calls share,
+// so a read of many cells does so once, and not for each attempt at each part.
+type boundTo struct{ client *Client }

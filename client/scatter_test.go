@@ -2,9 +2,12 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,7 +32,7 @@ func cellsOfEveryNode() (cells []client.Cell) {
 }
 
 func TestAWideReadWastesNoNodesWorkOnAnothersRefusal(t *testing.T) {
-	const begun = 8
+	const begun = 4 // as many as a node may owe, so that none is held back by the others
 	ctx, f, c := dial(t, client.Config{Patience: 20 * time.Second})
 	busy, idle := f.regions[0][1], f.regions[0][0]
 	busy.refusesNext.Store(math.MaxInt64)
@@ -91,5 +94,81 @@ func TestSmallReadsPassTheWideOnesThatANodeOwes(t *testing.T) {
 	}
 	if _, err := c.Cells(ctx, few, client.ReadOptions{}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestClosingTheClientEndsAWideRead(t *testing.T) {
+	ctx, f, c := dial(t, client.Config{Patience: 20 * time.Second})
+	busy := f.regions[0][1]
+	busy.refusesNext.Store(math.MaxInt64)
+	ended := make(chan error)
+	go func() {
+		_, err := c.Cells(ctx, cellsOfEveryNode(), client.ReadOptions{})
+		ended <- err
+	}()
+	for ctx.Err() == nil && busy.refusesNext.Load() == math.MaxInt64 {
+		time.Sleep(time.Millisecond)
+	}
+	c.Close()
+	if err := <-ended; !errors.Is(err, client.ErrClosed) {
+		t.Fatalf("the read ended with %v", err)
+	}
+}
+
+func TestWideReadsThatOverlapShareCalls(t *testing.T) {
+	const readers = 100
+	ctx, f, c := dial(t, client.Config{Patience: 20 * time.Second, GatherReads: 100 * time.Millisecond})
+	var reads sync.WaitGroup
+	for i := range readers {
+		cells := cellsOfEveryNode()[i:][:60]
+		reads.Go(func() {
+			got, err := c.Cells(ctx, cells, client.ReadOptions{})
+			if err != nil || !slices.EqualFunc(got, cells, func(a *apiv1.Cell, cell client.Cell) bool { return a.Cell == cell.String() }) {
+				t.Errorf("read %d did not get its own cells: %v", i, err)
+			}
+		})
+	}
+	if reads.Wait(); f.regions[0][0].answeredMany.Load() > readers/2 {
+		t.Errorf("%d reads took %d calls of one node", readers, f.regions[0][0].answeredMany.Load())
+	}
+}
+
+func TestWideReadsDoNotPileUpBehindASlowNode(t *testing.T) {
+	t.Run("windows", func(t *testing.T) {
+		expectNoPileUp(t, func(ctx context.Context, c *client.Client, cells []client.Cell) error {
+			_, err := c.Cells(ctx, cells, client.ReadOptions{})
+			return err
+		})
+	})
+	t.Run("prices", func(t *testing.T) {
+		expectNoPileUp(t, func(ctx context.Context, c *client.Client, cells []client.Cell) error {
+			_, err := c.Multipliers(ctx, cells)
+			return err
+		})
+	})
+}
+
+func expectNoPileUp(t *testing.T, read func(context.Context, *client.Client, []client.Cell) error) {
+	const readers = 3000
+	ctx, f, c := dial(t, client.Config{Patience: time.Minute})
+	f.regions[0][1].frozen.Store(true)
+	cells := cellsOfEveryNode()[:60]
+	var reads sync.WaitGroup
+	var neverBegun atomic.Int64
+	brief, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	for range readers {
+		reads.Go(func() {
+			if err := read(brief, c, cells); strings.Contains(err.Error(), "too many earlier reads") {
+				neverBegun.Add(1)
+			}
+		})
+	}
+	if reads.Wait(); neverBegun.Load() == 0 {
+		t.Error("every read was begun")
+	}
+	f.regions[0][1].frozen.Store(false)
+	if err := read(ctx, c, cells); err != nil {
+		t.Errorf("afterwards: %v", err)
 	}
 }

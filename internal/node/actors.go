@@ -31,6 +31,7 @@ type Core struct {
 	Region          event.Region
 	Name            string
 	Cluster         *settings.Cluster
+	MaxShards       int // the most logs that the cluster can grow to; event.MaxShards if zero
 	FS              vfs.FS
 	Dir             string
 	Witness         string // its peer address; empty for none
@@ -45,6 +46,7 @@ type Core struct {
 	Cores           int
 	Background      actor.Background
 	Busy            actor.Busy
+	RunDelay        func() time.Duration
 	Memory          func() budget.Memory // nil sets no limits
 	// Wall reads the machine's own time of day, with the jumps that the actors' clock may hide.
 	Wall func() event.Millis
@@ -85,11 +87,11 @@ func (c *Core) freeDisk() (bytes int64, known bool) {
 // Assemble makes a node's actors, and gives c the settings that they keep current. spawn must call build before it returns.
 func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.Actor)) *Actors {
 	c.Cluster = c.Cluster.ForNode()
-	a := &Actors{Shards: make([]*shard.Shard, c.Cluster.Shards), Rules: new(rule.Source)}
-	for s := range event.Shard(c.Cluster.Shards) {
+	a := &Actors{Shards: make([]*shard.Shard, cmp.Or(c.MaxShards, event.MaxShards)), Rules: new(rule.Source)}
+	for s := range event.Shard(len(a.Shards)) { // each sleeps until a plan puts its log here
 		spawn(c.Addr(actor.Log, s), func(env actor.Env) actor.Actor {
 			dir := c.FS.PathJoin(c.Dir, logDir, fmt.Sprint(s))
-			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Busy: c.Busy, Tuning: c.Log,
+			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Busy: c.Busy, RunDelay: c.RunDelay, Tuning: c.Log,
 				HasWitness: c.Witness != "", Wall: c.Wall, Synchronised: c.Synchronised, Timekeeper: c.Timekeeper, ThirdCopyLag: c.thirdCopyLag(),
 				CheckpointEvery: c.CheckpointEvery, Awaited: func() int64 { return a.Checkpoints.Awaited() }, Quoteless: board.Quoteless, DateAfter: board.DateAfter, OneClock: c.OneClock,
 				Mark: c.Marks.of(s), BootedFor: c.Marks.BootedFor})

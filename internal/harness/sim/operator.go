@@ -36,7 +36,11 @@ func (r *run) attend() {
 		}
 		var lost bool
 		var missing []string
+		g.attendUncounted()
 		for _, s := range g.shards() {
+			if s.LostEntries && int(s.Shard) >= g.openShards() { // status leaves it out
+				continue
+			}
 			if s.AheadAlone != "" {
 				r.Reached["a log waits for checkpoints"] = 1
 			}
@@ -52,6 +56,7 @@ func (r *run) attend() {
 				}
 			}
 		}
+		g.attendStrayed()
 		g.attendHistories()
 		g.attendStrangers()
 		g.attendRebuild()
