@@ -19,6 +19,7 @@ func main() {
 	case "roster":
 		claim("claimNarrow", false)
 		claim("claimWide", true)
+		claimPacked()
 	}
 	build.Generate()
 }

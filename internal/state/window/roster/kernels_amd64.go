@@ -11,3 +11,8 @@ func claimNarrow(searches *byte, groups int, newest uint64, life uint64, claimed
 //
 //go:noescape
 func claimWide(searches *byte, groups int, newest uint64, life uint64, claimed uint64)
+
+// claimPacked is claimPortably, for so many searches. It has no branch that depends on the data.
+//
+//go:noescape
+func claimPacked(searches *byte, groups int, newest uint64, life uint64, claimed uint64)

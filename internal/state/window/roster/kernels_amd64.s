@@ -101,22 +101,22 @@ group:
 	VPCMPEQD     (DX), Z4, K2, K2
 	KMOVW        K2, BX
 	KMOVW        K1, SI
-	XORL         DI, DI
+	MOVL         60(DX), DI
+	XORL         R8, R8
 	XORL         $0x00007fff, SI
 	BLSIL        SI, SI
-	MOVL         60(DX), R8
-	ANDL         24(AX), R8
-	ORL          BX, R8
-	CMOVLNE      DI, SI
+	ANDL         24(AX), DI
+	ORL          BX, DI
+	CMOVLNE      R8, SI
 	KMOVW        SI, K1
 	VMOVDQU32    Z4, K1, (DX)
 	VMOVDQU16    Y3, K1, 64(DX)
 	VMOVDQU16    Y2, K1, 96(DX)
-	XORL         DI, DI
 	ORL          SI, BX
+	XORL         SI, SI
 	TZCNTL       BX, BX
 	LEAQ         96(DX)(BX*2), DX
-	CMOVQCS      DI, DX
+	CMOVQCS      SI, DX
 	MOVQ         DX, 8(AX)
 	ADDQ         $0x20, AX
 	DECQ         CX
@@ -250,23 +250,149 @@ group:
 	VPCMPEQD     128(DX), Z5, K2, K2
 	KMOVW        K2, BX
 	KMOVW        K1, SI
-	XORL         DI, DI
+	MOVL         60(DX), DI
+	XORL         R8, R8
 	XORL         $0x00007fff, SI
 	BLSIL        SI, SI
-	MOVL         60(DX), R8
-	ANDL         24(AX), R8
-	ORL          BX, R8
-	CMOVLNE      DI, SI
+	ANDL         24(AX), DI
+	ORL          BX, DI
+	CMOVLNE      R8, SI
 	KMOVW        SI, K1
 	VMOVDQU32    Z4, K1, (DX)
 	VMOVDQU16    Y3, K1, 64(DX)
 	VMOVDQU16    Y2, K1, 96(DX)
 	VMOVDQU32    Z5, K1, 128(DX)
-	XORL         DI, DI
 	ORL          SI, BX
+	XORL         SI, SI
 	TZCNTL       BX, BX
 	LEAQ         96(DX)(BX*2), DX
-	CMOVQCS      DI, DX
+	CMOVQCS      SI, DX
+	MOVQ         DX, 8(AX)
+	ADDQ         $0x20, AX
+	DECQ         CX
+	JNZ          group
+	VZEROUPPER
+	RET
+
+// func claimPacked(searches *byte, groups int, newest uint64, life uint64, claimed uint64)
+// Requires: AVX, AVX512BW, AVX512F, BMI, CMOV, MMX+
+TEXT ·claimPacked(SB), NOSPLIT, $0-40
+	MOVQ         searches+0(FP), AX
+	MOVQ         newest+16(FP), CX
+	VPBROADCASTW CX, Z0
+	MOVQ         life+24(FP), CX
+	VPBROADCASTW CX, Z1
+	MOVQ         claimed+32(FP), CX
+	VPBROADCASTW CX, Z2
+	MOVQ         (AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         32(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         64(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         96(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         128(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         160(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         192(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         224(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         256(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         288(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         320(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         352(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         384(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         416(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         448(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         480(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         512(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         544(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         576(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         608(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         640(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         672(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         704(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         736(AX), CX
+	PREFETCHT0   (CX)
+	PREFETCHT0   64(CX)
+	MOVQ         groups+8(FP), CX
+
+group:
+	MOVQ         768(AX), DX
+	PREFETCHT0   (DX)
+	PREFETCHT0   64(DX)
+	MOVQ         (AX), DX
+	VMOVDQU16    64(DX), Z3
+	VPSUBW       Z3, Z0, Z4
+	VPTESTMW     Z3, Z3, K1
+	VPCMPUW      $0x01, Z1, Z4, K1, K1
+	VPBROADCASTD 16(AX), Z4
+	VPCMPEQD     (DX), Z4, K2
+	VPCMPEQD     Z3, Z4, K3
+	KUNPCKWD     K2, K3, K2
+	KMOVD        K2, BX
+	KMOVD        K1, SI
+	SHRL         $0x0b, SI
+	ANDL         SI, BX
+	MOVWLZX      84(DX), DI
+	XORL         R8, R8
+	XORL         $0x001fffff, SI
+	BLSIL        SI, SI
+	ANDL         24(AX), DI
+	ORL          BX, DI
+	CMOVLNE      R8, SI
+	KMOVD        SI, K1
+	KSHIFTRD     $0x10, K1, K2
+	KSHIFTLD     $0x0b, K1, K3
+	VMOVDQU32    Z4, K1, (DX)
+	VMOVDQU32    Z4, K2, 64(DX)
+	VMOVDQU16    Z2, K3, 64(DX)
+	ORL          SI, BX
+	XORL         SI, SI
+	TZCNTL       BX, BX
+	LEAQ         86(DX)(BX*2), DX
+	CMOVQCS      SI, DX
 	MOVQ         DX, 8(AX)
 	ADDQ         $0x20, AX
 	DECQ         CX

@@ -6,7 +6,6 @@
 package roster
 
 import (
-	"math/rand/v2"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -63,18 +62,22 @@ func (l limits) holds(s Stamp) bool { return s != 0 && l.newest-s < l.life }
 // tableSlots share a table, so that an entry needs only a slot's low bits.
 const tableSlots = 1 << 16
 
-// Roster holds the actors of one role. An id takes one word if it can, and else two, and each width has its own tables. The zero Roster is empty.
+// Roster holds the actors of one role. An id takes one word if it can, and else two, and each width has its own tables.
+// Parts whose ids are short enough are packed. The zero Roster is empty.
 type Roster struct {
 	narrow tables[narrowBucket]
 	wide   tables[wideBucket]
 }
 
-// scatter decides only where an entry lies in its part, never a result or a size. It is random so that a sender can't aim ids at one place.
-var scatter = rand.Uint64() | 1
-
+// hashOf chooses a key's part. Given the rest of the key, each of the hash's top maxPartDepth bits tells one of the actor's lowest.
 func hashOf(slot uint16, actor uint64) uint64 {
-	x := (actor + uint64(slot)*0xbf58476d1ce4e5b9) * 0x9e3779b97f4a7c15
-	return (x ^ x>>32) * 0xd6e8feb86659fd93
+	return scatter(actor>>maxPartDepth+uint64(slot)*0xbf58476d1ce4e5b9, 0xd6e8feb86659fd93) ^ actor<<(64-maxPartDepth)
+}
+
+// scatter returns a number whose high bits depend on all of x. The seed is odd.
+func scatter(x, seed uint64) uint64 {
+	x *= 0x9e3779b97f4a7c15
+	return (x ^ x>>32) * seed
 }
 
 // Claims is the space in which a batch of keys is looked up.
@@ -82,10 +85,16 @@ type Claims struct {
 	// Stamps has each key's entry, until the next use of the Roster.
 	Stamps [Batch]*Stamp
 
-	searches [2][Batch + lookAhead]search // by width
-	order    [2][Batch]uint16             // the key that each is for
-	rooms    [Batch]*int                  // of each key's part
-	pages    [Batch]*unsafe.Pointer
+	order         [2][Batch]uint16 // the keys of each width
+	rooms         [Batch]*int      // of each key's part, in that order
+	plain, packed searchList
+}
+
+// searchList holds the searches in buckets of one layout.
+type searchList struct {
+	n        int
+	searches [Batch + lookAhead]search
+	pages    [Batch]*unsafe.Pointer // with offsets, where each home is
 	offsets  [Batch]uintptr
 }
 
@@ -97,8 +106,8 @@ func (r *Roster) Claim(keys []Key, span Span, c *Claims) {
 		c.order[width][n[width]%Batch] = uint16(i)
 		n[width]++
 	}
-	r.narrow.claim(keys, c.order[0][:n[0]], c.searches[0][:], span, c)
-	r.wide.claim(keys, c.order[1][:n[1]], c.searches[1][:], span, c)
+	r.narrow.claim(keys, c.order[0][:n[0]], span, c)
+	r.wide.claim(keys, c.order[1][:n[1]], span, c)
 }
 
 // Reserve makes room in an empty Roster for about so many ids of each width, in so many slots.
@@ -129,31 +138,68 @@ func (r *Roster) Free() {
 type tables[B bucket] []table[B]
 
 // claim is Claim for the keys of one width.
-func (ts *tables[B]) claim(keys []Key, order []uint16, searches []search, span Span, c *Claims) {
+func (ts *tables[B]) claim(keys []Key, order []uint16, span Span, c *Claims) {
 	if len(order) == 0 {
 		return
 	}
 	ts.warm(len(order))
-	for !ts.aim(keys, order, searches, span, c) {
-	}
-	limits := span.limits()
-	claimAtHome[B](searches[:len(order)], limits)
-	for i := range order {
-		if s := &searches[i]; s.found == nil {
-			arena.PrefetchLines(unsafe.Add(s.home, unsafe.Sizeof(*new(B))), 2)
+	for {
+		aimed := ts.aim(keys, order, span, c)
+		if aimed && ts.search(keys, &c.packed, true, span, c) && ts.search(keys, &c.plain, false, span, c) {
+			break
+		} else if aimed {
+			c.giveBack(len(order))
 		}
 	}
 	for i, k := range order {
-		s, key := &searches[i], &keys[k]
-		if s.found == nil {
-			hash := hashOf(uint16(key.Slot), key.Actor)
-			s.found = (*ts)[key.Slot/tableSlots].part(hash).claimAnywhere(hash, s, limits)
-		}
-		c.Stamps[k] = s.found
-		if !s.found.New() {
+		if !c.Stamps[k].New() {
 			*c.rooms[i]++
 		}
 	}
+}
+
+// giveBack returns the room that the first n keys have taken.
+func (c *Claims) giveBack(n int) {
+	for _, room := range c.rooms[:n] {
+		*room++
+	}
+}
+
+// search finds or makes the entries of a list. It returns false if it had to move entries instead. Those that it has made stay New.
+func (ts tables[B]) search(keys []Key, list *searchList, packed bool, span Span, c *Claims) bool {
+	searches, limits := list.searches[:list.n], span.limits()
+	if len(searches) == 0 {
+		return true
+	}
+	for i, page := range list.pages[:len(searches)] { // in a loop so short that its misses all overlap
+		searches[i].home = unsafe.Add(*page, list.offsets[i])
+	}
+	claimAtHome[B](searches, packed, limits)
+	var left [Batch]uint8
+	n := 0
+	for i := range searches {
+		s := &searches[i]
+		c.Stamps[s.key%Batch] = s.found
+		left[n%Batch] = uint8(i)
+		if s.found == nil {
+			n++
+		}
+	}
+	for _, i := range left[:n] {
+		arena.PrefetchLines(unsafe.Add(searches[i].home, unsafe.Sizeof(*new(B))), 2)
+	}
+	for _, i := range left[:n] {
+		s := &searches[i]
+		key := &keys[s.key]
+		hash := hashOf(uint16(key.Slot), key.Actor)
+		p := ts[key.Slot/tableSlots].part(hash)
+		home, _ := p.locate(hash, uint16(key.Slot), key.Actor, s)
+		if c.Stamps[s.key] = p.claimAnywhere(home, s, limits); c.Stamps[s.key] == nil {
+			p.rehash(hash, limits)
+			return false
+		}
+	}
+	return true
 }
 
 // warm starts loading the way to every bucket, unless that is more than so many keys will need.
@@ -165,33 +211,35 @@ func (ts tables[B]) warm(keys int) {
 	}
 }
 
-// aim fills in the searches, and takes room for each as if its key were new. If a part has none, it gives
+// aim fills in the searches, and takes room for each as if its key were new. If a part has none, or none for so long a key, it gives
 // back what it took, makes room, and reports that it must be called again, as entries may have moved.
-func (ts *tables[B]) aim(keys []Key, order []uint16, searches []search, span Span, c *Claims) bool {
+func (ts *tables[B]) aim(keys []Key, order []uint16, span Span, c *Claims) bool {
+	c.plain.n, c.packed.n = 0, 0
 	for i, k := range order {
 		key := &keys[k]
 		if int(key.Slot/tableSlots) >= len(*ts) {
 			ts.prepare(int(key.Slot)+1, span)
 		}
 		t, hash := &(*ts)[key.Slot/tableSlots], hashOf(uint16(key.Slot), key.Actor)
-		p := t.part(hash)
-		if p.room <= 0 {
-			for _, room := range c.rooms[:i] {
-				*room++
+		p, list := t.part(hash), &c.plain
+		if p.packed {
+			list = &c.packed
+		}
+		n := uint(list.n) % Batch
+		home, fits := p.locate(hash, uint16(key.Slot), key.Actor, &list.searches[n])
+		if !fits || p.room <= 0 {
+			if c.giveBack(i); fits {
+				t.makeRoom(hash, span)
+			} else {
+				t.widen(hash, extent{key.Actor, uint16(key.Slot)}, span)
 			}
-			t.makeRoom(hash, span)
 			return false
 		}
 		p.room--
 		c.rooms[i] = &p.room
-		home, flag := p.home(hash)
-		s := &searches[i] // field by field: a copy of the whole would wait for each miss in turn
-		c.pages[i], c.offsets[i] = p.buckets.Locate(home)
-		s.flag = flag
-		s.low, s.high, s.slot = uint32(key.Actor), uint32(key.Actor>>32), uint16(key.Slot)
-	}
-	for i, page := range c.pages[:len(order)] { // in a loop so short that its misses all overlap
-		searches[i].home = unsafe.Add(*page, c.offsets[i])
+		list.pages[n], list.offsets[n] = p.buckets.Locate(home)
+		list.searches[n].key = k
+		list.n++
 	}
 	return true
 }
@@ -199,13 +247,14 @@ func (ts *tables[B]) aim(keys []Key, order []uint16, searches []search, span Spa
 // prepare makes the tables ready for slots less than that.
 func (ts *tables[B]) prepare(slots int, span Span) {
 	for len(*ts)*tableSlots < slots {
-		*ts = append(*ts, newTable[B](0, span))
+		*ts = append(*ts, newTable[B](0, 1, span))
 	}
 }
 
 func (ts *tables[B]) reserve(ids, slots int, span Span) {
 	for from := 0; ids > 0 && from < slots; from += tableSlots {
-		*ts = append(*ts, newTable[B](int(float64(ids)*float64(min(slots-from, tableSlots))/float64(slots)), span))
+		own := min(slots-from, tableSlots)
+		*ts = append(*ts, newTable[B](int(float64(ids)*float64(own)/float64(slots)), own, span))
 	}
 }
 

@@ -60,25 +60,29 @@ func TestTheVectorLoopDoesWhatItsTwinDoes(t *testing.T) {
 	if !vector.AVX512 {
 		t.Skip("this processor has only the portable loop")
 	}
-	compareLoops[narrowBucket](t)
-	compareLoops[wideBucket](t)
+	compareLoops[narrowBucket](t, true)
+	compareLoops[narrowBucket](t, false)
+	compareLoops[wideBucket](t, false)
 }
 
-func compareLoops[B bucket](t *testing.T) {
+func compareLoops[B bucket](t *testing.T, packed bool) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 3000 {
 		now := event.Second(random.IntN(3 * stampSeconds))
 		limits := Span{now, testLife}.limits()
 		key := func() search {
+			if packed {
+				return search{low: random.Uint32N(40), flag: 1 << random.IntN(16)}
+			}
 			return search{low: random.Uint32N(4), high: random.Uint32N(2), slot: uint16(random.IntN(3)), flag: 1 << random.IntN(32)}
 		}
 		var buckets [2]B
 		first := unsafe.Pointer(&buckets[0])
-		(*narrowBucket)(first).spilled = random.Uint32() & random.Uint32()
-		for lane := range random.IntN(lanes + 1) {
+		noteSpill(first, packed, random.Uint32()&random.Uint32())
+		for lane := range random.IntN(lanesOf(packed) + 1) {
 			s, age := key(), event.Second([]int{0, 1, testLife - 1, testLife, random.IntN(stampSeconds)}[random.IntN(5)])
-			if match, _ := look[B](first, &s, limits); match == lanes {
-				put[B](first, lane, &s, stampAt(now-age))
+			if find[B](first, packed, &s, limits) == nil {
+				put[B](first, packed, lane, &s, stampAt(now-age))
 			}
 		}
 		buckets[1] = buckets[0]
@@ -88,8 +92,8 @@ func compareLoops[B bucket](t *testing.T) {
 			searches[1][i] = searches[0][i]
 			searches[0][i].home, searches[1][i].home = first, unsafe.Pointer(&buckets[1])
 		}
-		claimAtHome[B](searches[0][:20], limits)
-		claimPortably[B](searches[1][:20], limits)
+		claimAtHome[B](searches[0][:20], packed, limits)
+		claimPortably[B](searches[1][:20], packed, limits)
 		for i := range 20 {
 			if a, b := searches[0][i].found, searches[1][i].found; (a == nil) != (b == nil) || a != nil && unsafe.Add(unsafe.Pointer(a), unsafe.Sizeof(buckets[0])) != unsafe.Pointer(b) {
 				t.Fatalf("search %d ends at %p by vectors, and at %p in the next bucket", i, a, b)

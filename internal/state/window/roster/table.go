@@ -2,6 +2,7 @@ package roster
 
 import (
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"unsafe"
@@ -13,7 +14,7 @@ import (
 const (
 	// A part's entries are counted when they may fill fullPercent of it. If they fill crowdedPercent, it is rebuilt to a size that they fill to rebuiltPercent.
 	fullPercent, crowdedPercent, rebuiltPercent = 88, 80, 68
-	reservedPercent                             = 78
+	reservedPercent                             = 78 // the same for a part that is not growing
 	sparsePercent                               = 50 // a sweep shrinks a part that is emptier
 
 	maxPartActors = 24 << 10 // a larger part is split, so that a rebuild stays short
@@ -33,8 +34,11 @@ type table[B bucket] struct {
 
 // part is a hash table of buckets. A key that finds its home full goes on to the next.
 type part[B bucket] struct {
-	room    int    // entries that can be added before they are counted again
-	size    uint32 // of the buckets
+	room int    // entries that can be added before they are counted again
+	size uint32 // of the buckets
+	packing
+	// seed decides only where an entry lies, never a result or a size. It is random so that a sender can't aim ids at one place.
+	seed    uint64
 	buckets arena.Array[B]
 	limit   int  // room, and the most that can be in force
 	added   int  // entries since it was built, up to the last count
@@ -43,10 +47,10 @@ type part[B bucket] struct {
 	sweepAt event.Second
 }
 
-func newTable[B bucket](actors int, span Span) table[B] {
+func newTable[B bucket](actors, slots int, span Span) table[B] {
 	t := table[B]{depth: min(uint(bits.Len(uint(actors/maxPartActors))), maxPartDepth)}
 	for range 1 << t.depth {
-		p := newPart[B](actors>>t.depth*100/reservedPercent, 0, t.depth, span)
+		p := newPart[B](actors>>t.depth*100/reservedPercent, 0, extent{slots: uint16(slots - 1)}, t.depth, span)
 		t.parts = append(t.parts, p)
 		t.bytes += p.buckets.Bytes()
 	}
@@ -54,15 +58,23 @@ func newTable[B bucket](actors int, span Span) table[B] {
 }
 
 // newPart returns a part of at least so many entries, of which some are about to be filled.
-func newPart[B bucket](entries, filled int, depth uint, span Span) *part[B] {
-	p := &part[B]{depth: depth}
-	p.buckets.Grow(uint32(max(entries, (filled+Batch)*100/crowdedPercent)/lanes + 1))
+func newPart[B bucket](entries, filled int, keys extent, depth uint, span Span) *part[B] {
+	const pageBuckets = int(arena.PageBytes / unsafe.Sizeof(packedBucket{}))
+	p := &part[B]{depth: depth, seed: rand.Uint64() | 1}
+	entries = max(entries, (filled+Batch)*100/crowdedPercent+1)
+	if !isWide[B]() {
+		p.packing = packingFor(keys, depth, uint32(((entries-1)/(packedLanes*pageBuckets)+1)*pageBuckets))
+	}
+	p.buckets.Grow(uint32((entries-1)/lanesOf(p.packed) + 1))
 	p.size = p.buckets.Len()
 	p.setRoom(filled, span)
 	return p
 }
 
-func (p *part[B]) percent(n int) int { return int(p.size) * lanes * n / 100 }
+func (p *part[B]) percent(n int) int { return int(p.size) * lanesOf(p.packed) * n / 100 }
+
+// reach returns how many buckets, from its home on, an entry may lie in.
+func (p *part[B]) reach() uint32 { return p.size >> p.quotientBits }
 
 func (p *part[B]) setRoom(live int, span Span) {
 	// Parts fill at the same rate. Some stop short, or all would be counted in one call.
@@ -82,10 +94,24 @@ func (t *table[B]) each(yield func(*part[B]) bool) {
 	}
 }
 
-// home returns a hash's first bucket, and its bit of a bucket's spilled.
-func (p *part[B]) home(hash uint64) (bucket, flag uint32) {
-	x := (hash ^ hash>>32) * scatter
-	return uint32(x >> 32 * uint64(p.size) >> 32), 1 << (x >> 27 % 32)
+// locate describes a key in a search. It returns the key's first bucket, and whether the part can hold so long a key.
+// It sets one field at a time: a copy of the whole would wait for each miss in turn.
+func (p *part[B]) locate(hash uint64, slot uint16, actor uint64, s *search) (home uint32, fits bool) {
+	var position uint64
+	if p.packed {
+		var number uint64
+		number, fits = p.pack(slot, uint32(actor))
+		position = p.position(number, p.seed)
+		s.low = uint32(number)
+		s.flag = 1 << (position >> 27 % 16)
+	} else {
+		fits = true
+		position = scatter(hash^hash>>32, p.seed)
+		s.low, s.high, s.slot = uint32(actor), uint32(actor>>32), slot
+		s.flag = 1 << (position >> 27 % 32)
+	}
+	bucket, _ := bits.Mul64(position, uint64(p.size))
+	return uint32(bucket), fits
 }
 
 func (p *part[B]) next(i uint32) uint32 {
@@ -95,66 +121,61 @@ func (p *part[B]) next(i uint32) uint32 {
 	return i
 }
 
-// claimAnywhere finds or makes an entry whose home is full, or has been.
-func (p *part[B]) claimAnywhere(hash uint64, s *search, limits limits) *Stamp {
-	home, _ := p.home(hash)
+// claimAnywhere finds or makes an entry whose home is full, or has been. It returns nil if every bucket within reach is full.
+func (p *part[B]) claimAnywhere(home uint32, s *search, limits limits) *Stamp {
 	// The home was searched just now. Only a search that is flagged to go on can have put the key there since.
-	for i, n := home, p.size; n > 0 && (*narrowBucket)(s.home).spilled&s.flag != 0; i, n = p.next(i), n-1 {
+	for i, n := home, p.reach(); n > 0 && hasSpilled(s.home, p.packed, s.flag); i, n = p.next(i), n-1 {
 		at := unsafe.Pointer(p.buckets.At(i))
-		if match, _ := look[B](at, s, limits); match < lanes {
-			return &(*narrowBucket)(at).stamps[match]
+		if found := find[B](at, p.packed, s, limits); found != nil {
+			return found
 		}
-		if (*narrowBucket)(at).spilled&s.flag == 0 {
+		if !hasSpilled(at, p.packed, s.flag) {
 			break
 		}
 	}
-	return p.insert(home, s, limits)
-}
-
-// insert makes an entry for a key that has none.
-func (p *part[B]) insert(i uint32, s *search, limits limits) *Stamp {
-	for ; ; i = p.next(i) {
+	for i, n := home, p.reach(); n > 0; i, n = p.next(i), n-1 {
 		at := unsafe.Pointer(p.buckets.At(i))
-		if free := (*narrowBucket)(at).free(limits); free < lanes {
-			return put[B](at, free, s, limits.claimed)
+		if added := add[B](at, p.packed, s, limits); added != nil {
+			return added
 		}
-		(*narrowBucket)(at).spilled |= s.flag
+		noteSpill(at, p.packed, s.flag)
 	}
-}
-
-// inForce returns a bit for each of four stamps, at the top of its place in the word, and has no branch.
-func (l limits) inForce(stamps uint64) uint64 {
-	const each, tops = 0x0001000100010001, 0x8000800080008000
-	newest, life := uint64(l.newest)*each, uint64(l.life)*each
-	age := ((newest | tops) - stamps&^tops) ^ (newest^^stamps)&tops
-	old := age | ((age | tops) - life) // life is less than 2¹⁵
-	return (stamps | (stamps&^tops + (tops - each))) &^ old & tops
-}
-
-func (b *narrowBucket) stampWords() *[4]uint64 { return (*[4]uint64)(unsafe.Pointer(&b.stamps)) }
-
-// free returns the first free lane, or lanes.
-func (b *narrowBucket) free(limits limits) int {
-	var held uint64
-	for i, word := range b.stampWords() {
-		held |= (limits.inForce(word) >> 15 * 0x0001000200040008 >> 48) << (4 * i)
-	}
-	return bits.TrailingZeros64(^held)
+	return nil
 }
 
 // count returns the number of entries in force, and clears the others.
 func (p *part[B]) count(limits limits) (live int) {
 	for page := range p.buckets.Pages() {
 		for i := range page {
-			words := (*narrowBucket)(unsafe.Pointer(&page[i])).stampWords()
-			for j, word := range words {
-				held := limits.inForce(word)
-				words[j] = word & (held >> 15 * 0xffff)
-				live += bits.OnesCount64(held)
-			}
+			live += sweep(unsafe.Pointer(&page[i]), p.packed, limits)
 		}
 	}
 	return live
+}
+
+// rehash moves the entries of the part that holds a hash, by a new seed. The size and the counts stay, so they don't depend on any seed.
+func (p *part[B]) rehash(hash uint64, limits limits) {
+	space := movers.Get().(*[]moved)
+	defer movers.Put(space)
+	p.count(limits)
+	*space = p.gather(*space, hash)
+	p.reseed()
+	p.fill(*space)
+}
+
+// reseed empties the part, and gives it a new seed.
+func (p *part[B]) reseed() {
+	p.seed = rand.Uint64() | 1
+	for page := range p.buckets.Pages() {
+		clear(page)
+	}
+}
+
+// widen rebuilds the packed part that holds a hash, so that a longer key fits too.
+func (t *table[B]) widen(hash uint64, key extent, span Span) {
+	p := t.part(hash)
+	p.count(span.limits())
+	t.rebuild(hash, p.percent(100), key, span)
 }
 
 // makeRoom gives the part that holds a hash room for a Batch.
@@ -168,31 +189,34 @@ func (t *table[B]) recount(hash uint64, span Span, least int) {
 	p.added += p.limit - p.room - p.counted
 	live := p.count(span.limits())
 	sparse := live < p.percent(least) && p.buckets.Bytes() > arena.PageBytes
-	if sparse || live+Batch > p.percent(crowdedPercent) || p.added > p.percent(300) {
-		t.rebuild(hash, span)
-	} else {
+	switch {
+	case sparse || live+Batch > p.percent(crowdedPercent):
+		t.rebuild(hash, live*100/rebuiltPercent, extent{}, span)
+	case p.added > p.percent(300):
+		t.rebuild(hash, live*100/reservedPercent, extent{}, span)
+	default:
 		p.setRoom(live, span)
 	}
 }
 
 // moved is an entry on its way to a new part.
 type moved struct {
-	hash      uint64
-	low, high uint32
-	slot      uint16
-	stamp     Stamp
+	hash  uint64
+	actor uint64
+	slot  uint16
+	stamp Stamp
 }
 
 var movers = sync.Pool{New: func() any { return new([]moved) }}
 
-// rebuild replaces the part that holds a hash, which has just been counted, by one or two of the right size.
-func (t *table[B]) rebuild(hash uint64, span Span) {
+// rebuild replaces the part that holds a hash, which has just been counted, by one or two with so many entries in all. Their packing leaves room for a coming key.
+func (t *table[B]) rebuild(hash uint64, entries int, coming extent, span Span) {
 	old, space := t.part(hash), movers.Get().(*[]moved)
 	defer movers.Put(space)
-	*space = old.gather(*space)
+	*space = old.gather(*space, hash)
 	var halves [2]*part[B]
 	if all := *space; len(all) <= maxPartActors || old.depth == maxPartDepth {
-		halves[0] = refill[B](all, old.depth, span)
+		halves[0] = refill[B](all, entries, coming, old.depth, span)
 		halves[1] = halves[0]
 	} else {
 		lower := 0
@@ -200,7 +224,8 @@ func (t *table[B]) rebuild(hash uint64, span Span) {
 			all[i], all[lower] = all[lower], e
 			lower += int(^e.hash << old.depth >> 63)
 		}
-		halves = [2]*part[B]{refill[B](all[:lower], old.depth+1, span), refill[B](all[lower:], old.depth+1, span)}
+		share := entries * lower / len(all)
+		halves = [2]*part[B]{refill[B](all[:lower], share, coming, old.depth+1, span), refill[B](all[lower:], entries-share, coming, old.depth+1, span)}
 		t.bytes += halves[1].buckets.Bytes()
 	}
 	t.bytes += halves[0].buckets.Bytes() - old.buckets.Bytes()
@@ -215,20 +240,32 @@ func (t *table[B]) rebuild(hash uint64, span Span) {
 	}
 }
 
-// gather lists the entries that have not been cleared.
-func (p *part[B]) gather(space []moved) []moved {
-	all, n := slices.Grow(space[:0], p.percent(100)+1)[:p.percent(100)+1], 0
+// gather lists the entries that have not been cleared, given any hash of the part.
+func (p *part[B]) gather(space []moved, hash uint64) []moved {
+	all := slices.Grow(space[:0], p.percent(100)+1)[:p.percent(100)+1]
+	if p.packed {
+		all = p.gatherPacked(all, hash)
+	} else {
+		all = p.gatherPlain(all)
+	}
+	for i := range all {
+		all[i].hash = hashOf(all[i].slot, all[i].actor)
+	}
+	return all
+}
+
+func (p *part[B]) gatherPlain(all []moved) []moved {
+	n := 0
 	for page := range p.buckets.Pages() {
 		for i := range page {
 			at := unsafe.Pointer(&page[i])
 			b := (*narrowBucket)(at)
 			for lane, low := range &b.lows {
 				e := &all[n]
-				e.low, e.high, e.slot, e.stamp = low, 0, b.slots[lane], b.stamps[lane]
+				e.actor, e.slot, e.stamp = uint64(low), b.slots[lane], b.stamps[lane]
 				if isWide[B]() {
-					e.high = (*wideBucket)(at).highs[lane]
+					e.actor |= uint64((*wideBucket)(at).highs[lane]) << 32
 				}
-				e.hash = hashOf(e.slot, uint64(e.high)<<32|uint64(low))
 				n += int(-uint64(e.stamp) >> 63)
 			}
 		}
@@ -236,19 +273,61 @@ func (p *part[B]) gather(space []moved) []moved {
 	return all[:n]
 }
 
-func refill[B bucket](all []moved, depth uint, span Span) *part[B] {
-	p := newPart[B](len(all)*100/rebuiltPercent, len(all), depth, span)
-	filled := make([]uint8, p.size)
+func (p *part[B]) gatherPacked(all []moved, hash uint64) []moved {
+	n, packing, seed := 0, p.packing, p.seed
+	for i := range p.size {
+		b, end := (*packedBucket)(unsafe.Pointer(p.buckets.At(i))), lastPosition(i, p.size)
+		for lane, low := range &b.lows {
+			e := &all[n]
+			e.actor, e.stamp = packing.numberAt(low, end, seed), b.stamps[lane]
+			n += int(-uint64(e.stamp) >> 63)
+		}
+	}
+	for i := range all[:n] {
+		e := &all[i]
+		slot, actor := packing.unpack(e.actor, hash)
+		e.slot, e.actor = slot, uint64(actor)
+	}
+	return all[:n]
+}
+
+func refill[B bucket](all []moved, entries int, keys extent, depth uint, span Span) *part[B] {
+	for i := range all {
+		keys.actors |= all[i].actor
+		keys.slots |= all[i].slot
+	}
+	p := newPart[B](entries, len(all), keys, depth, span)
+	p.fill(all)
+	return p
+}
+
+// fill puts entries in an empty part.
+func (p *part[B]) fill(all []moved) {
+	for !p.tryFill(all) {
+		p.reseed()
+	}
+}
+
+// tryFill is fill, but gives up if the seed leaves an entry no room within reach.
+func (p *part[B]) tryFill(all []moved) bool {
+	filled, full := make([]uint8, p.size), uint8(lanesOf(p.packed))
+	var s search
 	for j := range all {
 		e := &all[j]
-		i, flag := p.home(e.hash)
-		for ; filled[i] == lanes; i = p.next(i) {
-			(*narrowBucket)(unsafe.Pointer(p.buckets.At(i))).spilled |= flag
+		i, fits := p.locate(e.hash, e.slot, e.actor, &s)
+		if !fits {
+			panic("roster: a part was packed too tightly for its own keys")
 		}
-		put[B](unsafe.Pointer(p.buckets.At(i)), int(filled[i]), &search{low: e.low, high: e.high, slot: e.slot}, e.stamp)
+		for passed := uint32(1); filled[i] == full; i, passed = p.next(i), passed+1 {
+			if passed == p.reach() {
+				return false
+			}
+			noteSpill(unsafe.Pointer(p.buckets.At(i)), p.packed, s.flag)
+		}
+		put[B](unsafe.Pointer(p.buckets.At(i)), p.packed, int(filled[i]), &s, e.stamp)
 		filled[i]++
 	}
-	return p
+	return true
 }
 
 func (t *table[B]) double() {

@@ -6,13 +6,15 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event/vector"
 )
 
-func claimAtHome[B bucket](searches []search, limits limits) {
+func claimAtHome[B bucket](searches []search, packed bool, limits limits) {
 	if !vector.AVX512 {
-		claimPortably[B](searches, limits)
+		claimPortably[B](searches, packed, limits)
 		return
 	}
 	first := (*byte)(unsafe.Pointer(&searches[:len(searches)+lookAhead][0]))
-	if isWide[B]() {
+	if packed {
+		claimPacked(first, len(searches), uint64(limits.newest), uint64(limits.life), uint64(limits.claimed))
+	} else if isWide[B]() {
 		claimWide(first, len(searches), uint64(limits.newest), uint64(limits.life), uint64(limits.claimed))
 	} else {
 		claimNarrow(first, len(searches), uint64(limits.newest), uint64(limits.life), uint64(limits.claimed))

@@ -2,4 +2,6 @@
 
 package roster
 
-func claimAtHome[B bucket](searches []search, limits limits) { claimPortably[B](searches, limits) }
+func claimAtHome[B bucket](searches []search, packed bool, limits limits) {
+	claimPortably[B](searches, packed, limits)
+}
