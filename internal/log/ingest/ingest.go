@@ -9,6 +9,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
@@ -141,12 +142,14 @@ type Twin struct {
 func (s *Stage) Regulate(delay ledger.Delay, twin Twin) Effects {
 	usual := s.UsualBytes()
 	if s.twinLimit.age == 0 {
-		s.throttle.inherit(s.bestLately())
+		merged := s.History.VolumeAfter(s.Applied.Closed() - ledger.Millis(usualSpan)).Merged
+		s.throttle.inherit(float64(usual)/usualSpan.Seconds(), float64(merged)/usualSpan.Seconds(), s.bestLately())
 	}
 	s.twinLimit.sure = sureShare * s.throttle.ordinary
 	s.throttle.ceiling = s.twinLimit.beat(timing.Beat, float64(usual)/usualSpan.Seconds(), s.throttle.strict > 0, twin.Merges, twin.Behind)
 	p := pressure{worstLag: time.Duration(delay.WorstLag) * time.Millisecond, lag: time.Duration(delay.Lag) * time.Millisecond, commitWait: delay.CommitWait, usualBytes: usual,
 		queued: s.heldBack, shared: s.waiting.shared()}
+	p.extraNodes = float64(max(len(s.Plan.Local.Members)-plan.Copies, 0)) / float64(s.Cluster.Shards)
 	// A shard that takes no events is not why the cores are busy, and measuring them would cost more than the rest of its beat.
 	p.busy = usual > 0 && s.config.Busy.Share() >= actor.BusyEnough
 	if next := s.next(); next != nil && !s.throttle.earned() && !s.modest(next.Client) {
