@@ -41,6 +41,14 @@ type extent struct {
 	slots  uint16
 }
 
+func extentOf(keys []Key, order []uint16) (e extent) {
+	for _, k := range order {
+		e.actors |= keys[k].Actor
+		e.slots |= uint16(keys[k].Slot)
+	}
+	return e
+}
+
 // packingFor returns the packing for a part of so many buckets, or the zero packing if the keys are too long.
 // The actor and the slot share the spare bits, so that both can grow.
 func packingFor(keys extent, depth uint, buckets uint32) packing {

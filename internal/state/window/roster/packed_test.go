@@ -62,6 +62,17 @@ func TestShortKeysArePackedUntilLongOnesCome(t *testing.T) {
 	}
 }
 
+func TestALongActorAndALongSlotComeInOneBatch(t *testing.T) {
+	for actorBits := range 32 {
+		for slotBits := range 16 {
+			c := newChecked(t)
+			keys := []Key{{Actor: 1 << actorBits}, {Slot: 1 << slotBits}}
+			c.see(keys)
+			c.see(keys)
+		}
+	}
+}
+
 // Keys that know the seed fill every bucket within reach of one home. Each has a twin with the same stored bits, whose home is just beyond.
 func TestAKeyWithNoRoomWithinReachChangesOnlyTheSeed(t *testing.T) {
 	for _, home := range []uint32{0, 100, 127} {

@@ -231,7 +231,7 @@ func (ts *tables[B]) aim(keys []Key, order []uint16, span Span, c *Claims) bool 
 			if c.giveBack(i); fits {
 				t.makeRoom(hash, span)
 			} else {
-				t.widen(hash, extent{key.Actor, uint16(key.Slot)}, span)
+				t.widen(hash, extentOf(keys, order), span) // for all at once, or two keys could take the spare bits from each other for ever
 			}
 			return false
 		}

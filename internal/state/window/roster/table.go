@@ -171,11 +171,11 @@ func (p *part[B]) reseed() {
 	}
 }
 
-// widen rebuilds the packed part that holds a hash, so that a longer key fits too.
-func (t *table[B]) widen(hash uint64, key extent, span Span) {
+// widen rebuilds the packed part that holds a hash, so that longer keys fit too.
+func (t *table[B]) widen(hash uint64, coming extent, span Span) {
 	p := t.part(hash)
 	p.count(span.limits())
-	t.rebuild(hash, p.percent(100), key, span)
+	t.rebuild(hash, p.percent(100), coming, span)
 }
 
 // makeRoom gives the part that holds a hash room for a Batch.
@@ -209,7 +209,7 @@ type moved struct {
 
 var movers = sync.Pool{New: func() any { return new([]moved) }}
 
-// rebuild replaces the part that holds a hash, which has just been counted, by one or two with so many entries in all. Their packing leaves room for a coming key.
+// rebuild replaces the part that holds a hash, which has just been counted, by one or two with so many entries in all. Their packing leaves room for the coming keys.
 func (t *table[B]) rebuild(hash uint64, entries int, coming extent, span Span) {
 	old, space := t.part(hash), movers.Get().(*[]moved)
 	defer movers.Put(space)
