@@ -45,12 +45,14 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [placement](placement.md) | How one function places 3 nodes or 500 |
 | [window-of-moves](window-of-moves.md) | Why a lost domain starts few moves, and what made its return dear |
 | [reads-at-scale](reads-at-scale.md) | How many nodes read the caps without crowding one log, and why a wide read is finished or not begun |
+| [large-regions](large-regions.md) | What the throttles make of one late machine among dozens, and how wide reads share calls |
 | [catching-up](catching-up.md) | What a replay and a backlog are guaranteed, and what a partitioned domain still cost |
 | [reads-at-rest](reads-at-rest.md) | Why leases kept moving under a steady load of reads |
 | [probation](probation.md) | How a slow node is told from an overload, and loses its duties with nothing copied |
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
 | [neighbours](neighbours.md) | Why a range is the hash of a parent cell, and the skew that this costs |
 | [outgrowing](outgrowing.md) | What limits a cluster that grew from the defaults, and each kind of message from 12 nodes to 500 |
+| [adding-logs](adding-logs.md) | How logs are added to a running cluster with no identity moved, and who can use them |
 | [hot-cell](hot-cell.md) | Why 359 machines gave out with idle cores, and what a large cluster costs |
 | [giving-way](giving-way.md) | How a move stays beneath live traffic, and what that costs |
 | [beside-live-traffic](beside-live-traffic.md) | What a restart, a drain and a move still took from live traffic, and why |
@@ -132,6 +134,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
 | [separate-machines](runs/separate-machines.md) | Real power cuts, and the standard reads on 24 and 96 machines |
 | [separate-machines-again](runs/separate-machines-again.md) | The same with the reworked reads, a lost domain, rising load and growth; what fills first |
+| [separate-machines-third](runs/separate-machines-third.md) | The same, after the throttles and wide reads were mended |
 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
 and [certificates and tokens](../docs/guides/security.md).

@@ -3,6 +3,8 @@ package event
 import (
 	"iter"
 	"math"
+	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -18,9 +20,35 @@ const MaxSourceBytes = 128
 type Shard uint32
 
 // ShardOf returns the shard that takes the event (source, seq), the same in
-// both regions. Stored data depends on this function: it may never change.
-func ShardOf(source string, seq uint64, shards int) Shard {
-	return Shard(mix(xxhash.Sum64String(source)+seq>>PageBits) % uint64(shards))
+// both regions, in a cluster that was founded with so many. Logs that are added later move no
+// identity: only a Spread source uses them. Stored data depends on this function: it may never change.
+func ShardOf(source string, seq uint64, founding int) Shard {
+	return Shard(mix(xxhash.Sum64String(source)+seq>>PageBits) % uint64(max(founding, SpreadOf(source))))
+}
+
+// MaxShards bounds a region's logs.
+const MaxShards = 64
+
+// spreadMark ends in random letters, so that no name has it by accident, nor any that an earlier release has stored.
+const spreadMark = "shards-q7xk2vn9plw4"
+
+// Spread returns the name of another source, whose pages are spread over so many shards.
+func Spread(source string, shards int) string {
+	return source + "~" + strconv.Itoa(shards) + spreadMark
+}
+
+// SpreadOf returns the first number that Spread has put anywhere in a source's name, or zero.
+func SpreadOf(source string) int {
+	before, _, marked := strings.Cut(source, spreadMark)
+	if !marked {
+		return 0
+	}
+	tilde := strings.LastIndexByte(before, '~')
+	shards, err := strconv.ParseUint(before[tilde+1:], 10, 8)
+	if tilde < 0 || err != nil || shards > MaxShards {
+		return 0
+	}
+	return int(shards)
 }
 
 // Pages cuts a batch at page boundaries, and yields each part with its first seq.

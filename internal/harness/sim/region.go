@@ -46,6 +46,7 @@ type region struct {
 	lost        []loss
 	spared      bool          // the operator doesn't rebuild it for that yet
 	unattended  bool          // nor does anything else that status asks
+	wary        bool          // the operator accepts no strayed copies yet
 	startedOver bool          // at some time
 	unsureUntil time.Duration // an order to start over may still arrive
 	ranAhead    bool          // its logs have been in the future, at some time
@@ -158,11 +159,11 @@ func (g *region) shards() (statuses []*apiv1.ShardStatus) {
 func (g *region) led() bool {
 	led := map[uint32]bool{}
 	for _, s := range g.shards() {
-		if s.Role == "leader" {
+		if s.Role == "leader" && int(s.Shard) < g.openShards() {
 			led[s.Shard] = true
 		}
 	}
-	return len(led) == g.run.shape.cluster.Shards
+	return len(led) >= g.openShards()
 }
 
 // closed returns the latest commit time in any of the region's logs.
@@ -181,6 +182,9 @@ func (g *region) unhealthy() error {
 	var problems []error
 	if !g.settled {
 		problems = append(problems, fmt.Errorf("%v's plan is not settled", g.id))
+	}
+	if err := g.growing(); err != nil {
+		return err
 	}
 	led, replicas := 0, 0
 	for _, s := range g.shards() {
