@@ -86,7 +86,7 @@ func (d decoder) proto(data []byte, m proto.Message) error {
 	if isSend && oversizedProto(data) {
 		return schema.ErrTooManyEvents
 	}
-	if proto.Unmarshal(data, m) != nil {
+	if quick.Unmarshal(data, m) != nil {
 		return errUndecodable
 	}
 	if refused := schema.KnownFields(m.ProtoReflect()); refused != nil {

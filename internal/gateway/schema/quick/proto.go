@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -35,6 +36,34 @@ func Proto(data []byte, grid event.Grid, maxEvents int, req *apiv1.SendRequest) 
 	}
 	req.Batches = batches
 	return true
+}
+
+// Unmarshal is proto.Unmarshal for a blank message. The names that a read of many cells begins with are parts of one copy.
+func Unmarshal(data []byte, m proto.Message) error {
+	switch req := m.(type) {
+	case *apiv1.ReadCellsRequest:
+		req.Cells, data = cutNames(data)
+	case *apiv1.ReadMultipliersRequest:
+		req.Cells, data = cutNames(data)
+	}
+	return proto.UnmarshalOptions{Merge: true}.Unmarshal(data, m)
+}
+
+// cutNames takes strings of field 1 for as long as they have the length of a cell.
+func cutNames(data []byte) (names []string, rest []byte) {
+	const size = 2 + cellDigits
+	for rest = data; len(rest) >= size && rest[0] == 1<<3|delimited && rest[1] == cellDigits; {
+		rest = rest[size:]
+	}
+	fields := string(data[:len(data)-len(rest)])
+	if fields == "" || !utf8.ValidString(fields) { // tags and lengths are ASCII, so no character spans two names
+		return nil, data
+	}
+	names = make([]string, len(fields)/size)
+	for i := range names {
+		names[i] = fields[i*size+2 : (i+1)*size]
+	}
+	return names, rest
 }
 
 func (p *packer) protoBatch(data []byte, batch *apiv1.Batch) bool {

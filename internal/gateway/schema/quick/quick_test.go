@@ -120,6 +120,24 @@ func FuzzProto(f *testing.F) {
 	})
 }
 
+func FuzzUnmarshal(f *testing.F) {
+	const name = "892a100d2c3ffff"
+	data, _ := proto.Marshal(&apiv1.ReadCellsRequest{Cells: []string{name, name, "1,2", name}, WindowEndMs: 5, Product: "xl"})
+	for i := range data {
+		f.Add(data[:i+1])
+		f.Add(slices.Replace(slices.Clone(data), i, i+1, data[i]^0x80))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, got := range []proto.Message{new(apiv1.ReadCellsRequest), new(apiv1.ReadMultipliersRequest)} {
+			want := proto.Clone(got)
+			ok, wanted := Unmarshal(data, got) == nil, proto.Unmarshal(data, want) == nil
+			if ok != wanted || ok && !proto.Equal(got, want) {
+				t.Errorf("got %v, %v; want %v, %v", got, ok, want, wanted)
+			}
+		}
+	})
+}
+
 // fill gives every field a value of its own, so that one that the schema gains can't be left out unnoticed.
 func fill(m protoreflect.Message, n *int) {
 	for i := range m.Descriptor().Fields().Len() {
