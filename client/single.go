@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/platform/gather"
@@ -47,14 +46,10 @@ func (r singleRead[T]) round(ctx context.Context, c *Client, failing time.Durati
 	return r.failOver(ctx, c, failing, early)
 }
 
-var alarms = sync.Pool{New: func() any { return time.NewTimer(forever) }}
-
 // awaitPortion waits for as long as a race would before it asked another node. If the portion hasn't come, it returns how long that was.
 func awaitPortion[T any](ctx context.Context, n *node, answer chan portion[T], patience time.Duration) (_ portion[T], overdue time.Duration) {
 	began := time.Now()
-	alarm := alarms.Get().(*time.Timer)
-	defer alarms.Put(alarm)
-	alarm.Reset(patience / 3)
+	alarm := time.NewTimer(patience / 3)
 	defer alarm.Stop()
 	for {
 		select {

@@ -6,26 +6,37 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync"
 
 	"golang.org/x/net/http/httpguts"
 )
 
-// heads parses the heads of one connection's requests. Most differ from the one before only in their target,
-// and then share its parsed header.
+// heads parses the heads of one connection's requests. Most differ from the one before only in their target
+// and Content-Length, and then share its parsed header.
 type heads struct {
-	last  *http.Request // as parsed; handlers get copies
-	after []byte        // all that followed its target
+	last *http.Request // as parsed; handlers get copies
+	// These are all that followed its target, either side of the length.
+	before, after []byte
 }
 
 // parse returns nil unless the head is whole and well formed. The request is valid until the next call.
 func (h *heads) parse(head []byte) *http.Request {
 	method, rest, _ := bytes.Cut(head, []byte(" "))
-	target, after, _ := bytes.Cut(rest, []byte(" "))
-	if h.last == nil || string(method) != h.last.Method || !bytes.HasPrefix(target, []byte("/")) || !bytes.Equal(after, h.after) {
-		h.last = parseWhole(head)
-		h.after = append(h.after[:0], after...)
-		return h.last
+	target, rest, _ := bytes.Cut(rest, []byte(" "))
+	before, length, after := cutLength(rest)
+	if h.last == nil || string(method) != h.last.Method || !bytes.HasPrefix(target, []byte("/")) || !bytes.Equal(before, h.before) || !bytes.Equal(after, h.after) {
+		r := parseWhole(head)
+		h.remember(r, before, after)
+		return r
+	}
+	if len(after) > 0 {
+		size, err := strconv.ParseUint(string(length), 10, 63)
+		if err != nil {
+			return parseWhole(head)
+		}
+		h.last.ContentLength = int64(size)
+		h.last.Header.Set("Content-Length", string(length))
 	}
 	h.last.RequestURI = string(target)
 	var err error
@@ -33,6 +44,27 @@ func (h *heads) parse(head []byte) *http.Request {
 		return nil
 	}
 	return h.last
+}
+
+// remember keeps a request, unless anything but the length that was cut out has a say in where its body ends.
+func (h *heads) remember(r *http.Request, before, after []byte) {
+	h.last = r
+	h.before = append(h.before[:0], before...)
+	h.after = append(h.after[:0], after...)
+	names := bytes.ToLower(slices.Concat(before, after))
+	if bytes.Contains(names, []byte("content-length")) || bytes.Contains(names, []byte("transfer-encoding")) {
+		h.last = nil
+	}
+}
+
+// cutLength cuts out the Content-Length as clients usually spell it. If there is none, after is empty.
+func cutLength(text []byte) (before, length, after []byte) {
+	before, rest, _ := bytes.Cut(text, []byte("\r\nContent-Length: "))
+	end := bytes.Index(rest, []byte("\r\n"))
+	if end < 0 || bytes.IndexByte(rest, '\n') < end || bytes.HasPrefix(rest[end+2:], []byte(" ")) || bytes.HasPrefix(rest[end+2:], []byte("\t")) { // a bare LF, or a folded line
+		return text, nil, nil
+	}
+	return before, rest[:end], rest[end:]
 }
 
 // parser reads a copy of a request's head, so that the connection keeps the original.

@@ -21,8 +21,21 @@ type conn struct {
 	raw   syscall.RawConn
 	meter *Meter
 
-	reading sync.Mutex
-	ahead   *bufio.Reader
+	in, out direction
+	ahead   *bufio.Reader // guarded by in
+}
+
+// direction keeps the state of a read or a write, which a closure would allocate for each.
+type direction struct {
+	sync.Mutex
+	call
+	attempt func(fd uintptr) (done bool)
+}
+
+type call struct {
+	p     []byte
+	n     int
+	errno syscall.Errno
 }
 
 // readAheadBytes is room for a few small frames. Without TLS, Go's HTTP/2 server reads each frame's head and body by themselves.
@@ -38,6 +51,8 @@ func Wrap(c net.Conn, meter *Meter) net.Conn {
 			meter.add(raw)
 			wrapped := &conn{TCPConn: tcp, raw: raw, meter: meter}
 			wrapped.ahead = bufio.NewReaderSize(unbuffered{wrapped}, readAheadBytes)
+			wrapped.in.attempt = wrapped.in.receive
+			wrapped.out.attempt = wrapped.out.send
 			return wrapped
 		}
 	}
@@ -59,48 +74,56 @@ func (c *conn) Close() error {
 }
 
 func (c *conn) Read(p []byte) (int, error) {
-	c.reading.Lock()
-	defer c.reading.Unlock()
+	c.in.Lock()
+	defer c.in.Unlock()
 	return c.ahead.Read(p)
 }
 
 // WriteTo hides that of net.TCPConn, which would skip what has been read ahead.
 func (c *conn) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ io.Reader }{c}) }
 
-func (c unbuffered) Read(p []byte) (n int, err error) {
+func (c unbuffered) Read(p []byte) (int, error) {
 	if len(p) == 0 || len(p) > maxQuietBytes {
 		return c.TCPConn.Read(p)
 	}
-	var errno syscall.Errno
-	err = c.raw.Read(func(fd uintptr) bool {
-		n, errno = transfer(unix.SYS_RECVFROM, fd, p)
-		return errno != unix.EAGAIN
-	})
-	if err = c.failure("read", err, errno); err == nil && n == 0 {
+	c.in.call = call{p: p}
+	err := c.raw.Read(c.in.attempt)
+	c.in.p = nil
+	if err = c.failure("read", err, c.in.errno); err == nil && c.in.n == 0 {
 		return 0, io.EOF
 	}
-	return n, err
+	return c.in.n, err
 }
 
-func (c *conn) Write(p []byte) (n int, err error) {
+func (c *conn) Write(p []byte) (int, error) {
 	if len(p) > maxQuietBytes {
 		return c.TCPConn.Write(p)
 	}
-	var errno syscall.Errno
-	err = c.raw.Write(func(fd uintptr) bool {
-		for errno = 0; n < len(p) && errno == 0; {
-			var sent int
-			sent, errno = transfer(unix.SYS_SENDTO, fd, p[n:])
-			n += sent
-		}
-		return errno != unix.EAGAIN
-	})
-	return n, c.failure("write", err, errno)
+	c.out.Lock()
+	defer c.out.Unlock()
+	c.out.call = call{p: p}
+	err := c.raw.Write(c.out.attempt)
+	c.out.p = nil
+	return c.out.n, c.failure("write", err, c.out.errno)
 }
 
-func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
+func (c *call) receive(fd uintptr) (done bool) {
+	c.n, c.errno = transfer(unix.SYS_RECVFROM, fd, c.p)
+	return c.errno != unix.EAGAIN
+}
+
+func (c *call) send(fd uintptr) (done bool) {
+	for c.errno = 0; c.n < len(c.p) && c.errno == 0; {
+		var sent int
+		sent, c.errno = transfer(unix.SYS_SENDTO, fd, c.p[c.n:])
+		c.n += sent
+	}
+	return c.errno != unix.EAGAIN
+}
+
+func transfer(trap, fd uintptr, p []byte) (int, syscall.Errno) {
 	for {
-		n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+		n, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 		if errno == 0 {
 			return int(n), 0
 		} else if errno != unix.EINTR {
