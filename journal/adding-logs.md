@@ -52,7 +52,20 @@ The simulator's seeds from 500000000 add one to three logs in the storm.
 - Two unpaired foundings of one log, as after a boot without volumes, waited for each other. The first fix let any unopened replica give way, and so lost logs that the twin had opened with.
 - A log that opened just as its region started over was left out of the rebuild, which then never ended. Status now asks for it to start over too.
 - An unpaired log with a stray replica showed in status as `both_empty`, which held a rebuild back.
+- On real processes some answers had a watermark of zero: a log can be counted before it has merged any of its twin's entries. No seed had minded, as that is only partial. The range now keeps its floor.
 - After a restore, one disk from after the backup brought an added log back, since no other replica had that log. It was counted, and stranded every range. A log is now counted only if the ranges can follow it, and status names such a disk.
 - **Seed 500001145 counted events twice, and the cause needs no growth.** A restore went on without a node, which returned with later checkpoints. The empty twin was rebuilt from that strayed copy, and so came to agree with it.
   A script did the same in 3 of 6 seeds. A rebuild now waits for a sound copy, and strayed copies no longer clear each other without an operator.
   Preferring a sound copy only if one had been offered was not enough for that seed.
+
+## Measured
+
+**Whether a grown region of 100 holds 80% of one founded at that size has not been measured.** For tagged sources it has the same number of leaders.
+
+| | |
+|---|---|
+| Simulated, 3 → 100 nodes and then 4 → 20 logs, under 200 sends a second | The nodes had their shares in 21 s, and all logs took events within 39 s more. The oldest watermark was 1.4 s, and no range lacked a publisher for over 0.15 s |
+| The busiest node's messages a second after that | 358, against [351](outgrowing.md#messages-by-kind) if founded so, and 680 with four logs |
+| Cores of 2 × 3 nodes that add no log: `bench --scale 0.03`, 12 s, in turn | 0.74, 0.55 and 0.60 before; 0.72, 0.55 and 0.61 after |
+| 2 × 6 processes on three cores, 4 → 8 logs, at 40,000 events a second | 8 s. The p99 of acks was 80 ms, and of single reads 43. The recount was right. This run found the watermarks of zero |
+| The same, 4 → 12, while other jobs shared those cores | It was slow before the order, and collapsed once that was given: acks took up to 37 s, and the command timed out. The recount was right |

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -245,6 +246,31 @@ func TestAnAddedLogOutlivesAFounderThatNeverStartedIt(t *testing.T) {
 		founder := east.find(east.plan.Shards[1].Founders[1])
 		founder.gone = true
 		founder.Kill()
+		r.useAddedLogs()
+	})
+}
+
+// An added log may be counted before it has merged anything of its twin's.
+func TestNoWatermarkGoesBackAsLogsAreAdded(t *testing.T) {
+	scenario(t, 2, growable, func(r *run, _, _ *region) {
+		r.Network.Lose = func(msg any) bool {
+			shipment, _ := msg.(*shardpb.Shipment)
+			pairing := shipment.GetGreeting().GetPairing()
+			return shipment.GetThrough() != 0 && shipment.After == 0 && pairing.GetCountedLife() == 0
+		}
+		r.growTo(3)
+		last := map[*server]event.Millis{}
+		for range 400 {
+			r.pass(20 * ms)
+			for _, n := range r.nodes() {
+				if read, ok := r.readCell(n, r.clients.cells[0], r.Now().Second()); ok && read.Watermarks.Least() < last[n] {
+					r.fail(fmt.Errorf("%s had the watermark %d, and has %v", n.Name, last[n], read.Watermarks))
+				} else if ok {
+					last[n] = read.Watermarks.Least()
+				}
+			}
+		}
+		r.Network.Lose = nil
 		r.useAddedLogs()
 	})
 }

@@ -5,7 +5,7 @@ import "github.com/twinsurge/twinsurge/internal/log/feed"
 // extend has a range read so many logs. It comes before the range applies the frame of log 0 that counts them.
 //
 // The added logs have no event up to the range's present watermarks (see log/recovery/growth.go),
-// so those stand for its positions in them until they have been heard.
+// so those stand for its positions in them until they have got further.
 func (h *Host) extend(r *running, shards int) {
 	if shards <= len(r.at) {
 		return
@@ -16,7 +16,9 @@ func (h *Host) extend(r *running, shards int) {
 		marks = Watermarks{1, 1}
 	}
 	for len(r.at) < shards {
-		r.at = append(r.at, feed.Position{Closed: marks[h.region], TwinClosed: marks[h.region.Twin()]})
+		floor := feed.Position{Closed: marks[h.region], TwinClosed: marks[h.region.Twin()]}
+		r.at = append(r.at, floor)
+		r.floors = append(r.floors, floor)
 		r.integrity = append(r.integrity, feed.Integrity{Vouched: 1}) // it vouches for no leap yet
 		r.tentative = append(r.tentative, false)
 		if r.unheard != nil {
