@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/platform/gather"
 	"github.com/twinsurge/twinsurge/internal/route"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Multiplier reads a cell's multiplier. It never returns a lower (epoch,
@@ -88,12 +89,15 @@ func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error)
 	defer unbind()
 	age := beginAgeing()
 	prices, err := scatter(ctx, groups, func(ctx context.Context, g group) ([]Price, error) {
-		if g.heldBack() {
-			return slices.Repeat([]Price{{Err: backlogged(g.node)}}, len(g.cells)), nil
+		giveUpAt := time.Now().Add(route.PartPatience)
+		for g.heldBack() {
+			if time.Now().After(giveUpAt) || c.sleep(ctx, jitter(timing.Beat)) != nil {
+				return slices.Repeat([]Price{{Err: backlogged(g.node)}}, len(g.cells)), nil
+			}
 		}
 		req := &apiv1.ReadMultipliersRequest{}
 		req.Cells, req.Products = c.names(g.cells)
-		resp, err := readPart(ctx, c, g, 0, route.PartPatience, func(ctx context.Context, n *node) (*apiv1.ReadMultipliersResponse, error) {
+		resp, err := readPart(ctx, c, g, 0, time.Until(giveUpAt), func(ctx context.Context, n *node) (*apiv1.ReadMultipliersResponse, error) {
 			method := n.api().smallMultipliers
 			if g.wide {
 				method = n.api().ReadMultipliers

@@ -16,6 +16,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/route"
 )
 
 func overloadedForASecond() *connect.Error {
@@ -170,5 +171,23 @@ func expectNoPileUp(t *testing.T, read func(context.Context, *client.Client, []c
 	f.regions[0][1].frozen.Store(false)
 	if err := read(ctx, c, cells); err != nil {
 		t.Errorf("afterwards: %v", err)
+	}
+}
+
+func TestAWidePriceReadGivesANodeTimeToClearItsArrears(t *testing.T) {
+	const wide, nodes = 16, 3
+	ctx, f, c := dial(t, client.Config{Patience: 20 * time.Second})
+	f.each(0, func(n *fakeNode) { n.price.Store(&apiv1.Multiplier{Epoch: 1}) })
+	f.refusesLarge.Store(1)
+	for range wide {
+		go c.Cells(ctx, slices.Repeat(cellsOfEveryNode(), 2), client.ReadOptions{})
+	}
+	for ctx.Err() == nil && f.refusesLarge.Load() < 2*wide*nodes {
+		time.Sleep(time.Millisecond)
+	}
+	began := time.Now()
+	prices, err := c.Multipliers(ctx, cellsOfEveryNode())
+	if waited := time.Since(began); err != nil || prices[0].Err.Reason != client.Overloaded || waited < route.PartPatience {
+		t.Errorf("it gave up after %v: %v", waited, err)
 	}
 }
