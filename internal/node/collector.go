@@ -12,6 +12,8 @@ const (
 	steerEvery = 10 * time.Second
 	// leastShare of the heap is taken to be at work, whatever the shards say.
 	leastShare = 0.2
+	// bufferBytes is about what the entries and messages in flight take, which have no pointers either.
+	bufferBytes = 64 << 20
 	// In an overload garbage may take a further part in spareDivisor of the memory that is free, up to mostSpare bytes.
 	// The room is taken back just after a collection. At any other time that would start one, on every node at once.
 	spareDivisor, mostSpare = 16, 512 << 20
@@ -19,13 +21,10 @@ const (
 	leastHeap = 4 << 20
 )
 
-// steerCollector leaves the identities out of the room that Go's collector
-// allows for garbage. They cost it nothing to trace, yet it would set as much
-// memory aside again, and so double what an hour of batches takes.
-//
-// It also makes collections rarer in an overload. With no core idle, each one holds up the acks for 100 ms or so.
+// steerCollector leaves the identities, and tables without pointers such as the boards, out of the room that Go's
+// collector allows for garbage. They cost nothing to trace, yet the collector would set as much memory aside again.
 func (n *node) steerCollector(ctx context.Context) {
-	samples := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
 	configured := int(samples[0].Value.Uint64())
 	var spare int64
@@ -54,7 +53,13 @@ func (n *node) steerCollector(ctx context.Context) {
 		}
 		metrics.Read(samples)
 		live := float64(1 + samples[1].Value.Uint64())
-		share := 1 - float64(identities)/live
-		debug.SetGCPercent(int(float64(configured)*max(share, leastShare) + 100*float64(spare)/max(live, leastHeap)))
+		share := workingShare(samples[1].Value.Uint64(), samples[2].Value.Uint64(), identities)
+		debug.SetGCPercent(int(float64(configured) * share))
 	}
+}
+
+// workingShare returns the part of the live heap that earns room for garbage. The arguments are bytes.
+func workingShare(live, scanned, identities uint64) float64 {
+	working := min(live-min(identities, live), bufferBytes+2*scanned)
+	return max(float64(1+working)/float64(1+live), leastShare)
 }

@@ -149,7 +149,7 @@ func (t *cellTable) add(cell event.Cell) Slot {
 	t.used.add(s)
 	t.state(s).cell = cell
 	if 2*t.count() > t.index.Len() {
-		t.reindex(t.count())
+		t.reindex(t.count() + t.count()/4)
 	}
 	*t.probe(cell) = indexEntry{cell: cell, slot: s}
 	return s
@@ -181,7 +181,7 @@ func (t *cellTable) reindex(cells uint32) {
 	old := t.index
 	defer old.Free()
 	t.index = arena.Array[indexEntry]{}
-	t.index.Grow(3*cells + 1)
+	t.index.Grow(2*cells + cells/4 + 1)
 	for page := range old.Pages() {
 		for _, e := range page {
 			if t.used.has(e.slot) {

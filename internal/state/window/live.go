@@ -205,8 +205,16 @@ func (l *live) step() {
 	for _, age := range [...]event.Second{0, sealAge, settle + 1, Lengths[0], Lengths[1], Lengths[2], kept} {
 		arena.PrefetchLines(unsafe.Pointer(l.sheet(l.present-age)), 3)
 	}
+	// The sheets that are about to expire are three dependent misses away. In a quiet range those are most of the work, so they are taken together.
+	expiring := [...]event.Second{Lengths[0], Lengths[1], Lengths[2], kept}
+	for _, age := range expiring {
+		l.sheet(l.present - age).warm()
+	}
 	l.enter(l.present)
 	l.seal(l.present - sealAge)
+	for _, length := range Lengths {
+		l.sheet(l.present - length).blocks.PrefetchFirst()
+	}
 	for _, e := range *l.edgesAt(l.present) {
 		l.cross(e)
 	}

@@ -240,5 +240,6 @@ func (l *live) retire(all []sighting) {
 			*b.claims.Stamps[i] = makeStamp(event.Second(s.At), maxRun)
 			l.record(event.Second(s.At), actorTally(s.Slot, drivers, 1))
 		}
+		l.finishRecords()
 	}
 }

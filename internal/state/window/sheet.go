@@ -33,6 +33,12 @@ func (s *sheet) bytes() int64 {
 	return s.loose.Bytes() + s.blocks.Bytes() + int64(cap(s.chunks))*int64(unsafe.Sizeof(chunk{}))
 }
 
+// warm starts loading the way to the first block.
+func (s *sheet) warm() {
+	arena.PrefetchAll(s.chunks[:min(len(s.chunks), 4)])
+	s.blocks.Warm()
+}
+
 func (s *sheet) free() {
 	s.loose.Free()
 	s.blocks.Free()

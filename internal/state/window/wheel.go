@@ -1,7 +1,7 @@
 package window
 
 import (
-	"math/bits"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -99,10 +99,20 @@ func (l *live) seal(at event.Second) {
 	events.Free()
 	events.logged = 0
 	l.wheel.unsealed[uint64(at)%wheelSeconds/64] &^= 1 << (uint64(at) % 64)
-	for i := range tallies { // a cell that both regions have seen keeps two tallies, which is as good
-		tallies[i].Place >>= 1
+	l.write(at, countsFamily, joinRegions(tallies))
+}
+
+// joinRegions turns the sums of eventWords, which are in order, into one tally for each place.
+func joinRegions(tallies []layer.Tally) []layer.Tally {
+	n, last, sum := 0, uint32(math.MaxUint32), int64(0)
+	for _, t := range tallies {
+		fresh := oneIf[int](t.Place>>1 != last)
+		n += fresh
+		last = t.Place >> 1
+		sum = sum&int64(fresh-1) + t.Amount
+		tallies[n-1].Place, tallies[n-1].Amount = last, sum
 	}
-	l.write(at, countsFamily, tallies)
+	return tallies[:n]
 }
 
 // addUp returns how often each word is in a list.
@@ -125,18 +135,24 @@ func (c *scratch) addUp(events *eventList, words int) []layer.Tally {
 	return c.tallies[0]
 }
 
-// logAll puts every event in the unsaved log. It seals the seconds that have enough to pay for it.
+// logAll puts every event in the unsaved log. It seals the seconds that have enough to pay
+// for it, and those that are older than any event since the last time, as they are unlikely to get more.
 func (l *live) logAll() {
 	l.flushBands()
-	for i := 0; l.wheel != nil && i < len(l.wheel.unsealed); i++ {
-		for set := l.wheel.unsealed[i]; set != 0; set &= set - 1 {
-			newest := l.present + maxAhead
-			at := newest - (newest-event.Second(64*i+bits.TrailingZeros64(set)))&(wheelSeconds-1)
-			if events := l.events(at); events.logged == 0 && events.Len() >= lateEvents {
-				l.seal(at)
-			} else if events.logged < events.Len() {
-				l.logEvents(at)
-			}
+	if l.wheel == nil || l.wheel.unsealed == [len(l.wheel.unsealed)]uint64{} {
+		return
+	}
+	passed := true
+	for at := l.present - kept + 1; at <= l.present+maxAhead; at++ {
+		n := l.unsealed(at)
+		if n == 0 {
+			continue
+		}
+		logged := l.events(at).logged
+		if passed = passed && logged == n; passed || logged == 0 && n >= lateEvents {
+			l.seal(at)
+		} else if logged < n {
+			l.logEvents(at)
 		}
 	}
 }

@@ -141,6 +141,16 @@ func (s *Shelf) Len() int { return len(s.blocks) }
 // At returns block i, which is below Len.
 func (s *Shelf) At(i int) *Block { return (*Block)(s.blocks[i].pointer()) }
 
+// Warm starts loading what At needs to find the first block.
+func (s *Shelf) Warm() { PrefetchAll(s.blocks[:min(len(s.blocks), 1)]) }
+
+// PrefetchFirst starts loading the first block, if there is one.
+func (s *Shelf) PrefetchFirst() {
+	if len(s.blocks) > 0 {
+		s.blocks[0].prefetch()
+	}
+}
+
 // Read is At for one who goes through the blocks in order.
 func (s *Shelf) Read(i int) *Block {
 	lookAhead(s.blocks, i)
