@@ -23,6 +23,8 @@ const (
 
 // steerCollector leaves the identities, and tables without pointers such as the boards, out of the room that Go's
 // collector allows for garbage. They cost nothing to trace, yet the collector would set as much memory aside again.
+//
+// It also makes collections rarer in an overload. With no core idle, each one holds up the acks for 100 ms or so.
 func (n *node) steerCollector(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
@@ -54,7 +56,7 @@ func (n *node) steerCollector(ctx context.Context) {
 		metrics.Read(samples)
 		live := float64(1 + samples[1].Value.Uint64())
 		share := workingShare(samples[1].Value.Uint64(), samples[2].Value.Uint64(), identities)
-		debug.SetGCPercent(int(float64(configured) * share))
+		debug.SetGCPercent(int(float64(configured)*share + 100*float64(spare)/max(live, leastHeap)))
 	}
 }
 
