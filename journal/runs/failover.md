@@ -20,6 +20,9 @@ The nodes had five CPUs, and all the reads of the full load. Each row has the ch
 
 A first run of 8a88929d, at 0.4 with only that share of the reads, held the gate and failed no read.
 
+At the full load, with the nodes on 12 cores of a quiet machine, a227a237 held the gate in three runs: freshness was 602, 550 and 701 ms, and single reads 1,184, 749 and 858 ms, with none failed.
+With `--shape harsh`, freshness was 474, 915 and 566 ms. The windows were not full.
+
 ## `kill-domain`
 
 Eighteen nodes shared six CPUs, or five by HTTP, where standbys were made passive by their flag. Nothing was late or shed in any run.
@@ -27,7 +30,7 @@ Eighteen nodes shared six CPUs, or five by HTTP, where standbys were made passiv
 | way in | scale | CPUs used | longest pause, ms | replaced in, s |
 |---|--:|--:|--:|--:|
 | The Go client | 0.2, 0.3, 0.3 | 2.9, 3.2, 3.1 | 1,971, 1,830, 2,061 | 25, 28, 26 |
-| HTTP, 40 sources | 0.04 | 2.9, 1.7 | 2,138, 2,138 | 25, 26 |
+| HTTP, 40 sources | 0.04 | 2.9, 1.7, 2.1 | 2,138, 2,138, 1,984 | 25, 26, 27 |
 
 ## At half of a ramp's capacity
 
@@ -44,6 +47,10 @@ An idle node costs CPU too, so the survivors have almost none to spare.
 | Domain | 1 | 1.4 | 64% | **Failed**: 7 s after the loss, and then 24 and 25 s, likewise |
 | Slow, with rests in the copy from here on | 1 | 1.4 | 82% | The machine had slowed, and the load was not held before the fault |
 | Domain | 1 | 1.4 | 80% | **Failed**: 20 s partial after the loss. It caught up during the replacement, and was then stopped for memory |
+| Slow, after a new ramp | 1 | 1.1 | 54% | Held |
+| Domain | 1 | 1.1 | 73% | **Failed**: partial from the loss to the end, 30 s after the return, with intake down to a third and one answer 63 s old. The CPU was full throughout |
+| Slow | 1 | 1.1 | 57% | Held |
+| Slow, by HTTP, twice | 2 | 1.4 | 49%, 46% | Both held |
 
 ## `concert`
 
@@ -53,6 +60,8 @@ At scale 0.3, on five CPUs. **The steady gate was missed**, mostly as moves bega
 |---|--:|--:|--:|--:|--:|--:|
 | standard | 315 | 12; 5 | 93 | **67** | **183** | 326 |
 | harsh | 309 | 12; 8 | **155** | **138** | **730** | 429 |
+
+At the full load on those 12 quiet cores, the standard shape held in three runs, with pauses of 0.22 s and single reads of 16 to 18.5 ms.
 
 ## The others
 
