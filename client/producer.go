@@ -30,9 +30,8 @@ type ProducerConfig struct {
 // the Client is open. An event that is refused costs only that event. It is safe
 // for concurrent use.
 type Producer struct {
-	c     *Client
-	cfg   ProducerConfig
-	fresh bool // its name is random
+	c   *Client
+	cfg ProducerConfig
 
 	turn   chan struct{} // a lock that can be given up on; it guards the rest of this group
 	seq    uint64        // of events[0]
@@ -99,19 +98,17 @@ func (r *Receipt) ownPart(err error) error {
 func (c *Client) NewProducer(cfg ProducerConfig) *Producer {
 	fresh := cfg.Source == ""
 	cfg.Source = cfg.SourcePrefix + cmp.Or(cfg.Source, rand.Text())
+	if fresh {
+		cfg.Source = c.Spread(cfg.Source)
+	}
 	cfg.Linger = cmp.Or(cfg.Linger, 20*time.Millisecond)
 	cfg.BatchEvents = cmp.Or(cfg.BatchEvents, 8192)
-	return &Producer{c: c, cfg: cfg, fresh: fresh, turn: make(chan struct{}, 1), seq: cfg.FirstSeq, pending: map[*shipment]bool{}}
+	return &Producer{c: c, cfg: cfg, turn: make(chan struct{}, 1), seq: cfg.FirstSeq, pending: map[*shipment]bool{}}
 }
 
-// Source returns the name under which the Producer's events are known. A fresh
-// name changes for later batches if the cluster is given more logs: see [Client.Spread].
-func (p *Producer) Source() string {
-	if p.fresh {
-		return p.c.Spread(p.cfg.Source)
-	}
-	return p.cfg.Source
-}
+// Source returns the name under which the Producer's events are known. It never
+// changes, so a fresh name uses only the logs that the cluster had at NewProducer: see [Client.Spread].
+func (p *Producer) Source() string { return p.cfg.Source }
 
 // Produce gives events the next seqs and queues them. It blocks only while the
 // Client's buffer is full. If it returns an error it took none of them.
@@ -210,7 +207,7 @@ func (p *Producer) sendAndUnlock() {
 	}
 	p.linger.Stop()
 	settle := func(ack Ack, err error) { p.settle(s, ack, err) }
-	if err := p.c.SendEachAsync(context.Background(), Batch{Source: p.Source(), FirstSeq: p.seq, Events: p.events}, settle); err != nil {
+	if err := p.c.SendEachAsync(context.Background(), Batch{Source: p.cfg.Source, FirstSeq: p.seq, Events: p.events}, settle); err != nil {
 		settle(Ack{}, err)
 	}
 	p.seq, p.events, p.open = p.seq+uint64(len(p.events)), p.events[:0], nil

@@ -22,7 +22,7 @@ None of the others was built. Each was given up on paper.
 
 So `ShardOf` is still a pure function of the identity and the founding. No state moves and nothing is agreed: a stale client, gateway or disk can only be refused.
 
-**The price is that a name must change.** A `Producer` with a fresh name does that by itself between two batches. The Kafka source, `send` and programs with names of their own stay on the founding logs until someone tags them, at a point where nothing will be resent.
+**The price is that a name must change.** A `Producer` with a fresh name takes the tag when it is made. It first did so between two batches, and a program that replayed its events under `Source()` then counted some twice. The Kafka source, `send` and programs with names of their own stay on the founding logs until someone tags them, at a point where nothing will be resent.
 A cluster that is fed mostly from Kafka gains nothing by itself.
 
 The tag was first `#shards=20`. A user's source could already have that, and would have changed its log at the upgrade. It now has twelve random letters.

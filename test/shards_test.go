@@ -40,13 +40,23 @@ func TestLogShardsAreAddedUnderLoad(t *testing.T) {
 	contains(t, fmt.Sprint(post(c.any(east)+"/v1/events", early, new(ack))), "400 invalid", "the cluster has 2")
 	lasting := c.dialEast()
 	producer := lasting.NewProducer(client.ProducerConfig{})
+	kept := producer.Source()
 
 	load := c.startLoad(l, everyday, regions...)
 	sender := c.addShards(4)
 	fails(t, "can only rise", "settings", "set", "--total-shards", "3", "--dir", c.dir)
-	eventually(t, "a running producer spreads its events", func() error {
-		return unless(strings.HasSuffix(producer.Source(), spreadTag(4)) && lasting.Shards() == 2, "its source is %q", producer.Source())
+	eventually(t, "a running client's new producers spread their events", func() error {
+		source := lasting.NewProducer(client.ProducerConfig{}).Source()
+		return unless(strings.HasSuffix(source, spreadTag(4)) && lasting.Shards() == 2, "a source is %q", source)
 	})
+	ride := shiftedRide(cells[0], 1, 0)
+	for duplicates, p := range []*client.Producer{producer, lasting.NewProducer(client.ProducerConfig{Source: kept})} {
+		receipt, err := p.Produce(t.Context(), ride)
+		must(t, err)
+		got, err := receipt.Wait(t.Context())
+		must(t, unless(err == nil && int(got.Duplicates) == duplicates, "a producer's event, or its replay under the producer's name, got %+v, %v", got, err))
+		l.record(ack{CommitMs: int64(got.Commit)}, batch{kept, 0, []event{{TimeMs: int64(ride.Time), Cell: cells[0], Kind: "RIDE_REQUEST", Actor: 1}}})
+	}
 
 	c.Cut()
 	spread := spreadCopies(sender, randomBatch(3, cells...))

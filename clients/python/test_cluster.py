@@ -311,18 +311,20 @@ class ClusterTest(unittest.TestCase):
 
     def test_with_added_shards_a_fresh_producer_spreads_its_events(self):
         cell, client = "892a100d2d7ffff", self.connect("east")
-        fresh, named = Producer(client), Producer(client, source="named")
-        fresh.produce(**request(cell, 0))
+        running, events = Producer(client), [request(cell, 0), request(cell, 1)]
+        running.produce(**events[0])
         command("settings", "set", "--total-shards", "5")
         deadline = time.monotonic() + PATIENCE
         while client.spread("a") == "a":
             self.assertLess(time.monotonic(), deadline)
             time.sleep(0.2)
             client._learn_routes()
-        fresh.flush()
-        for producer in fresh, named:
-            producer.produce(**request(cell, 1))
-        self.assertEqual((fresh.flush().accepted, named.flush().accepted), (2, 1))
+        running.flush()
+        fresh, named = Producer(client), Producer(client, source="named")
+        for producer in running, fresh, named:
+            producer.produce(**events[1])
+        self.assertEqual([producer.flush().accepted for producer in (running, fresh, named)], [2, 1, 1])
+        self.assertEqual(client.send(running.source, 0, events).duplicates, 2)
         self.assertRegex(fresh.source, "~5shards-")
         self.assertEqual(named.source, "named")
 

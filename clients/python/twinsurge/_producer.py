@@ -4,7 +4,7 @@ import numbers
 import re
 import secrets
 
-from ._client import _MAX_EVENTS, Ack, _whole
+from ._client import _MAX_EVENTS, Ack, Client, _whole
 from ._nodes import Error
 from ._process import this_process
 
@@ -18,7 +18,7 @@ class Producer:
 
     Leave source out for a fresh name, which can never clash. Give it, with
     first_seq, only if a restart will produce the same events in the same order.
-    A fresh name changes for later batches if the cluster is given more logs: see Client.spread.
+    A fresh name uses the logs that the cluster has when the Producer is made: see Client.spread.
     Nothing is sent in the background: call flush, or use "with".
 
     An event that is refused, as "too_old" or "invalid" for example, costs only itself.
@@ -33,7 +33,7 @@ class Producer:
     """
 
     def __init__(self, client, *, source_prefix="", source=None, first_seq=0, batch_events=1000):
-        self.source = self._stem = source_prefix + (source or secrets.token_hex(16))
+        self.source = source_prefix + source if source else _fresh_name(client, source_prefix)
         self._prefix, self._named, self._process = source_prefix, bool(source), this_process()
         self._client, self._batch_events = client, min(batch_events, _MAX_EVENTS)
         self._first_seq, self._produced = _whole(first_seq), 0
@@ -45,7 +45,7 @@ class Producer:
         """Takes the fields of one event, and flushes if the batch is full."""
         if self._process != this_process():
             self._leave_parent()
-        self._open = self._open or self._new_batch()
+        self._open = self._open or _Batch(self.source, self._first_seq + self._produced, self._produced)
         self._open.events.append(event)
         self._produced += 1
         if len(self._open.events) + sum(len(places) for _, places in self._unsettled) >= self._batch_events:
@@ -61,16 +61,11 @@ class Producer:
             raise _summary(refused)
         return self._ack
 
-    def _new_batch(self) -> "_Batch":
-        if not self._named:
-            self.source = self._client.spread(self._stem)
-        return _Batch(self.source, self._first_seq + self._produced, self._produced)
-
     def _leave_parent(self):
         if self._named:
             raise RuntimeError(f"the source {self.source!r} is the parent process's: make a Producer after the fork, with a source of its own")
         self._close_batch()
-        self._stem, self._process = self._prefix + secrets.token_hex(16), this_process()
+        self.source, self._process = _fresh_name(self._client, self._prefix), this_process()
 
     def _close_batch(self):
         if self._open:
@@ -101,6 +96,10 @@ class Producer:
 
     def __exit__(self, *_):
         self.flush()
+
+
+def _fresh_name(client: Client, prefix: str) -> str:
+    return client.spread(prefix + secrets.token_hex(16))
 
 
 class _Batch:
