@@ -103,7 +103,7 @@ func (h *Dispatcher) repeat(id uint64, deadline time.Duration) {
 		return
 	}
 	for s, done := range e.done {
-		if done && !e.optional[s] {
+		if done && !e.optional[s] || s >= len(h.view.Local.Shards) { // a later plan may lack an added log for a while
 			continue
 		}
 		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, LatestDisks: e.Order.LatestDisks, Planned: h.view.Local.LogNodes(event.Shard(s))}
