@@ -186,6 +186,14 @@ Every copy of some ranges has counted entries that a log then lost. Those of the
 events that were resent count twice: in the windows for 15 minutes, and in the totals for good.
 `
 
+// riskOfAbandoning is for logs that wait. The order is repeated once they run, and --lost-entries then accepts strayed copies too.
+func riskOfAbandoning(status *apiv1.Status, lostEntries bool) string {
+	if lostEntries && slices.ContainsFunc(status.Shards, (*apiv1.ShardStatus).GetOnlyStrayed) {
+		return abandonRisk + "\n" + strayedRisk
+	}
+	return abandonRisk
+}
+
 func newAbandonCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "abandon [NODE...]",
@@ -225,7 +233,7 @@ func newAbandonCommand() *cobra.Command {
 		if err := survivors.ConfirmSilent(ctx, status, nodes); err != nil {
 			return err
 		}
-		risk := fmt.Sprintf("Log shards %v of %s are waiting for %s.\n\n%s", shards, region, names, abandonRisk)
+		risk := fmt.Sprintf("Log shards %v of %s are waiting for %s.\n\n%s", shards, region, names, riskOfAbandoning(status, *lostEntries))
 		if twinAnswered, err := cluster.ConfirmStopped(ctx, region, status, shards); err != nil {
 			return err
 		} else if !twinAnswered {
