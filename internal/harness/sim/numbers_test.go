@@ -139,3 +139,35 @@ func TestDisksFromBeforeARestoreRenameNothing(t *testing.T) {
 		}
 	})
 }
+
+// No restore has taken the declarations back, so their numbers mean the same on those disks.
+func TestDisksFromBeforeARebuildKeepTheEventsOfSignalsAndProducts(t *testing.T) {
+	scenario(t, 2, calmRegions(3, 1), func(r *run, east, west *region) {
+		west.declareBoth("eta")
+		r.pass(time.Second)
+		putBack := west.copyDisks()
+		r.await(r.unhealthy)
+		loseRegion(west, 0)()
+		r.await(func() error {
+			if !west.established {
+				return errors.New("the west is being rebuilt")
+			}
+			return nil
+		})
+		r.disorder()
+		west.spared = true
+		heal := cutRegions(east, 0)
+		putBack()
+		r.pass(15 * time.Second)
+		west.resume(resumeOrder)
+		cell := west.useNumbers(0)
+		heal()
+		r.pass(15 * time.Second)
+		var got replica.Reading
+		if err := east.find(east.replicasOf(cell)[0]).State.Read(cell, r.Now().Second(), &got); err != nil || len(slices.Collect(got.Signals.All)) != 1 {
+			r.fail(fmt.Errorf("the east lacks the event that the west acknowledged (%v)", err))
+		}
+		west.spared = false
+		west.startedOver = true
+	})
+}
