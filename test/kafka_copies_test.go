@@ -108,6 +108,20 @@ func TestAMirrorUnderAnotherIdentityIsRefusedBeforeItCounts(t *testing.T) {
 				return unless(false, "%d of %d records are accepted", accepted, k.written)
 			})
 		},
+		"it begins to feed a topic that is being read, and both readers are in step": func(t *testing.T) {
+			k := newCopied(t, c)
+			first := k.source(k.right...)
+			k.add(1, time.Now().Add(-time.Minute), false)
+			k.readBy(k.written, first)
+			for _, age := range []time.Duration{2 * time.Minute, time.Minute} {
+				at := time.Now().Add(-age)
+				own := fmt.Appendf(nil, `{"at": %d, "cell": %q, "id": 1000000}`, at.UnixMilli(), k.cell)
+				must(t, k.producers[1].ProduceSync(t.Context(), &kgo.Record{Topic: k.mirror.topic, Value: own, Timestamp: at}).FirstErr())
+			}
+			second := k.mirror.source(k.wrong...)
+			second.reports(`records_total\{outcome="accepted"`, 2)
+			k.flowsUntilRefused(first, second)
+		},
 		"it is first read in a cut, whose records count twice": func(t *testing.T) {
 			k := newCopied(t, startCluster(t))
 			first := k.source(k.right...)

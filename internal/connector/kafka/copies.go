@@ -27,11 +27,15 @@ func (s *session) claimRecords(ctx context.Context, d *decoded) error {
 	if s.samples == nil {
 		return nil
 	}
-	samples := append(s.firsts(s.samples, d), s.samples.takeLasts(time.Now().Truncate(bucketLength))...)
+	picked := append(s.firsts(s.samples, d), s.samples.takeLasts(time.Now().Truncate(bucketLength))...)
+	samples := slices.Concat(picked, s.samples.takeRepeats())
 	if len(samples) == 0 {
 		return nil
 	}
 	standing, err := s.vet(ctx, samples)
+	if vetted, _ := s.standings(); standing.Content == vetted.Content { // a group that began in a cut is the one to stop, and is vetted again
+		s.samples.repeatLater(picked)
+	}
 	if err == nil {
 		_, err = s.unclaimed(ctx, samples)
 	}

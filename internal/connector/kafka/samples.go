@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -32,6 +33,9 @@ type sample struct {
 type sampler struct {
 	seen  map[bucket]bool
 	lasts map[int32]last // by partition
+
+	repeats   []sample // see repeatLater
+	repeatsAt time.Time
 }
 
 type bucket struct {
@@ -96,6 +100,29 @@ func (m *sampler) takeLasts(since time.Time) (samples []sample) {
 		}
 	}
 	return samples
+}
+
+// repeatLater has samples claimed once more, as other content and after a random wait. Two readers that are
+// in step can each make every first claim before the other's has arrived, and would never notice each other.
+func (m *sampler) repeatLater(samples []sample) {
+	if len(m.repeats) == 0 {
+		m.repeatsAt = time.Now().Add(rand.N(bucketLength))
+	}
+	for _, repeat := range samples {
+		repeat.claims = slices.Clone(repeat.claims)
+		for i := range repeat.claims {
+			repeat.claims[i].Content += " again"
+		}
+		m.repeats = append(m.repeats, repeat)
+	}
+}
+
+func (m *sampler) takeRepeats() (due []sample) {
+	if time.Now().After(m.repeatsAt) {
+		due = m.repeats
+		m.repeats = nil
+	}
+	return due
 }
 
 // sampleOf has the kind and cell in a claim's content, since another mapping may rightly make other events of the same record.

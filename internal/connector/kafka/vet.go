@@ -30,9 +30,7 @@ const (
 // of the other reader, so its own first samples are not enough. It is vetted before it first sends, and again if that was in a cut.
 // The standing that vet returns is to be stored with each claim, and so lasts as long as the group's events can be sent again.
 func (s *session) vet(ctx context.Context, samples []sample) (standing stored.Claim, _ error) {
-	reader := fmt.Sprintf("%q %q %q %q", s.life.stamp(), s.Topic, s.group, schemeOf(s.decoder.Mapping))
-	vetted := s.claimOf("vetted " + reader)
-	provisional := s.claimOf("vetted in a cut " + reader)
+	vetted, provisional := s.standings()
 	if made, err := vetted.Made(ctx, s.Cluster); made || err != nil {
 		return vetted, err
 	}
@@ -68,6 +66,11 @@ func (s *session) vet(ctx context.Context, samples []sample) (standing stored.Cl
 		return provisional, err
 	}
 	return vetted, err
+}
+
+func (s *session) standings() (vetted, provisional stored.Claim) {
+	reader := fmt.Sprintf("%q %q %q %q", s.life.stamp(), s.Topic, s.group, schemeOf(s.decoder.Mapping))
+	return s.claimOf("vetted " + reader), s.claimOf("vetted in a cut " + reader)
 }
 
 // ownScheme is announced by every connector, so that a group need look for no copies while all have one scheme.
