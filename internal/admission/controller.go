@@ -66,6 +66,8 @@ type Controller struct {
 	sampled, probed       observation
 	probes                meanDelay // since the last sample
 	probing               bool
+	gap                   time.Duration // before the probe that is out
+	copedFor              time.Duration
 	batchedAt, probeUntil time.Time
 	backgroundSlots       int
 	starved               int // samples in a row

@@ -12,7 +12,7 @@ import (
 const (
 	// An overloaded node accepts one connection for each core in acceptRest, and at most one for each
 	// readsPerConnection that reads may spend. But it accepts one in longestAcceptGap.
-	acceptRest, readsPerConnection, longestAcceptGap = time.Millisecond, requestCost, 2 * time.Millisecond
+	acceptRest, readsPerConnection, longestAcceptGap = time.Millisecond, requestCost, 10 * time.Millisecond
 	// The kernel keeps as many connections as are accepted in backlogSpan.
 	backlogSpan = briefHold
 )

@@ -16,6 +16,8 @@ const (
 	// While a limit holds or may soon be needed, and for probeFor after, the delay is probed every probeGap.
 	probeGap = 3 * time.Millisecond
 	probeFor = 2 * timing.Poll
+	// Under a limit, a node that has little CPU leaves workPerProbe of its time between two probes, but no more than longestProbeGap.
+	workPerProbe, longestProbeGap = 1500 * time.Microsecond, 20 * time.Millisecond
 	// While some reads are refused, the others start up to batchGap apart, in batches too small to be a delay themselves.
 	// Those of a batch share their calls to other nodes and their quorum read.
 	batchGap = 18 * time.Millisecond
@@ -80,9 +82,9 @@ func (c *Controller) advance(o *observation, delay time.Duration) (reads, writes
 // meanDelay weighs each probe by the time that it stands for, since a late one has kept others from being made.
 type meanDelay struct{ weighted, span float64 }
 
-func (m *meanDelay) add(delay time.Duration) {
-	m.weighted += float64(delay) * float64(delay+probeGap)
-	m.span += float64(delay + probeGap)
+func (m *meanDelay) add(delay, gap time.Duration) {
+	m.weighted += float64(delay) * float64(delay+gap)
+	m.span += float64(delay + gap)
 }
 
 // Observe takes a sample.
@@ -92,12 +94,16 @@ func (c *Controller) Observe(s Sample) {
 	reads, writes, period := c.advance(&c.sampled, s.Delay)
 	period = max(period, timing.Beat)
 	if c.probes.span > float64(period/2) { // one probe is too noisy to steer by
-		c.probes.add(s.Delay)
+		c.probes.add(s.Delay, c.gap)
 		s.Delay = time.Duration(c.probes.weighted / c.probes.span)
 	}
 	c.probes = meanDelay{}
 	c.delay += (min(s.Delay, timing.Poll) - c.delay) / delaySamples
-	c.writeLimit.observe(s, writes, period)
+	forWrites := s
+	if c.readLimit.limit > 0 { // reads get the time to give way first
+		forWrites.Delay = min(s.Delay, c.delay)
+	}
+	c.writeLimit.observe(forWrites, writes, period)
 	c.readLimit.observe(s, reads, period, s.Lagging || c.writeLimit.binding(), c.Sensors.Busy)
 	c.backoff.observe(reads, period)
 	c.held.observe(c.readLimit.refused > 0, s.Connections, period)
@@ -105,7 +111,7 @@ func (c *Controller) Observe(s Sample) {
 		c.starved = 0
 	}
 	if c.starved > 0 || c.writeLimit.limit > 0 {
-		c.startProbing()
+		c.startProbing(c.readLimit.spent)
 	}
 
 	if c.judge(); c.Overloaded() {
@@ -114,6 +120,9 @@ func (c *Controller) Observe(s Sample) {
 		c.backgroundSlots++
 	}
 	c.Background.resize(c.backgroundSlots)
+	if c.copedFor += period; !c.readLimit.binding() || s.Lagging || c.delay > 2*readDelay {
+		c.copedFor = 0
+	}
 	maps.DeleteFunc(c.debts, func(_ Flow, d debt) bool { return c.sampled.at.Sub(d.paidAt) > settling })
 }
 
@@ -131,24 +140,36 @@ func (c *Controller) watchReads() {
 	defer c.mu.Unlock()
 	switch r := &c.readLimit; {
 	case c.probing:
-		if out := time.Since(c.probed.at); r.limit == 0 && r.start(out-probeGap) {
+		if out := time.Since(c.probed.at); r.limit == 0 && r.start(out-c.gap) {
 			c.reads.pace(r.limit, -worth(r.floor, out), false) // the probe will earn what has been spent already
 		}
 	case c.reads.total().since(c.sampled.reads).spent > worth(r.floor, time.Since(c.sampled.at)+startExcess)+watchStep:
 		r.excess = readDelay // one late probe will do
-		c.startProbing()
-		r.recent = max(r.recent, r.floor)
+		c.startProbing(max(r.spent, r.floor))
 	}
 }
 
-func (c *Controller) startProbing() {
+// startProbing takes the present rate of reads, as far as it is known.
+func (c *Controller) startProbing(reads float64) {
 	c.probeUntil = time.Now().Add(probeFor)
 	if !c.probing {
 		c.probing = true
 		c.advance(&c.probed, 0)
-		c.readLimit.recent = c.readLimit.spent
-		c.Sensors.Probe(probeGap, c.onProbe)
+		c.readLimit.recent = reads
+		c.probe()
 	}
+}
+
+func (c *Controller) probe() {
+	switch r := &c.readLimit; {
+	case r.limit > 0:
+		c.gap = min(max(time.Duration(float64(workPerProbe)/max(r.used, leastRate)), probeGap), longestProbeGap)
+	case r.recent >= r.floor:
+		c.gap = probeGap
+	default:
+		c.gap = longestProbeGap
+	}
+	c.Sensors.Probe(c.gap, c.onProbe)
 }
 
 // onProbe is the pacers' clock: requests that wait start only once the node has got round to a probe.
@@ -156,13 +177,13 @@ func (c *Controller) onProbe(delay time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	reads, _, period := c.advance(&c.probed, delay)
-	c.probes.add(delay)
+	c.probes.add(delay, c.gap)
 	c.writes.pace(c.writeLimit.limit, worth(c.writeLimit.limit, period), true)
 	r := &c.readLimit
 	reads.spent += r.released
 	r.steer(delay, reads, period)
 	// Time in which the node was late earns only the floor, or each delay would end in a burst.
-	onTime := min(period, probeGap+readDelay)
+	onTime := min(period, c.gap+readDelay)
 	r.released = c.held.release(r.limit > 0, worth(max(r.limit, refusalsShare*r.used), onTime))
 	gathered := c.probed.at.Sub(c.batchedAt)
 	due := r.refused == 0 || gathered >= batchGap || worth(r.limit, gathered) >= worth(r.cores, readDelay/2)
@@ -175,7 +196,7 @@ func (c *Controller) onProbe(delay time.Duration) {
 		c.probeUntil = c.probed.at.Add(probeFor)
 	}
 	if c.probed.at.Before(c.probeUntil) {
-		c.Sensors.Probe(probeGap, c.onProbe)
+		c.probe()
 	} else {
 		c.probing = false
 		r.excess = 0
@@ -187,6 +208,23 @@ func (c *Controller) Limits() (delay time.Duration, reads, writes float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.delay, c.readLimit.limit, c.writeLimit.limit
+}
+
+// DelayOfEvents returns the recent delay, or zero while reads are being refused: those must give way to it before events do.
+func (c *Controller) DelayOfEvents() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.readLimit.refused > 0 {
+		return 0
+	}
+	return c.delay
+}
+
+// Coping reports whether the node has too many reads, and has stayed on time by limiting them.
+func (c *Controller) Coping() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.copedFor >= settling/2
 }
 
 // Overloaded reports whether the node is starved of CPU, or is pacing requests so as not to be. Work that can wait should then.

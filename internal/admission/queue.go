@@ -19,7 +19,8 @@ const (
 	Resumed    Priority = iota // it was let in before, so it is never refused
 	Relayed                    // another node let it in, and refusing it wastes what it cost there
 	SharedRead                 // a SmallRead of the Go client, which may stand for many, and isn't repeated at once
-	SmallRead                  // a read of a few cells, which shouldn't wait behind one of hundreds
+	SmallRead                  // a read of one cell, which shouldn't wait behind one of hundreds
+	ListRead                   // a read of a few cells. It costs little more than one of one, so a flood of those mustn't shut it out.
 	Read
 	Stream // a write of a watch or a mirror
 	Write
@@ -27,7 +28,7 @@ const (
 	priorities
 )
 
-var weights = [priorities]time.Duration{Resumed: 1, Relayed: 16, Write: 16, SharedRead: 8, SmallRead: 8, Read: 1, Stream: 1, Control: 1}
+var weights = [priorities]time.Duration{Resumed: 1, Relayed: 16, Write: 16, SharedRead: 8, SmallRead: 8, ListRead: 8, Read: 1, Stream: 1, Control: 1}
 
 const (
 	// timeSlice is how much work a slot does before it lets the rest of the node run.

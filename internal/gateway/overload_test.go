@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -212,6 +213,25 @@ func TestAnOverloadedNodeShedsReadsBeforeTheyCostAnythingAndTakesWrites(t *testi
 			}
 		})
 	}
+}
+
+func TestAFloodOfSingleReadsDoesNotShutOutShortListsFromTheSameAddress(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		n := newWorld(t).nodes[0][1]
+		starve(t, n)
+		var asking sync.WaitGroup
+		for i := range 3000 {
+			asking.Go(func() { n.from(t.Context(), greedy, "/v1/cells/"+testCell.String(), nil) })
+			if time.Sleep(time.Millisecond); i%150 == 149 {
+				asking.Go(func() {
+					if res := n.from(t.Context(), greedy, "/v1/cells:read", strings.NewReader(`{"cells":["`+testCell.String()+`"]}`)); res.Code != http.StatusOK {
+						t.Errorf("%d %s", res.Code, res.Body)
+					}
+				})
+			}
+		}
+		asking.Wait()
+	})
 }
 
 func TestAReadThatIsShedUnparsedIsRefusedLikeAnyOther(t *testing.T) {

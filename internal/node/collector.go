@@ -23,7 +23,8 @@ const (
 // allows for garbage. They cost it nothing to trace, yet it would set as much
 // memory aside again, and so double what an hour of batches takes.
 //
-// It also makes collections rarer in an overload. With no core idle, each one holds up the acks for 100 ms or so.
+// It also makes collections rarer while the node copes with too many reads. With no core idle, each one holds up the acks for 100 ms or so.
+// A node that starves gets no such room, since new pages cost more CPU than collecting does.
 func (n *node) steerCollector(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)

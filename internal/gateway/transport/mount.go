@@ -123,7 +123,8 @@ func (p *Port) connectOptions(method protoreflect.MethodDescriptor) connect.Hand
 }
 
 func (p *Port) newDoor(method protoreflect.MethodDescriptor, need security.Scope, priority admission.Priority) *door {
-	d := &door{p, need, priority, method.IsStreamingServer(), schema.MaxReadBytes, p.meters.observer(string(method.Name()), !method.IsStreamingServer()), !namesCells(method)}
+	d := &door{p, need, priority, method.IsStreamingServer(), schema.MaxReadBytes, p.meters.observer(string(method.Name()), !method.IsStreamingServer()), !namesCells(method),
+		method.Input().Fields().ByName("cell") != nil}
 	if need == security.Write {
 		d.bodyLimit = schema.MaxSendBytes
 	}

@@ -78,6 +78,7 @@ type door struct {
 	bodyLimit int
 	observe   func(start time.Time, refused *refusal.Error)
 	large     bool // its work is great however short its request, as that names no cells
+	single    bool // its request names one cell
 }
 
 // admit starts a visit, which must be ended even if it is refused, and returns
@@ -191,6 +192,8 @@ func (v *Visit) flow() admission.Flow {
 		return admission.Flow{Client: v.Client, Priority: v.priority}
 	case v.Routed:
 		return admission.Flow{Client: v.Client, Priority: admission.SharedRead}
+	case !v.single:
+		return admission.Flow{Client: v.Client, Priority: admission.ListRead}
 	}
 	return admission.Flow{Client: v.Client, Priority: admission.SmallRead}
 }
