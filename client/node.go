@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -90,6 +91,7 @@ func (c *Client) ping(ctx context.Context, url string) error {
 		return err
 	}
 	defer resp.Body.Close()
+	io.CopyN(io.Discard, resp.Body, 1<<10) // an unread body would close the connection, and a slow node is pinged ten times a second
 	if resp.StatusCode != http.StatusOK {
 		return errors.New(resp.Status)
 	}

@@ -13,6 +13,8 @@ const (
 	// An overloaded node accepts one connection for each core in acceptRest, and at most one for each
 	// readsPerConnection that reads may spend. But it accepts one in longestAcceptGap.
 	acceptRest, readsPerConnection, longestAcceptGap = time.Millisecond, requestCost, 10 * time.Millisecond
+	// Senders need new connections too, so for this purpose reads always have leastAcceptShare of the node's CPU time.
+	leastAcceptShare = 0.12
 	// The kernel keeps as many connections as are accepted in backlogSpan.
 	backlogSpan = briefHold
 )
@@ -44,8 +46,10 @@ func (c *Controller) acceptGap() time.Duration {
 		return 0
 	}
 	gap := acceptRest / time.Duration(c.cores)
-	if _, reads, _ := c.Limits(); reads > 0 {
-		gap = max(gap, time.Duration(float64(readsPerConnection)/reads))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r := &c.readLimit; r.limit > 0 {
+		gap = max(gap, time.Duration(float64(readsPerConnection)/max(r.limit, leastAcceptShare*r.used)))
 	}
 	return min(gap, longestAcceptGap)
 }
