@@ -84,9 +84,11 @@ func New(cfg Config, now time.Duration) *Planner {
 }
 
 // Pace is the least time between one node's reports, and between plans. It
-// grows with the region, so that the planner's message rate does not.
+// grows with the region, so that the planner's message rate does not: 100 a second
+// while its node may have other work, and 333 in the largest regions.
 func Pace(members int) time.Duration {
-	return max(timing.Heartbeat, time.Duration(members)*3*time.Millisecond)
+	each := time.Duration(members) * time.Millisecond
+	return max(timing.Heartbeat, min(10*each, timing.Report), 3*each)
 }
 
 // Interval is the time between one node's reports while nothing is moving.

@@ -74,7 +74,7 @@ func (r *round) openWindow(groups []*group) {
 }
 
 // widestWindow is wholeWindow unless most nodes are new. Each new node that copies costs its sources
-// messages and calls, so three founders can't feed dozens at once. The logs go first, which frees the founders for the ranges.
+// messages and calls, so three founders can't feed dozens at once. Logs have few replicas, so all may move.
 func (r *round) widestWindow() float64 {
 	publishers := map[string]bool{}
 	for _, g := range r.current.Ranges {
@@ -83,7 +83,7 @@ func (r *round) widestWindow() float64 {
 		}
 	}
 	established := float64(len(publishers)) / float64(max(min(len(r.open), len(r.current.Ranges)), 1))
-	return max(wholeWindow*min(2*established, 1), leastWindow)
+	return logsCost + min(max(2*established, leastWindow), 1)
 }
 
 // admits lets a first placement through, which copies nothing, and a copy of what is on one disk, which can't wait.

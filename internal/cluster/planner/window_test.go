@@ -246,7 +246,7 @@ func TestThreeFoundersFeedOnlyAFewOfManyNewNodesAtFirst(t *testing.T) {
 	for len(Moves(w.plan)) == 0 {
 		w.step()
 	}
-	if moves := Moves(w.plan); len(moves) > len(w.plan.Shards) {
+	if moves := Moves(w.plan); len(moves) > len(w.plan.Ranges)/4 {
 		t.Errorf("%d moves began at once", len(moves))
 	}
 	w.settle(3 * time.Minute)
