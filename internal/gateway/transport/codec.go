@@ -65,7 +65,8 @@ func (protoCodec) MarshalAppend(dst []byte, m any) ([]byte, error) {
 	if e, ok := m.(*encoded); ok {
 		return e.appendTo(dst)
 	}
-	return proto.MarshalOptions{}.MarshalAppend(dst, m.(proto.Message))
+	answer := m.(proto.Message)
+	return express.AppendAnswer(dst, answer, express.AnswerSize(answer))
 }
 
 func (c protoCodec) Unmarshal(data []byte, into any) error {
@@ -85,7 +86,7 @@ func (d decoder) proto(data []byte, m proto.Message) error {
 	if isSend && oversizedProto(data) {
 		return schema.ErrTooManyEvents
 	}
-	if proto.Unmarshal(data, m) != nil {
+	if quick.Unmarshal(data, m) != nil {
 		return errUndecodable
 	}
 	if refused := schema.KnownFields(m.ProtoReflect()); refused != nil {

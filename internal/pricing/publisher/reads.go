@@ -51,6 +51,11 @@ func (p *Publisher) Multipliers(cells []event.Cell, answer func(i int, _ board.P
 		p.with(id, func(r *priced, locked replica.Locked) {
 			served = true
 			tenure, books := p.Leases.Tenure(id, r.load), p.latestBooks().neededBy(r)
+			if tenure.Term != 0 && len(same) > 1 {
+				cell := func(i int) event.Cell { return cells[uint32(same[i])] }
+				r.Prefetch(len(same), cell)
+				locked.Windows().PrefetchDistinct(len(same), cell)
+			}
 			var at instant
 			for _, key := range same {
 				got, err := p.multiplier(id, r, locked, tenure, &books, &at, cells[uint32(key)])
@@ -141,6 +146,9 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 		out.Cap = heldBy
 	case out.Value == goal:
 	case out.Value <= ceiling && (p.standsStill(r, tenure) || !p.worthAWait(r, checkedAt, out.Watermark, inTerm) && !p.worthItsDate(r, cell, checkedAt, next)):
+		out.Watermark = min(out.Watermark, checkedAt)
+		r.waits.noteTurn(p.env.Uptime())
+	case out.Value <= ceiling && !r.waits.allow(p.env.Uptime()):
 		out.Watermark = min(out.Watermark, checkedAt)
 	default: // the holder's next step is a moment away, and spares the reader a partial answer, or one above a cap
 		return board.Publication{}, errNoLease

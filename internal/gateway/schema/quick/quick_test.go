@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -119,6 +120,24 @@ func FuzzProto(f *testing.F) {
 	})
 }
 
+func FuzzUnmarshal(f *testing.F) {
+	const name = "892a100d2c3ffff"
+	data, _ := proto.Marshal(&apiv1.ReadCellsRequest{Cells: []string{name, name, "1,2", name}, WindowEndMs: 5, Product: "xl"})
+	for i := range data {
+		f.Add(data[:i+1])
+		f.Add(slices.Replace(slices.Clone(data), i, i+1, data[i]^0x80))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, got := range []proto.Message{new(apiv1.ReadCellsRequest), new(apiv1.ReadMultipliersRequest)} {
+			want := proto.Clone(got)
+			ok, wanted := Unmarshal(data, got) == nil, proto.Unmarshal(data, want) == nil
+			if ok != wanted || ok && !proto.Equal(got, want) {
+				t.Errorf("got %v, %v; want %v, %v", got, ok, want, wanted)
+			}
+		}
+	})
+}
+
 // fill gives every field a value of its own, so that one that the schema gains can't be left out unnoticed.
 func fill(m protoreflect.Message, n *int) {
 	for i := range m.Descriptor().Fields().Len() {
@@ -197,7 +216,11 @@ func TestAnswersAreWrittenAsProtojsonWould(t *testing.T) {
 }
 
 func BenchmarkDecode500(b *testing.B) {
-	text := `{"batches":[{"source":"a","events":[` + strings.Repeat(good+",", 499) + good + `]}]}`
+	events := make([]string, 500)
+	for i := range events {
+		events[i] = strings.NewReplacer("42", strconv.Itoa(i*i*i), "RIDE_REQUEST", apiv1.Kind(1+i*i/7%4).String()).Replace(good)
+	}
+	text := `{"batches":[{"source":"a","events":[` + strings.Join(events, ",") + `]}]}`
 	asJSON, asProto := []byte(text), encode(b, text)
 	b.Run("JSON", func(b *testing.B) {
 		for b.Loop() {
