@@ -60,9 +60,13 @@ func (r *round) judgeSlowness() {
 		return
 	}
 	limit := r.allowing(timing.Stale)
+	peers := r.open
+	if founders := r.founders(); len(founders) >= plan.Copies { // beside idle newcomers, every one of them would look slow
+		peers = founders
+	}
 	usual := func(of func(*node) time.Duration) time.Duration {
-		values := make([]time.Duration, len(r.open))
-		for i, n := range r.open {
+		values := make([]time.Duration, len(peers))
+		for i, n := range peers {
 			values[i] = of(n)
 		}
 		slices.Sort(values)

@@ -73,17 +73,35 @@ func (r *round) openWindow(groups []*group) {
 	}
 }
 
-// widestWindow is wholeWindow unless most nodes are new. Each new node that copies costs its sources
-// messages and calls, so three founders can't feed dozens at once. Logs have few replicas, so all may move.
-func (r *round) widestWindow() float64 {
-	publishers := map[string]bool{}
+// founders returns the nodes that publish ranges, if those are so few that most of the region must be new, and otherwise nil.
+func (r *round) founders() (founders []*node) {
+	const newcomersEach = 3
+	most := min(len(r.open), len(r.current.Ranges)) / (1 + newcomersEach)
 	for _, g := range r.current.Ranges {
-		if len(g.Replicas) > 0 {
-			publishers[g.Replicas[0]] = true
+		if len(g.Replicas) == 0 {
+			return nil
+		}
+		if n := r.byName[g.Replicas[0]]; n != nil && n.open && !slices.Contains(founders, n) {
+			founders = append(founders, n)
+		}
+		if len(founders) > most {
+			return nil
 		}
 	}
-	established := float64(len(publishers)) / float64(max(min(len(r.open), len(r.current.Ranges)), 1))
-	return logsCost + min(max(2*established, leastWindow), 1)
+	return founders
+}
+
+// widestWindow is wholeWindow unless most nodes are new. Each new node that copies costs its sources messages
+// and calls, which can't give way to live traffic. So a few founders feed only as many as they have room for.
+func (r *round) widestWindow() float64 {
+	founders := r.founders()
+	if founders == nil {
+		return wholeWindow
+	}
+	if spare := fullFrom - median(founders, func(n *node) float64 { return n.report.Busy }); spare > leastWindow { // which a NaN is not
+		return spare
+	}
+	return leastWindow
 }
 
 // admits lets a first placement through, which copies nothing, and a copy of what is on one disk, which can't wait.

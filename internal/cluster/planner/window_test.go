@@ -239,15 +239,23 @@ func TestReplacingADeadDomainMovesNoLeader(t *testing.T) {
 	}
 }
 
-func TestThreeFoundersFeedOnlyAFewOfManyNewNodesAtFirst(t *testing.T) {
+func TestBusyFoundersFeedFewOfManyNewNodesAndAreNotTakenToBeSlow(t *testing.T) {
 	w := newRegion(t, 3, 4, 128)
 	w.settle(time.Minute)
+	founders := slices.Collect(maps.Values(w.machines))
+	for _, m := range founders {
+		m.busy = 0.8
+		m.runDelay = 2 * Stalling
+	}
 	w.add(45)
 	for len(Moves(w.plan)) == 0 {
 		w.step()
 	}
-	if moves := Moves(w.plan); len(moves) > len(w.plan.Ranges)/4 {
-		t.Errorf("%d moves began at once", len(moves))
+	if moves := Moves(w.plan); len(moves) > 1 || w.onProbation() > 0 {
+		t.Errorf("%d moves began at once, and %d nodes are on probation", len(moves), w.onProbation())
 	}
-	w.settle(3 * time.Minute)
+	for _, m := range founders {
+		m.runDelay = 0
+	}
+	t.Log("settled after", w.settle(10*time.Minute))
 }
