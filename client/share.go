@@ -60,23 +60,26 @@ func (c *Client) prepareSharing(n *node) {
 	s.parts.OnBeat = true
 	s.ownPrices.OnBeat = true
 	s.foreignPrices.OnBeat = true
-	setCall(&s.cells, func(cells []Cell) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) })
-	setCall(&s.parts, func(cells []Cell) ([]*apiv1.Cell, error) {
+	setCall(n, &s.cells, func(cells []Cell) ([]portion[apiv1.Cell], error) { return c.readSharedCells(n, cells) })
+	setCall(n, &s.parts, func(cells []Cell) ([]*apiv1.Cell, error) {
 		ctx, cancel := context.WithTimeout(c.life, max(slowHedge, c.cfg.Patience))
 		defer cancel()
 		return c.callForCells(ctx, n, cells, true, ReadOptions{})
 	})
-	setCall(&s.ownPrices, func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
+	setCall(n, &s.ownPrices, func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
 		return c.readSharedPrices(n, cells, ownPatienceMs)
 	})
-	setCall(&s.foreignPrices, func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
+	setCall(n, &s.foreignPrices, func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
 		return c.readSharedPrices(n, cells, foreignPatienceMs)
 	})
 }
 
-func setCall[A any](q *gather.Queue[Cell, A], call func([]Cell) ([]A, error)) {
+func setCall[A any](n *node, q *gather.Queue[Cell, A], call func([]Cell) ([]A, error)) {
 	q.Call = func(cells []Cell) ([]A, error) {
 		answers, err := call(cells)
+		if err == nil {
+			n.Heard() // the readers say so too, but in a busy process they may not run until the node is suspected
+		}
 		slowIfRefused(q, len(cells), err)
 		return answers, err
 	}

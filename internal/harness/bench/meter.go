@@ -121,30 +121,32 @@ func (m *meter) record(name metric, due time.Time, took time.Duration) {
 func (m *meter) add(s sample) {
 	b := &m.buffers[rand.N(len(m.buffers))]
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.samples = append(b.samples, s); len(b.samples) == bufferedSamples {
+	b.samples = append(b.samples, s)
+	full := len(b.samples) == bufferedSamples
+	b.mu.Unlock()
+	if full {
 		m.drain(b)
 	}
 }
 
-// drain is called with the buffer's lock held.
+// drain never holds both locks, or a wait for the meter's would keep others waiting for the buffer's.
 func (m *meter) drain(b *buffer) {
+	samples := make([]sample, 0, bufferedSamples)
+	b.mu.Lock()
+	samples, b.samples = b.samples, samples
+	b.mu.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, s := range b.samples {
+	for _, s := range samples {
 		if slot := m.slotAt(s.at); slot != nil {
 			slot.add(s)
 		}
 	}
-	b.samples = b.samples[:0]
 }
 
 func (m *meter) flush() {
 	for i := range m.buffers {
-		b := &m.buffers[i]
-		b.mu.Lock()
-		m.drain(b)
-		b.mu.Unlock()
+		m.drain(&m.buffers[i])
 	}
 }
 
@@ -178,6 +180,7 @@ func (m *meter) recent(name metric, at time.Time) (p99 time.Duration) {
 	return p99
 }
 
+// export is called once nothing records any more.
 func (m *meter) export(end time.Time) []Slot {
 	m.flush()
 	m.update(end.Add(-1), func(*liveSlot) {})
