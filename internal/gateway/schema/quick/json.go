@@ -80,7 +80,7 @@ func (s *scanner) take(c byte) bool {
 
 // word takes exactly that text, if it is next. It alone skips no spaces.
 func (s *scanner) word(text string) bool {
-	if rest := s.data[s.at:]; len(rest) < len(text) || string(rest[:len(text)]) != text {
+	if len(s.data)-s.at < len(text) || string(s.data[s.at:s.at+len(text)]) != text {
 		return false
 	}
 	s.at += len(text)
@@ -117,9 +117,15 @@ func (s *scanner) signed() (int32, bool) {
 
 // digits also takes the closing quote of a number that is in quotes.
 func (s *scanner) digits(quoted bool) (n uint64, ok bool) {
-	n, count := decimal(s.data[s.at:])
-	digits := s.data[s.at : s.at+count]
-	s.at += count
+	digits := s.data[s.at:]
+	for i, c := range digits {
+		if c -= '0'; c > 9 {
+			digits = digits[:i]
+			break
+		}
+		n = n*10 + uint64(c)
+	}
+	s.at += len(digits)
 	const greatest = "18446744073709551615"
 	fits := len(digits) < len(greatest) || len(digits) == len(greatest) && string(digits) <= greatest
 	return n, fits && (len(digits) == 1 || len(digits) > 1 && digits[0] != '0') && (!quoted || s.word(`"`))
@@ -230,15 +236,15 @@ func (s *scanner) event(p *packer) bool {
 
 // eventKey returns the number of the field that is named next, or zero.
 func (s *scanner) eventKey() int {
-	switch s.peek(); { // the compiler compares up to eight bytes without a call, so the short names come first
+	switch s.peek(); {
+	case s.word(`"time_ms"`):
+		return timeField
 	case s.word(`"cell"`):
 		return cellField
 	case s.word(`"kind"`):
 		return kindField
 	case s.word(`"actor"`):
 		return actorField
-	case s.word(`"time_ms"`):
-		return timeField
 	case s.word(`"fare_cents"`), s.word(`"fareCents"`):
 		return fareField
 	case s.word(`"timeMs"`):

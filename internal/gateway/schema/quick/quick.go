@@ -78,11 +78,24 @@ func (d *draft) setSignal(name []byte, signals event.Signals) bool {
 // cellDigits is the length of every H3 cell in hex.
 const cellDigits = 15
 
+var hexValues = func() (values [256]byte) {
+	for c := range values {
+		values[c] = 0xff
+	}
+	for v := range byte(16) {
+		values["0123456789abcdef"[v]], values["0123456789ABCDEF"[v]] = v, v
+	}
+	return values
+}()
+
 func (d *draft) setCell(hex *[cellDigits]byte) bool {
-	high, highOK := eightHex(hex[:])
-	low, lowOK := eightHex(hex[cellDigits-8:]) // the two share a digit
-	d.Cell = event.Cell(high<<(4*(cellDigits-8)) | low)
-	return highOK && lowOK
+	var cell event.Cell
+	var all byte
+	for _, c := range hex {
+		cell, all = cell<<4|event.Cell(hexValues[c]), all|hexValues[c]
+	}
+	d.Cell = cell
+	return all < 16
 }
 
 // packer collects the events of one request, a batch at a time.
