@@ -69,3 +69,4 @@ The simulator's seeds from 500000000 add one to three logs in the storm.
 | Cores of 2 × 3 nodes that add no log: `bench --scale 0.03`, 12 s, in turn | 0.74, 0.55 and 0.60 before; 0.72, 0.55 and 0.61 after |
 | 2 × 6 processes on three cores, 4 → 8 logs, at 40,000 events a second | 8 s. The p99 of acks was 80 ms, and of single reads 43. The recount was right. This run found the watermarks of zero |
 | The same, 4 → 12, while other jobs shared those cores | It was slow before the order, and collapsed once that was given: acks took up to 37 s, and the command timed out. The recount was right |
+| The same again, with the cores full of jobs at idle priority | 14 s. The oldest watermark was 1.7 s, and the recount was right. The p99 of acks was 403 ms, and of prices 3.0 s; both were worst in the last seconds, after the growth |
