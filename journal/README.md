@@ -44,6 +44,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [upgrades](upgrades.md) | Why an upgrade goes a region at a time |
 | [placement](placement.md) | How one function places 3 nodes or 500 |
 | [window-of-moves](window-of-moves.md) | Why a lost domain starts few moves, and what made its return dear |
+| [rush-and-plain-reads](rush-and-plain-reads.md) | Why the Go client collapsed in the rush, and why plain clients still miss their target |
 | [reads-at-scale](reads-at-scale.md) | How many nodes read the caps without crowding one log, and why a wide read is finished or not begun |
 | [large-regions](large-regions.md) | What the throttles make of one late machine among dozens, and how wide reads share calls |
 | [catching-up](catching-up.md) | What a replay and a backlog are guaranteed, and what a partitioned domain still cost |
