@@ -27,5 +27,8 @@ Claims alone leave four ways to miss each other. So a group is vetted once, befo
 **A first start in a cut.** Take two runs with the link cut. In one, the east reads a topic and the west begins on its mirror, under another identity. In the other, the east reads nothing of those records, and the west's topic is their only source.
 The west's nodes, connector and brokers get the very same inputs in both. Promise 6 has the west take the events in the second run, so it takes them in the first, and promise 1 keeps them. Records that were claimed before the cut still refuse it.
 
+**A mirror that begins to feed a topic whose group is vetted.** A mirror is quicker than the link, so both readers claimed every first record before the other's claim had crossed. A test ran for three minutes with no refusal.
+Each sample is now claimed a second time, after a random wait of up to 10 s, and the same test ended in 13 s. What is read meanwhile counts twice. That is a price too: to wait for the twin before each first record would stall every topic of a cluster that has two schemes.
+
 **A mirror that lacks every claimed record.** The first connector tells the cluster only events, and its samples. Change the bytes of its other records, but not their events: the cluster's state is the same, and the second topic now has records of its own.
 That holds for any sample short of every record, so it is a price and not an impossibility.

@@ -197,3 +197,36 @@ Chaos's naming of old inputs as `stale` was read too: every mismatch is still a 
 
 `TestALifeThatWasNeverAdmittedCostsNoRangeItsCheckpoints` killed an override's leader, and started the abandoned nodes in the same instant. Once elections changed their timing, one of them heard that leader's last message, and rightly joined its log.
 The other then needs an abandon, which two of the four cases withhold. The nodes now start 10 ms later. Every check is as it was.
+
+## Read again, from 8a88929d
+
+By one who wrote none of them.
+
+| test or judge | verdict |
+|---|---|
+| `TestAFloodLeavesRoomForARoundOfCheckpoints` | **Weaker.** It passes only since its model makes the leader's node late. The earlier workload still lags by 2.45 s, and is marked as [FLOOD-5](bugs/FLOOD-5-no-room-for-checkpoints.md) again |
+| LOG-30's | **Its proof is too wide.** The test now asks for what it used to forbid. That is right after a reboot, but after crashes the marks tell the two runs apart. [That part](bugs/LOG-30-a-wrong-step-back-that-looks-like-a-correction.md) is open again |
+| LOG-41's | Stricter: the old script must now lose nothing, and a new one keeps the gap and the runbook's step. The assumption is a price and not an impossibility, since the node could wait for an operator in both runs |
+| The 10 ms in `TestALifeThatWasNeverAdmitted…` | Right where no operator attends: without it `refused` only waits for one. The two attended cases have their old timing back |
+| `TestAMoveAndARepairCopyTheLogWithRestsWhileTheyGain` | Follows a changed design, within the same 5 s. Nothing requires a repair to go at full speed any more, so a log may be on two disks for up to four times as long. It sets the peer's timer by hand, so no test has a busy log outrun a learner |
+| `TestACapBringsDownAPriceThatHasNoRuleToGoBy` | Right, and as exact. The drop has the inputs of the price that it lowers, so it names that one's policy. Its value, its cap and its 2 s are unchanged |
+| KAFKA-3's | Stricter for batches with `digest_each`. The old case, which has none, still passes for a duplicate: that is the assumption on identities, and the default of the API |
+| "two records share an identity and a time" | Stricter. It wants only the guilty record among the dead letters, and adds a restart and the other region |
+| The simulated operator | Right. It abandons a running node in fewer cases, and accepts strayed copies only when status asks, with no count excused. The simulator's excuses and chaos's `node_fails_in_rescale` are all narrower |
+| The replica's passive test; STATE-39's | Stricter: a more exact reason, a refusal under the lock, and 5 s for 20 |
+| `idle_power_cuts` | Stricter. The floor is about one crossing old, where it was a second |
+| `signal_price` | Right. It allows 250 ms for 1,000. Past that it has no bound in time, but the history must show the next publication, and the watermark must stay before the date |
+| `restart_under_overload`, `shuffle`, `every_disk_slow` | Stricter |
+| Admission's `machine` | Another model, with a backlog for a formula, under the same limits. It still bites: three tests fail without `watchReads`, and one if late time earns credit, which the removed test of the pacer covered. FLOOD-6's is stricter |
+| The listener's | It allows a kernel backlog of 500 for 64, as the design now keeps 250 ms of connections |
+| `TestAWideReadWastesNoNodesWorkOnAnothersRefusal` | Right with four reads for eight: a fifth may be held back by design, and the test then waited for ever. The count of parts is as exact |
+| The benchmark | No gate has changed. But `overload` now finds a lower capacity, and may lower that by up to 36%. Its excess and its baseline fall with it, so its figures don't compare with earlier ones. `rush` runs its own process with `GOGC=400` |
+
+This reading also tried to break what is new:
+
+- A running `Producer` changed its name when logs were added, so a replay under `Source()` counted twice. The name is now fixed. The two tests that wanted the change now want the replay to count once.
+- Two connectors in step [never noticed each other](mirrors.md#what-is-left-and-why).
+- A node panicked if a plan lost an added log while an order was open.
+- `region abandon NODE --lost-entries` accepted strayed copies without stating that risk.
+
+Nothing broke in 40 rosters of about a million keys against a map, with expiry and growing ids, or in 300 seeds with added logs and `digest_each` on three batches of four. Pooled answers, the parsers and the prices' watermarks were only read.

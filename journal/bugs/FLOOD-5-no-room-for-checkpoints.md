@@ -1,6 +1,8 @@
 # FLOOD-5: A flood of events leaves no room for checkpoints
 
-It was what was left of [ROW-29](ROW-29-start-of-a-flood.md) on real processes.
+**Open.** The fix below covers only a leader whose own node is late. `TestAFloodLeavesRoomForCheckpointsOnOtherNodes` shows the rest.
+
+It is what was left of [ROW-29](ROW-29-start-of-a-flood.md) on real processes.
 
 **How it shows.** `scripts/flood -both -rate 15e6 -duration 15s -v`, with six nodes on two cores. From the flood's third second the ordinary client's acks take about 100 ms.
 The flooder's intake then grows for ten seconds, until the cores are full. Acks reach 1 s, and a watermark can pass 2 s. Another run, not followed by the second, had 17% of its reads partial. [The runs](../cheap-refusals.md) have the figures.

@@ -1,6 +1,9 @@
 # LOG-30: A wrong step back that looks like a correction stops service
 
-It is now [an assumption](../../docs/guarantees.md#clocks), by the proof below. It came with the fix of [LOG-5](LOG-5-clocks-ahead-at-start.md), which was a wrong price and so the worse bug. The check against the promises found it.
+**Open.** After a reboot or a clean stop it is [an assumption](../../docs/guarantees.md#clocks), by the proof below. After crashes of the processes alone the marks show that the time did pass, but the clock is told of every leap.
+`TestAnOutageThatTheMachinesSawPassExcusesNoStepBack` in internal/log/shard shows that.
+
+It came with the fix of [LOG-5](LOG-5-clocks-ahead-at-start.md), which was a wrong price and so the worse bug. The check against the promises found it.
 
 **How it shows.** A cluster has been down for 30 s. Later, while nothing is sent, every clock steps back 25 s for 15 s. Both regions give no reads and no prices until the clocks are right, and status says why.
 A step is promised to cost only freshness (P23), and cd4a5653 served throughout. No answer is wrong, and events get `unavailable`.

@@ -51,7 +51,9 @@ func TestALifeThatWasNeverAdmittedCostsNoRangeItsCheckpoints(t *testing.T) {
 				survivor.gone = true
 				survivor.Kill()
 				east.unattended = !c.abandoned
-				r.pass(10 * ms) // a node that heard the survivor's last message would join its log, and need an operator
+				if east.unattended { // a node that heard the survivor's last message would join its log, and need an operator
+					r.pass(10 * ms)
+				}
 				startOthers()
 				r.await(east.leaderless)
 				east.unattended = false
