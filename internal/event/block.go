@@ -55,10 +55,7 @@ func soundTags(tags *column.Column, n int, all uint64) bool {
 	return bad == 0
 }
 
-var (
-	columnPool = sync.Pool{New: func() any { return new([]uint64) }}
-	bytePool   = sync.Pool{New: func() any { return new([]byte) }}
-)
+var columnPool = sync.Pool{New: func() any { return new([]uint64) }}
 
 // borrowColumns returns room for five columns of n values.
 func borrowColumns(n int) (loan *[]uint64, times, cells, tags, actors, fares []uint64) {
@@ -208,23 +205,21 @@ func openBlock(block []byte, buf *[]byte) (int, column.Reader) {
 
 // CheckBlock returns the error that DecodeBlock would.
 func CheckBlock(block []byte) error {
-	loan := bytePool.Get().(*[]byte)
-	defer bytePool.Put(loan)
-	n, r := openBlock(block, loan)
-	_, _, tags, _ := r.Next(n), r.Next(n), r.Next(n), r.Next(n)
-	if r.Bad {
+	u := unpackers.Get().(*unpacker)
+	defer u.release()
+	if !u.open(block) {
 		return ErrBadBlock
 	}
-	var withFare, allTags, allFares uint64
-	for i := range n {
-		tag := tags.At(i)
-		withFare, allTags = withFare+tag/tagHasFare&1, allTags|tag
+	var withFare, allTags uint64
+	for from := 0; from < u.n; from += chunkEvents {
+		tags := u.chunk.tags[:min(u.n-from, chunkEvents)]
+		u.tags.Unpack(tags, from)
+		for _, tag := range tags {
+			withFare += tag / tagHasFare & 1
+			allTags |= tag
+		}
 	}
-	fares := r.Next(int(withFare))
-	for i := 0; i < int(withFare) && !r.Bad; i++ {
-		allFares |= fares.At(i)
-	}
-	if r.Bad || len(r.Rest) > 0 || !soundTags(&tags, n, allTags) || allFares > math.MaxUint32 {
+	if !soundTags(&u.tags, u.n, allTags) || !u.setFares(nil, int(withFare)) {
 		return ErrBadBlock
 	}
 	return nil

@@ -143,6 +143,7 @@ func BenchmarkBlock(b *testing.B) {
 	}
 	run("encode", func() { block = AppendBlock(block[:0], events) })
 	run("decode", func() { events, _ = DecodeBlock(events[:0], block) })
+	run("check", func() { _ = CheckBlock(block) })
 	run("summarize", func() { Summarize(0, events) })
 }
 

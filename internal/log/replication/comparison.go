@@ -50,8 +50,9 @@ type match struct {
 	span *twinSpan
 }
 
-func newComparison(theirs *shardpb.Shipped) (*comparison, error) {
-	c := &comparison{theirs: theirs}
+// newComparison lists the entry's spans in the memory of spare.
+func newComparison(theirs *shardpb.Shipped, spare []twinSpan) (*comparison, error) {
+	c := &comparison{theirs: theirs, spans: spare[:0]}
 	err := ledger.EachSpan(theirs.Spans, func(s *event.Span) error {
 		c.spans = append(c.spans, twinSpan{Span: *s, key: dedupe.KeyOf(s.Source, s.FirstSeq)})
 		return nil
@@ -63,7 +64,9 @@ func newComparison(theirs *shardpb.Shipped) (*comparison, error) {
 // Only those of this log's records that are later than known can be copies of its events.
 func (rc *reconciler) prepare(theirs *shardpb.Shipped, known event.Millis) (ready bool, err error) {
 	if rc.comparison == nil || rc.comparison.theirs != theirs {
-		if rc.comparison, err = newComparison(theirs); err != nil {
+		rc.comparison, err = newComparison(theirs, rc.spareSpans)
+		rc.spareSpans = nil
+		if err != nil {
 			return false, err
 		}
 	}

@@ -22,6 +22,7 @@ type reconciler struct {
 	own        copies
 	outlines   map[outlineID]*outline // of the entries that have been read
 	comparison *comparison            // of the twin's next entry
+	spareSpans []twinSpan             // memory for the next comparison
 	work       int                    // what is left of Config.StepWork
 	busy       bool                   // the work ran out in this step
 	filling    event.Millis           // the commit time of the entry that is being filled, whose spans can't be read yet; else zero
@@ -38,6 +39,7 @@ func (rc *reconciler) beginStep() {
 func (rc *reconciler) forget() {
 	rc.own = copies{}
 	rc.outlines = nil
+	rc.spareSpans = nil
 	rc.comparison = nil
 }
 
@@ -50,6 +52,8 @@ func (rc *reconciler) reconcile(e *shardpb.Entry, merged *shardpb.Merged) {
 			rc.Applied.Add(c.spans[i].key, &c.spans[i].Span, rc.Region.Twin(), event.Millis(e.Closed))
 		}
 		merged.Fresh = c.theirs.Spans
+		clear(c.spans)
+		rc.spareSpans = c.spans
 		return
 	}
 	merged.Fresh = make([]byte, 0, len(c.theirs.Spans))

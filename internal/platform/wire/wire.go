@@ -13,14 +13,15 @@ import (
 const (
 	// leastBytes are quicker to copy than to set by reflection.
 	leastBytes = 2 << 10
-	// A field that points into data keeps all of it in memory, so it must be one part in leastShare of it.
-	leastShare = 8
+	// A field that points into data keeps all of it in memory, so it must be one part in leastShare of it,
+	// or else bulkBytes long, as the many batches in an entry that merges a backlog are.
+	leastShare, bulkBytes = 8, 16 << 10
 )
 
 // Unmarshal is proto.Unmarshal, except that m's large fields of bytes point into data. So neither may ever change.
 func Unmarshal(data []byte, m proto.Message) error {
 	proto.Reset(m)
-	return merge(data, m.ProtoReflect(), max(leastBytes, len(data)/leastShare))
+	return merge(data, m.ProtoReflect(), max(leastBytes, min(len(data)/leastShare, bulkBytes)))
 }
 
 // merge takes the fields that have at least large bytes itself, and leaves those between them to package proto.

@@ -46,3 +46,17 @@ func FuzzAgreesWithProto(f *testing.F) {
 		}
 	})
 }
+
+func TestBulkyFieldsAreSharedHoweverManyThereAre(t *testing.T) {
+	m := new(raftpb.Message)
+	for range 50 {
+		m.Entries = append(m.Entries, &raftpb.Entry{Data: bytes.Repeat([]byte{1}, 20_000)})
+	}
+	data, _ := proto.Marshal(m)
+	if err := wire.Unmarshal(data, m); err != nil {
+		t.Fatal(err)
+	}
+	if clear(data); m.Entries[25].Data[0] != 0 {
+		t.Error("a bulky field was copied")
+	}
+}
