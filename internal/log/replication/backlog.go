@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
-	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
+// BusyTarget is the share of the busiest node's cores that a backlog may fill. It is above actor.BusyEnough, since
+// every answer is partial until the backlog is merged, and since it includes the standbys' loads, which give way to reads.
+const BusyTarget = 0.9
+
 const (
-	// A backlog may keep the busiest node's cores actor.BusyEnough, have the ranges lag by lagTarget, and an entry wait
+	// A backlog may also have the ranges lag by lagTarget, and an entry wait
 	// slowCommit for its quorum. The last two show the limits that aren't the cores': one thread, a disk or the network.
 	lagTarget  = time.Duration(timing.Lagging) * time.Millisecond * 3 / 4
 	slowCommit = 50 * time.Millisecond
@@ -59,7 +62,7 @@ type strain struct {
 
 // room is 1 in an idle region, and 0 when something has reached its target.
 func (s strain) room(stall time.Duration) float64 {
-	return max(-1, 1-max(s.busy/actor.BusyEnough, float64(s.lag)/float64(lagTarget), float64(stall)/float64(slowCommit)))
+	return max(-1, 1-max(s.busy/BusyTarget, float64(s.lag)/float64(lagTarget), float64(stall)/float64(slowCommit)))
 }
 
 func (b *backlog) beat(period time.Duration, s strain) {
@@ -120,7 +123,7 @@ func (m *Merger) PaceBacklog(delay ledger.Delay) {
 	if m.backlog.draining {
 		s.busy = max(m.Readers.Busy(), m.config.Busy.Share())
 		if m.Readers.Strained(m.Tip.Pairing().GetIncarnation()) { // any faster, and the ranges would stop for their checkpoints
-			s.busy = max(s.busy, actor.BusyEnough)
+			s.busy = max(s.busy, BusyTarget)
 		}
 	}
 	m.backlog.beat(timing.Beat, s)

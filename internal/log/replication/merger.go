@@ -15,7 +15,7 @@ import (
 
 const (
 	maxMergedPerEntry = 4 << 20
-	maxQueuedBytes    = 2 * shipWindow
+	maxQueuedBytes    = widestWindow + shipWindow
 )
 
 // Config holds the node's limits on merging.

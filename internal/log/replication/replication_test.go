@@ -11,7 +11,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/ledger/ledgertest"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
-	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -227,7 +226,7 @@ func TestABacklogSoonTakesTheSpareCoresAndNoMore(t *testing.T) {
 				b.spend(1000)
 			}
 			used := b.rate / (fits * live)
-			reports = append(reports[1:], liveShare+(actor.BusyEnough-liveShare)*used)
+			reports = append(reports[1:], liveShare+(BusyTarget-liveShare)*used)
 			if used > 1.3 || used < 0.85 && elapsed > 12*time.Second {
 				t.Fatalf("with room for %v times the live rate, it takes %.2f of that after %v", fits, used, elapsed)
 			}

@@ -22,6 +22,9 @@ const (
 	// What is sent and not yet merged is at most shipWindow bytes. Beyond one shipment
 	// it also spans no more than timing.Backlog, so that a heal doesn't begin with a flood.
 	shipWindow = 8 << 20
+	// The window widens to what the twin has merged in the last windowSpan, up to widestWindow. So it
+	// limits no drain whose receipts take less than windowSpan, and a narrow link queues for no longer.
+	windowSpan, widestWindow = 600 * time.Millisecond, 2 * shipWindow
 
 	rewindEvery = 300 * time.Millisecond // about the time that a rewind takes to show
 )
@@ -46,6 +49,7 @@ type Shipper struct {
 	twinLag      event.Millis  // how far the twin's ranges are behind acked
 	twinReleased event.Millis  // see release.go
 	ackedAt      time.Duration // when acked last moved
+	ackedLately  float64       // bytes, as of ackedAt; they fade over windowSpan
 	registerPush registerPush
 	lending      lending
 
@@ -108,6 +112,7 @@ func (s *Shipper) HearReceipt(node string, r *shardpb.Receipt) bool {
 	s.sentTo = r.Greeting.Nonce
 	s.sent = max(s.sent, event.Millis(r.Received))
 	if merged := event.Millis(r.Merged); merged != s.acked {
+		s.noteAcked(merged, linked)
 		s.acked = merged
 		s.ackedAt = now
 	}
@@ -117,6 +122,20 @@ func (s *Shipper) HearReceipt(node string, r *shardpb.Receipt) bool {
 	s.lending.wanted = cmp.Or(r.Wanted, s.lending.wanted)
 	s.registerPush.audit(s.twinRegister, s.acked, s.Applied.LevelWithTwin(), now)
 	return true
+}
+
+// noteAcked updates ackedLately. A link's first receipt shows no speed, as the twin may have merged those entries at any time.
+func (s *Shipper) noteAcked(merged event.Millis, linked bool) {
+	if !linked {
+		s.ackedLately = 0
+		return
+	}
+	s.ackedLately *= max(1-float64(s.Uptime()-s.ackedAt)/float64(windowSpan), 0)
+	s.ackedLately += float64(max(s.bytesBetween(s.acked, merged), 0))
+}
+
+func (s *Shipper) bytesBetween(after, through event.Millis) int64 {
+	return s.History.VolumeAfter(after).Shipped() - s.History.VolumeAfter(through).Shipped()
 }
 
 func (s *Shipper) rewind(to event.Millis) {
@@ -145,8 +164,9 @@ func (s *Shipper) Tick(exchanging bool) (probe bool) {
 }
 
 func (s *Shipper) windowOpen(exchanging bool) bool {
-	out := s.History.VolumeAfter(s.acked).Shipped() - s.History.VolumeAfter(s.sent).Shipped()
-	return s.Linked(exchanging) && out < shipWindow && (out < ledger.MaxShipmentBytes || s.sent-s.acked < timing.Backlog)
+	out := s.bytesBetween(s.acked, s.sent)
+	usual := out < shipWindow && (out < ledger.MaxShipmentBytes || s.sent-s.acked < timing.Backlog)
+	return s.Linked(exchanging) && (usual || out < min(int64(s.ackedLately), widestWindow))
 }
 
 // Fresh returns the shipment of an entry that was just committed, or nil unless everything up to before has been sent.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
-	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/log/replication"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 )
 
@@ -50,7 +50,7 @@ func TestABacklogTakesWhatLiveTrafficLeaves(t *testing.T) {
 	const own = 0.4 // of the cores, for the region's own events
 	for _, fits := range []float64{2, 4, 8} {
 		w := healed(t, 4*time.Minute)
-		speed := w.drainBeside(25*time.Second, func(speed float64) (float64, event.Millis) { return own + (actor.BusyEnough-own)*speed/fits, 0 })
+		speed := w.drainBeside(25*time.Second, func(speed float64) (float64, event.Millis) { return own + (replication.BusyTarget-own)*speed/fits, 0 })
 		if math.Abs(speed/fits-1) > 0.1 {
 			t.Errorf("with room for %v times real time, it drains at %.2f", fits, speed)
 		}
@@ -58,6 +58,19 @@ func TestABacklogTakesWhatLiveTrafficLeaves(t *testing.T) {
 		if left, want := l.Status().DrainLeftMs, float64(l.ledger.Closed()-l.ledger.TwinClosed())/(fits-1); math.Abs(float64(left)/want-1) > 0.2 {
 			t.Errorf("at that speed %.0f ms are left, and status says %d", want, left)
 		}
+	}
+}
+
+func TestTheShippersWindowWidensWithADrain(t *testing.T) {
+	w := newTwins(t, 1)
+	w.narrow(1 << 30)
+	w.Run(5 * time.Second)
+	w.steadyLoad(128 << 10) // so that timing.Backlog of it is more than one shipment
+	w.cut = true
+	w.Run(3 * time.Minute)
+	w.cut = false
+	if speed := w.drainBeside(4*time.Second, func(float64) (float64, event.Millis) { return 0, 0 }); speed < 50 {
+		t.Errorf("an idle region drains at %.0f times real time, or about timing.Backlog for each round trip", speed)
 	}
 }
 
