@@ -45,6 +45,7 @@ type Core struct {
 	Loaders         int           // ranges loaded at once
 	Cores           int
 	Background      actor.Background
+	Yield           func()
 	Busy            actor.Busy
 	RunDelay        func() time.Duration
 	Memory          func() budget.Memory // nil sets no limits
@@ -131,7 +132,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
 		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, share, env.Logger()),
 			Rules: rules, Memory: c.Memory, FreeDisk: c.freeDisk, Busy: c.Busy, Loaders: c.Loaders, ColdLoad: c.ColdLoad,
-			MaxUnsaved: c.MaxUnsaved, Cores: c.Cores, Background: c.Background})
+			MaxUnsaved: c.MaxUnsaved, Cores: c.Cores, Background: c.Background, Yield: c.Yield})
 		return a.State
 	})
 	spawn(c.Addr(actor.Prices, 0), func(env actor.Env) actor.Actor {

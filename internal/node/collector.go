@@ -24,7 +24,7 @@ const (
 // steerCollector leaves the identities, and tables without pointers such as the boards, out of the room that Go's
 // collector allows for garbage. They cost nothing to trace, yet the collector would set as much memory aside again.
 //
-// It also makes collections rarer while the node copes with too many reads. With no core idle, each one holds up the acks for 100 ms or so.
+// It also makes collections rarer in a drain, and while the node copes with too many reads. With no core idle, each one holds up the acks for 100 ms or so.
 // A node that starves gets no such room, since new pages cost more CPU than collecting does.
 func (n *node) steerCollector(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}

@@ -49,7 +49,7 @@ func (n *node) observe(s cores.Sample) {
 		n.coordinator.ReportNow()
 	}
 	n.gateway.Admission.Observe(admission.Sample{Delay: s.Late, Cores: s.Used, Lagging: n.actors.State.Lagging(), Connections: n.gateway.Connections()})
-	if n.gateway.Admission.Coping() {
+	if n.gateway.Admission.Coping() || n.actors.State.Draining() && !n.gateway.Admission.Overloaded() {
 		select {
 		case n.overloads <- struct{}{}:
 		default:

@@ -25,8 +25,14 @@ const (
 func Background() (giveWay func()) {
 	start := time.Now()
 	c := &background{now: func() time.Duration { return time.Since(start) }, sleep: time.Sleep,
-		yield: func() { runtime.Gosched(); yieldCore() }, credit: mostCredit}
+		yield: Yield, credit: mostCredit}
 	return c.giveWay
+}
+
+// Yield lets the goroutines and threads that are ready to run go first. The caller should hold no lock.
+func Yield() {
+	runtime.Gosched()
+	yieldCore()
 }
 
 type background struct {

@@ -54,6 +54,8 @@ type Config struct {
 	Cores int
 	// Background is for loading a range that others serve meanwhile.
 	Background actor.Background
+	// Yield, unless nil, lets whatever waits for the caller's core go first.
+	Yield func()
 }
 
 // follower is a *feed.Follower.
@@ -105,6 +107,7 @@ type Host struct {
 	orphaned        []bool        // by range: see checkpoint.Load
 	starting        atomic.Bool
 	lagging         atomic.Bool
+	drainsUntil     atomic.Int64 // an uptime: see Draining
 
 	lastHead, lastHeadAt atomic.Int64   // see LogTime
 	sharedHeads          []atomic.Int64 // heads, for other goroutines
@@ -250,6 +253,7 @@ func (s *sink) Apply(frame feed.Frame) {
 	if now-frame.Through.Closed < keepingUp {
 		events = min(events, parallelEvents)
 	}
+	draining := h.noteDrain(&frame)
 	samples := make([]*digestpb.Sample, len(frame.Parts))
 	h.each(len(frame.Parts), events, func(i int) {
 		part := &frame.Parts[i]
@@ -260,6 +264,9 @@ func (s *sink) Apply(frame feed.Frame) {
 		if samples[i] != nil {
 			samples[i].Strayed = r.strayed()
 			samples[i].Alone = h.reports[r.id].Alone
+		}
+		if draining {
+			h.yieldInDrain(&frame)
 		}
 	})
 	h.sendSamples(samples)

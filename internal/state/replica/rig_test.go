@@ -53,6 +53,7 @@ type rig struct {
 	only     map[event.Range][]bool
 	loading  map[event.Range][]feed.Position
 	replayed int
+	yields   int
 }
 
 type entry struct {
@@ -88,7 +89,7 @@ func (g *rig) start() *rig {
 			Late: func() bool { return false }, Starved: func() bool { return false }})
 	})
 	g.Start(addr(actor.State), func(env actor.Env) actor.Actor {
-		g.host = New(env, Config{Cluster: cluster, Prices: loadNoPrices, MaxUnsaved: g.maxUnsaved, ColdLoad: g.coldLoad})
+		g.host = New(env, Config{Cluster: cluster, Prices: loadNoPrices, MaxUnsaved: g.maxUnsaved, ColdLoad: g.coldLoad, Yield: func() { g.yields++ }})
 		g.host.follower = g
 		return g.host
 	})

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// Draining reports whether the ranges have just counted some of the twin's backlog. Any goroutine may call it.
+func (h *Host) Draining() bool { return int64(h.env.Uptime()) < h.drainsUntil.Load() }
+
+// noteDrain reports whether a frame that has yet to be applied holds some of the twin's backlog.
+func (h *Host) noteDrain(frame *feed.Frame) bool {
+	if len(frame.Parts) == 0 || frame.Through.Closed-frame.Through.TwinClosed < timing.Backlog {
+		return false
+	}
+	from := h.slots[frame.Parts[0].Range].Load().at[frame.Shard]
+	if frame.Through.TwinClosed <= from.TwinClosed {
+		return false
+	}
+	h.drainsUntil.Store(int64(h.env.Uptime() + timing.Report))
+	return true
+}
+
+// yieldInDrain lets requests run between the ranges of a backlog's frame. Every node counts such frames on the same beat,
+// which fills all cores for tens of milliseconds. The frame holds live events too, so one that is late yields to nothing.
+func (h *Host) yieldInDrain(frame *feed.Frame) {
+	if h.cfg.Yield != nil && h.env.Now()-frame.Through.Closed < keepingUp {
+		h.cfg.Yield()
+	}
+}

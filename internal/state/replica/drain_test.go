@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCountingYieldsOnlyInADrainAndWhileItKeepsUp(t *testing.T) {
+	g := newRig(t).start().ready(5 * time.Second)
+	merge := func(steps int) {
+		for range steps {
+			g.twinAt += 500
+			g.Run(100 * time.Millisecond)
+		}
+	}
+	g.yields = 0
+	g.twinAt = g.TrueTime()
+	if g.Run(20 * time.Second); g.yields > 0 || g.host.Draining() {
+		t.Fatalf("a cut was taken for a drain, with %d yields", g.yields)
+	}
+	if merge(5); g.yields == 0 || !g.host.Draining() {
+		t.Fatalf("a drain was not noticed, or had %d yields", g.yields)
+	}
+	g.speed = 0
+	g.Run(time.Second)
+	g.speed = 1
+	g.yields = 0
+	if merge(5); g.yields > 0 || !g.host.Draining() {
+		t.Fatalf("ranges that are a second late yielded %d times, or missed the drain", g.yields)
+	}
+	g.speed = 1000
+	g.twinAt = 0
+	if g.Run(2 * time.Second); g.host.Draining() {
+		t.Fatal("the drain has not ended")
+	}
+}
