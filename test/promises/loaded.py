@@ -44,11 +44,19 @@ from scenarios import (
 )
 
 
+def bench_seed() -> int:
+    """The benchmark sums every cell of the area that its seed picks, so that must hold none of HOMES."""
+    areas, taken = 73, (0, 34, 62, 72)
+    while (seed := random.getrandbits(30)) % areas in taken:
+        pass
+    return seed
+
+
 @contextlib.contextmanager
 def benched(run, seconds, flags, steady=None, goodput=0):
     """The benchmark loads the cluster meanwhile, and then recounts. By the promise that `steady` names, none of its cells may pause for 5 s."""
     urls = [arg for region in REGIONS for arg in ("--" + region, ",".join(run.known[name]["url"] for name in run.nodes(region)))]
-    command = [run.binary, "bench", *urls, "--json", "--duration", f"{seconds}s", "--settle", "2s", "--seed", str(seed := random.getrandbits(30)), *flags.split()]
+    command = [run.binary, "bench", *urls, "--json", "--duration", f"{seconds}s", "--settle", "2s", "--seed", str(seed := bench_seed()), *flags.split()]
     run.step(f"bench {flags}, with seed {seed}")
     with open(run.dir + "/logs/bench.out", "w+") as out, open(run.dir + "/logs/bench.err", "w") as err, open(err.name) as progress:
         process, said = subprocess.Popen(command, stdout=out, stderr=err), ""
