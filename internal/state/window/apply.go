@@ -308,7 +308,7 @@ func (l *live) countApart(set int, all []logEntry) []logEntry {
 	for entries := range slices.Chunk(all, runRows) {
 		for i := range entries {
 			e := &entries[i]
-			lines[2*i] = unsafe.Pointer(l.cells.rests.At(uint32(e.slot())))
+			lines[2*i] = l.cells.rests.At(uint32(e.slot())).address(e.origin().Region(), e.field())
 			lines[2*i+1] = unsafe.Pointer(l.cells.aside(e.slot()))
 		}
 		arena.Prefetch(lines[:2*len(entries)])

@@ -52,6 +52,7 @@ type cellTable struct {
 	offsets [len(Lengths)]arena.Array[int32] // by place: see sums.go
 	asides  arena.Array[aside]
 	rests   arena.Array[restOfTotals]
+	echoes  arena.Array[lowCounts] // as far as the last slot that has any
 	excess  map[Slot]*piece.Totals // what the rests have no room for
 	// ids is on the heap because a Cut reads it without the lock. That is safe,
 	// as a slot is not freed while an unsaved event names it.
@@ -84,7 +85,8 @@ func (t *cellTable) aside(s Slot) *aside { return t.asides.At(uint32(s)) }
 // fetch starts loading all of a cell.
 func (t *cellTable) fetch(s Slot) {
 	place := uint32(s) * event.Kinds
-	lines := [...]unsafe.Pointer{unsafe.Pointer(t.rests.At(uint32(s))), unsafe.Pointer(t.state(s)), unsafe.Pointer(t.aside(s)),
+	rest := t.rests.At(uint32(s))
+	lines := [...]unsafe.Pointer{unsafe.Pointer(rest), rest.address(event.West, fareField), unsafe.Pointer(t.state(s)), unsafe.Pointer(t.aside(s)),
 		unsafe.Pointer(t.offsets[0].At(place)), unsafe.Pointer(t.offsets[1].At(place)), unsafe.Pointer(t.offsets[2].At(place))}
 	arena.Prefetch(lines[:])
 }
@@ -212,7 +214,7 @@ func (t *cellTable) evict(test func(Slot) bool) {
 }
 
 func (t *cellTable) bytes() int64 {
-	return t.index.Bytes() + t.asides.Bytes() + int64(len(t.offsets))*t.offsets[0].Bytes() + t.states.Bytes() + t.rests.Bytes() +
+	return t.index.Bytes() + t.asides.Bytes() + int64(len(t.offsets))*t.offsets[0].Bytes() + t.states.Bytes() + t.rests.Bytes() + t.echoes.Bytes() +
 		int64(len(t.excess))*int64(unsafe.Sizeof(flatTotals{})) + int64(8*cap(t.ids)+4*cap(t.free))
 }
 
@@ -220,6 +222,7 @@ func (t *cellTable) close() {
 	t.index.Free()
 	t.states.Free()
 	t.rests.Free()
+	t.echoes.Free()
 	t.asides.Free()
 	for w := range t.offsets {
 		t.offsets[w].Free()

@@ -250,12 +250,14 @@ func (l *loader) load(p *stored, withTotals bool) error {
 // loadGroup is load for the group that has just been read.
 func (l *loader) loadGroup(cells []event.Cell, withTotals bool) {
 	reader := &l.reader
-	var lines [2 * piece.GroupCells]unsafe.Pointer
+	var lines [3 * piece.GroupCells]unsafe.Pointer
 	for i, slot := range l.slots[:len(cells)] {
 		lines[i] = unsafe.Pointer(l.live.cells.state(slot))
-		lines[len(cells)+i] = unsafe.Pointer(l.live.cells.rests.At(uint32(slot)))
+		rest := l.live.cells.rests.At(uint32(slot))
+		lines[len(cells)+2*i] = unsafe.Pointer(rest)
+		lines[len(cells)+2*i+1] = rest.address(event.West, fareField)
 	}
-	arena.Prefetch(lines[:len(cells)<<oneIf[int](withTotals)])
+	arena.Prefetch(lines[:len(cells)*(1+2*oneIf[int](withTotals))])
 	l.maxSmall = layer.MaxSmall * oneIf[uint64](len(cells) > 1)
 	for set := piece.Sums; set < piece.Sets; set++ {
 		amounts := reader.Items(set)

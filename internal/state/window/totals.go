@@ -51,10 +51,24 @@ func (f cellFilter) mayHold(cell event.Cell) bool {
 	return *word&mask == mask
 }
 
-// restOfTotals is a cell's totals less indexEntry.taken, as far as each fits in 32 bits. It fills a cache line.
-type restOfTotals struct {
-	low [len(piece.Totals{})][len(piece.Counts{})]int32
-	_   [4]byte
+// lowCounts is one shard of a cell's totals less indexEntry.taken, as far as each fits in 32 bits.
+type lowCounts [len(piece.Counts{})]int32
+
+// restOfTotals has those of each region.
+type restOfTotals struct{ low [piece.Both]lowCounts }
+
+// address returns where a total is, for a prefetch. Indexing would check r for nil, and so wait for the line.
+func (r *restOfTotals) address(region event.Region, f field) unsafe.Pointer {
+	return unsafe.Add(unsafe.Pointer(r), uintptr(region)*unsafe.Sizeof(lowCounts{})+uintptr(f)*unsafe.Sizeof(int32(0)))
+}
+
+// low returns where one shard of a cell's totals is kept. Most ranges never see an echo, so room for those is made only now.
+func (t *cellTable) low(s Slot, shard int) *lowCounts {
+	if shard != piece.Both {
+		return &t.rests.At(uint32(s)).low[shard]
+	}
+	t.echoes.Grow(uint32(s) + 1)
+	return t.echoes.At(uint32(s))
 }
 
 // flatTotals is a piece.Totals by piece.TotalsPlace, and a spare number.
@@ -64,7 +78,7 @@ func (t *flatTotals) shaped() *piece.Totals { return (*piece.Totals)(unsafe.Poin
 
 // addTotal adds to one of a cell's totals, which wrap at 64 bits.
 func (t *cellTable) addTotal(s Slot, shard, field int, amount uint64) {
-	low := &t.rests.At(uint32(s)).low[shard][field]
+	low := &t.low(s, shard)[field]
 	sum := int64(*low) + int64(amount)
 	if *low = int32(sum); sum != int64(*low) {
 		t.excessOf(s)[shard][field] += uint64(sum - int64(*low))
@@ -73,7 +87,12 @@ func (t *cellTable) addTotal(s Slot, shard, field int, amount uint64) {
 
 func (t *cellTable) addTotals(s Slot, totals *piece.Totals) {
 	rest := t.rests.At(uint32(s))
-	for shard := range totals {
+	for field, amount := range &totals[piece.Both] {
+		if amount != 0 {
+			t.addTotal(s, piece.Both, field, amount)
+		}
+	}
+	for shard := range rest.low {
 		for field, amount := range &totals[shard] {
 			low := &rest.low[shard][field]
 			if sum := int64(*low) + int64(amount); sum == int64(int32(sum)) {
@@ -98,6 +117,9 @@ func (t *cellTable) excessOf(s Slot) *piece.Totals {
 // clearTotals forgets all of a cell's but indexEntry.taken.
 func (t *cellTable) clearTotals(s Slot) {
 	*t.rests.At(uint32(s)) = restOfTotals{}
+	if uint32(s) < t.echoes.Len() {
+		*t.echoes.At(uint32(s)) = lowCounts{}
+	}
 	delete(t.excess, s)
 }
 
@@ -109,6 +131,11 @@ func (t *cellTable) totals(s Slot) (totals piece.Totals) {
 	for shard, counts := range &t.rests.At(uint32(s)).low {
 		for field, n := range counts {
 			totals[shard][field] += uint64(n)
+		}
+	}
+	if uint32(s) < t.echoes.Len() {
+		for field, n := range t.echoes.At(uint32(s)) {
+			totals[piece.Both][field] += uint64(n)
 		}
 	}
 	for region, counts := range t.entry(s).taken {

@@ -195,7 +195,7 @@ func (ts tables[B]) search(keys []Key, list *searchList, packed bool, span Span,
 		p := ts[key.Slot/tableSlots].part(hash)
 		home, _ := p.locate(hash, uint16(key.Slot), key.Actor, s)
 		if c.Stamps[s.key] = p.claimAnywhere(home, s, limits); c.Stamps[s.key] == nil {
-			p.rehash(hash, limits)
+			p.rehash(limits)
 			return false
 		}
 	}
@@ -222,11 +222,14 @@ func (ts *tables[B]) aim(keys []Key, order []uint16, span Span, c *Claims) bool 
 		}
 		t, hash := &(*ts)[key.Slot/tableSlots], hashOf(uint16(key.Slot), key.Actor)
 		p, list := t.part(hash), &c.plain
+		n, home, fits := uint(list.n)%Batch, uint32(0), true
 		if p.packed {
 			list = &c.packed
+			n = uint(list.n) % Batch
+			home, fits = p.locate(hash, uint16(key.Slot), key.Actor, &list.searches[n])
+		} else {
+			home = locatePlain(hash, p.seed, p.size, uint16(key.Slot), key.Actor, &list.searches[n])
 		}
-		n := uint(list.n) % Batch
-		home, fits := p.locate(hash, uint16(key.Slot), key.Actor, &list.searches[n])
 		if !fits || p.room <= 0 {
 			if c.giveBack(i); fits {
 				t.makeRoom(hash, span)

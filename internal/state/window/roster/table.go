@@ -40,17 +40,18 @@ type part[B bucket] struct {
 	// seed decides only where an entry lies, never a result or a size. It is random so that a sender can't aim ids at one place.
 	seed    uint64
 	buckets arena.Array[B]
-	limit   int  // room, and the most that can be in force
-	added   int  // entries since it was built, up to the last count
-	counted int  // in force at that count
-	depth   uint // its hashes agree in this many top bits
+	limit   int    // room, and the most that can be in force
+	added   int    // entries since it was built, up to the last count
+	counted int    // in force at that count
+	depth   uint   // its hashes agree in this many top bits
+	prefix  uint64 // those bits
 	sweepAt event.Second
 }
 
 func newTable[B bucket](actors, slots int, span Span) table[B] {
 	t := table[B]{depth: min(uint(bits.Len(uint(actors/maxPartActors))), maxPartDepth)}
-	for range 1 << t.depth {
-		p := newPart[B](actors>>t.depth*100/reservedPercent, 0, extent{slots: uint16(slots - 1)}, t.depth, span)
+	for prefix := range uint64(1) << t.depth {
+		p := newPart[B](actors>>t.depth*100/reservedPercent, 0, extent{slots: uint16(slots - 1)}, t.depth, prefix, span)
 		t.parts = append(t.parts, p)
 		t.bytes += p.buckets.Bytes()
 	}
@@ -58,9 +59,9 @@ func newTable[B bucket](actors, slots int, span Span) table[B] {
 }
 
 // newPart returns a part of at least so many entries, of which some are about to be filled.
-func newPart[B bucket](entries, filled int, keys extent, depth uint, span Span) *part[B] {
+func newPart[B bucket](entries, filled int, keys extent, depth uint, prefix uint64, span Span) *part[B] {
 	const pageBuckets = int(arena.PageBytes / unsafe.Sizeof(packedBucket{}))
-	p := &part[B]{depth: depth, seed: rand.Uint64() | 1}
+	p := &part[B]{depth: depth, prefix: prefix, seed: rand.Uint64() | 1}
 	entries = max(entries, (filled+Batch)*100/crowdedPercent+1)
 	if !isWide[B]() {
 		p.packing = packingFor(keys, depth, uint32(((entries-1)/(packedLanes*pageBuckets)+1)*pageBuckets))
@@ -78,7 +79,7 @@ func (p *part[B]) reach() uint32 { return p.size >> p.quotientBits }
 
 func (p *part[B]) setRoom(live int, span Span) {
 	// Parts fill at the same rate. Some stop short, or all would be counted in one call.
-	short := int(hashOf(0, uint64(live)) >> 56)
+	short := int(hashOf(uint16(p.prefix), uint64(live)<<maxPartDepth) >> 56)
 	p.room = max((p.percent(fullPercent)-live)*(1024-short)/1024, Batch)
 	p.limit, p.counted, p.sweepAt = live+p.room, live, span.Newest+sweepEvery
 	if p.limit >= p.percent(100) {
@@ -97,21 +98,23 @@ func (t *table[B]) each(yield func(*part[B]) bool) {
 // locate describes a key in a search. It returns the key's first bucket, and whether the part can hold so long a key.
 // It sets one field at a time: a copy of the whole would wait for each miss in turn.
 func (p *part[B]) locate(hash uint64, slot uint16, actor uint64, s *search) (home uint32, fits bool) {
-	var position uint64
-	if p.packed {
-		var number uint64
-		number, fits = p.pack(slot, uint32(actor))
-		position = p.position(number, p.seed)
-		s.low = uint32(number)
-		s.flag = 1 << (position >> 27 % 16)
-	} else {
-		fits = true
-		position = scatter(hash^hash>>32, p.seed)
-		s.low, s.high, s.slot = uint32(actor), uint32(actor>>32), slot
-		s.flag = 1 << (position >> 27 % 32)
+	if !p.packed {
+		return locatePlain(hash, p.seed, p.size, slot, actor, s), true
 	}
+	number, fits := p.pack(slot, uint32(actor))
+	position := p.position(number, p.seed)
+	s.low = uint32(number)
+	s.flag = 1 << (position >> 27 % 16)
 	bucket, _ := bits.Mul64(position, uint64(p.size))
 	return uint32(bucket), fits
+}
+
+// locatePlain is locate for a part that is not packed. Unlike locate it is inlined, so the busiest loops call it themselves.
+func locatePlain(hash, seed uint64, buckets uint32, slot uint16, actor uint64, s *search) (home uint32) {
+	position := scatter(hash^hash>>32, seed)
+	s.low, s.high, s.slot = uint32(actor), uint32(actor>>32), slot
+	s.flag = 1 << (position >> 27 % 32)
+	return uint32(position >> 32 * uint64(buckets) >> 32)
 }
 
 func (p *part[B]) next(i uint32) uint32 {
@@ -153,12 +156,12 @@ func (p *part[B]) count(limits limits) (live int) {
 	return live
 }
 
-// rehash moves the entries of the part that holds a hash, by a new seed. The size and the counts stay, so they don't depend on any seed.
-func (p *part[B]) rehash(hash uint64, limits limits) {
+// rehash moves the entries, by a new seed. The size and the counts stay, so they don't depend on any seed.
+func (p *part[B]) rehash(limits limits) {
 	space := movers.Get().(*[]moved)
 	defer movers.Put(space)
 	p.count(limits)
-	*space = p.gather(*space, hash)
+	*space = p.gather(*space)
 	p.reseed()
 	p.fill(*space)
 }
@@ -213,10 +216,10 @@ var movers = sync.Pool{New: func() any { return new([]moved) }}
 func (t *table[B]) rebuild(hash uint64, entries int, coming extent, span Span) {
 	old, space := t.part(hash), movers.Get().(*[]moved)
 	defer movers.Put(space)
-	*space = old.gather(*space, hash)
+	*space = old.gather(*space)
 	var halves [2]*part[B]
 	if all := *space; len(all) <= maxPartActors || old.depth == maxPartDepth {
-		halves[0] = refill[B](all, entries, coming, old.depth, span)
+		halves[0] = refill[B](all, entries, coming, old.depth, old.prefix, span)
 		halves[1] = halves[0]
 	} else {
 		lower := 0
@@ -225,7 +228,8 @@ func (t *table[B]) rebuild(hash uint64, entries int, coming extent, span Span) {
 			lower += int(^e.hash << old.depth >> 63)
 		}
 		share := entries * lower / len(all)
-		halves = [2]*part[B]{refill[B](all[:lower], share, coming, old.depth+1, span), refill[B](all[lower:], entries-share, coming, old.depth+1, span)}
+		halves[0] = refill[B](all[:lower], share, coming, old.depth+1, 2*old.prefix, span)
+		halves[1] = refill[B](all[lower:], entries-share, coming, old.depth+1, 2*old.prefix+1, span)
 		t.bytes += halves[1].buckets.Bytes()
 	}
 	t.bytes += halves[0].buckets.Bytes() - old.buckets.Bytes()
@@ -240,11 +244,11 @@ func (t *table[B]) rebuild(hash uint64, entries int, coming extent, span Span) {
 	}
 }
 
-// gather lists the entries that have not been cleared, given any hash of the part.
-func (p *part[B]) gather(space []moved, hash uint64) []moved {
+// gather lists the entries that have not been cleared.
+func (p *part[B]) gather(space []moved) []moved {
 	all := slices.Grow(space[:0], p.percent(100)+1)[:p.percent(100)+1]
 	if p.packed {
-		all = p.gatherPacked(all, hash)
+		all = p.gatherPacked(all)
 	} else {
 		all = p.gatherPlain(all)
 	}
@@ -273,7 +277,7 @@ func (p *part[B]) gatherPlain(all []moved) []moved {
 	return all[:n]
 }
 
-func (p *part[B]) gatherPacked(all []moved, hash uint64) []moved {
+func (p *part[B]) gatherPacked(all []moved) []moved {
 	n, packing, seed := 0, p.packing, p.seed
 	for i := range p.size {
 		b, end := (*packedBucket)(unsafe.Pointer(p.buckets.At(i))), lastPosition(i, p.size)
@@ -283,6 +287,7 @@ func (p *part[B]) gatherPacked(all []moved, hash uint64) []moved {
 			n += int(-uint64(e.stamp) >> 63)
 		}
 	}
+	hash := p.prefix << (64 - p.depth)
 	for i := range all[:n] {
 		e := &all[i]
 		slot, actor := packing.unpack(e.actor, hash)
@@ -291,12 +296,12 @@ func (p *part[B]) gatherPacked(all []moved, hash uint64) []moved {
 	return all[:n]
 }
 
-func refill[B bucket](all []moved, entries int, keys extent, depth uint, span Span) *part[B] {
+func refill[B bucket](all []moved, entries int, keys extent, depth uint, prefix uint64, span Span) *part[B] {
 	for i := range all {
 		keys.actors |= all[i].actor
 		keys.slots |= all[i].slot
 	}
-	p := newPart[B](entries, len(all), keys, depth, span)
+	p := newPart[B](entries, len(all), keys, depth, prefix, span)
 	p.fill(all)
 	return p
 }
@@ -314,8 +319,11 @@ func (p *part[B]) tryFill(all []moved) bool {
 	var s search
 	for j := range all {
 		e := &all[j]
-		i, fits := p.locate(e.hash, e.slot, e.actor, &s)
-		if !fits {
+		var i uint32
+		var fits bool
+		if !p.packed {
+			i = locatePlain(e.hash, p.seed, p.size, e.slot, e.actor, &s)
+		} else if i, fits = p.locate(e.hash, e.slot, e.actor, &s); !fits {
 			panic("roster: a part was packed too tightly for its own keys")
 		}
 		for passed := uint32(1); filled[i] == full; i, passed = p.next(i), passed+1 {
