@@ -76,7 +76,7 @@ func (c *Cut) End(saved bool) {
 func (c *Cut) replace(from, to int, s segment, data []byte) error {
 	id, err := c.put(data)
 	if err == nil {
-		s.Piece = window.Piece{ID: id, Size: int64(len(data)), Meta: s.note(), Prices: true}
+		s.Piece = window.Piece{ID: id, Size: int64(len(data)), Meta: s.note(), Prices: true, Transient: s.level == 0}
 		c.segments = slices.Replace(c.segments, from, to, s)
 	}
 	return err

@@ -99,7 +99,7 @@ func (c *cut) Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, 
 	}
 	saved := c.board()
 	id, err := put(saved)
-	fresh := window.Piece{ID: id, Size: int64(len(saved)), Meta: binary.AppendUvarint(nil, uint64(format.Prices.Newest)), Prices: true}
+	fresh := window.Piece{ID: id, Size: int64(len(saved)), Meta: binary.AppendUvarint(nil, uint64(format.Prices.Newest)), Prices: true, Transient: true}
 	if c.snapshot != nil {
 		return append(pieces, c.snapshot.Piece, fresh), err
 	}

@@ -22,58 +22,86 @@ type batch struct {
 	number    uint64
 	manifests map[event.Range]*Manifest
 
+	// Pieces that die at different times go in different packs. Otherwise the price steps, a quarter
+	// of all bytes, would stay on the disk for as long as the windows beside them.
+	lasting, transient packWriter
+	written            map[window.PieceID]bool
+	err                error // the first failure to write, which fails the whole batch
+}
+
+// packWriter is one pack in the making.
+type packWriter struct {
+	number  uint64
 	file    vfs.File // nil until the first piece
 	out     []byte   // not yet written to file
 	extents []extent
-	written map[window.PieceID]bool
 	size    int64
-	err     error // the first failure to write, which fails the whole batch
 }
+
+// minTransientBytes is the least that is worth the sync of a second pack.
+const minTransientBytes = 4 << 10
 
 func (s *store) begin() *batch {
 	s.last++
-	return &batch{store: s, number: s.last, out: s.buffer,
-		manifests: map[event.Range]*Manifest{}, written: map[window.PieceID]bool{}}
+	return &batch{store: s, number: s.last, manifests: map[event.Range]*Manifest{}, written: map[window.PieceID]bool{},
+		lasting: packWriter{number: s.last, out: s.buffers[0]}, transient: packWriter{number: s.last + 1, out: s.buffers[1]}}
 }
 
-// put adds a piece, unless the store has it.
+// put adds a lasting piece, unless the store has it.
 func (b *batch) put(piece []byte) (window.PieceID, error) {
-	if len(piece) > maxPieceBytes {
-		return window.PieceID{}, fmt.Errorf("a checkpoint piece of %d bytes is over the limit of %d", len(piece), maxPieceBytes)
+	id, err := checkedID(piece)
+	if err != nil {
+		return id, err
 	}
-	id := idOf(piece)
-	if at, ok := b.store.find(id); !ok || at.damaged {
-		b.write(id, piece)
-	}
+	b.add(id, piece, false)
 	return id, b.err
 }
 
-func (b *batch) write(id window.PieceID, piece []byte) {
+func checkedID(piece []byte) (window.PieceID, error) {
+	if len(piece) > maxPieceBytes {
+		return window.PieceID{}, fmt.Errorf("a checkpoint piece of %d bytes is over the limit of %d", len(piece), maxPieceBytes)
+	}
+	return idOf(piece), nil
+}
+
+// add writes a piece, unless the store has it.
+func (b *batch) add(id window.PieceID, piece []byte, transient bool) {
+	if at, ok := b.store.find(id); !ok || at.damaged {
+		b.write(id, piece, transient)
+	}
+}
+
+func (b *batch) write(id window.PieceID, piece []byte, transient bool) {
 	if b.err != nil || b.written[id] {
 		return
 	}
-	if b.file == nil {
-		if b.file, b.err = b.createAside(); b.err != nil {
+	w := &b.lasting
+	if transient && len(piece) >= minTransientBytes {
+		w = &b.transient
+		b.store.last = w.number
+	}
+	if w.file == nil {
+		if w.file, b.err = b.createAside(w.number); b.err != nil {
 			return
 		}
 	}
 	b.written[id] = true
-	b.extents = append(b.extents, extent{id, b.size, int64(len(piece))})
-	b.size += storedSize(int64(len(piece)))
+	w.extents = append(w.extents, extent{id, w.size, int64(len(piece))})
+	w.size += storedSize(int64(len(piece)))
 	var block int64
 	for data := range slices.Chunk(piece, blockBytes) {
-		b.out = le.AppendUint32(append(b.out, data...), blockSum(id, block, data))
-		if block++; len(b.out) >= ioBytes {
-			b.flush()
+		w.out = le.AppendUint32(append(w.out, data...), blockSum(id, block, data))
+		if block++; len(w.out) >= ioBytes {
+			b.flush(w)
 		}
 	}
 }
 
-func (b *batch) flush() {
+func (b *batch) flush(w *packWriter) {
 	if b.err == nil {
-		_, b.err = b.file.Write(b.out)
+		_, b.err = w.file.Write(w.out)
 	}
-	b.out = b.out[:0]
+	w.out = w.out[:0]
 }
 
 // set makes m its range's manifest, if all its pieces are in the store or the batch.
@@ -91,28 +119,38 @@ func (b *batch) set(m *Manifest) bool {
 // A file whose sync failed is never trusted or synced again: it is deleted.
 func (b *batch) commit() error {
 	s := b.store
-	p, err := b.finishPack()
-	s.buffer = b.out[:0]
+	var packs []*pack
+	for i, w := range [...]*packWriter{&b.lasting, &b.transient} {
+		var p *pack
+		if p, b.err = b.finishPack(w); p != nil {
+			packs = append(packs, p)
+		}
+		s.buffers[i] = w.out[:0]
+	}
 	var withCatalog bool
+	err := b.err
 	if err == nil {
 		withCatalog, err = b.writeCatalog()
 	}
-	if err == nil && (p != nil || withCatalog) {
+	if err == nil && (len(packs) > 0 || withCatalog) {
 		err = durable.SyncDir(s.fs, s.dir)
 	}
 	if err != nil {
-		if p != nil {
+		for _, p := range packs {
 			p.close()
 		}
-		for _, suffix := range []string{catalogSuffix, packSuffix, asideSuffix} {
-			s.remove(b.number, suffix)
+		s.remove(b.number, catalogSuffix)
+		for number := b.number; number <= s.last; number++ {
+			s.remove(number, packSuffix)
+			s.remove(number, asideSuffix)
 		}
 		return err
 	}
-	if p != nil {
+	for _, p := range packs {
 		s.add(p)
 	}
 	if withCatalog {
+		s.transientPack = b.transientPack()
 		for s.catalogs = append(s.catalogs, b.number); len(s.catalogs) > catalogsKept; s.catalogs = s.catalogs[1:] {
 			s.remove(s.catalogs[0], catalogSuffix)
 		}
@@ -123,17 +161,25 @@ func (b *batch) commit() error {
 	return nil
 }
 
-// finishPack returns nil if the batch has no new piece.
-func (b *batch) finishPack() (*pack, error) {
-	if b.file == nil {
+// transientPack returns the number of that pack, or zero if the batch has none.
+func (b *batch) transientPack() uint64 {
+	if b.transient.file == nil {
+		return 0
+	}
+	return b.transient.number
+}
+
+// finishPack returns nil if the pack has no piece.
+func (b *batch) finishPack(w *packWriter) (*pack, error) {
+	if w.file == nil {
 		return nil, b.err
 	}
-	b.out = append(b.out, encodeTable(b.extents)...)
-	b.flush()
-	if err := b.publish(b.file, b.err, packSuffix); err != nil {
+	w.out = append(w.out, encodeTable(w.extents)...)
+	b.flush(w)
+	if err := b.publish(w.file, b.err, w.number, packSuffix); err != nil {
 		return nil, err
 	}
-	p, err := openPack(b.store.fs, b.store.path(b.number, packSuffix), b.number)
+	p, err := openPack(b.store.fs, b.store.path(w.number, packSuffix), w.number)
 	if err == nil && errors.Join(p.check()...) != nil {
 		err = errDamaged
 	}
@@ -151,7 +197,7 @@ func (b *batch) writeCatalog() (written bool, err error) {
 		return false, nil
 	}
 	maps.Copy(all, b.manifests)
-	catalog := &pb.Catalog{HasPack: b.file != nil}
+	catalog := &pb.Catalog{HasPack: b.lasting.file != nil, TransientPack: b.transientPack()}
 	for _, r := range slices.Sorted(maps.Keys(all)) {
 		catalog.Manifests = append(catalog.Manifests, all[r].proto())
 	}
@@ -159,19 +205,19 @@ func (b *batch) writeCatalog() (written bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	file, err := b.createAside()
+	file, err := b.createAside(b.number)
 	if err != nil {
 		return false, err
 	}
 	_, err = file.Write(seal(body, catalogMagic))
-	if err := b.publish(file, err, catalogSuffix); err != nil {
+	if err := b.publish(file, err, b.number, catalogSuffix); err != nil {
 		return false, err
 	}
 	return true, s.checkSeal(b.number, catalogSuffix, catalogMagic)
 }
 
-func (b *batch) createAside() (vfs.File, error) {
-	file, err := b.store.fs.Create(b.store.path(b.number, asideSuffix), vfs.WriteCategoryUnspecified)
+func (b *batch) createAside(number uint64) (vfs.File, error) {
+	file, err := b.store.fs.Create(b.store.path(number, asideSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -179,12 +225,12 @@ func (b *batch) createAside() (vfs.File, error) {
 }
 
 // publish closes the file that was written aside, and names it if all went well.
-func (b *batch) publish(file vfs.File, err error, suffix string) error {
+func (b *batch) publish(file vfs.File, err error, number uint64, suffix string) error {
 	if err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	return b.store.fs.Rename(b.store.path(b.number, asideSuffix), b.store.path(b.number, suffix))
+	return b.store.fs.Rename(b.store.path(number, asideSuffix), b.store.path(number, suffix))
 }

@@ -104,7 +104,7 @@ func (m *Manifest) proto() *pb.Manifest {
 	out.Pieces = make([]*pb.Manifest_Piece, len(m.Pieces))
 	for i := range m.Pieces {
 		p := &m.Pieces[i]
-		out.Pieces[i] = &pb.Manifest_Piece{Id: p.ID[:], Size: p.Size, Meta: p.Meta, Prices: p.Prices}
+		out.Pieces[i] = &pb.Manifest_Piece{Id: p.ID[:], Size: p.Size, Meta: p.Meta, Prices: p.Prices, Transient: p.Transient}
 	}
 	return out
 }
@@ -125,7 +125,7 @@ func parseManifest(in *pb.Manifest, cluster *settings.Cluster) (*Manifest, error
 		if len(p.GetId()) != len(window.PieceID{}) || p.Size < 0 || p.Size > maxPieceBytes {
 			return nil, fmt.Errorf("piece %d of range %d's checkpoint is malformed", i, m.Range)
 		}
-		m.Pieces[i] = window.Piece{ID: window.PieceID(p.Id), Size: p.Size, Meta: p.Meta, Prices: p.Prices}
+		m.Pieces[i] = window.Piece{ID: window.PieceID(p.Id), Size: p.Size, Meta: p.Meta, Prices: p.Prices, Transient: p.Transient}
 	}
 	return m, nil
 }

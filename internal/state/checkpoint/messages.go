@@ -69,7 +69,7 @@ type Live interface {
 // Cut is a checkpoint in the making.
 type Cut interface {
 	At() Positions
-	// Encode is window.Cut.Encode.
+	// Encode is window.Cut.Encode. The bytes that put is given must not change afterwards.
 	Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, error)
 	// End must be called, once.
 	End(saved bool)

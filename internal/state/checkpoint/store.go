@@ -32,7 +32,7 @@ const (
 // store is a node's checkpoints on disk: pieces, named by their content and
 // gathered in packs, and a catalog with one manifest for each range.
 //
-// A commit writes one pack and one catalog however many ranges it holds, so
+// A commit writes at most two packs and one catalog however many ranges it holds, so
 // its cost in syncs is fixed. Files are never changed once they have their names.
 //
 // Batches and sweeps must run one at a time. Everything else may be called from
@@ -43,9 +43,10 @@ type store struct {
 	onDamage func() // called when a read finds a piece damaged
 
 	// Used only by batches and sweeps.
-	last     uint64   // the highest file number used
-	catalogs []uint64 // on disk; the one in force is last
-	buffer   []byte   // for batch.out
+	last          uint64    // the highest file number used
+	catalogs      []uint64  // on disk; the one in force is last
+	transientPack uint64    // of the catalog in force, or zero
+	buffers       [2][]byte // for packWriter.out
 
 	scrubbed uint64 // the pack that was scrubbed last; scrubs too run one at a time
 
@@ -128,7 +129,10 @@ func (s *store) openCatalog(numbers, packs []uint64, cluster *settings.Cluster) 
 	for i, number := range slices.Backward(numbers) {
 		path := s.path(number, catalogSuffix)
 		catalog, err := readCatalog(s.fs, path)
-		if errors.Is(err, errDamaged) || catalog.GetHasPack() && !slices.Contains(packs, number) {
+		transient := catalog.GetTransientPack()
+		s.last = max(s.last, transient) // or a later pack could pass for one that is missing
+		cutShort := catalog.GetHasPack() && !slices.Contains(packs, number) || transient != 0 && !slices.Contains(packs, transient)
+		if errors.Is(err, errDamaged) || cutShort {
 			s.remove(number, catalogSuffix)
 			continue
 		}
@@ -143,6 +147,7 @@ func (s *store) openCatalog(numbers, packs []uint64, cluster *settings.Cluster) 
 			s.manifests[m.Range] = m
 		}
 		s.catalogs = numbers[:i+1]
+		s.transientPack = transient
 		break
 	}
 	return nil

@@ -39,10 +39,10 @@ func noise(seed uint64, size int) []byte {
 }
 
 // contentAt is the checkpoint of a made-up range in that round: one piece that
-// lasts for ever, and one from each of the last two rounds.
+// lasts for ever, one from each of the last two rounds, and a transient one.
 func contentAt(r event.Range, round int) [][]byte {
 	seed := uint64(r) << 32
-	return [][]byte{noise(seed, 300), noise(seed+uint64(round), 50_000), noise(seed+uint64(round)+1, 50_000)}
+	return [][]byte{noise(seed, 300), noise(seed+uint64(round), 50_000), noise(seed+uint64(round)+1, 50_000), noise(^seed-uint64(round), minTransientBytes)}
 }
 
 func saveRound(s *store, round int) error {
@@ -50,8 +50,9 @@ func saveRound(s *store, round int) error {
 	for r := range event.Range(2) {
 		m := &Manifest{Range: r, At: Positions{{Closed: event.Millis(round)}, {}}}
 		for _, piece := range contentAt(r, round) {
-			id, _ := b.put(piece)
-			m.Pieces = append(m.Pieces, window.Piece{ID: id, Size: int64(len(piece)), Meta: []byte{1}})
+			p := window.Piece{ID: idOf(piece), Size: int64(len(piece)), Meta: []byte{1}, Transient: len(piece) == minTransientBytes}
+			b.add(p.ID, piece, p.Transient)
+			m.Pieces = append(m.Pieces, p)
 		}
 		b.set(m)
 	}
@@ -245,6 +246,52 @@ func TestDiskUseLevelsOff(t *testing.T) {
 	}
 	if used() > 1000 || len(mustOpen(disk).held()) > 0 {
 		t.Errorf("%d bytes on disk with nothing held", used())
+	}
+}
+
+// growingCut keeps every lasting piece, and replaces its transient one.
+type growingCut struct {
+	Cut
+	lasting []window.Piece
+}
+
+func (c *growingCut) At() Positions { return make(Positions, 2) }
+
+func (c *growingCut) Encode(put func([]byte) (window.PieceID, error)) ([]window.Piece, error) {
+	seed := uint64(len(c.lasting))
+	c.lasting = append(c.lasting, window.Piece{ID: must(put(noise(seed, 30_000))), Size: 30_000})
+	return append(slices.Clone(c.lasting), window.Piece{ID: must(put(noise(^seed, 10_000))), Size: 10_000, Transient: true}), nil
+}
+
+func TestTransientPiecesDoNotOutstayTheirUse(t *testing.T) {
+	writer, keeper, cut := mustOpen(vfs.NewMem()), mustOpen(vfs.NewMem()), new(growingCut)
+	commit := func(j *job) {
+		j.sweep, j.upkeep, j.effort, j.giveWay = true, true, usualEffort, func() {}
+		if j.run(); j.err != nil || !j.entries[0].set {
+			t.Fatalf("not saved: %v", j.err)
+		}
+	}
+	for range 50 {
+		e, b := &entry{cut: cut, floor: new(Manifest)}, writer.begin()
+		if e.encode(b); !b.set(e.manifest) || b.commit() != nil {
+			t.Fatal("not saved")
+		}
+		writer.sweep(nil)
+		offered := must(parseManifest(e.manifest.proto(), testCluster))
+		var f fetcher
+		for copying := (&transfer{missing: keeper.lacking(offered)}); !copying.done(); {
+			f.take(copying, must(readPiece(writer, copying.missing[0])))
+		}
+		commit(&job{store: keeper, pieces: f.staged, entries: []*entry{{manifest: offered}}})
+	}
+	for name, s := range map[string]*store{"writer": writer, "keeper": keeper} {
+		var used int64
+		for _, path := range filesOf(s.fs, packSuffix) {
+			used += sizeOfFile(s.fs, path)
+		}
+		if held := sizeOf(s.held()[0].Pieces); used > held*21/20 {
+			t.Errorf("the %s has %d bytes on disk for %d held", name, used, held)
+		}
 	}
 }
 

@@ -35,8 +35,14 @@ func (t *transfer) done() bool { return len(t.missing) == 0 }
 // fetcher is the receiving side of all transfers.
 type fetcher struct {
 	requests []*request
-	staged   [][]byte
+	staged   []stagedPiece
 	size     int64
+}
+
+// stagedPiece has been fetched, and waits for a commit.
+type stagedPiece struct {
+	data      []byte
+	transient bool
 }
 
 // request is a Fetch that awaits its answer.
@@ -160,7 +166,7 @@ func (f *fetcher) take(t *transfer, data []byte) {
 		t.partial = append(t.partial, data...)
 	}
 	if size := t.missing[0].Size; int64(len(t.partial)) == size {
-		f.staged, f.size = append(f.staged, t.partial), f.size+size
+		f.staged, f.size = append(f.staged, stagedPiece{t.partial, t.missing[0].Transient}), f.size+size
 		t.partial, t.missing = nil, t.missing[1:]
 	}
 }

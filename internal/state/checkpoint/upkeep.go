@@ -23,15 +23,15 @@ const (
 
 // needed returns, for each pack, the pieces in it that a manifest in force or
 // one of the others refers to. The caller holds the lock.
-func (s *store) needed(others []*Manifest) map[*pack]map[window.PieceID]bool {
-	needed := map[*pack]map[window.PieceID]bool{}
+func (s *store) needed(others []*Manifest) map[*pack]map[window.PieceID]*window.Piece {
+	needed := map[*pack]map[window.PieceID]*window.Piece{}
 	for _, m := range slices.AppendSeq(slices.Clone(others), maps.Values(s.manifests)) {
-		for _, piece := range m.Pieces {
+		for i, piece := range m.Pieces {
 			if at, ok := s.pieces[piece.ID]; ok {
 				if needed[at.pack] == nil {
-					needed[at.pack] = map[window.PieceID]bool{}
+					needed[at.pack] = map[window.PieceID]*window.Piece{}
 				}
-				needed[at.pack][piece.ID] = true
+				needed[at.pack][piece.ID] = &m.Pieces[i]
 			}
 		}
 	}
@@ -53,8 +53,8 @@ func (s *store) unlistUnused(pinned []*Manifest) (gone []*pack) {
 	defer s.mu.Unlock()
 	needed := s.needed(pinned)
 	s.packs = slices.DeleteFunc(s.packs, func(p *pack) bool {
-		// Without its own pack, the catalog in force would look cut short.
-		vouches := len(s.catalogs) > 0 && p.number == s.catalogs[len(s.catalogs)-1]
+		// Without its own packs, the catalog in force would look cut short.
+		vouches := len(s.catalogs) > 0 && p.number == s.catalogs[len(s.catalogs)-1] || p.number == s.transientPack
 		wasUnused := p.unused
 		if p.unused = needed[p] == nil && !vouches; !p.unused || !wasUnused {
 			return false
@@ -92,28 +92,34 @@ func effortFor(free, reserve int64) effort {
 // or partly damaged, so that a later sweep can delete them.
 func (b *batch) relocate(pinned []*Manifest, limit effort) {
 	var moved int64
-	for i, e := range b.store.stragglers(pinned, limit) {
+	for i, p := range b.store.stragglers(pinned, limit) {
 		if moved >= limit.bytes || i >= limit.pieces {
 			return
 		}
-		piece := make([]byte, e.size)
-		if _, err := b.store.Piece(e.id).ReadAt(piece, 0); err == nil {
-			b.write(e.id, piece)
+		piece := make([]byte, p.size)
+		if _, err := b.store.Piece(p.id).ReadAt(piece, 0); err == nil {
+			b.write(p.id, piece, p.transient)
 		}
-		moved += e.size
+		moved += p.size
 	}
 }
 
-func (s *store) stragglers(pinned []*Manifest, limit effort) (all []extent) {
+// straggler is a piece that is to move to a new pack.
+type straggler struct {
+	extent
+	transient bool
+}
+
+func (s *store) stragglers(pinned []*Manifest, limit effort) (all []straggler) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	needed := s.needed(pinned)
 	for _, p := range s.packs {
-		var live []extent
+		var live []straggler
 		var liveBytes int64
 		for _, e := range p.extents {
-			if needed[p][e.id] && !s.pieces[e.id].damaged {
-				live, liveBytes = append(live, e), liveBytes+storedSize(e.size)
+			if piece := needed[p][e.id]; piece != nil && !s.pieces[e.id].damaged {
+				live, liveBytes = append(live, straggler{e, piece.Transient}), liveBytes+storedSize(e.size)
 			}
 		}
 		if p.suspect || p.size-liveBytes > max(int64(limit.waste*float64(liveBytes)), limit.least) {

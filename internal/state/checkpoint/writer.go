@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
+	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
 // writer schedules the store's commits, one at a time. Each takes all that is
@@ -29,7 +31,7 @@ type writer struct {
 // job is one commit. While it runs, only its goroutine touches it.
 type job struct {
 	store   *store
-	pieces  [][]byte
+	pieces  []stagedPiece
 	entries []*entry
 	pinned  []*Manifest
 	sweep   bool
@@ -160,7 +162,7 @@ func (j *job) run() {
 	}
 	b := j.store.begin()
 	for _, piece := range j.pieces {
-		_, _ = b.put(piece) // commit returns the error
+		b.add(idOf(piece.data), piece.data, piece.transient)
 		j.giveWay()
 	}
 	for _, e := range j.entries {
@@ -184,13 +186,26 @@ func (j *job) run() {
 	}
 }
 
+// encode holds the new pieces until the cut has said which are transient.
 func (e *entry) encode(b *batch) {
-	pieces, err := e.cut.Encode(b.put)
-	if err == nil {
-		e.manifest = &Manifest{Range: e.floor.Range, At: e.cut.At(), Pieces: pieces}
-	} else if !errors.Is(err, b.err) {
-		e.err = fmt.Errorf("range %d: %w", e.floor.Range, err)
+	fresh := map[window.PieceID][]byte{}
+	pieces, err := e.cut.Encode(func(data []byte) (window.PieceID, error) {
+		id, err := checkedID(data)
+		fresh[id] = data
+		return id, cmp.Or(err, b.err)
+	})
+	if err != nil {
+		if !errors.Is(err, b.err) {
+			e.err = fmt.Errorf("range %d: %w", e.floor.Range, err)
+		}
+		return
 	}
+	for _, p := range pieces {
+		if data, ok := fresh[p.ID]; ok {
+			b.add(p.ID, data, p.Transient)
+		}
+	}
+	e.manifest = &Manifest{Range: e.floor.Range, At: e.cut.At(), Pieces: pieces}
 }
 
 func (c *Manager) finish(j *job) {

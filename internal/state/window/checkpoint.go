@@ -20,6 +20,8 @@ type Piece struct {
 	Meta []byte
 	// Prices marks a piece that is saved with the windows, and isn't this package's.
 	Prices bool
+	// Transient marks a piece that is expected to be replaced within a few checkpoints. It only tells the store where to put the piece.
+	Transient bool
 }
 
 // Disk reads stored pieces. It may be used from any goroutine. It never

@@ -88,7 +88,9 @@ type Catalog struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Manifests []*Manifest            `protobuf:"bytes,1,rep,name=manifests,proto3" json:"manifests,omitempty"`
 	// The pack of the same number was written with it.
-	HasPack       bool `protobuf:"varint,2,opt,name=has_pack,json=hasPack,proto3" json:"has_pack,omitempty"`
+	HasPack bool `protobuf:"varint,2,opt,name=has_pack,json=hasPack,proto3" json:"has_pack,omitempty"`
+	// Unless zero, the number of the pack of transient pieces that was written with it.
+	TransientPack uint64 `protobuf:"varint,3,opt,name=transient_pack,json=transientPack,proto3" json:"transient_pack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *Catalog) GetHasPack() bool {
 		return x.HasPack
 	}
 	return false
+}
+
+func (x *Catalog) GetTransientPack() uint64 {
+	if x != nil {
+		return x.TransientPack
+	}
+	return 0
 }
 
 // Ask asks which checkpoints a node has.
@@ -580,7 +589,9 @@ type Manifest_Piece struct {
 	Size  int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Meta  []byte                 `protobuf:"bytes,3,opt,name=meta,proto3" json:"meta,omitempty"`
 	// It holds prices, not windows.
-	Prices        bool `protobuf:"varint,4,opt,name=prices,proto3" json:"prices,omitempty"`
+	Prices bool `protobuf:"varint,4,opt,name=prices,proto3" json:"prices,omitempty"`
+	// It is expected to be replaced within a few checkpoints.
+	Transient     bool `protobuf:"varint,5,opt,name=transient,proto3" json:"transient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +650,13 @@ func (x *Manifest_Piece) GetMeta() []byte {
 func (x *Manifest_Piece) GetPrices() bool {
 	if x != nil {
 		return x.Prices
+	}
+	return false
+}
+
+func (x *Manifest_Piece) GetTransient() bool {
+	if x != nil {
+		return x.Transient
 	}
 	return false
 }
@@ -769,7 +787,7 @@ var File_twinsurge_checkpoint_checkpoint_proto protoreflect.FileDescriptor
 
 const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"%twinsurge/checkpoint/checkpoint.proto\x12\x14twinsurge.checkpoint\"\x8a\x04\n" +
+	"%twinsurge/checkpoint/checkpoint.proto\x12\x14twinsurge.checkpoint\"\xa8\x04\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12E\n" +
 	"\tpositions\x18\x02 \x03(\v2'.twinsurge.checkpoint.Manifest.PositionR\tpositions\x12<\n" +
@@ -784,15 +802,17 @@ const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\x06missed\x18\x06 \x01(\bR\x06missed\x12\x1f\n" +
 	"\vforeseen_ms\x18\a \x01(\x03R\n" +
 	"foreseenMs\x12#\n" +
-	"\roverridden_ms\x18\b \x01(\x03R\foverriddenMs\x1aW\n" +
+	"\roverridden_ms\x18\b \x01(\x03R\foverriddenMs\x1au\n" +
 	"\x05Piece\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04meta\x18\x03 \x01(\fR\x04meta\x12\x16\n" +
-	"\x06prices\x18\x04 \x01(\bR\x06prices\"b\n" +
+	"\x06prices\x18\x04 \x01(\bR\x06prices\x12\x1c\n" +
+	"\ttransient\x18\x05 \x01(\bR\ttransient\"\x89\x01\n" +
 	"\aCatalog\x12<\n" +
 	"\tmanifests\x18\x01 \x03(\v2\x1e.twinsurge.checkpoint.ManifestR\tmanifests\x12\x19\n" +
-	"\bhas_pack\x18\x02 \x01(\bR\ahasPack\"o\n" +
+	"\bhas_pack\x18\x02 \x01(\bR\ahasPack\x12%\n" +
+	"\x0etransient_pack\x18\x03 \x01(\x04R\rtransientPack\"o\n" +
 	"\x03Ask\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x06R\x06survey\x12\x16\n" +
 	"\x06wanted\x18\x02 \x03(\rR\x06wanted\x128\n" +
