@@ -24,6 +24,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [packing](packing.md) | How the state was halved |
 | [passive-standby](passive-standby.md) | Why a busy range's standby follows checkpoints, and neither counts nor is cold |
 | [layers](layers.md) | How the windows became lists, layers and open intervals, and why the checkpoint is not the state |
+| [memory-and-disk](memory-and-disk.md) | Where the full load's bytes were: a packed roster, and packs for transient pieces |
 | [formats-for-signals-and-parents](formats-for-signals-and-parents.md) | Where signals, live products and parent cells will go in the stored bytes |
 | [cost-of-an-event](cost-of-an-event.md) | What was taken off the CPU for each event, and why the target is still missed |
 | [cost-of-prices](cost-of-prices.md) | How the history of prices was halved, and what pricing and loading prices still cost |
