@@ -5,6 +5,8 @@
 **The outcome.** A copy of the windows takes a fifth less memory, and checkpoints grow a third more slowly. By extrapolation that is about 17 GiB and 45 GB. **Neither was measured at scale 1 here**: [performance](../docs/performance.md) has what was. An event costs as much CPU as before.
 
 The machine was busy, and equal runs differed in CPU time by up to a third. Variants ran side by side.
+With all changes, a cluster at scale 0.5 on 64 ranges and 2 shards did 1,248, 1,142 and 1,069 thousand events per CPU-second, in turn with 1,067, 1,149 and 979 before.
+Those had a minute in the windows, no reads and their files in memory, and the later build had other changes too.
 
 ## Where a range's memory was
 

@@ -15,7 +15,7 @@ import (
 
 func TestLayouts(t *testing.T) {
 	got := []uintptr{unsafe.Sizeof(cellState{}), unsafe.Sizeof(restOfTotals{}), unsafe.Sizeof(indexEntry{}), unsafe.Sizeof(regularLine{}), unsafe.Sizeof(logEntry{})}
-	if want := []uintptr{32, 64, 32, 64, 16}; !reflect.DeepEqual(got, want) {
+	if want := []uintptr{32, 40, 32, 64, 16}; !reflect.DeepEqual(got, want) {
 		t.Errorf("sizes are %v, want %v", got, want)
 	}
 	if maxRun < 2*near || kept+maxAhead > wheelSeconds || maxFloorAge+near > piece.MaxRun || piece.MaxRun >= 1<<tagBits {
