@@ -24,6 +24,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [packing](packing.md) | How the state was halved |
 | [passive-standby](passive-standby.md) | Why a busy range's standby follows checkpoints, and neither counts nor is cold |
 | [layers](layers.md) | How the windows became lists, layers and open intervals, and why the checkpoint is not the state |
+| [memory-and-disk](memory-and-disk.md) | Where the full load's bytes were: a packed roster, and packs for transient pieces |
 | [formats-for-signals-and-parents](formats-for-signals-and-parents.md) | Where signals, live products and parent cells will go in the stored bytes |
 | [cost-of-an-event](cost-of-an-event.md) | What was taken off the CPU for each event, and why the target is still missed |
 | [cost-of-prices](cost-of-prices.md) | How the history of prices was halved, and what pricing and loading prices still cost |
@@ -44,6 +45,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [upgrades](upgrades.md) | Why an upgrade goes a region at a time |
 | [placement](placement.md) | How one function places 3 nodes or 500 |
 | [window-of-moves](window-of-moves.md) | Why a lost domain starts few moves, and what made its return dear |
+| [rush-and-plain-reads](rush-and-plain-reads.md) | Why the Go client collapsed in the rush, and why plain clients still miss their target |
 | [reads-at-scale](reads-at-scale.md) | How many nodes read the caps without crowding one log, and why a wide read is finished or not begun |
 | [large-regions](large-regions.md) | What the throttles make of one late machine among dozens, and how wide reads share calls |
 | [catching-up](catching-up.md) | What a replay and a backlog are guaranteed, and what a partitioned domain still cost |
