@@ -78,8 +78,56 @@ We take those for bursts that were sent while it was still that far behind.
 ## What was not built
 
 - **The newest minute first.** A range has one watermark for each of the twin's logs, and a log one offset. Both would need a second, with its own rules for trimming and for a change of leader.
-- **More than four fifths of the cores.** Nine tenths would add a quarter to the speed, but reads already miss.
 - **Equal speeds.** Shards, and regions that share cores, keep whatever ratio chance gives them, so the slowest ends alone, and can't go faster than its window.
+
+## Nine tenths, and yielding
+
+A second attempt reached **about 120 s, against 60**. Equal runs on this machine differed twofold: one build drained at 10 times real time on 2.8 CPUs, and minutes later at 4.5 on 3.6.
+So the single runs below are weak evidence. All were at 0.3 on four CPUs. Unlike the runs above, all but the first had their senders on two other CPUs, which alone leaves the nodes half a CPU more.
+
+| change | by itself |
+|---|---|
+| The backlog fills nine tenths of the cores, and not four fifths | A fifth more speed, by arithmetic: 2.45 spare CPUs against 2.05. A minute's cut drained in 19.5 s before, and in 14.2 and 10.7 s with 0.92, a higher first rate and the senders moved |
+| Counting yields its thread and core after each range of a backlog's frame, and the collector gets the room that it has in an overload | One pair of runs, with both changes: single reads 22 ms against 115, and acks 71 against 143. Both drained 47 s in 11. The second run's cut was noisier too, with reads of 17 to 38 ms against 10 to 13 |
+| Of those, the collector | Marking took 6 ns an event, against 17 and 21 in two shorter drains. It costs up to 512 MiB a node |
+| Of those, yielding | It costs about 40 ns an event, mostly since `Gosched` wakes another thread. A yield of the core alone was not tried |
+| The shipper's window widens to what was merged in 0.6 s | In simulated time 66 times real time, against 39. At 0.3 it matters only to a shard that ends alone |
+| A block's tags are checked with the vector unit | 1.6, 2.0, 1.8 ns an event became 0.8, 1.0, 1.0 |
+| Followers don't copy an entry's many merged batches; a comparison reuses its list of spans | About 5 ns each, by the profile. Not timed alone |
+
+These failed:
+
+- **Time slices of 300 µs**, asked of the kernel for every thread ([the patch](patches/short-time-slices.patch)). A first run had reads of 27 ms against 67, but the senders had moved as well.
+  Switched on and off every 5 s through a cut and a drain on two CPUs, the short slices were the worse in most pairs.
+- **A first rate that would fill the room** if a merged event cost as much as a live one. It saves about 3 s of the ramp, but overshot by a third in the controller's test, where there is room for only the live rate again.
+
+**The ten minutes**, in one run. That build still had the first rate, yielded until a frame was 250 ms old and not 150, and gave the collector its room on a starving node too. The recount was right, and nothing was shed.
+The west was level after 100 s, and the east after 120, which was 3 s after the load had ended, so the benchmark gave no time.
+In the 10 s around the heal acks took 248 ms and single reads 166, which is still not traced. After that acks took 63 to 70 ms, single reads 17 to 23 and freshness up to 496. In the cut's median interval single reads took 11 ms, and in its worst 66.
+
+Live traffic took 1.15 CPUs, so nine tenths of four allow **370 ns** for each of 6.6 million events a second. The nodes used 3.2 CPUs on average, and an event cost 560 ns: 400 in the best half minute, and 720 in this profile of 10 s.
+
+| | ns an event |
+|---|--:|
+| Counting, of which the roster takes 47, packing old sheets 38, and taking late events off the short windows 31 | 197 |
+| Shipping, messages, comparing and identities | 108 |
+| The scheduler, with the yields | 60 |
+| The feed | 54 |
+| Checkpoints | 51 |
+| Passive standbys | 49 |
+| Allocating, marking and making memory resident | 49 |
+| The logs' writes | 37 |
+| Budgets' samples | 30 |
+| The twin's prices | 13 |
+
+No stage can give the third that is missing. Three cuts were weighed, and not made:
+
+- **Standbys that load nothing until the drain is over** would save 49 ns. But a node that died meanwhile would leave up to 10 CPU-seconds of loading at the full load, and so miss the failover's 3 s.
+- **Surveying a part of the backlog** would save 25 ns, and charge this region's clients for what the twin's hold.
+- **Counting a second of backlog at a time** would keep a range in the cache. A range would then need a second position for what it has been fed and has not counted.
+
+The regions' unequal speeds begin with a setback. About 20 s after the heal one of the east's logs fell from 9 times real time to its floor, and the west took the room. Both then scale their rates alike, so the ratio stays.
+The cores stay busy meanwhile, so that costs only the second ramp, when the first region is done.
 
 ## Shipping sealed layers
 
