@@ -220,6 +220,9 @@ By one who wrote none of them.
 | Admission's `machine` | Another model, with a backlog for a formula, under the same limits. It still bites: three tests fail without `watchReads`, and one if late time earns credit, which the removed test of the pacer covered. FLOOD-6's is stricter |
 | The listener's | It allows a kernel backlog of 500 for 64, as the design now keeps 250 ms of connections |
 | `TestAWideReadWastesNoNodesWorkOnAnothersRefusal` | Right with four reads for eight: a fifth may be held back by design, and the test then waited for ever. The count of parts is as exact |
+| The planner's test of busy founders | Stricter on moves. Its limit had gone from 3 minutes to 10, though it takes 32 s, and is 3 again |
+| The drain's two tests of spare cores | Follow the target, which rose from 80% to 90%. Their tolerances are unchanged |
+| `bench_seed` in test/promises | Right. Just those four areas hold the checker's zones, and the seed with the wrong sum had one |
 | The benchmark | No gate has changed. But `overload` now finds a lower capacity, and may lower that by up to 36%. Its excess and its baseline fall with it, so its figures don't compare with earlier ones. `rush` runs its own process with `GOGC=400` |
 
 This reading also tried to break what is new:
@@ -229,4 +232,5 @@ This reading also tried to break what is new:
 - A node panicked if a plan lost an added log while an order was open.
 - `region abandon NODE --lost-entries` accepted strayed copies without stating that risk.
 
-Nothing broke in 40 rosters of about a million keys against a map, with expiry and growing ids, or in 300 seeds with added logs and `digest_each` on three batches of four. Pooled answers, the parsers and the prices' watermarks were only read.
+Nothing broke in 40 rosters of about a million keys against a map, with expiry and growing ids, or in 300 seeds with added logs and `digest_each` on three batches of four. Nor did it in 1.8 million cells read at once by the Go client and REST, with cancellations and a killed node, or in 35,000 under the race detector.
+The parsers were fuzzed for under a minute. The prices' watermarks, price-only checkpoints and losing histories were only read.

@@ -257,5 +257,5 @@ func TestBusyFoundersFeedFewOfManyNewNodesAndAreNotTakenToBeSlow(t *testing.T) {
 	for _, m := range founders {
 		m.runDelay = 0
 	}
-	t.Log("settled after", w.settle(10*time.Minute))
+	w.settle(3 * time.Minute)
 }
