@@ -57,6 +57,8 @@ The simulator's seeds from 500000000 add one to three logs in the storm.
 - **Seed 500001145 counted events twice, and the cause needs no growth.** A restore went on without a node, which returned with later checkpoints. The empty twin was rebuilt from that strayed copy, and so came to agree with it.
   A script did the same in 3 of 6 seeds. A rebuild now waits for a sound copy, and strayed copies no longer clear each other without an operator.
   Preferring a sound copy only if one had been offered was not enough for that seed.
+- Seed 1509007054 was stuck. An override lost the entry in which a pairing log had asked to be recorded, so the log was refused, and opened so. Its twin could then never open, and the log could never drain, which held up a rebuild of the whole region.
+  A log that is refused beside a twin that has never opened, and holds nothing, now draws a new incarnation and pairs again as on empty disks. Letting it drain was not tried: a region would be rebuilt for the sake of an empty log.
 
 ## Measured
 

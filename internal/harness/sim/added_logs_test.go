@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -271,6 +272,47 @@ func TestNoWatermarkGoesBackAsLogsAreAdded(t *testing.T) {
 			}
 		}
 		r.Network.Lose = nil
+		r.useAddedLogs()
+	})
+}
+
+// The west's added log has recorded the east's life, and neither has opened. The east's disks then go back to before that life asked to be recorded.
+func TestAnAddedLogThatIsRefusedWhilePairingPairsAgain(t *testing.T) {
+	scenario(t, 1, growable, func(r *run, east, _ *region) {
+		loseWhilePairing := func(matches func(*shardpb.Greeting) bool) {
+			r.Network.Lose = func(msg any) bool {
+				_, detour := msg.(*shardpb.Detour)
+				greets, ok := msg.(interface{ GetGreeting() *shardpb.Greeting })
+				return detour || ok && greets.GetGreeting().GetPairing().GetPhase() == shardpb.Phase_PHASE_PAIRING && matches(greets.GetGreeting())
+			}
+		}
+		loseWhilePairing(func(g *shardpb.Greeting) bool { return g != nil })
+		r.beginGrowth()
+		r.pass(3 * time.Second)
+		copies := east.copyEveryDisk()
+		goBack := east.noteCopy()
+		isEasts := func(life uint64) bool {
+			return slices.ContainsFunc(east.shards(), func(s *apiv1.ShardStatus) bool { return s.Life == fmt.Sprintf("%016x", life) })
+		}
+		recorded := false
+		loseWhilePairing(func(g *shardpb.Greeting) bool {
+			recorded = recorded || g.GetRecovery().GetRecord() != nil
+			return g.GetRecovery().GetRequest() != nil && !isEasts(g.Recovery.Life)
+		})
+		if r.pass(3 * time.Second); !recorded {
+			r.fail(errors.New("the west has recorded no life"))
+		}
+		goBack()
+		east.putBack = true
+		east.forfeit()
+		r.prices.Abandon(r.Elapsed(), r.Elapsed()+abandonLasts)
+		for _, n := range east.present() {
+			n.restore(copies[n])
+			n.Reboot()
+			n.start()
+		}
+		r.Network.Lose = nil
+		r.pass(time.Second)
 		r.useAddedLogs()
 	})
 }

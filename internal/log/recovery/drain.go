@@ -124,16 +124,21 @@ func (s *Stage) StartOver(acked event.Millis) *shardpb.Entry {
 	s.Logger().Warn("starting the log over, to be rebuilt from the other region")
 	last := s.Tip.Pairing()
 	next := &shardpb.Pairing{Incarnation: s.Rand().Uint64() | 1, TwinIncarnation: last.TwinIncarnation, OverrideEra: last.OverrideEra, AwaitsRefill: true}
+	var drainedThrough event.Millis
+	if s.Exchanging() {
+		drainedThrough = acked
+	}
+	s.endIncarnation(drainedThrough)
+	return &shardpb.Entry{Pairing: next}
+}
+
+// endIncarnation forgets what the leader knows of both logs. drainedThrough is as in Life.StartOver.
+func (s *Stage) endIncarnation(drainedThrough event.Millis) {
 	s.drain = drain{}
 	s.tail = tailSender{}
 	s.returns = priceReturn{}
 	s.growth = growth{}
 	s.peer.pairing = nil
 	s.forgetFindings()
-	var drainedThrough event.Millis
-	if s.Exchanging() {
-		drainedThrough = acked
-	}
 	s.life.StartOver(drainedThrough)
-	return &shardpb.Entry{Pairing: next}
 }

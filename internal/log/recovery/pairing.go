@@ -135,6 +135,28 @@ func supersedes(later, earlier *shardpb.Pairing) bool {
 		(later.TwinIncarnation != earlier.Incarnation || later.Incarnation != earlier.TwinIncarnation) && ledger.LastRebuild(later) > ledger.LastRebuild(earlier)
 }
 
+// FoundingFailed reports whether the log was refused before its twin ever opened, and holds nothing.
+// A rebuild can't mend that pair: the twin has nothing to refill the log from, and a refused log never admits the twin.
+func (s *Stage) FoundingFailed() bool {
+	ours := s.Tip.Pairing()
+	theirs := s.peer.recorded
+	if s.life.Stage() != Refused || theirs == nil || theirs.Phase != shardpb.Phase_PHASE_PAIRING || theirs.AwaitsRefill || ours.AwaitsRefill {
+		return false
+	}
+	uncounted := int(s.Self().Shard) >= s.Shards() && ours.CountedLife == 0
+	return ours.Phase == shardpb.Phase_PHASE_PAIRING || uncounted && ledger.LastRebuild(ours) == 0 && s.Tip.TwinLast().Events == 0
+}
+
+// Refound returns the entry by which a log whose founding failed pairs again, as on empty disks. Replication must be reset.
+func (s *Stage) Refound() *shardpb.Entry {
+	if !s.FoundingFailed() {
+		panic("recovery: a log that may hold data is founded again")
+	}
+	s.Logger().Warn("founding the log again, as it lost entries while it was pairing")
+	s.endIncarnation(0)
+	return &shardpb.Entry{Pairing: &shardpb.Pairing{Incarnation: s.Rand().Uint64() | 1, OverrideEra: s.Tip.Pairing().OverrideEra}}
+}
+
 // NextPairing returns the next step toward opening, or nil.
 func (s *Stage) NextPairing() *shardpb.Pairing {
 	if s.Tip.Pairing() == nil {

@@ -21,7 +21,7 @@ import (
 // Invariants:
 //   - The log exchanges entries only with the recorded life of the recorded twin, and only while both lives are admitted.
 //   - A Pairing is never changed in place: an entry gets a copy of the tip's (asserted).
-//   - An incarnation ends only by StartOver, and an open log starts over only once the twin has all its events and prices.
+//   - An incarnation ends only by StartOver, or by Refound if it holds nothing. An open log starts over only once the twin has all its events and prices.
 //   - An entry that records an unclean election, or a new life, also records where the log may have a hole.
 type Stage struct {
 	*ledger.View

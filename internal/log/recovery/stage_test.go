@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/ledger/ledgertest"
 	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -173,3 +174,46 @@ func TestALogOwesItsTwinsLostPricesThoughAnotherIncarnationGreetsLast(t *testing
 		t.Fatal("the log could start over with prices that the twin has lost")
 	}
 }
+
+func TestOnlyAnEmptyLogIsFoundedAgain(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		shard event.Shard
+		edit  func(ours *shardpb.Entry, theirs *shardpb.Pairing)
+		want  bool
+	}{
+		{"an uncounted log", 1, func(*shardpb.Entry, *shardpb.Pairing) {}, true},
+		{"an unopened founding log", 0, func(e *shardpb.Entry, _ *shardpb.Pairing) { e.Pairing.Phase = shardpb.Phase_PHASE_PAIRING }, true},
+		{"an open founding log", 0, func(*shardpb.Entry, *shardpb.Pairing) {}, false},
+		{"a counted log", 1, func(e *shardpb.Entry, _ *shardpb.Pairing) { e.Pairing.CountedLife = 1 }, false},
+		{"a refilled log", 1, func(e *shardpb.Entry, _ *shardpb.Pairing) { e.Pairing.ShadowFrom = 1 }, false},
+		{"a log whose twin is open", 1, func(_ *shardpb.Entry, p *shardpb.Pairing) { p.Phase = shardpb.Phase_PHASE_OPEN }, false},
+		{"a log whose twin awaits a refill", 1, func(_ *shardpb.Entry, p *shardpb.Pairing) { p.AwaitsRefill = true }, false},
+	} {
+		log := ledgertest.Empty(t, event.East)
+		log.Env = renumbered{log.Env, c.shard}
+		theirs := &shardpb.Pairing{Incarnation: 2, TwinIncarnation: 1}
+		e := log.Next()
+		e.Pairing = &shardpb.Pairing{Incarnation: 1, TwinIncarnation: 2, Phase: shardpb.Phase_PHASE_OPEN}
+		c.edit(e, theirs)
+		log.Append(t, e)
+		east := NewStage(log.View, Origin{Life: 1}, ledger.Elections{})
+		ofLostLife := &recoverypb.Greeting{Life: 2, Record: &recoverypb.Record{Life: 9}}
+		east.Hear("a", &shardpb.Greeting{Settings: east.settings, Pairing: theirs, Recovery: ofLostLife}, 0)
+		if east.life.Stage() != Refused || east.FoundingFailed() != c.want {
+			t.Errorf("%s is at %v, and FoundingFailed gives %v", c.name, east.life.Stage(), east.FoundingFailed())
+		} else if !c.want {
+			ledgertest.WantPanic(t, c.name, func() { east.Refound() })
+		} else if e := east.Refound(); !east.Tip.StartsOver(e) || e.Pairing.AwaitsRefill || east.life.Stage() != Dormant {
+			t.Errorf("%s is founded again with %v", c.name, e)
+		}
+	}
+}
+
+// renumbered is the Env of another shard's log.
+type renumbered struct {
+	ledger.Env
+	shard event.Shard
+}
+
+func (e renumbered) Self() actor.Addr { return e.Env.Self().Sibling(actor.Log, e.shard) }

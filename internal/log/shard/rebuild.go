@@ -10,6 +10,9 @@ import (
 
 // commitPairing proposes the next step of the life's handshake, and of the pairing.
 func (l *leader) commitPairing() {
+	if l.recovery.FoundingFailed() && l.canPropose() {
+		l.startOver(l.recovery.Refound())
+	}
 	if !l.tip.Open() && l.tip.Pairing() != nil && l.canPropose() && l.recovery.AdvanceUntimed(l.recoveryInputs()) {
 		l.propose(l.begin())
 	}
@@ -70,13 +73,13 @@ func (l *leader) prepareRebuild(order *shardpb.Order) (done bool, refused string
 	}
 	l.send(p.Messages...)
 	if p.StartOver && l.canPropose() {
-		l.startOver()
+		l.startOver(l.recovery.StartOver(l.shipper.Acked()))
 	}
 	return p.Done, p.Refused
 }
 
-func (l *leader) startOver() {
-	e := l.recovery.StartOver(l.shipper.Acked())
+// startOver proposes an entry that begins a new incarnation.
+func (l *leader) startOver(e *shardpb.Entry) {
 	l.merger.Reset(0)
 	l.shipper.Reset()
 	l.ownership.DropOffers()
