@@ -36,7 +36,6 @@ type poll struct {
 func (s *session) fetchPolls(ctx context.Context, consumer *kgo.Client, surveys <-chan survey, polls chan<- *poll) {
 	var storing sync.WaitGroup
 	defer storing.Wait()
-	sentAny := false
 	for {
 		p := &poll{stored: make(chan struct{})}
 		select {
@@ -55,10 +54,6 @@ func (s *session) fetchPolls(ctx context.Context, consumer *kgo.Client, surveys 
 		var runs []run
 		if p.err = s.checkFetches(ctx, p.fetches); p.err == nil {
 			runs, p.dead, p.err = s.runsOf(ctx, p.fetches.Records())
-		}
-		if p.err == nil && !sentAny && len(runs) > 0 { // so that a connector with the wrong mapping may stop before it has counted anything
-			sentAny = true
-			p.err = s.claimSamples(ctx)
 		}
 		if p.err != nil {
 			close(p.stored)
@@ -96,20 +91,22 @@ func (s *session) finish(ctx context.Context, p *poll) error {
 	if err := s.await(ctx, p); err != nil {
 		return err
 	}
+	// The client lists a reset after a poll's records, though it has fetched those from where the reset left it.
+	for _, failure := range p.fetches.Errors() {
+		if err := s.heedFailure(failure, p.fetchedAt); err != nil {
+			return err
+		}
+	}
 	at := s.positions.all()
+	fetchedAt := p.fetchedAt
 	p.fetches.EachPartition(func(p kgo.FetchTopicPartition) {
 		if from, owned := at[p.Partition]; owned && len(p.Records) > 0 {
 			s.reportExpired(p.Partition, from.Offset, min(p.LogStartOffset, p.Records[0].Offset))
 			last := p.Records[len(p.Records)-1]
 			at[p.Partition] = kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}
-			s.positions.move(p.Partition, at[p.Partition])
+			s.positions.move(p.Partition, at[p.Partition], fetchedAt)
 		}
 	})
-	for _, failure := range p.fetches.Errors() {
-		if err := s.heedFailure(failure); err != nil {
-			return err
-		}
-	}
 	if p.fetches.NumRecords() == maxPollRecords {
 		return nil
 	}

@@ -40,8 +40,7 @@ type session struct {
 	names      *names
 	letters    *writer
 	positions  *positions
-	samples    *sampler
-	recent     recent // owned by the goroutine that fetches
+	samples    *sampler // owned by the goroutine that fetches; nil if the token allows no claims
 	committing sync.Mutex
 	surveyed   map[int32]kgo.EpochOffset // the positions at the last survey, whose goroutine owns this
 }
@@ -122,12 +121,8 @@ func (s *session) consume(ctx context.Context) error {
 	s.Logger.Info("reading", "topic", s.Topic, "group", s.group, "region", s.Cluster.Region())
 	polls := make(chan *poll, maxPollsInHand-2) // and one at each end
 	background.Go(func() { s.fetchPolls(ctx, consumer, surveys, polls) })
-	contested := make(chan error, 1)
-	background.Go(func() { contested <- s.keepClaiming(ctx) })
 	for {
 		select {
-		case err := <-contested:
-			return err
 		case p := <-polls:
 			if err := s.finish(ctx, p); err != nil {
 				return err
@@ -162,14 +157,14 @@ func (s *session) renewNames(ctx context.Context) {
 	}
 }
 
-func (s *session) heedFailure(failure kgo.FetchError) error {
+func (s *session) heedFailure(failure kgo.FetchError, fetchedAt time.Time) error {
 	loss, truncated := errors.AsType[*kgo.ErrDataLoss](failure.Err)
 	switch {
 	case truncated:
 		s.meters.truncations.Inc()
 		s.Logger.Warn("Kafka has lost the end of a partition; its records that were read stay counted, and those that take their offsets count too",
 			"partition", loss.Partition, "read_to", loss.ConsumedTo, "going_on_from", loss.ResetTo)
-		s.positions.move(loss.Partition, kgo.EpochOffset{Epoch: loss.ResetToEpoch, Offset: loss.ResetTo})
+		s.positions.move(loss.Partition, kgo.EpochOffset{Epoch: loss.ResetToEpoch, Offset: loss.ResetTo}, fetchedAt)
 	case errors.Is(failure.Err, kerr.InconsistentGroupProtocol):
 		return fmt.Errorf("the group %s has members that don't feed this cluster: %w", s.group, errStartOver)
 	case errors.Is(failure.Err, errOthersGroup), errors.Is(failure.Err, errStartOver), client.ReasonOf(failure.Err) != "": // from resume

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -22,7 +23,13 @@ type Identity struct {
 	Source Parts
 	Seq    Place
 	ID     Parts
+	// Unchecked saves the cluster 4 bytes for each event under Seq, which bound the rate. It is off because a reused seq can then pass
+	// for a duplicate. Turn it on if the budget for identities is short, and no two producers can share a name. See journal/identity.md.
+	Unchecked bool
 }
+
+// DigestsEach reports whether the cluster is to keep a digest of each event. The Identity may be nil.
+func (id *Identity) DigestsEach() bool { return id != nil && !id.Unchecked }
 
 // Parts are places whose values make up one name together.
 type Parts []Place
@@ -75,7 +82,10 @@ func (id *Identity) Of(record Record, buffer []byte) (source []byte, seq uint64,
 	parts := id.parts()
 	for i := range parts {
 		value := parts[i].in(record)
-		if value.kind == compoundKind {
+		if value.kind == wholeKind {
+			source = strconv.AppendUint(append(source, '/'), value.number, 10)
+			continue
+		} else if value.kind == compoundKind {
 			return source, 0, blame(&parts[i], value.text, errCompound)
 		}
 		text, err := parse(&parts[i], value, func(text string) (string, error) { return text, checkID(text) })

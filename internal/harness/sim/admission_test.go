@@ -40,14 +40,17 @@ func (g *region) reboot() {
 
 // offer sends a new event to one of a node's logs, and returns the answer. One that is acknowledged is owed like any other.
 func (n *server) offer(log event.Shard) error {
+	return n.offerEvent(log, event.Event{Time: n.Now(), Cell: n.region.run.clients.cells[0], Kind: event.DriverBusy})
+}
+
+func (n *server) offerEvent(log event.Shard, e event.Event) error {
 	r := n.region.run
-	e := event.Event{Time: n.Now(), Cell: r.clients.cells[0], Kind: event.DriverBusy}
 	seq := r.Rand.Uint64()
 	for event.ShardOf("offer", seq, r.shape.cluster.Shards) != log {
 		seq = r.Rand.Uint64()
 	}
 	unanswered := errors.New("no answer")
-	answer, send := unanswered, r.ledger.Send([]*audit.Fact{r.ledger.Add(e)}, n.Region, r.Elapsed())
+	answer, send := unanswered, r.ledger.Send([]*audit.Fact{r.ledger.Add(e)}, n.Region, log, r.Elapsed())
 	n.Post(n.addr(actor.Log, log), &shard.Append{Spans: []event.Span{event.NewSpan("offer", seq, []event.Event{e})}, Done: func(ack shard.Ack, err error) {
 		if answer = err; err == nil {
 			send.Ack(ack.Commit, r.Now())

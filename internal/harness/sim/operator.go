@@ -29,6 +29,7 @@ const (
 
 // attend does what status asks of an operator, and no more.
 func (r *run) attend() {
+	r.noteAgreement()
 	for _, g := range r.regions {
 		if g.unattended {
 			continue
@@ -40,13 +41,13 @@ func (r *run) attend() {
 				r.Reached["a log waits for checkpoints"] = 1
 			}
 			// Only then may a range have lost every checkpoint.
-			lost = lost || r.excuses.Grant("abandon_lost_entries", s.LostEntries) || s.AheadAlone != "" && r.excuses.Grant("range_lost", g.forfeited)
+			lost = lost || r.excuses.Grant("abandon_lost_entries", s.LostEntries) || s.AheadAlone != "" && r.excuses.Grant("range_lost", g.unmended)
 			if s.TrimmedMs > 0 {
 				r.Reached["log trimmed"] = 1
 			}
 			for _, name := range s.WaitingFor {
 				r.Reached["a log waits for a replica"] = 1
-				if n := g.find(name); n.gone || n.givenUp || n.stopped || r.excuses.Grant("abandon_running_node", g.overridden && (n.holdsOut(s.Shard) || n.blocksEmpty(s))) {
+				if n := g.find(name); n.gone || n.givenUp || n.stopped || r.excuses.Grant("abandon_running_node", g.overridden && n.blocksElection(s)) {
 					missing = append(missing, name)
 				}
 			}
@@ -61,7 +62,7 @@ func (r *run) attend() {
 			r.Reached["lost entries given up"] = 1
 		}
 		if len(missing) > 0 || lost {
-			if r.Reached["override"]++; g.forfeited {
+			if r.Reached["override"]++; g.unmended {
 				g.forfeitUncopied()
 			}
 			g.overridden, g.badUntil = true, r.Elapsed()+abandonLasts
@@ -72,6 +73,13 @@ func (r *run) attend() {
 		}
 		g.tidy()
 	}
+}
+
+// blocksElection reports whether a running node keeps a log from having any leader.
+// Once either of two histories has one, status names no node to wait for, and an abandon would only stop the node's other logs.
+func (n *server) blocksElection(waiting *apiv1.ShardStatus) bool {
+	leads := func(s *apiv1.ShardStatus) bool { return s.Shard == waiting.Shard && s.Role == "leader" }
+	return !slices.ContainsFunc(n.region.shards(), leads) && (n.holdsOut(waiting.Shard) || n.blocksEmpty(waiting))
 }
 
 // holdsOut reports whether a node keeps an earlier history of a log than one that is its region's
@@ -223,6 +231,9 @@ func (r *run) excusePrices(order *shardpb.Order) {
 func (r *run) noteTakeover(from actor.Addr, line slog.Record) {
 	if line.Message != shard.HoldsTakeover || !r.regions[from.Region].toldToTakeOver {
 		return
+	}
+	if r.falseWord {
+		r.disorder()
 	}
 	c := &r.shape.cluster
 	for term := range line.Attrs {
@@ -391,7 +402,7 @@ func takeOver(g *region, d time.Duration) func() {
 }
 
 func takeOverByMistake(g *region, _ time.Duration) func() {
-	g.run.prices.Unordered = true
+	g.run.disorder()
 	g.order(takeOverOrder, func(error) {})
 	return done
 }
@@ -420,6 +431,7 @@ func (g *region) wipe() {
 		n.former, n.copies = append(n.former, n.copies...), nil
 	}
 	g.plan, g.plans, g.seat, g.established, g.diskBudget = nil, nil, nil, false, diskBudget{}
-	g.twinPrices, g.copied, g.lostAt = nil, 0, g.run.Now()
+	g.copied = 0
+	g.noteLoss(g.run.ledger.Crossed(g.id))
 	g.incarnation++
 }

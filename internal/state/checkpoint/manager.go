@@ -39,6 +39,8 @@ type Config struct {
 	Busy func() bool
 	// Late reports whether the node has been late with its prices in the last few seconds.
 	Late func() bool
+	// Starved reports whether the node keeps being late.
+	Starved func() bool
 }
 
 // Manager is the actor.Checkpoints actor. It saves the ranges that run on this
@@ -125,6 +127,8 @@ func (c *Manager) Receive(from actor.Addr, msg any) {
 		for _, h := range c.holdings {
 			h.hurry = true
 		}
+	case SaveNow:
+		c.writer.roundAt = 0
 	case Behind:
 		c.writer.roundAt = min(c.writer.roundAt, c.writer.lastRound+c.cfg.Interval/2)
 	case damageFound:
