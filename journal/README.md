@@ -45,12 +45,15 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [placement](placement.md) | How one function places 3 nodes or 500 |
 | [window-of-moves](window-of-moves.md) | Why a lost domain starts few moves, and what made its return dear |
 | [reads-at-scale](reads-at-scale.md) | How many nodes read the caps without crowding one log, and why a wide read is finished or not begun |
+| [large-regions](large-regions.md) | What the throttles make of one late machine among dozens, and how wide reads share calls |
 | [catching-up](catching-up.md) | What a replay and a backlog are guaranteed, and what a partitioned domain still cost |
 | [reads-at-rest](reads-at-rest.md) | Why leases kept moving under a steady load of reads |
+| [failover](failover.md) | What held up a whole region's reads when one node died, and what a takeover costs |
 | [probation](probation.md) | How a slow node is told from an overload, and loses its duties with nothing copied |
 | [blast-radius](blast-radius.md) | How few machines it takes to stop a log, and why a very large region has five replicas |
 | [neighbours](neighbours.md) | Why a range is the hash of a parent cell, and the skew that this costs |
 | [outgrowing](outgrowing.md) | What limits a cluster that grew from the defaults, and each kind of message from 12 nodes to 500 |
+| [adding-logs](adding-logs.md) | How logs are added to a running cluster with no identity moved, and who can use them |
 | [hot-cell](hot-cell.md) | Why 359 machines gave out with idle cores, and what a large cluster costs |
 | [giving-way](giving-way.md) | How a move stays beneath live traffic, and what that costs |
 | [beside-live-traffic](beside-live-traffic.md) | What a restart, a drain and a move still took from live traffic, and why |
@@ -78,6 +81,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [overload](overload.md) | How the nodes refuse before it is too late, and before a flood outruns the twin |
 | [admission](admission.md) | Fair shares: why the client that asks too much is the one refused |
 | [shedding](shedding.md) | One signal of overload, and why reads are paced before intake is |
+| [read-limit](read-limit.md) | A limit on reads that follows the delay within milliseconds, above a floor that no neighbour lowers |
 | [staying-overloaded](staying-overloaded.md) | Why a rush, a returning domain and retries over HTTP kept a cluster or its client overloaded |
 | [cheap-refusals](cheap-refusals.md) | Refusing below `net/http`, and why an overloaded node accepts connections slowly |
 | [budgets](budgets.md) | Who is refused when memory or disk runs short, and how a leader knows that a cell is new |
@@ -128,9 +132,11 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [one-machine](runs/one-machine.md) | Cost and latency on one machine, against earlier commits |
 | [full-load](runs/full-load.md) | The full load and its failures, on eight machines; version 4 against version 3 on one |
 | [catch-up](runs/catch-up.md) | Drains, moves and restarts, on small machines and at the full load |
+| [failover](runs/failover.md) | A dead, frozen or slow node, a lost domain and a concert, with passive standbys |
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
 | [separate-machines](runs/separate-machines.md) | Real power cuts, and the standard reads on 24 and 96 machines |
 | [separate-machines-again](runs/separate-machines-again.md) | The same with the reworked reads, a lost domain, rising load and growth; what fills first |
+| [separate-machines-third](runs/separate-machines-third.md) | The same, after the throttles and wide reads were mended |
 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
 and [certificates and tokens](../docs/guides/security.md).

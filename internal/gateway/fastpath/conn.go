@@ -2,7 +2,6 @@ package fastpath
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,11 +9,10 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/http/httpguts"
+	"github.com/twinsurge/twinsurge/internal/admission"
 )
 
 // watchAfter is how long a request runs before anything looks whether its client
@@ -63,14 +61,29 @@ type conn struct {
 	server     *Server
 	socket     *rewound
 	in         *bufio.Reader
+	heads      heads
 	response   response
 	bodyLeft   int64
 	remoteAddr string
+	address    admission.Client
+
+	readBy, writeBy deadline
 
 	idle     atomic.Bool // between requests
 	watch    *time.Timer // its function alone uses in, from when it fires until it signals watched
 	watching bool        // watch was set for the last request
 	watched  chan struct{}
+}
+
+// deadline is one of a socket's, as last set.
+type deadline struct{ at time.Time }
+
+// renew leaves a deadline that is within a hundredth of its timeout. Setting one costs a twentieth of a refusal.
+func (d *deadline) renew(now time.Time, timeout time.Duration, set func(time.Time) error) {
+	if at := now.Add(timeout); at.Sub(d.at).Abs() > timeout/100 {
+		d.at = at
+		set(at)
+	}
 }
 
 func newConn(s *Server, socket net.Conn, buffers *bufio.ReadWriter) *conn {
@@ -88,6 +101,7 @@ func (c *conn) serve(r *http.Request, handler http.Handler) (unusual bool) {
 	ctx, hungUp := context.WithCancel(r.Context())
 	defer hungUp()
 	c.remoteAddr = r.RemoteAddr
+	c.address = admission.Address(r.RemoteAddr)
 	c.watch = time.AfterFunc(time.Hour, func() {
 		if _, err := c.in.Peek(1); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			hungUp()
@@ -101,11 +115,11 @@ func (c *conn) serve(r *http.Request, handler http.Handler) (unusual bool) {
 			c.socket.Close()
 		}
 	})()
-	for handler != nil {
-		if !c.answer(r.WithContext(ctx), handler) || !c.awaitRequest() {
+	for refused := c.shedParsed(r); handler != nil; refused = false {
+		if !refused && !c.answer(r.WithContext(ctx), handler) || !c.awaitRequest() {
 			return false
 		}
-		for c.shed(ctx) {
+		for c.shed() {
 			if !c.awaitRequest() {
 				return false
 			}
@@ -120,9 +134,9 @@ func (c *conn) serve(r *http.Request, handler http.Handler) (unusual bool) {
 // answer reports whether the connection can take another request.
 func (c *conn) answer(r *http.Request, handler http.Handler) bool {
 	now := time.Now()
-	c.socket.SetWriteDeadline(now.Add(c.server.WriteTimeout))
+	c.writeBy.renew(now, c.server.WriteTimeout, c.socket.SetWriteDeadline)
 	if r.ContentLength > int64(c.in.Buffered()) {
-		c.socket.SetReadDeadline(now.Add(c.server.ReadTimeout))
+		c.readBy.renew(now, c.server.ReadTimeout, c.socket.SetReadDeadline)
 	}
 	c.bodyLeft = r.ContentLength
 	c.watchAfterBody()
@@ -144,7 +158,7 @@ func (c *conn) watchAfterBody() {
 
 // awaitRequest reports whether another request has begun to come.
 func (c *conn) awaitRequest() bool {
-	c.socket.SetReadDeadline(time.Now().Add(c.server.IdleTimeout))
+	c.readBy.renew(time.Now(), c.server.IdleTimeout, c.socket.SetReadDeadline)
 	if c.idle.Store(true); c.server.draining.Err() != nil {
 		return false
 	}
@@ -160,23 +174,11 @@ func (c *conn) awaitRequest() bool {
 	return c.idle.Swap(false) && err == nil
 }
 
-// parser reads a copy of a request's head, so that the connection keeps the original.
-type parser struct {
-	head bytes.Reader
-	in   bufio.Reader
-}
-
-var parsers = sync.Pool{New: func() any { return new(parser) }}
-
 // readHead takes a request's head if all of that has come, and the request is for the fast path. Otherwise it takes nothing.
 func (c *conn) readHead() (*http.Request, http.Handler) {
 	head := c.peekHead()
-	p := parsers.Get().(*parser)
-	defer parsers.Put(p)
-	p.head.Reset(head)
-	p.in.Reset(&p.head)
-	r, err := http.ReadRequest(&p.in)
-	if err != nil || p.in.Buffered()+p.head.Len() > 0 || !wellFormed(r) { // lines that end without CR can end a head sooner
+	r := c.heads.parse(head)
+	if r == nil {
 		return nil, nil
 	}
 	handler := c.server.handlerOf(r)
@@ -184,16 +186,6 @@ func (c *conn) readHead() (*http.Request, http.Handler) {
 		c.in.Discard(len(head))
 	}
 	return r, handler
-}
-
-// wellFormed makes the checks that http.Server adds to those of http.ReadRequest.
-func wellFormed(r *http.Request) bool {
-	for name, values := range r.Header {
-		if !httpguts.ValidHeaderFieldName(name) || slices.ContainsFunc(values, func(v string) bool { return !httpguts.ValidHeaderFieldValue(v) }) {
-			return false
-		}
-	}
-	return r.URL.Host == "" && r.Host != "" && httpguts.ValidHostHeader(r.Host)
 }
 
 // body is a connection as its request's handler reads it.

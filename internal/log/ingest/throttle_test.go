@@ -20,7 +20,10 @@ type plant struct {
 	applied, refused int
 	backlog          int           // of the twin's bytes
 	fewLag           time.Duration // of a few ranges, whatever is taken
+	hostsRanges      bool          // the leader's node does, so its goroutines wait while they have work left
+	runDelay         time.Duration
 	shared, busy     bool
+	extraNodes       float64
 }
 
 const (
@@ -45,7 +48,8 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 		}
 		heard := p.lags[len(p.lags)-newsBeats]
 		p.beat(timing.Beat, pressure{lag: heard, worstLag: max(heard, p.fewLag), usualBytes: int64(total - p.accepted[last-int(usualSpan/timing.Beat)]),
-			queued: p.waiting > 0, hogging: hogging, shared: p.shared, busy: p.busy})
+			queued: p.waiting > 0, hogging: hogging, shared: p.shared, busy: p.busy, extraNodes: p.extraNodes, runDelay: p.runDelay,
+			twinAge: time.Duration(float64(p.backlog) / float64(max(p.flood, 1)) * float64(time.Second))})
 		p.waiting += offered / beatsPerSecond
 		excess := max(0, p.waiting-p.room())
 		taken := min(p.waiting-excess, max(0, int(p.credit)))
@@ -63,6 +67,9 @@ func (p *plant) run(d time.Duration, offered int) (rate int, worst time.Duration
 		var lag time.Duration
 		for i := last + 1; p.entered[i] > p.applied; i-- {
 			lag += timing.Beat
+		}
+		if p.hostsRanges {
+			p.runDelay += (min(lag, 40*time.Millisecond) - p.runDelay) / 8
 		}
 		p.lags, worst = append(p.lags, lag), max(worst, lag)
 	}
@@ -156,6 +163,49 @@ func TestAStallsBacklogOfTheTwinDrainsBesideAFloodHere(t *testing.T) {
 	}
 }
 
+func TestARegionCatchesUpWithItsTwinThoughBothAreOfferedTooMuch(t *testing.T) {
+	const capacity = 16 << 20
+	p := newPlant(capacity)
+	p.flood = capacity / 2
+	p.run(time.Minute, capacity/2)
+	p.backlog += 5 * p.flood
+	p.busy = true
+	if rate, _ := p.own(time.Minute, 3*capacity); rate < capacity*4/10 || p.backlog > 3*p.flood/2 {
+		t.Errorf("it takes %.2f of the capacity, and is %.1f s behind", float64(rate)/capacity, float64(p.backlog)/float64(p.flood))
+	}
+}
+
+func TestAStrongerTwinsFloodLeavesALateNodeItsOwnShare(t *testing.T) {
+	const capacity = 16 << 20
+	p := newPlant(capacity)
+	p.hostsRanges = true
+	p.flood = capacity / 10
+	p.run(time.Minute, capacity/10)
+	p.flood = capacity
+	p.busy = true
+	p.run(30*time.Second, 3*capacity)
+	if rate, _ := p.own(30*time.Second, 3*capacity); rate < capacity*4/10 {
+		t.Errorf("it takes %.2f of the capacity", float64(rate)/capacity)
+	}
+}
+
+// The twin's lag adds to this region's, so a lag of half of promise 4 in each makes reads partial.
+func TestAFloodLeavesRoomForARoundOfCheckpoints(t *testing.T) {
+	const capacity = 2 << 20
+	p := newPlant(capacity)
+	p.shared = true
+	p.hostsRanges = true
+	p.run(10*time.Second, capacity/10)
+	p.busy = true
+	if rate, _ := p.run(time.Minute, 10*capacity); rate < capacity*3/4 {
+		t.Errorf("a flood gets %.2f of the capacity", float64(rate)/capacity)
+	}
+	p.capacity = capacity / 3
+	if _, lag := p.run(3*time.Second, 10*capacity); lag >= overloadDelay {
+		t.Errorf("the ranges fell %v behind", lag)
+	}
+}
+
 func TestAFewLaggingRangesStopNothingButGrowth(t *testing.T) {
 	const usual = 8 << 20
 	p := newPlant(10 * usual)
@@ -189,7 +239,7 @@ func TestANewLeaderOnFullCoresStartsAtItsPredecessorsRate(t *testing.T) {
 	const usual = 48 << 20
 	p := newPlant(2 * usual)
 	p.busy = true
-	p.inherit(usual)
+	p.inherit(0, 0, usual)
 	if rate, _ := p.own(2*time.Second, usual); rate < usual*95/100 {
 		t.Errorf("it takes %.2f of that", float64(rate)/usual)
 	}
@@ -312,5 +362,48 @@ func TestTheStartOfAFloodMakesNoReadPartial(t *testing.T) {
 	p.capacity = capacity / 4
 	if _, lag := p.run(15*time.Second, 10*capacity); lag >= timing.Fresh {
 		t.Errorf("the ranges fell %v behind", lag)
+	}
+}
+
+// In a large region some machine is always stalling, and a load that has just risen has no ordinary rate to fall back on.
+func TestOneMachinesStallsCostAFloodLittle(t *testing.T) {
+	const capacity = 16 << 20
+	p := newPlant(capacity)
+	p.shared = true
+	p.run(10*time.Second, 0)
+	p.run(30*time.Second, 2*capacity)
+	for range 5 {
+		p.fewLag = 1500 * time.Millisecond
+		if rate, _ := p.own(2*time.Second, 2*capacity); rate < capacity/2 { // it swings nearly that far without a stall
+			t.Fatalf("during a stall it takes %.2f of the capacity", float64(rate)/capacity)
+		}
+		p.fewLag = 0
+		p.run(4*time.Second, 2*capacity)
+	}
+}
+
+func TestALargeRegionTakesAStepFromNothingAtOnce(t *testing.T) {
+	const load = 2 << 20
+	p := newPlant(4 * load)
+	p.shared = true
+	p.extraNodes = (12 - 3) / 4.0
+	p.run(10*time.Second, 0)
+	for range 10 * beatsPerSecond {
+		if p.run(timing.Beat, load); p.refused > 0 || p.waiting > load/10 {
+			t.Fatalf("refused %d bytes, and held %d", p.refused, p.waiting)
+		}
+	}
+}
+
+func TestANewLeaderBesideAFloodKeepsUpWithTheTwin(t *testing.T) {
+	const usual = 2 << 20
+	p := newPlant(usual * 9 / 4)
+	p.flood = usual
+	p.run(time.Minute, usual)
+	p.throttle = throttle{}
+	p.inherit(usual, usual, usual)
+	p.backlog = 0
+	if p.run(30*time.Second, 3*usual); p.backlog > usual {
+		t.Errorf("%.1f s of the twin's events wait", float64(p.backlog)/usual)
 	}
 }
