@@ -119,6 +119,8 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 			cfg.Publishes = func(r event.Range) bool { return leases.Keeps(r, a.State.Head(r.LeaseShard(c.Cluster.Shards))) }
 			cfg.Late = leases.Late
 			cfg.Starved = leases.Starved
+			cfg.Footprint = func(r event.Range) checkpoint.Footprint { return a.State.Footprint(r) }
+			cfg.Reserve = func(r event.Range, size checkpoint.Footprint) { a.State.Reserve(r, size) }
 			cfg.Busy = func() bool { return a.State.EventRate() >= c.PassiveFrom }
 		}
 		a.Checkpoints = checkpoint.NewManager(env, cfg)

@@ -41,6 +41,9 @@ type Config struct {
 	Late func() bool
 	// Starved reports whether the node keeps being late.
 	Starved func() bool
+	// Footprint measures a range that this node publishes, for its standby. Reserve takes such a measure at the standby.
+	Footprint func(event.Range) Footprint
+	Reserve   func(event.Range, Footprint)
 }
 
 // Manager is the actor.Checkpoints actor. It saves the ranges that run on this

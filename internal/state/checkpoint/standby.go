@@ -80,9 +80,11 @@ func (c *Manager) beat() {
 		if now >= b.busyUntil || !c.savesFor(h) {
 			continue
 		}
+		size := c.cfg.Footprint(h.id)
 		for _, node := range c.view.Local.Ranges[h.id].Replicas {
 			m := to(node)
 			m.Publishing = append(m.Publishing, uint32(h.id))
+			m.Footprints = append(m.Footprints, &pb.Footprint{Cells: size.Cells, Bytes: size.Bytes})
 		}
 	}
 	delete(messages, c.env.Self().Node)
@@ -106,8 +108,11 @@ func (c *Manager) hearHeartbeat(from actor.Addr, m *pb.Heartbeat) {
 	if c.cfg.Publishes == nil || from.Region != c.env.Self().Region {
 		return
 	}
-	for _, r := range m.Publishing {
+	for i, r := range m.Publishing {
 		if h := c.holding(event.Range(r)); h != nil {
+			if i < len(m.Footprints) {
+				c.cfg.Reserve(h.id, Footprint{m.Footprints[i].Cells, m.Footprints[i].Bytes})
+			}
 			h.standby.publisher = from.Node
 			h.standby.beatsLeft = silentBeats
 			h.standby.relieves = m.Late && !c.heartbeat.late // in an overload every node is late, and waking would add to it

@@ -98,6 +98,8 @@ type Host struct {
 	preloads   map[event.Range]*preload
 	preloading bool
 	eventRate  atomic.Int64
+	measured   checkpoint.Footprints // of the running ranges
+	reserved   checkpoint.Footprints // of their publishers, for the standbys
 
 	servedElsewhere []atomic.Bool // by range
 	superseded      []atomic.Bool // by range: a log that is being refilled has turned its last load away

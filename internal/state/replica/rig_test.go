@@ -41,6 +41,7 @@ type rig struct {
 	maxUnsaved int64
 	strained   bool
 	coldLoad   time.Duration
+	publishes  bool // and is busy enough to send heartbeats
 
 	log      [shards][]entry
 	perEntry int
@@ -84,8 +85,10 @@ func (g *rig) start() *rig {
 	g.loading, g.only = map[event.Range][]feed.Position{}, map[event.Range][]bool{}
 	g.Start(addr(actor.Checkpoints), func(env actor.Env) actor.Actor {
 		return checkpoint.NewManager(env, checkpoint.Config{Cluster: cluster, FS: errorfs.Wrap(g.disk, &g.full), Dir: "checkpoints",
-			Publishes: func(event.Range) bool { return false }, Busy: func() bool { return false },
-			Late: func() bool { return false }, Starved: func() bool { return false }})
+			Publishes: func(event.Range) bool { return g.publishes }, Busy: func() bool { return g.publishes },
+			Late: func() bool { return false }, Starved: func() bool { return false },
+			Footprint: func(r event.Range) checkpoint.Footprint { return g.host.Footprint(r) },
+			Reserve:   func(r event.Range, size checkpoint.Footprint) { g.host.Reserve(r, size) }})
 	})
 	g.Start(addr(actor.State), func(env actor.Env) actor.Actor {
 		g.host = New(env, Config{Cluster: cluster, Prices: loadNoPrices, MaxUnsaved: g.maxUnsaved, ColdLoad: g.coldLoad})

@@ -1,31 +1,50 @@
 package replica
 
 import (
-	"cmp"
-
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 )
+
+// Footprint returns a running range's, as of the last beat. Any goroutine may call it.
+func (h *Host) Footprint(id event.Range) checkpoint.Footprint { return h.measured.Get(id) }
+
+// Reserve has a passive standby counted at its publisher's size, which a takeover would need. The standby's own size
+// won't do: a cold one has none, and a flood or a backlog can fill a node between two checkpoints. Any goroutine may call it.
+func (h *Host) Reserve(id event.Range, size checkpoint.Footprint) { h.reserved.Set(id, size) }
+
+// measure returns the room that a range needs here. A range that is not held needs none, or is loading and of unknown size.
+func (h *Host) measure(id event.Range) (size checkpoint.Footprint, held bool) {
+	r, p := h.slots[id].Load(), h.preloads[id]
+	if r != nil {
+		r.mu.Lock()
+		size = checkpoint.Footprint{Cells: int64(r.windows.CellCount()), Bytes: r.memoryBytes()}
+		r.mu.Unlock()
+		h.measured.Set(id, size)
+	} else if p != nil {
+		size = checkpoint.Footprint{Cells: p.cells, Bytes: p.bytes}
+	}
+	if h.reports[id].Role != checkpoint.Passive && !h.waking[id].Load() {
+		return size, r != nil
+	}
+	reserved := h.reserved.Get(id)
+	return checkpoint.Footprint{Cells: max(size.Cells, reserved.Cells), Bytes: max(size.Bytes, reserved.Bytes)}, true
+}
 
 // Room measures the node's ranges against its memory, and scales that to all the region's ranges.
 func (s *sink) Room() *feedpb.Room {
-	if len(s.running) == 0 || s.cfg.Memory == nil {
+	var cells, bytes, held int64
+	for id := range s.slots {
+		if size, ok := (*Host)(s).measure(event.Range(id)); ok {
+			cells += size.Cells
+			bytes += size.Bytes
+			held++
+		}
+	}
+	if held == 0 || s.cfg.Memory == nil {
 		return nil
-	}
-	var cells, bytes int64
-	for _, r := range s.running {
-		r.mu.Lock()
-		cells, bytes = cells+int64(r.windows.CellCount()), bytes+r.memoryBytes()
-		r.mu.Unlock()
-	}
-	held := int64(len(s.running))
-	meanCells, meanBytes := cells/held, bytes/held // a cold standby needs its room too
-	for _, p := range s.preloads {
-		cells += cmp.Or(p.cells, meanCells)
-		bytes += cmp.Or(p.bytes, meanBytes)
-		held++
 	}
 	scaled := func(room budget.Room) (used, free int64) {
 		return room.Used * int64(len(s.slots)) / held, room.Free * int64(len(s.slots)) / held

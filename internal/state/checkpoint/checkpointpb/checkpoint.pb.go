@@ -269,7 +269,9 @@ type Heartbeat struct {
 	// The sender is a passive standby of these, and has nothing of them that it counted itself.
 	Following []uint32 `protobuf:"varint,2,rep,packed,name=following,proto3" json:"following,omitempty"`
 	// The sender keeps being late with its prices, so a receiver that is on time should relieve it.
-	Late          bool `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
+	Late bool `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
+	// One for each range in publishing. The receiver keeps that much room, as a takeover would need it.
+	Footprints    []*Footprint `protobuf:"bytes,4,rep,name=footprints,proto3" json:"footprints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,66 @@ func (x *Heartbeat) GetLate() bool {
 	return false
 }
 
+func (x *Heartbeat) GetFootprints() []*Footprint {
+	if x != nil {
+		return x.Footprints
+	}
+	return nil
+}
+
+// Footprint is what a running range takes of its node's memory.
+type Footprint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         int64                  `protobuf:"varint,1,opt,name=cells,proto3" json:"cells,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Footprint) Reset() {
+	*x = Footprint{}
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Footprint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Footprint) ProtoMessage() {}
+
+func (x *Footprint) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Footprint.ProtoReflect.Descriptor instead.
+func (*Footprint) Descriptor() ([]byte, []int) {
+	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Footprint) GetCells() int64 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
+}
+
+func (x *Footprint) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // Advanced hints to keepers and passive standbys that the sender has newer checkpoints.
 type Advanced struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -334,7 +396,7 @@ type Advanced struct {
 
 func (x *Advanced) Reset() {
 	*x = Advanced{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[5]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +408,7 @@ func (x *Advanced) String() string {
 func (*Advanced) ProtoMessage() {}
 
 func (x *Advanced) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[5]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +421,7 @@ func (x *Advanced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advanced.ProtoReflect.Descriptor instead.
 func (*Advanced) Descriptor() ([]byte, []int) {
-	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{6}
 }
 
 // Fetch asks for stretches of pieces.
@@ -373,7 +435,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[6]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +447,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[6]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +460,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -427,7 +489,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[7]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +501,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[7]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +514,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -490,7 +552,7 @@ type Manifest_Position struct {
 
 func (x *Manifest_Position) Reset() {
 	*x = Manifest_Position{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[8]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +564,7 @@ func (x *Manifest_Position) String() string {
 func (*Manifest_Position) ProtoMessage() {}
 
 func (x *Manifest_Position) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[8]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +649,7 @@ type Manifest_Piece struct {
 
 func (x *Manifest_Piece) Reset() {
 	*x = Manifest_Piece{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[9]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +661,7 @@ func (x *Manifest_Piece) String() string {
 func (*Manifest_Piece) ProtoMessage() {}
 
 func (x *Manifest_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[9]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +718,7 @@ type Offers_Offer struct {
 
 func (x *Offers_Offer) Reset() {
 	*x = Offers_Offer{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[10]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +730,7 @@ func (x *Offers_Offer) String() string {
 func (*Offers_Offer) ProtoMessage() {}
 
 func (x *Offers_Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[10]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +778,7 @@ type Fetch_Part struct {
 
 func (x *Fetch_Part) Reset() {
 	*x = Fetch_Part{}
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[11]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +790,7 @@ func (x *Fetch_Part) String() string {
 func (*Fetch_Part) ProtoMessage() {}
 
 func (x *Fetch_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[11]
+	mi := &file_twinsurge_checkpoint_checkpoint_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +803,7 @@ func (x *Fetch_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch_Part.ProtoReflect.Descriptor instead.
 func (*Fetch_Part) Descriptor() ([]byte, []int) {
-	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{6, 0}
+	return file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Fetch_Part) GetPiece() []byte {
@@ -804,13 +866,19 @@ const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\x05Offer\x12:\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1e.twinsurge.checkpoint.ManifestR\bmanifest\x12\x1a\n" +
 	"\bassigned\x18\x02 \x01(\bR\bassigned\x12\x1c\n" +
-	"\tadvancing\x18\x03 \x01(\bR\tadvancing\"]\n" +
+	"\tadvancing\x18\x03 \x01(\bR\tadvancing\"\x9e\x01\n" +
 	"\tHeartbeat\x12\x1e\n" +
 	"\n" +
 	"publishing\x18\x01 \x03(\rR\n" +
 	"publishing\x12\x1c\n" +
 	"\tfollowing\x18\x02 \x03(\rR\tfollowing\x12\x12\n" +
-	"\x04late\x18\x03 \x01(\bR\x04late\"\n" +
+	"\x04late\x18\x03 \x01(\bR\x04late\x12?\n" +
+	"\n" +
+	"footprints\x18\x04 \x03(\v2\x1f.twinsurge.checkpoint.FootprintR\n" +
+	"footprints\"7\n" +
+	"\tFootprint\x12\x14\n" +
+	"\x05cells\x18\x01 \x01(\x03R\x05cells\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\n" +
 	"\n" +
 	"\bAdvanced\"\xa7\x01\n" +
 	"\x05Fetch\x12\x18\n" +
@@ -836,34 +904,36 @@ func file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP() []byte {
 	return file_twinsurge_checkpoint_checkpoint_proto_rawDescData
 }
 
-var file_twinsurge_checkpoint_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_twinsurge_checkpoint_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_twinsurge_checkpoint_checkpoint_proto_goTypes = []any{
 	(*Manifest)(nil),          // 0: twinsurge.checkpoint.Manifest
 	(*Catalog)(nil),           // 1: twinsurge.checkpoint.Catalog
 	(*Ask)(nil),               // 2: twinsurge.checkpoint.Ask
 	(*Offers)(nil),            // 3: twinsurge.checkpoint.Offers
 	(*Heartbeat)(nil),         // 4: twinsurge.checkpoint.Heartbeat
-	(*Advanced)(nil),          // 5: twinsurge.checkpoint.Advanced
-	(*Fetch)(nil),             // 6: twinsurge.checkpoint.Fetch
-	(*Fetched)(nil),           // 7: twinsurge.checkpoint.Fetched
-	(*Manifest_Position)(nil), // 8: twinsurge.checkpoint.Manifest.Position
-	(*Manifest_Piece)(nil),    // 9: twinsurge.checkpoint.Manifest.Piece
-	(*Offers_Offer)(nil),      // 10: twinsurge.checkpoint.Offers.Offer
-	(*Fetch_Part)(nil),        // 11: twinsurge.checkpoint.Fetch.Part
+	(*Footprint)(nil),         // 5: twinsurge.checkpoint.Footprint
+	(*Advanced)(nil),          // 6: twinsurge.checkpoint.Advanced
+	(*Fetch)(nil),             // 7: twinsurge.checkpoint.Fetch
+	(*Fetched)(nil),           // 8: twinsurge.checkpoint.Fetched
+	(*Manifest_Position)(nil), // 9: twinsurge.checkpoint.Manifest.Position
+	(*Manifest_Piece)(nil),    // 10: twinsurge.checkpoint.Manifest.Piece
+	(*Offers_Offer)(nil),      // 11: twinsurge.checkpoint.Offers.Offer
+	(*Fetch_Part)(nil),        // 12: twinsurge.checkpoint.Fetch.Part
 }
 var file_twinsurge_checkpoint_checkpoint_proto_depIdxs = []int32{
-	8,  // 0: twinsurge.checkpoint.Manifest.positions:type_name -> twinsurge.checkpoint.Manifest.Position
-	9,  // 1: twinsurge.checkpoint.Manifest.pieces:type_name -> twinsurge.checkpoint.Manifest.Piece
+	9,  // 0: twinsurge.checkpoint.Manifest.positions:type_name -> twinsurge.checkpoint.Manifest.Position
+	10, // 1: twinsurge.checkpoint.Manifest.pieces:type_name -> twinsurge.checkpoint.Manifest.Piece
 	0,  // 2: twinsurge.checkpoint.Catalog.manifests:type_name -> twinsurge.checkpoint.Manifest
 	0,  // 3: twinsurge.checkpoint.Ask.leaving:type_name -> twinsurge.checkpoint.Manifest
-	10, // 4: twinsurge.checkpoint.Offers.offers:type_name -> twinsurge.checkpoint.Offers.Offer
-	11, // 5: twinsurge.checkpoint.Fetch.parts:type_name -> twinsurge.checkpoint.Fetch.Part
-	0,  // 6: twinsurge.checkpoint.Offers.Offer.manifest:type_name -> twinsurge.checkpoint.Manifest
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 4: twinsurge.checkpoint.Offers.offers:type_name -> twinsurge.checkpoint.Offers.Offer
+	5,  // 5: twinsurge.checkpoint.Heartbeat.footprints:type_name -> twinsurge.checkpoint.Footprint
+	12, // 6: twinsurge.checkpoint.Fetch.parts:type_name -> twinsurge.checkpoint.Fetch.Part
+	0,  // 7: twinsurge.checkpoint.Offers.Offer.manifest:type_name -> twinsurge.checkpoint.Manifest
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_checkpoint_checkpoint_proto_init() }
@@ -877,7 +947,7 @@ func file_twinsurge_checkpoint_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_checkpoint_checkpoint_proto_rawDesc), len(file_twinsurge_checkpoint_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
