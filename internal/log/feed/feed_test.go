@@ -196,6 +196,53 @@ func TestARangeThatIsBehindIsFedWhateverTheDelays(t *testing.T) {
 	}
 }
 
+// STATE-41
+func TestAReplayIsNotAskedOfTwoReplicasThatAreShortOfCPU(t *testing.T) {
+	s := newStage(1)
+	s.Run(5 * time.Minute)
+	asked := map[uint64]int{}
+	s.Lose = func(from, _ actor.Addr, msg proto.Message) bool {
+		switch m := msg.(type) {
+		case *feedpb.Pull:
+			if positionOf(m.Cursors[0].At).Closed < s.Now()-timing.Backlog {
+				asked[m.Id]++
+			}
+		case *feedpb.PullResponse:
+			s.After(800*time.Millisecond, func() { s.follower.Receive(from, m) })
+			return true
+		}
+		return false
+	}
+	s.at[1] = Position{}
+	s.follower.Follow(1, []Position{{}})
+	s.Run(10 * time.Second)
+	if lag := s.Now() - s.at[1].Closed; lag > timing.Backlog || slices.Max(slices.Collect(maps.Values(asked))) > 1 {
+		t.Errorf("the replay is %d ms behind, and its pulls were sent so often: %v", lag, asked)
+	}
+}
+
+// STATE-41
+func TestAReplicaThatIsDownIsAskedOnlyOnceTheOthersAreFarBehind(t *testing.T) {
+	s := newStage(1)
+	s.Run(3 * time.Second)
+	s.follower.Receive(actor.Addr{}, &plan.View{Local: &plan.Plan{Members: []plan.Member{{Name: "a"}, {Name: "b"}, {Name: "c", Down: true}},
+		Shards: []plan.Shard{{Nodes: []string{"a", "b", "c"}}}}})
+	var asked int
+	s.Lose = func(_, to actor.Addr, msg proto.Message) bool {
+		if _, ok := msg.(*feedpb.Pull); ok && to.Node == "c" {
+			asked++
+		}
+		return to.Node == "c"
+	}
+	s.stopped = s.Extent().Head.Closed
+	if s.Run(timing.Fresh); asked > 0 {
+		t.Errorf("while the others were a little late, it was asked %d times", asked)
+	}
+	if s.Run(timing.Fresh); asked == 0 {
+		t.Error("it was never asked, though the plan may be wrong")
+	}
+}
+
 func TestARangeReadsOnlyTheShardsThatItIsLeft(t *testing.T) {
 	s := newStage(1)
 	s.Run(time.Second)

@@ -209,7 +209,7 @@ func (f *Follower) onBeat() {
 			switch {
 			case l.pull == nil && !l.resting && (f.beats%f.pace == 0 || i == 0 && src.awaited != 0):
 				f.startPull(shard, i)
-			case l.pull != nil && f.env.Uptime()-l.sent > f.hedgeAfter()*time.Duration(min(l.tries, 4)):
+			case l.pull != nil && f.env.Uptime()-l.sent > f.hedgeAfter(i, l.tries):
 				f.passOver(src, l, l.node)
 				f.sendPull(shard, l)
 			}
@@ -224,6 +224,17 @@ func (f *Follower) onBeat() {
 func (f *Follower) passOver(src *source, l *lane, node string) {
 	if node == src.replica(l) {
 		l.choice = choice{l.passed + 1, f.env.Uptime()}
+	}
+}
+
+// skipDown turns a lane past the replicas that the plan has down, unless one has just answered.
+// While the others are merely late, each round of them would otherwise add a hedge's wait to the lag.
+func (f *Follower) skipDown(src *source, l *lane, answered string) {
+	for range src.replicas {
+		if member, _ := f.plan.Member(src.replica(l)); !member.Down || member.Name == answered {
+			return
+		}
+		l.passed++
 	}
 }
 
@@ -337,6 +348,9 @@ func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer 
 	f.last[s].leader = answer.leader
 	if answer.head < now-timing.Late {
 		f.passOver(src, &src.lanes[laneIndex], from.Node)
+	}
+	if answer.head >= now-timing.Backlog {
+		f.skipDown(src, &src.lanes[laneIndex], from.Node)
 	}
 	if moved && answer.through.Closed < answer.head-event.Millis(timing.Poll.Milliseconds()) {
 		f.pullAgain(s, laneIndex, f.restAfter(asked, answer))

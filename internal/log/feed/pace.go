@@ -21,12 +21,19 @@ const (
 	alwaysLoadedFrom = 100
 )
 
-// hedgeAfter returns how long a pull goes unanswered before it also goes to the next replica.
-func (f *Follower) hedgeAfter() time.Duration {
+// hedgeAfter returns how long a lane's pull goes unanswered before it also goes to the next replica.
+// A replay waits the longest from the start. Each of its pulls sifts seconds of the log, and when a domain is lost all
+// the survivors replay at once. Their answers are then slow for want of CPU, and a hedge would double the work.
+func (f *Follower) hedgeAfter(laneIndex, tries int) time.Duration {
+	const mostSteps = 4
+	step := 250 * time.Millisecond
 	if f.plan.UnderLoad {
-		return 400 * time.Millisecond
+		step = 400 * time.Millisecond
 	}
-	return 250 * time.Millisecond
+	if laneIndex == 1 {
+		return mostSteps * step
+	}
+	return time.Duration(min(tries, mostSteps)) * step
 }
 
 // OrdinaryLag returns how much lag is no sign of an overload. In a large region some replica is always slow for
