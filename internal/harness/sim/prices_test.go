@@ -239,6 +239,26 @@ func TestNoPassiveStandbyWakesIfEveryNodeIsShortOfCPU(t *testing.T) {
 	})
 }
 
+// STATE-41. As it thaws, the standby reads what its publisher said in the pause.
+func TestAPassiveStandbyDoesNotWakeForLatenessThatEndedInItsPause(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(3, 3)(s); s.passive = true }, func(r *run, east, _ *region) {
+		r.pass(30 * time.Second)
+		defer stopCoordinator(east, 0)()
+		replicas := east.plan.Ranges[0].Replicas
+		publisher, standby := east.find(replicas[0]), east.find(replicas[1])
+		standby.Stall(actor.Checkpoints, 6500*ms)
+		for range 4 {
+			publisher.Stall(actor.State, time.Second)
+			r.pass(1500 * ms)
+		}
+		for range 300 {
+			if r.pass(10 * ms); standby.RangeStatus()[0].State != "passive" {
+				r.fail(fmt.Errorf("the standby is %s", standby.RangeStatus()[0].State))
+			}
+		}
+	})
+}
+
 // starvePublisher allows partial prices only for the promised 5 s.
 func starvePublisher(r *run, g *region, cell event.Cell, id event.Range) {
 	r.pass(15 * time.Second)

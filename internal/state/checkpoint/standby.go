@@ -33,14 +33,15 @@ type heartbeat struct {
 	at        time.Duration
 	quick     bool // it sends or expects a Heartbeat at every timing.Heartbeat
 	busyUntil time.Duration
-	late      bool // Config.Late, at the last beat
+	late      bool          // Config.Late, at the last beat
+	calmFrom  time.Duration // after a pause, the node counts as late until then
 }
 
 // standby is what a replica knows of the other replica of its range.
 type standby struct {
 	publisher   string
 	beatsLeft   int  // until the publisher counts as silent
-	relieves    bool // the publisher keeps being late, and this node is on time
+	starved     bool // the publisher keeps being late
 	activeUntil time.Duration
 	preloaded   bool // the state actor has loaded a checkpoint since the range turned passive
 	woken       bool // it saves as soon as it runs, as the publisher may have missed its turn
@@ -58,7 +59,10 @@ func (c *Manager) beat() {
 		b.busyUntil = now + busyIntervals*c.cfg.Interval
 	}
 	b.quick = now < b.busyUntil
-	b.late = c.cfg.Late()
+	if b.at != 0 && now-b.at > timing.Silence { // the heartbeats that have queued up meanwhile are old news
+		b.calmFrom = now + timing.Stuck
+	}
+	b.late = c.cfg.Late() || now < b.calmFrom
 	starved := c.cfg.Starved()
 	messages := map[string]*pb.Heartbeat{}
 	to := func(node string) *pb.Heartbeat {
@@ -115,7 +119,7 @@ func (c *Manager) hearHeartbeat(from actor.Addr, m *pb.Heartbeat) {
 			}
 			h.standby.publisher = from.Node
 			h.standby.beatsLeft = silentBeats
-			h.standby.relieves = m.Late && !c.heartbeat.late // in an overload every node is late, and waking would add to it
+			h.standby.starved = m.Late
 		}
 	}
 	for _, r := range m.Following {
@@ -138,7 +142,8 @@ func (c *Manager) whyActive(h *holding) string {
 		return "the publisher is down or slow"
 	case h.standby.beatsLeft == 0:
 		return "the publisher's heartbeats have stopped"
-	case h.standby.relieves && !c.unfit[self]: // a node on probation wouldn't get the lease
+	// In an overload every node is late, and waking would add to it. A node on probation wouldn't get the lease.
+	case h.standby.starved && !c.heartbeat.late && !c.unfit[self]:
 		return "the publisher keeps being late"
 	case h.stuck.rebuiltFrom != 0:
 		return "the region is being rebuilt"
