@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // restartPassive restarts the node with a checkpoint, as the standby of a publisher that lives until silence is called.
@@ -94,5 +96,26 @@ func TestATakeoverServesThoughTheNodeLagsALittle(t *testing.T) {
 	g.Run(1400 * time.Millisecond)
 	if _, err := g.read(); err != nil {
 		t.Error(err)
+	}
+}
+
+// The survivor has CPU to read the log at twice its pace, and the last checkpoint is nearly an interval old.
+func TestATakeoverWithLittleCPUToSpareServesInTime(t *testing.T) {
+	bug := known.Bug(t, "STATE-42")
+	g, id := newRig(t), cluster.RangeOf(stadium)
+	silence := g.restartPassive()
+	age := time.Duration(g.TrueTime()-g.host.reports[id].Saved.At.Least()) * time.Millisecond
+	if age >= interval {
+		t.Fatalf("the checkpoint is %v old already", age)
+	}
+	g.Run(max(interval-time.Second-age, 0))
+	silence()
+	g.speed = 2
+	lost := g.TrueTime()
+	g.RunUntil(timing.Restart, func() bool { _, err := g.read(); return err == nil })
+	took := time.Duration(g.TrueTime()-lost) * time.Millisecond
+	g.Run(timing.Fresh)
+	if g.checkLevel(); took > timing.Stuck {
+		bug.Errorf("the range was served after %v", took)
 	}
 }
