@@ -37,6 +37,8 @@ At half the full load, 2 to 9 s of log were replayed in 0.3 to 1.0 s, after the 
 It doesn't where the survivors have no CPU to spare. Nine nodes on two CPUs, 70% busy with 2.4 million events a second, lost a third of both, and **10 s of log took 5 s**.
 Of those nodes' CPU, a fifth went on reading and sifting the log, which is done anew for each waking node, a tenth on counting, and a twentieth on cold loads.
 
+Much of that sifting was [done twice](bugs/STATE-41-needless-work-after-a-lost-domain.md). [The rest](bugs/STATE-42-a-takeover-needs-spare-cpu.md) is open.
+
 | not built | would give | but |
 |---|---|---|
 | Checkpoints twice as often on a busy node | Half of the replay | It costs CPU and disk at just the load that passive standbys are for |

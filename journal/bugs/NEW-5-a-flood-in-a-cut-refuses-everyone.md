@@ -24,9 +24,21 @@ So the merge now counts what they have yet to report, as intake does, and the ov
 
 In two runs after that, none of 178 sends was refused, and reads were fresh 90 s after the heal. In the run that was watched, the drain took 19 s.
 
+**It came back with [passive standbys](../passive-standby.md)**, in two runs of two, since a node's measure of its windows had become wrong in two ways.
+
+- A cold standby was counted at the mean of the running ranges. But the standbys that stay cold are the small ones. With a crowd in a few ranges, a node that needed about 47 MiB counted 48 more for 48 nearly empty standbys.
+  That part grew with the merge, and jumped when a range woke or moved: the region's measure once went from 108 to 139 MiB with hardly an event.
+- A loaded standby was counted at its last checkpoint's size, and a backlog can fill a node between two checkpoints. This was found by reading, and not measured apart.
+
+A publisher's heartbeat now gives each range's size, and the standby is counted at that until it serves (`replica/room.go`). An estimate from the checkpoint would have mended only the first.
+Tables that double, and the merge's bytes for each unit of weight, were suspected too. Neither had to change.
+In two runs after that, none of 178 sends was refused, and the drains took 16 to 28 s. The flood got 12 million events in, where it had got 9.5, and the least free room was -2 MiB of an overdraft of 17.
+A standby now counts for its publisher's prices and unsaved events too, as an active one does.
+
 **Cost.** In a cut, a load that grows gets half of the room that it would have had. A takeover ends that, as the twin is then held to be dead.
 
 **What is left.** As the twin's earlier events age out, their room is granted here, since its senders may have moved. If they have not, and a flood takes that room in both regions, the merge waits up to 15 minutes for events to age.
 Reads are partial meanwhile, and large clients are refused; small ones go on. The same holds after a takeover from a twin that lives.
 
 **Tests.** `TestAFloodInACutLeavesRoomForTheMergeAndForOthers` and `TestASmallClientGoesOnThoughTheMergeHasFilledTheWindows` in internal/log/shard, and `TestAnEscrowKeepsRoomOnlyForGrowthThatIsYetToBeMerged` in internal/admission/budget.
+For standbys, `TestAPassiveStandbyTakesItsPublishersRoomUntilItServes` and `TestAPublisherTellsItsStandbyHowLargeItsRangesAre` in internal/state/replica.

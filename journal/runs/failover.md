@@ -52,6 +52,19 @@ An idle node costs CPU too, so the survivors have almost none to spare.
 | Slow | 1 | 1.1 | 57% | Held |
 | Slow, by HTTP, twice | 2 | 1.4 | 49%, 46% | Both held |
 
+### With the needless work shed
+
+These lose a domain in the same way, before and after the fixes of [STATE-41](../bugs/STATE-41-needless-work-after-a-lost-domain.md). The loads are from the earlier ramps.
+Seconds are those in which answers were partial or missing, beyond the 5 allowed.
+
+| build | CPUs | busy before | after the loss; replacement; return | intake in the worst 5 s | oldest answer, s | |
+|---|--:|--:|--:|--:|--:|---|
+| Before | 1 | 99% | **10** and more | | | Another cluster was on its CPU by mistake, and it was stopped |
+| Before | 1 | 52% | **12**; **0.5**; 0 | **54%** | 5.4 | Takeovers took 8 to 9 s |
+| After | 1 | 82% | **9**; 0; **5** | **75%** | 3.8 | Other work began on its CPU before the loss. Takeovers took 0.5 to 4.3 s, from younger checkpoints |
+| After | 2 | 94% | **3.5**; 0; 0 | 99% | 3.0 | Work at idle priority shared its CPUs. A sender ended before its last line, so the script gave no verdict |
+| Before | 2 | 64% | **7.5**; 0; **0.5** | **75%** | 3.8 | |
+
 ## `concert`
 
 At scale 0.3, on five CPUs. **The steady gate was missed**, mostly as moves began. Before the crowd, single reads had a p99 of 13 ms, and of 19 ms with the harsh shape.
@@ -69,6 +82,6 @@ At the full load on those 12 quiet cores, the standard shape held in three runs,
 |---|---|
 | A log's majority in one domain; a stuttering leader; syncs of 3 s | Each held |
 | Past reads of 14 million riders, on nodes of 1,024 MiB | **1,232 MiB**, on four shared CPUs. With Go's limit lowered, and seven CPUs, 950 |
-| One client's flood in a cut | **Failed twice.** A small client had 2 of 178 sends refused after the heal. With an overdraft of a quarter, which was not kept, 22 of 180: the merge filled the windows, and stood still. Not traced |
+| One client's flood in a cut | **Failed twice.** A small client had 2 of 178 sends refused after the heal. With an overdraft of a quarter, which was not kept, 22 of 180: the merge filled the windows, and stood still. [With standbys counted at their true size](../bugs/NEW-5-a-flood-in-a-cut-refuses-everyone.md), it held twice |
 | `chaos --faults narrow_cut --passive`, for 3 minutes | No violation |
 | `every_disk_slow` | It held twice. Three runs on starved CPUs failed, also outside the fault. Then the longest gaps were 3.3 s and **5.6 s**, of 5 allowed. With whole turns, and a change to climbing prices' watermarks, they were 2.3 s and under 2.2 |
