@@ -65,7 +65,7 @@ A report of lost prices alone may still come at any time after an abandon. No co
 
 ## Two allowances of 1 s in test/promises
 
-Each was added after a failure, and has been read again by one who didn't write it. Both failures were the judge's, and neither second followed from a promise.
+Each was added after a failure, and has since had a second reading. Both failures were the judge's, and neither second followed from a promise.
 
 | rule | what the documents give | the rule now |
 |---|---|---|
@@ -78,17 +78,82 @@ Without their excuses, `every_disk_slow` had no wrong `partial`, and `shuffle` n
 
 ## Which scenarios `chaos` could take over
 
-test/promises has 111 scenarios. Each also checks what `chaos` doesn't: every batch is in a cell of its own, so a loss is named and can't hide behind a double count, and the history is scanned by cursor.
-`chaos` would need both before any scenario could go with no loss at all. This is from reading the scenarios, and none has been removed.
+test/promises has 125 scenarios, and runs 38 of them again with a witness. **None can be replaced by a list of `--faults` with no check lost**, so none has been removed.
+The tables compare the scenarios with [the faults and rules of `chaos`](../docs/reference/chaos.md) by reading: the code of those that come closest, and the descriptions of the rest. No list below was run for this.
 
-| scenarios | the fault of `chaos` | what else `chaos` would need |
+### What every scenario would lose
+
+| check in `rig.py` | what `chaos` has |
+|---|---|
+| `lost_for_good`, `counted_twice`: each batch has a cell of its own, so a loss is named | Bounds on shared cells, in whose counts a loss and a double count can cancel |
+| `scan_lacks`: a scan by cursor gives every publication. The `narrow` scenarios skip it | It lists each cell's history, and uses no cursor |
+| `stream_silent`: a stream without a snapshot gives each cell's last publication | It judges only what such a stream does show |
+| `undeclared`: a batch that was given up lies in a declared gap | It reads no gaps, as its faults lose nothing that the twin lacks |
+| `compare`: the command succeeds at the end | It goes by status |
+
+### Scenarios whose faults `chaos` has
+
+*Service* means that acks, reads and prices are owed within 5 s while the fault lasts. `chaos` owes that only in a lone cut or rescale, and from the other nodes beside a lost domain or a slow node; otherwise it grants `pause_in_fault`.
+It also draws its victims, lengths and overlaps, so it reaches a scenario's sequence only by chance. A scenario's `_witness` form needs `--witness`.
+
+| scenario | `chaos --faults` | its own checks that would be lost |
 |---|---|---|
-| `node_boots_wrong`, `two_boot_wrong`, `blackout_wrong`, `region_boots_wrong` | `wrong_clock_start` | Fixed offsets and nodes, in place of a draw, and their check of a fresh surge |
-| `long_cut` | `long_cut`, with `kill` | A length of ten minutes |
-| `one_node_down`, `slow_disk`, `partition`, `one_disk_full`, `clock_steps` | `kill`, `freeze`, `slow_disk`, `partition`, `full_disk`, `clock_jump` | To owe service during those faults, where it now grants `pause_in_fault`. Its `Impaired` condition does that for a lost domain |
-| `dead_region`, `lost_region`, `ordinary_trouble`, `power_cut_in_cut` | `takeover`, `region_loss`, `blackout`, `region_power_loss` | The repeated and wrong commands, and the limit of 15 s for a return. Its `price_jump` is stricter than theirs |
+| `rescale_with_caps`, `rescale_with_policies` | `add_node,remove_node` | **None.** `paused`, `stale`, and the rules on caps and smoothing cover them |
+| `rescale_in_cut` | `cut,add_node,remove_node,empty_disk` | Service; a rescale that ends before the heal |
+| `rescale_at_once` | `add_node,remove_node` | Several at once; the refusal of a removal that leaves too few |
+| `concert`, `rescale_in_drain` | `add_node,remove_node`; the same with `cut,kill` | The load: 50,000 events a second in one cell, or the benchmark's backlog |
+| `cut_reads` | `cut` | `not_owner` within 1.5 s; the history is served, and partial; `export` and `compare` fail |
+| `steering_in_cut` | `cut,blackout` | Caps without areas, set by the commands; status reports the conflict |
+| `changes_in_trouble` | `cut,kill,blackout` | A cut refuses every change; a zone's new home; a power cut just after a change |
+| `long_cut` | `long_cut,kill` | Ten minutes; service through the crashes in the drain |
+| `restart_in_cut` | `cut,region_crash` | Service, the crashed region's acks included |
+| `power_cut_in_cut` | `cut,region_power_loss` | Service by the twin throughout, and the dormant region's reads. `across_cut` covers a dormant log's acks |
+| `own_writes_after_restart_in_cut` | `cut,region_power_loss` | The region's own watermark passes its acks; `--latest-disks` |
+| `ordinary_trouble` | `region_power_loss,blackout` | Every service within 15 s of the start, where `stuck` allows 90; a clean stop; an outage of over 30 s |
+| `power_cuts_on_reused_segments` | `power_loss,region_power_loss,blackout` | A load at which segments are seen to be reused |
+| `idle_power_cuts` | `blackout,wrong_clock_start` | Idle logs; no watermark that the twin had goes back |
+| `one_node_down` | `kill,freeze` | Service, with no watermark 2 s old |
+| `two_crash_one_returns`, `two_return_after_blackout`, `one_log_waits` | `kill`; `region_power_loss` | A node that stays down, and what is served meanwhile |
+| `trimmed_past_a_node` | `long_outage,empty_disk,region_power_loss` | Service; a disk that is lost in the power cut |
+| `lost_node` | `long_outage,remove_node` | The runbook's steps |
+| `stream_trails` | `freeze` | `stream_went_back`: a stream's epoch is held to the reads before it |
+| `cap_frozen_holder`, `cap_frozen_long_lease`, `frozen_in_cap_and_handover` | `freeze,zone_move` | No rule, as `cap_broken` is the same. But the cap or the handover is timed to the freeze, one lease is 8 s, and some holders wake alone |
+| `cap_in_failover` | `kill,freeze,old_disk,empty_disk`, with `--passive` | Service; the victim is a publisher, and the cap falls in its failover |
+| `several_at_once` | `old_disk,freeze,empty_disk,cut,kill,region_power_loss,blackout`, with `--passive` | No rule. A standby that dies as it wakes, and a power cut in a drain |
+| `partition`, `partitions`, `each_link_down` | `partition` | Service, and in the first two freshness |
+| `slow_disk`, `every_disk_slow` | `slow_disk,slow_node` | Syncs of 30 s; every disk at once; service in both |
+| `one_disk_full` | `full_disk` | Service; a real file system that is nearly full |
+| `etcd_down` | `full_etcd,damaged_etcd` | Service while every member is frozen; all of them lose their files |
+| `clock_steps`, `skew_with_a_node_down` | `clock_jump,region_clock_jump,kill` | Service; steps on both sides of 2 s, where `chaos` steps an hour |
+| `node_boots_wrong`, `two_boot_wrong`, `blackout_wrong`, `region_boots_wrong` | `wrong_clock_start` | Service by the twin; in the first two, nodes that run on meanwhile |
+| `boots_ahead_in_cut` | `wrong_clock_cut` | A lead of ten minutes and the rebuild, where `chaos` waits out 40 s |
+| `moves_past_faults` | `zone_move,kill,freeze,slow_disk,partition` | Service; each move ends within 15 s, while the fault lasts |
+| `dead_region` | `takeover` | Service by the survivor; each command twice |
+| `lost_region` | `region_loss` | Service; events that had not crossed; a rebuild that is interrupted, repeated or of the wrong region; an old disk |
+| `abandon_under_load` | `abandon` | Service by the twin; events that had not crossed, and their resend |
+| `witness_in_cut` | `cut,kill,kill_witness,kill_witness_late`, with `--witness` | Service, and that no zone moves, while a node is dead too |
+| `frozen_region_wakes_to_reads` | `region_freeze,region_isolation`, with `--witness` | No rule. A region that is frozen and isolated at once |
+| `rush_while_a_domain_is_lost` | `lost_domain` | The rush's load and gate; a domain of each region |
+| `restart_under_overload` | `stampede` | The restarts, since no other fault may join a stampede; goodput |
+| `shuffle`, `shuffle_override` | All | A takeover, a resume, an abandon or a rebuild among other faults |
 
-The rest follow a guide's steps, give a false word, or lose what the twin lacks, and `chaos` does none of those.
+### Scenarios with no such fault
+
+| what `chaos` never does | scenarios |
+|---|---|
+| Gives a false word, or one that must be refused | `false_takeover`, `false_resume`, `abandon_at_isolated_node`, `abandon_by_api_at_isolated_node`, `old_disks_called_the_latest`, `old_disks_price_in_cut` |
+| Restores a backup | `backup`, `backup_beside_twin`, `restore_elsewhere`, `stray_disk_after_restore`, `later_disk_in_restore`, `outage_past_age_limit`, `both_boot_ahead` |
+| Brings back disks that were given up | `abandon_then_old_disk`, `stray_disk_after_rebuild`, `stray_disk_after_abandon`, `abandoned_nodes_return`, `abandoned_nodes_return_apart`, `two_running_logs`, `old_disks_after_rebuild`, `disks_from_before_twins_rebuild` |
+| Abandons or rebuilds in any but its one way, or checks what these do in between | `two_stop_one_returns`, `abandon_in_both`, `rebuild_and_rescale`, `both_lose_prices`, `abandon_loses_cap`, `abandon_loses_move`, `export_after_abandon`, `answers_after_abandon`, `abandon_with_slow_clocks`, `blackout_then_abandon`, `ahead_alone`, `hand_back_with_nodes_down`, `damaged_everywhere` |
+| Adds a fault to a takeover | `survivor_restarts`, `move_cut_takeover`, `home_with_a_log_down`, `witness_both_die`, `scans_after_survivor_restarts`, `survivor_on_latest_disks` |
+| Starts without volumes, or at new addresses | `both_regions_without_volumes`, `empty_region_in_cut`, `twin_without_volumes_in_rebuild`, `empty_then_own_disks`, `new_addresses` |
+| Fills a whole region's disks | `disks_nearly_full`, `disks_full`, `backlog_without_room`, `survivor_nearly_full` |
+| Moves both regions' clocks, or any by small steps | `overnight_stop`, `long_outage`, `clock_creeps`, `both_restart_ahead`, `both_are_held`, `two_voters_one_wrong`, `step_back_while_idle`, `age_limit_edge`, `history_through_faults` |
+| Cuts one node from the other region; times an ack against the fsyncs; lets prices expire | `one_node_loses_link`; `ack_is_durable`; `past_the_history` |
+| Stops a node by SIGTERM, or upgrades | `rolling_restart`, `upgrade`, `upgrade_from_1`, `upgrade_when_busy` |
+| Uses the connectors, Python, the API's limits or crowds of clients and cells | `identities`, `python_client`, `kafka`, `files_with_gaps`, `reservation_flood`, `writes_on_a_beat`, `many_surges`, `http_framings` |
+
+The cheapest step toward folding is to give `chaos` the five checks of the first table, and to set its `Impaired` condition for a lone `kill`, `freeze`, `partition`, `slow_disk` or `full_disk`.
 
 ## That no verdict changed
 
