@@ -2,7 +2,7 @@
 
 ## The problem
 
-`--shards` and `--ranges` are fixed for life, and the sizing guide wants 20 shards at 100 one-core nodes, where the default is 4.
+`--shards` and `--ranges` were fixed for life (logs [can now be added](adding-logs.md)), and the sizing guide wants 20 shards at 100 one-core nodes, where the default is 4.
 The aim was that a cluster founded with the defaults grows to 100 nodes a region under load, and then holds 80% of what one founded at that size does, with three nodes no slower for it.
 
 **It grows. For events alone it will not hold 80%: the estimate is a quarter.** With the standard reads that is unknown, and needs [separate machines](#the-run-on-separate-machines).

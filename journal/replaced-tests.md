@@ -133,7 +133,7 @@ It makes `slices.Grow` allocate twice, which a piece's reader now avoids. And on
 
 `chaos` blamed a stampede for a send whose event was 90 s ahead on purpose. An earlier round's clocks had left the node in doubt, so it answered `unavailable` where it would have said `too_new`. The excuse `refusal_put_off` covers only that, and two doctored records hold it to mistimed events.
 
-Read again up to the freeze, with nothing weakened: the quorum reads' tests and planted bugs, the naming of the excuses, the blocks' tests, and the window of moves, which now allows one listed copy for each log.
+Also read again, with nothing weakened: the quorum reads' tests and planted bugs, the naming of the excuses, the blocks' tests, and the window of moves, which now allows one listed copy for each log.
 
 ## A successor under a lower epoch
 
@@ -200,7 +200,7 @@ The other then needs an abandon, which two of the four cases withhold. The nodes
 
 ## Read again, from 8a88929d
 
-By one who wrote none of them.
+This reading was separate from the changes, and asked of each whether it is as strict as what it replaced.
 
 | test or judge | verdict |
 |---|---|

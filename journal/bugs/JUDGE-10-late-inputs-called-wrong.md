@@ -12,7 +12,7 @@
 | 49.555 | A read gives version 15, with a watermark of 48.963. |
 
 A recount up to 44.544 gives 66, so the inputs lacked nothing that their watermark covers. The supply of 63 has a driver from after it, which a watermark allows.
-A recount up to 48.963 gives 72 and 63, whose target is 10·102/93, or 1.0. So the read rightly found the price still right, and by the contract kept the publication's demand.
+A recount up to 48.963 gives 72 and 63, whose target is 10·102/93, or 1.0. So the read rightly found the price still right, and, as the API says, kept the publication's demand.
 
 **Cause.** A read doesn't give a publication's own watermark. In calm the rule took it to be under 2 s old, and it was 3.7 s old. That breaks promise 4, as 460 reads of that run did, and is the known issue on nodes that are short of CPU.
 

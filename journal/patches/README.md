@@ -1,7 +1,15 @@
-# Work that is not ready
+# Changes that were tried and not kept
 
-It is kept here as patches for `git am -3`, each with its own journal entry.
+Each is a patch for `git apply`, on its base commit. Most no longer apply to the present code.
 
-| patch | base | state |
-|---|---|---|
-| [short-time-slices](short-time-slices.patch) | 3cff4662 | A plain diff, for `git apply`. It works, and [showed no gain](../drain-speed.md#nine-tenths-and-yielding) |
+| patch | base | what it does | its entry |
+|---|---|---|---|
+| [short-time-slices](short-time-slices.patch) | 3cff4662 | Asks Linux for time slices of 300 µs. It showed no gain | [drain-speed](../drain-speed.md#nine-tenths-and-yielding) |
+| [paced-gather-trial](../paced-gather-trial.patch) | 3cff4662 | Spaces the Go client's shared reads by how long a node takes over them | [large-regions](../large-regions.md) |
+| [two-way-mesh-trial](../two-way-mesh-trial.patch) | 864494ce | Two nodes of a region share one connection. That saved packets, and no CPU that showed | [large-regions](../large-regions.md) |
+| [plain-clients-streams](../plain-clients-streams.patch) | a4a4737d | The Go client uses gRPC streams in place of `express` | [plain-clients](../plain-clients.md) |
+| [kafka-streams-trial](../kafka-streams-trial.patch) | a85d0068 | The Kafka source sends on one public stream | [one-way-in](../one-way-in.md) |
+| [one-way-in-trial](../one-way-in-trial.patch) | 4df12493 | The switches and commands behind that entry's runs | [one-way-in](../one-way-in.md) |
+| [LOG-35](../bugs/LOG-35-twin-holds-its-watermark.patch) | 49e901c7 | A twin that hears both sides of an abandon holds its watermark | [LOG-35](../bugs/LOG-35-two-logs-before-they-meet.md) |
+| [SEC-11](../bugs/SEC-11-two-clients-hoard-cells.patch) | 49e901c7 | Refuses all new events of a client that holds too many cells | [SEC-11](../bugs/SEC-11-two-clients-hoard-cells.md) |
+| [STATE-18](../bugs/STATE-18-later-disk-that-started-over.patch) | 49e901c7 | Counts an unapplied entry only if most replicas' logs reach it | [STATE-18](../bugs/STATE-18-later-disk-wins-a-restored-log.md) |

@@ -46,7 +46,7 @@ Each pair of commits took turns on a 32-core EPYC that ran nothing else. No answ
 | 4 | `f277dcd` | 487,000 | 4.11 | 29.0 | 3.09 | 11.1 | 43 | 301 | 509 | 655 |
 | 5 | `c3c671e` | 523,000 | 3.82 | 48.5 | 5.72 | 10.0 | 45 | 302 | 1,312 | 480 |
 
-There was no time for the sixth. All were profiled at 49 samples a second. The newer commit took a quarter to a third longer to fill its windows, and why was not looked into.
+The sixth was not run. All were profiled at 49 samples a second. The newer commit took a quarter to a third longer to fill its windows, and why was not looked into.
 
     scripts/on-cores 4 /tmp/run --scale 0.3 --fill 70s --settle 4s --duration 28s
 

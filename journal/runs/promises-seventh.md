@@ -1,6 +1,6 @@
 # The check against the promises, from 0c22baed to 89f9587e
 
-This is [the same check](promises.md) against [the list](../../test/promises/PROMISES.md), which gains P75 to P77. Its author wrote none of the product.
+This is [the same check](promises.md) against [the list](../../test/promises/PROMISES.md), which gains P75 to P77. It was made apart from the work on the product.
 The commits are **A** 0c22baed, **B** 93602360, **C** 68beb1ed and **D** 89f9587e. **Later commits were not checked.**
 
 Every node was its own process on one machine, with its data in memory. At C and D a cluster and its clients had three CPUs; at A they shared busy ones.

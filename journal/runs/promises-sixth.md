@@ -1,6 +1,6 @@
 # The check against the promises, from 4fa86c8e to 4fc14052
 
-This is [the same check](promises.md) against [the list](../../test/promises/PROMISES.md), which gains P70 to P74. Its author wrote none of the product.
+This is [the same check](promises.md) against [the list](../../test/promises/PROMISES.md), which gains P70 to P74. It was made apart from the work on the product.
 The commits are **A** 4fa86c8e, **B** 7975ac88, **C** d235ee4d and **D** 4fc14052. **Later commits were not checked, and at D only a little was.**
 
 Every node was its own process on one busy machine, with its data in memory. Five clusters shared ten cores at C and D. At A and B the cores were full, so those runs say little about time.
