@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/platform/protocol"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -69,25 +70,10 @@ func (g *Guard) Strangers() (refusals []string) {
 }
 
 // Transport returns one that calls Show and Check.
-func (g *Guard) Transport(next http.RoundTripper) http.RoundTripper { return transport{g, next} }
-
-type transport struct {
-	guard *Guard
-	next  http.RoundTripper
-}
-
-func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	t.guard.Show(r.Header)
-	answer, err := t.next.RoundTrip(r)
-	if err != nil {
-		return nil, err
-	}
-	if err := t.guard.Check(answer.Header); err != nil {
-		answer.Body.Close()
-		return nil, err
-	}
-	return answer, nil
+func (g *Guard) Transport(next http.RoundTripper) http.RoundTripper {
+	return protocol.CheckedTransport(next,
+		func(r *http.Request) { g.Show(r.Header) },
+		func(answer *http.Response) error { return g.Check(answer.Header) })
 }
 
 // Handler keeps strangers from next, and puts the node's badge on every answer.

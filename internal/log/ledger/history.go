@@ -154,6 +154,15 @@ func (h *History) after(t event.Millis) int {
 	return i
 }
 
+// lineAt returns the line of the entry at a commit time. The caller holds mu.
+func (h *History) lineAt(closed event.Millis) (line, bool) {
+	i := h.after(closed - 1)
+	if i == len(h.lines) || h.lines[i].closed != closed {
+		return line{}, false
+	}
+	return h.lines[i], true
+}
+
 // ClosedAt returns the commit time of the last entry up to an index, or zero if that is trimmed.
 func (h *History) ClosedAt(index uint64) event.Millis {
 	h.mu.Lock()
@@ -224,14 +233,12 @@ func (h *History) Next(after event.Millis) (feed.Position, bool) {
 func (h *History) Entry(closed event.Millis) (*shardpb.Entry, error) {
 	h.mu.Lock()
 	log := h.log
-	i := h.after(closed - 1)
-	if i == len(h.lines) || h.lines[i].closed != closed {
-		h.mu.Unlock()
-		return nil, wal.ErrTrimmed
-	}
-	line := h.lines[i]
+	line, found := h.lineAt(closed)
 	recent := h.recent[line.index%recentEntries]
 	h.mu.Unlock()
+	if !found {
+		return nil, wal.ErrTrimmed
+	}
 	if event.Millis(recent.GetClosed()) == closed {
 		return recent, nil
 	}
@@ -260,14 +267,12 @@ func (h *History) Entry(closed event.Millis) (*shardpb.Entry, error) {
 func (h *History) BytesAt(closed event.Millis, at, size int) ([]byte, error) {
 	h.mu.Lock()
 	log := h.log
-	i := h.after(closed - 1)
-	if i == len(h.lines) || h.lines[i].closed != closed {
-		h.mu.Unlock()
+	line, found := h.lineAt(closed)
+	h.mu.Unlock()
+	if !found {
 		return nil, wal.ErrTrimmed
 	}
-	index := h.lines[i].index
-	h.mu.Unlock()
-	return log.Peek(index, at, size)
+	return log.Peek(line.index, at, size)
 }
 
 // Read implements feed.Log.
