@@ -45,6 +45,7 @@ type Core struct {
 	Loaders         int           // ranges loaded at once
 	Cores           int
 	Background      actor.Background
+	Yield           func()
 	Busy            actor.Busy
 	RunDelay        func() time.Duration
 	Memory          func() budget.Memory // nil sets no limits
@@ -119,6 +120,8 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 			cfg.Publishes = func(r event.Range) bool { return leases.Keeps(r, a.State.Head(r.LeaseShard(c.Cluster.Shards))) }
 			cfg.Late = leases.Late
 			cfg.Starved = leases.Starved
+			cfg.Footprint = func(r event.Range) checkpoint.Footprint { return a.State.Footprint(r) }
+			cfg.Reserve = func(r event.Range, size checkpoint.Footprint) { a.State.Reserve(r, size) }
 			cfg.Busy = func() bool { return a.State.EventRate() >= c.PassiveFrom }
 		}
 		a.Checkpoints = checkpoint.NewManager(env, cfg)
@@ -131,7 +134,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
 		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, share, env.Logger()),
 			Rules: rules, Memory: c.Memory, FreeDisk: c.freeDisk, Busy: c.Busy, Loaders: c.Loaders, ColdLoad: c.ColdLoad,
-			MaxUnsaved: c.MaxUnsaved, Cores: c.Cores, Background: c.Background})
+			MaxUnsaved: c.MaxUnsaved, Cores: c.Cores, Background: c.Background, Yield: c.Yield})
 		return a.State
 	})
 	spawn(c.Addr(actor.Prices, 0), func(env actor.Env) actor.Actor {
