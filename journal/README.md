@@ -133,6 +133,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [summary](runs/summary.md) | The figures at 03d6772 in one place, with their profiles and comparisons |
 | [one-machine](runs/one-machine.md) | Cost and latency on one machine, against earlier commits |
 | [full-load](runs/full-load.md) | The full load and its failures, on eight machines; version 4 against version 3 on one |
+| [full-windows](runs/full-windows.md) | Version 4 at the full load: full windows, the rush, plain clients, faults, profiles, and Flink |
 | [catch-up](runs/catch-up.md) | Drains, moves and restarts, on small machines and at the full load |
 | [failover](runs/failover.md) | A dead, frozen or slow node, a lost domain and a concert, with passive standbys |
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
