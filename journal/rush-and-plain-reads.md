@@ -53,6 +53,8 @@ Together, in turn:
 | µs for each price of a map over HTTP | 3.7, 2.9, 3.0 | 3.0, 3.2, 4.3 |
 | µs for a multiplier from the Go client, at 24,000 a second | 6.2, 8.3, 4.6 | 3.4, 5.9, 9.1 |
 
+With the nodes on four busy cores (cc16dcde), the first row's reads thus added 0.86, 0.65 and 0.74 of a core. [With full windows](runs/full-windows.md) they add more.
+
 So **no gain shows above the noise**. The later build also has other work on the nodes. One with only the first of these changes took 86 to 93 µs in the later runs at 12,000, but in its profile the system calls were dearer by as much.
 
 For the last six rows, six nodes had two cores, and an open loop of 99 clients on two others asked the east for 3 s. No cell had events. The figure is all nodes' CPU, less that of idling.

@@ -2,7 +2,7 @@
 
 **Fixed.** No answer was wrong. [What is left](STATE-42-a-takeover-needs-spare-cpu.md) is the replay itself.
 
-**How it showed.** At half of capacity, answers were partial for 7 to 15 s more than promise 11 allows, and intake fell. The nodes' pulls were counted, and all six survivors profiled.
+**How it showed.** At half of capacity, answers were partial for 7 to 15 s more than promise 12 allows, and intake fell. The nodes' pulls were counted, and all six survivors profiled.
 
 | cause | fix |
 |---|---|
