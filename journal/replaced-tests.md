@@ -190,7 +190,7 @@ The worst of 400 seeds went from 2,063 ms to 1,885. The test is unchanged.
 Its median is 1,637 ms; at 5727bcf5 that was 1,635, and the worst 1,976. `gateway/fastpath` was only read.
 
 The changes that this reading made were read in turn. Those to the relays' script, the backup's price and the later disk are at least as strict as before.
-The limit of 20 s for a passive standby is past promise 11, so that test is now marked as [STATE-39](bugs/STATE-39-a-passive-standby-relieves-late.md).
+The limit of 20 s for a passive standby is past promise 12, so that test is now marked as [STATE-39](bugs/STATE-39-a-passive-standby-relieves-late.md).
 Chaos's naming of old inputs as `stale` was read too: every mismatch is still a violation. `other_settings` rightly tries `--max-ahead`, now that any `--products` starts.
 
 ## A survivor's last message

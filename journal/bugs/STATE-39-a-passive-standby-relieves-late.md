@@ -1,7 +1,7 @@
 # STATE-39: a passive standby was late to relieve a starved publisher
 
 **How it showed.** A publisher that stalls again and again is never so far behind as to count as lagging, yet its moving prices are often partial.
-An active standby took its lease within 5 s, and a [passive one](../passive-standby.md) in up to 20 s. Promise 11 allows 5.
+An active standby took its lease within 5 s, and a [passive one](../passive-standby.md) in up to 20 s. Promise 12 allows 5.
 
 **Cause.** There were two waits in a row.
 

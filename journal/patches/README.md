@@ -13,3 +13,4 @@ Each is a patch for `git apply`, on its base commit. Most no longer apply to the
 | [LOG-35](../bugs/LOG-35-twin-holds-its-watermark.patch) | 49e901c7 | A twin that hears both sides of an abandon holds its watermark | [LOG-35](../bugs/LOG-35-two-logs-before-they-meet.md) |
 | [SEC-11](../bugs/SEC-11-two-clients-hoard-cells.patch) | 49e901c7 | Refuses all new events of a client that holds too many cells | [SEC-11](../bugs/SEC-11-two-clients-hoard-cells.md) |
 | [STATE-18](../bugs/STATE-18-later-disk-that-started-over.patch) | 49e901c7 | Counts an unapplied entry only if most replicas' logs reach it | [STATE-18](../bugs/STATE-18-later-disk-wins-a-restored-log.md) |
+| [stop-reads](../runs/results/full-load/stop-reads.patch) | 66ec984a | Lets the benchmark end its reads in the middle of a run | [full-windows](../runs/full-windows.md) |
