@@ -84,6 +84,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [admission](admission.md) | Fair shares: why the client that asks too much is the one refused |
 | [shedding](shedding.md) | One signal of overload, and why reads are paced before intake is |
 | [read-limit](read-limit.md) | A limit on reads that follows the delay within milliseconds, above a floor that no neighbour lowers |
+| [one-cpu-floods](one-cpu-floods.md) | Whether the Go client is why nine nodes on one CPU lose intake to reads, and a quieter client that was not taken |
 | [staying-overloaded](staying-overloaded.md) | Why a rush, a returning domain and retries over HTTP kept a cluster or its client overloaded |
 | [cheap-refusals](cheap-refusals.md) | Refusing below `net/http`, and why an overloaded node accepts connections slowly |
 | [budgets](budgets.md) | Who is refused when memory or disk runs short, and how a leader knows that a cell is new |

@@ -54,7 +54,7 @@ On two CPUs, with 1.8 million events a second and three times the eight readers 
 | The old nodes, and today's clients | 33% |
 | Today's, without shared parts of wide reads | 53% |
 
-So something in the newer Go client or benchmark costs the nodes more, and **it was not found**. With reads held to a twentieth of the CPU, the rest went to refusals, new connections and forwarded writes.
+That pointed at the newer Go client or benchmark, but [more runs](one-cpu-floods.md) did not bear it out. With reads held to a twentieth of the CPU, the rest went to refusals, new connections and forwarded writes.
 Three things were mended on the way, none with a gain that could be told. Each of the client's pings closed its connection, as it left the body unread.
 The room for garbage raised page faults from 4% to 11% of the CPU, so a starving node gets none. And probes are rarer on a small node. Keeping the floor low for a second after a late sample was tried, and taken back.
 

@@ -14,3 +14,4 @@ Each is a patch for `git apply`, on its base commit. Most no longer apply to the
 | [SEC-11](../bugs/SEC-11-two-clients-hoard-cells.patch) | 49e901c7 | Refuses all new events of a client that holds too many cells | [SEC-11](../bugs/SEC-11-two-clients-hoard-cells.md) |
 | [STATE-18](../bugs/STATE-18-later-disk-that-started-over.patch) | 49e901c7 | Counts an unapplied entry only if most replicas' logs reach it | [STATE-18](../bugs/STATE-18-later-disk-wins-a-restored-log.md) |
 | [stop-reads](../runs/results/full-load/stop-reads.patch) | 66ec984a | Lets the benchmark end its reads in the middle of a run | [full-windows](../runs/full-windows.md) |
+| [quieter-client](quieter-client.patch) | 496acaca | The Go client sends a starved node fewer pings and calls. Intake showed no gain | [one-cpu-floods](../one-cpu-floods.md) |
