@@ -32,7 +32,7 @@ In two runs after that, none of 178 sends was refused, and reads were fresh 90 s
 
 A publisher's heartbeat now gives each range's size, and the standby is counted at that until it serves (`replica/room.go`). An estimate from the checkpoint would have mended only the first.
 Tables that double, and the merge's bytes for each unit of weight, were suspected too. Neither had to change.
-In two runs after that, none of 178 sends was refused, and the drains took 16 to 28 s. The flood got 12 million events in, where it had got 9.5, and the least free room was -2 MiB of an overdraft of 17.
+In three runs after that, none of the small client's sends was refused. In the two that were traced, the drains took 16 to 28 s. The flood got 12 million events in, where it had got 9.5, and the least free room was -2 MiB of an overdraft of 17.
 A standby now counts for its publisher's prices and unsaved events too, as an active one does.
 
 **Cost.** In a cut, a load that grows gets half of the room that it would have had. A takeover ends that, as the twin is then held to be dead.

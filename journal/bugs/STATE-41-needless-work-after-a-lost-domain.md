@@ -10,7 +10,7 @@
 | A reader passes over a replica that is 0.5 s late. When both were, each third turn went to the dead one, and added a hedge's wait to the lag | It skips a replica that the plan has down, unless the last answer was over 3 s behind |
 | A node that thawed read the heartbeats that had queued in its pause. Some said that the publisher was late, so it woke standbys, which replayed 50 s of log | A node that has paused counts as late itself for 5 s, and so relieves nobody |
 
-Each was seen to end by itself, in the counts and in its test. Their gains in partial answers were measured only [together](../runs/failover.md#with-the-needless-work-shed).
+Each has a test that failed before. The counts are of one run each way, on one CPU. Partial answers were measured only with [all three](../runs/failover.md#with-the-needless-work-shed), and varied too much from run to run to show a gain.
 
 **Cost.** If a replay's message is lost, or its replica dies just then, the replay waits up to 1.2 s longer. It starts at the replica that the node's live ranges read, which has already answered.
 

@@ -64,6 +64,12 @@ Seconds are those in which answers were partial or missing, beyond the 5 allowed
 | After | 1 | 82% | **9**; 0; **5** | **75%** | 3.8 | Other work began on its CPU before the loss. Takeovers took 0.5 to 4.3 s, from younger checkpoints |
 | After | 2 | 94% | **3.5**; 0; 0 | 99% | 3.0 | Work at idle priority shared its CPUs. A sender ended before its last line, so the script gave no verdict |
 | Before | 2 | 64% | **7.5**; 0; **0.5** | **75%** | 3.8 | |
+| After | 2 | 51% | **1**; 0; 0 | 96% | 2.1 | |
+| Before | 2 | 53% | 0; 0; 0 | 97% | 0.6 | The only pass. Its recount was right |
+| After | 2 | 56% | 0; 0; 0 | 99% | 1.6 | No verdict, for the same reason, and so no recount. A takeover took 6.5 s, which the script doesn't judge |
+
+**On two CPUs these don't show a gain beyond the noise.** How busy the nodes were, and how old the checkpoints, mattered more. Replays had 47 and 8 hedges there before, and 1 or 2 after.
+One run of a slow node on two CPUs held after the fixes.
 
 ## `concert`
 
@@ -82,6 +88,6 @@ At the full load on those 12 quiet cores, the standard shape held in three runs,
 |---|---|
 | A log's majority in one domain; a stuttering leader; syncs of 3 s | Each held |
 | Past reads of 14 million riders, on nodes of 1,024 MiB | **1,232 MiB**, on four shared CPUs. With Go's limit lowered, and seven CPUs, 950 |
-| One client's flood in a cut | **Failed twice.** A small client had 2 of 178 sends refused after the heal. With an overdraft of a quarter, which was not kept, 22 of 180: the merge filled the windows, and stood still. [With standbys counted at their true size](../bugs/NEW-5-a-flood-in-a-cut-refuses-everyone.md), it held twice |
+| One client's flood in a cut | **Failed twice.** A small client had 2 of 178 sends refused after the heal. With an overdraft of a quarter, which was not kept, 22 of 180: the merge filled the windows, and stood still. [With standbys counted at their true size](../bugs/NEW-5-a-flood-in-a-cut-refuses-everyone.md), it held three times |
 | `chaos --faults narrow_cut --passive`, for 3 minutes | No violation |
 | `every_disk_slow` | It held twice. Three runs on starved CPUs failed, also outside the fault. Then the longest gaps were 3.3 s and **5.6 s**, of 5 allowed. With whole turns, and a change to climbing prices' watermarks, they were 2.3 s and under 2.2 |
