@@ -2,7 +2,7 @@
 
 **Open.** No answer is wrong, and nothing is lost.
 
-**How it shows.** A region that is over half busy loses a domain of three. Answers are partial for longer than the 5 s of promise 12. [The runs](../runs/failover.md#with-the-needless-work-shed) have the figures.
+**How it shows.** A region that is half busy or more loses a domain of three. Answers are partial, or prices missing, for longer than the 5 s of promise 12. [The runs](../runs/failover.md#with-the-needless-work-shed) have the figures.
 
 **Cause.** A [passive standby](../passive-standby.md) must replay up to 15 s of the log, with the CPU that live events leave. So a survivor is not statically stable.
 Nine nodes on two CPUs, at 2.4 million events a second, had about 0.5 CPU to spare after the loss. Their replays cost about 3 CPU-seconds, two thirds of it at the logs, which are read and sifted anew for each waking node.
