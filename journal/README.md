@@ -24,6 +24,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [packing](packing.md) | How the state was halved |
 | [passive-standby](passive-standby.md) | Why a busy range's standby follows checkpoints, and neither counts nor is cold |
 | [layers](layers.md) | How the windows became lists, layers and open intervals, and why the checkpoint is not the state |
+| [memory-and-disk](memory-and-disk.md) | Where the full load's bytes were: a packed roster, and packs for transient pieces |
 | [formats-for-signals-and-parents](formats-for-signals-and-parents.md) | Where signals, live products and parent cells will go in the stored bytes |
 | [cost-of-an-event](cost-of-an-event.md) | What was taken off the CPU for each event, and why the target is still missed |
 | [cost-of-prices](cost-of-prices.md) | How the history of prices was halved, and what pricing and loading prices still cost |
@@ -83,6 +84,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [admission](admission.md) | Fair shares: why the client that asks too much is the one refused |
 | [shedding](shedding.md) | One signal of overload, and why reads are paced before intake is |
 | [read-limit](read-limit.md) | A limit on reads that follows the delay within milliseconds, above a floor that no neighbour lowers |
+| [one-cpu-floods](one-cpu-floods.md) | Whether the Go client is why nine nodes on one CPU lose intake to reads, and a quieter client that was not taken |
 | [staying-overloaded](staying-overloaded.md) | Why a rush, a returning domain and retries over HTTP kept a cluster or its client overloaded |
 | [cheap-refusals](cheap-refusals.md) | Refusing below `net/http`, and why an overloaded node accepts connections slowly |
 | [budgets](budgets.md) | Who is refused when memory or disk runs short, and how a leader knows that a cell is new |
@@ -132,6 +134,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [summary](runs/summary.md) | The figures at 03d6772 in one place, with their profiles and comparisons |
 | [one-machine](runs/one-machine.md) | Cost and latency on one machine, against earlier commits |
 | [full-load](runs/full-load.md) | The full load and its failures, on eight machines; version 4 against version 3 on one |
+| [full-windows](runs/full-windows.md) | Version 4 at the full load: full windows, the rush, plain clients, faults, profiles, and Flink |
 | [catch-up](runs/catch-up.md) | Drains, moves and restarts, on small machines and at the full load |
 | [failover](runs/failover.md) | A dead, frozen or slow node, a lost domain and a concert, with passive standbys |
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
@@ -143,4 +146,4 @@ Some choices had no trial of their own, and their reasons are beside them: the [
 and [certificates and tokens](../docs/guides/security.md).
 
 The folders hold the throwaway programs behind some of the numbers: [log-trials](log-trials/README.md), [wal-trial](wal-trial/main.go),
-[link-trial](link-trial/main.go) and [api-transport](api-transport/trial.go). Two trials are patches: [kafka-streams-trial](kafka-streams-trial.patch) and [one-way-in-trial](one-way-in-trial.patch). None is part of the binary. [Work that is not ready](patches/README.md) is kept as patches too.
+[link-trial](link-trial/main.go) and [api-transport](api-transport/trial.go). None is part of the binary. [Changes that were tried and not kept](patches/README.md) are patches, and `runs/results` has the runs' reports.

@@ -133,7 +133,7 @@ It makes `slices.Grow` allocate twice, which a piece's reader now avoids. And on
 
 `chaos` blamed a stampede for a send whose event was 90 s ahead on purpose. An earlier round's clocks had left the node in doubt, so it answered `unavailable` where it would have said `too_new`. The excuse `refusal_put_off` covers only that, and two doctored records hold it to mistimed events.
 
-Read again up to the freeze, with nothing weakened: the quorum reads' tests and planted bugs, the naming of the excuses, the blocks' tests, and the window of moves, which now allows one listed copy for each log.
+Also read again, with nothing weakened: the quorum reads' tests and planted bugs, the naming of the excuses, the blocks' tests, and the window of moves, which now allows one listed copy for each log.
 
 ## A successor under a lower epoch
 
@@ -190,7 +190,7 @@ The worst of 400 seeds went from 2,063 ms to 1,885. The test is unchanged.
 Its median is 1,637 ms; at 5727bcf5 that was 1,635, and the worst 1,976. `gateway/fastpath` was only read.
 
 The changes that this reading made were read in turn. Those to the relays' script, the backup's price and the later disk are at least as strict as before.
-The limit of 20 s for a passive standby is past promise 11, so that test is now marked as [STATE-39](bugs/STATE-39-a-passive-standby-relieves-late.md).
+The limit of 20 s for a passive standby is past promise 12, so that test is now marked as [STATE-39](bugs/STATE-39-a-passive-standby-relieves-late.md).
 Chaos's naming of old inputs as `stale` was read too: every mismatch is still a violation. `other_settings` rightly tries `--max-ahead`, now that any `--products` starts.
 
 ## A survivor's last message
@@ -200,7 +200,7 @@ The other then needs an abandon, which two of the four cases withhold. The nodes
 
 ## Read again, from 8a88929d
 
-By one who wrote none of them.
+This reading was separate from the changes, and asked of each whether it is as strict as what it replaced.
 
 | test or judge | verdict |
 |---|---|
@@ -220,6 +220,9 @@ By one who wrote none of them.
 | Admission's `machine` | Another model, with a backlog for a formula, under the same limits. It still bites: three tests fail without `watchReads`, and one if late time earns credit, which the removed test of the pacer covered. FLOOD-6's is stricter |
 | The listener's | It allows a kernel backlog of 500 for 64, as the design now keeps 250 ms of connections |
 | `TestAWideReadWastesNoNodesWorkOnAnothersRefusal` | Right with four reads for eight: a fifth may be held back by design, and the test then waited for ever. The count of parts is as exact |
+| The planner's test of busy founders | Stricter on moves. Its limit had gone from 3 minutes to 10, though it takes 32 s, and is 3 again |
+| The drain's two tests of spare cores | Follow the target, which rose from 80% to 90%. Their tolerances are unchanged |
+| `bench_seed` in test/promises | Right. Just those four areas hold the checker's zones, and the seed with the wrong sum had one |
 | The benchmark | No gate has changed. But `overload` now finds a lower capacity, and may lower that by up to 36%. Its excess and its baseline fall with it, so its figures don't compare with earlier ones. `rush` runs its own process with `GOGC=400` |
 
 This reading also tried to break what is new:
@@ -229,4 +232,5 @@ This reading also tried to break what is new:
 - A node panicked if a plan lost an added log while an order was open.
 - `region abandon NODE --lost-entries` accepted strayed copies without stating that risk.
 
-Nothing broke in 40 rosters of about a million keys against a map, with expiry and growing ids, or in 300 seeds with added logs and `digest_each` on three batches of four. Pooled answers, the parsers and the prices' watermarks were only read.
+Nothing broke in 40 rosters of about a million keys against a map, with expiry and growing ids, or in 300 seeds with added logs and `digest_each` on three batches of four. Nor did it in 1.8 million cells read at once by the Go client and REST, with cancellations and a killed node, or in 35,000 under the race detector.
+The parsers were fuzzed for under a minute. The prices' watermarks, price-only checkpoints and losing histories were only read.
