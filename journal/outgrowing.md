@@ -100,7 +100,7 @@ Four terms don't pass through the simulator's network, so these are from the cod
 
 ## The run on separate machines
 
-It has [been made with 48 nodes](runs/separate-machines-again.md#growth), and not with 100.
+It has [been made with 48 and 100 nodes](runs/separate-machines-third.md#growth), but without the cluster founded at 100.
 
 The question: with the standard reads, does a cluster that grew from the defaults hold 80% of what one founded at 100 nodes does? One machine has neither the cores nor the cost of a packet.
 

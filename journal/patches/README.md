@@ -4,6 +4,7 @@ Each is a patch for `git apply`, on its base commit. Most no longer apply to the
 
 | patch | base | what it does | its entry |
 |---|---|---|---|
+| [wait-for-joins](wait-for-joins.patch) | 3086f5ab | No move begins until 2 s after the last node has joined. It shortened a growth's pause, and is worth keeping, but has not had the whole suite | [large-regions](../large-regions.md#growth-from-three-nodes) |
 | [short-time-slices](short-time-slices.patch) | 3cff4662 | Asks Linux for time slices of 300 µs. It showed no gain | [drain-speed](../drain-speed.md#nine-tenths-and-yielding) |
 | [paced-gather-trial](../paced-gather-trial.patch) | 3cff4662 | Spaces the Go client's shared reads by how long a node takes over them | [large-regions](../large-regions.md) |
 | [two-way-mesh-trial](../two-way-mesh-trial.patch) | 864494ce | Two nodes of a region share one connection. That saved packets, and no CPU that showed | [large-regions](../large-regions.md) |
