@@ -125,6 +125,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [promises-fifth](runs/promises-fifth.md) | The verdict on each promise, after the fourth round of fixes |
 | [promises-sixth](runs/promises-sixth.md) | The verdict on each promise, after quorum reads, shedding, reused segments and areas |
 | [promises-seventh](runs/promises-seventh.md) | The verdict on each promise, with passive standbys, signals and live changes |
+| [promises-eighth](runs/promises-eighth.md) | The verdict on each promise, with added logs, digests and the new admission control |
 | [last-faults](runs/last-faults.md) | Chaos and the simulator, after the last fixes |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What the fixes since 03d6772 cost in CPU |
 | [clients](runs/clients.md) | The clients, the connectors and `send`, with three brokers and a secured cluster |
