@@ -147,4 +147,4 @@ Some choices had no trial of their own, and their reasons are beside them: the [
 and [certificates and tokens](../docs/guides/security.md).
 
 The folders hold the throwaway programs behind some of the numbers: [log-trials](log-trials/README.md), [wal-trial](wal-trial/main.go),
-[link-trial](link-trial/main.go) and [api-transport](api-transport/trial.go). None is part of the binary. [Changes that were tried and not kept](patches/README.md) are patches, and `runs/results` has the runs' reports.
+[link-trial](link-trial/main.go) and [api-transport](api-transport/trial.go). None is part of the binary. [Changes that are not applied](patches/README.md) are patches, and `runs/results` has the runs' reports.

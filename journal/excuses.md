@@ -78,7 +78,7 @@ Without their excuses, `every_disk_slow` had no wrong `partial`, and `shuffle` n
 
 ## Which scenarios `chaos` could take over
 
-test/promises has 125 scenarios, and runs 38 of them again with a witness. **None can be replaced by a list of `--faults` with no check lost**, so none has been removed.
+At 1b85b225 test/promises has 125 scenarios, and runs 38 of them again with a witness. **None can be replaced by a list of `--faults` with no check lost**, so none has been removed.
 The tables compare the scenarios with [the faults and rules of `chaos`](../docs/reference/chaos.md) by reading: the code of those that come closest, and the descriptions of the rest. No list below was run for this.
 
 ### What every scenario would lose

@@ -46,7 +46,7 @@ The founders were 60 to 95% busy before any node was added. Within 2 s of the jo
 Beside 45 idle nodes, every founder had looked slow. Probation then pushed its logs, its leases and the planner onto the other two.
 
 **That is not enough.** From 3 to 100, one newcomer joined the west a round ahead of the others, and 95 moves began towards it. The pause was 12.9 s.
-With [a wait of 2 s after each join](patches/wait-for-joins.patch) it was 4.9 s, with acks of 8.4 s, on founders that were over 90% busy. That patch came too late for this release; the tests of `internal/cluster` and 100 seeds pass with it.
+With [a wait of 2 s after each join](patches/wait-for-joins.patch) it was 4.9 s, with acks of 8.4 s, on founders that were over 90% busy. That patch is not applied, as it has not had the whole suite; the tests of `internal/cluster` and 100 seeds pass with it.
 
 ## Trials that gained nothing
 

@@ -1,6 +1,6 @@
-# Changes that were tried and not kept
+# Changes that are not applied
 
-Each is a patch for `git apply`, on its base commit. Most no longer apply to the present code.
+Each is a patch for `git apply`, on its base commit. Only the first is meant to be applied. The rest are trials, and many no longer fit the present code.
 
 | patch | base | what it does | its entry |
 |---|---|---|---|

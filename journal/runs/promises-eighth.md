@@ -1,6 +1,6 @@
 # The check against the promises, from 496acaca
 
-This is [the same check](promises.md) against [the list](../../test/promises/PROMISES.md), with two more promises: P78, on added logs, and P79, on `digest_each`. Its author wrote none of the product.
+This is [the same check](promises.md) against [the list](../../test/promises/PROMISES.md), with two more promises: P78, on added logs, and P79, on `digest_each`. It was made apart from the work on the product.
 The commits are **A** 496acaca, **B** 909950b3, whose Go code differs only in a test, and **C** 27c70eda. **Later commits were not checked.**
 
 Every node was its own process on one machine, with its data in memory. Up to eight lightly loaded clusters shared six CPUs. Runs with the benchmark had CPUs of their own, as listed.

@@ -9,7 +9,7 @@
 3. Does a cluster of three one-core machines a region grow to 48, and to 100, within the promise on rescaling? With logs added, does it then take 80% of what one founded at 100 does?
 
 **The answers.** Every recount was right. 2 × 48 carry the standard load and all its reads, also through the partition, but **hosts' stolen time makes that inconclusive**. They take 10 million events a second, but not with 500,000 cells, and mostly not within the promise on watermarks.
-**2 × 12 miss the gate**, and **the growth to 100 misses its promise**. Since the gates don't hold, 1,000 machines were not run. All this took 186 core-hours.
+**2 × 12 miss the gate**, and **the growth to 100 misses its promise**. Since the gates don't hold, 1,000 machines were not run.
 
 The method is [the last runs'](separate-machines-again.md): empty windows, 80 ms between the regions, and a load that starts at its full rate 2 s before the measurement. An interval is *excepted* if a host took a quarter of some server's time, or an echo took 125 ms.
 2 × 12 had two senders, and the others four. Builds before 9be2db34 logged their throttles, and those marked † had no 4 ms target for surging reads.
