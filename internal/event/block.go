@@ -55,7 +55,10 @@ func soundTags(tags *column.Column, n int, all uint64) bool {
 	return bad == 0
 }
 
-var columnPool = sync.Pool{New: func() any { return new([]uint64) }}
+var (
+	columnPool = sync.Pool{New: func() any { return new([]uint64) }}
+	bytePool   = sync.Pool{New: func() any { return new([]byte) }}
+)
 
 // borrowColumns returns room for five columns of n values.
 func borrowColumns(n int) (loan *[]uint64, times, cells, tags, actors, fares []uint64) {
@@ -205,21 +208,28 @@ func openBlock(block []byte, buf *[]byte) (int, column.Reader) {
 
 // CheckBlock returns the error that DecodeBlock would.
 func CheckBlock(block []byte) error {
-	u := unpackers.Get().(*unpacker)
-	defer u.release()
-	if !u.open(block) {
+	loan := bytePool.Get().(*[]byte)
+	defer bytePool.Put(loan)
+	n, r := openBlock(block, loan)
+	_, _, tags, _ := r.Next(n), r.Next(n), r.Next(n), r.Next(n)
+	if r.Bad {
 		return ErrBadBlock
 	}
-	var withFare, allTags uint64
-	for from := 0; from < u.n; from += chunkEvents {
-		tags := u.chunk.tags[:min(u.n-from, chunkEvents)]
-		u.tags.Unpack(tags, from)
-		for _, tag := range tags {
+	var withFare, allTags, allFares uint64
+	var room [chunkEvents]uint64
+	for from := 0; from < n; from += chunkEvents {
+		chunk := room[:min(n-from, chunkEvents)]
+		tags.Unpack(chunk, from)
+		for _, tag := range chunk {
 			withFare += tag / tagHasFare & 1
 			allTags |= tag
 		}
 	}
-	if !soundTags(&u.tags, u.n, allTags) || !u.setFares(nil, int(withFare)) {
+	fares := r.Next(int(withFare))
+	for i := 0; i < int(withFare) && !r.Bad; i++ {
+		allFares |= fares.At(i)
+	}
+	if r.Bad || len(r.Rest) > 0 || !soundTags(&tags, n, allTags) || allFares > math.MaxUint32 {
 		return ErrBadBlock
 	}
 	return nil
