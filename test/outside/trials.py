@@ -3,6 +3,7 @@
 
 import argparse
 import itertools
+import json
 import os
 import shutil
 import subprocess
@@ -56,6 +57,8 @@ def other_settings(trial):
     node = trial.one(EAST)
     with open("/proc/%d/cmdline" % node["pid"]) as file:
         command = file.read().split("\0")[:-1]
+    with open(trial.directory + "/cluster/cluster.json") as file:
+        command += ["--cluster", json.load(file)["cluster"]]
     ran = []
     with trial.dead([node]):
         for empty, flag in itertools.product((False, True), ("--price-max=3", "--price-step=0.1", "--resolution=8", "--max-ahead=2m", "--ping-life=9s")):
