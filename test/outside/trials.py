@@ -122,7 +122,12 @@ def override(trial):
     time.sleep(10)
     trial.run("region", "abandon", c["name"], "--yes")
     trial.run("cluster", "start", c["name"])
-    trial.fill(a, 5)
+    for _ in range(5):  # a log that lacks what its twin has seen must refuse, and its senders use the twin
+        source = "s%d" % next(trial.seqs)
+        batch = dict(source=source, first_seq=0, events=[dict(time_ms=int(now()), cell=CELL, kind="RIDE_REQUEST", actor=1)])
+        if trial.client.call("send", a, "POST", "/v1/events", dict(batches=[batch]))["status"] == 200:
+            raise RuntimeError("east takes events before its rebuild")
+        trial.send(trial.one(WEST), source)
     healthy_but_different = asked = False
     for _ in range(20):
         statuses = trial.statuses()
