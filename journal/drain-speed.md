@@ -92,7 +92,7 @@ So the single runs below are weak evidence. All were at 0.3 on four CPUs. Unlike
 | Of those, the collector | Marking took 6 ns an event, against 17 and 21 in two shorter drains. It costs up to 512 MiB a node |
 | Of those, yielding | It costs about 40 ns an event, mostly since `Gosched` wakes another thread. A yield of the core alone was not tried |
 | The shipper's window widens to what was merged in 0.6 s | In simulated time 66 times real time, against 39. At 0.3 it matters only to a shard that ends alone |
-| A block's tags are checked with the vector unit | 1.6, 2.0, 1.8 ns an event became 0.8, 1.0, 1.0 |
+| A block's tags are checked with the vector unit | 1.6, 2.0, 1.8 ns an event became 0.8, 1.0, 1.0. That version borrowed a whole unpacker, which the race detector's pool often drops, and `TestMergingManyRebatchedResendsIsCheap` failed there. The chunk is now on the stack, which was not timed |
 | Followers don't copy an entry's many merged batches; a comparison reuses its list of spans | About 5 ns each, by the profile. Not timed alone |
 
 These failed:
