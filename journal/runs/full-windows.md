@@ -2,9 +2,9 @@
 
 Version 4 had never run at scale 1 with full windows, and most of its gates had been judged only at smaller scales. These are all the runs that were made to answer that.
 The machine was a virtual EPYC of 32 CPUs that ran nothing else, a fresh one for each section. Its host had other tenants: "stolen" is the CPU-seconds that they took during a run.
-**Every recount that was made was right, and those runs shed nothing.** Runs that were ended at their time limit made none, except as noted.
+**Every recount of version 4 that was made was right, and those runs shed nothing.** Runs that were ended at their time limit made none, except as noted.
 
-[`timed`](results/full-load/timed) made each run through `scripts/on-cores`. `scripts/profile` ran for 10 to 14 s of each steady measurement and rush of version 4 alone, except the rush at a227a237, and its cost is in the figures.
+[`timed`](results/full-load/timed) made each run through `scripts/on-cores`. `scripts/profile` ran for 10 to 14 s of each steady measurement and rush, except at a227a237 and against version 3, and its cost is in the figures.
 Times are p99s in ms. Where a gate held, those of acks and single reads are the worst of the fixed 10 s intervals, which can be a little under the gate's sliding figure.
 
 ## Full windows, at 66ec984a
@@ -97,6 +97,20 @@ These had `--fill 5s --settle 12s --duration 20s`. HTTP had `--fill 40s`, to tim
 
 A wrong guess: the fill leaves over half of the machine idle, so one client's window seemed to bound it. With `--clients 10` it went at 5.8, 5.6 and 6.3 million events a second, and with one at 6.8, 7.0 and 6.4.
 
+## Against version 3, at b50cb6b0
+
+The two took turns on 8 cores, with `--fill 1m --settle 15s --duration 30s`. **The comparison of CPU failed**: `timed` can't print a report without `cells_read_per_s`, which version 3's lacks.
+So only that release's acks and single reads were kept, and not its cores or the outcome of its recounts.
+
+| | thousand events per CPU-second | cores | ack | single read | fresh | GiB | GB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 49e901c7, with reads | | | **120**, 48, 47 | **27, 31, 28** | | | |
+| b50cb6b0, with reads | 512, 464, 493 | 3.91, 4.31, 4.06 | 64, 64, 62 | 11, 11, 12 | 278, 275, 283 | 7.5 to 7.8 | 13.7 to 14.0 |
+| 49e901c7, without | | | 41, 40, 41 | | | | |
+| b50cb6b0, without | 674, 682, 701 | 2.97, 2.93, 2.85 | **122**, 64, 63 | | 314, 285, 262 | 7.4 to 7.5 | 13.8 to 14.3 |
+
+With reads that is **8% below** [ea4957cd's median of 533](full-load.md#steady-with-reads). The machines differed, and one commit has given 455 to 616 on one machine, so neither a loss nor a gain is shown.
+
 ## Flink and Redis
 
 Flink 2.3 with heap state and 66ec984a (`bench --scale 0.1 --reads 0`) took turns on four CPUs of another machine, a busy one. Both had full windows, and were measured for 60 s at 200,000 events a second.
@@ -106,4 +120,7 @@ Flink 2.3 with heap state and 66ec984a (`bench --scale 0.1 --reads 0`) took turn
 |---|--:|--:|--:|
 | Flink | 211 | 218 | 252 |
 | twinsurge | 297 | 321 | 402 |
-| The ratio; the target of 1.5 is **missed** | 1.41 | 1.47 | 1.59 |
+| The ratio; the target of 1.5 is **missed** twice | 1.41 | 1.47 | 1.59 |
+
+Redis 7.0 then ran once on the same CPUs, with one thread and no persistence. 25,000 GETs a second took 0.38 of a core, or 15 µs each, and 259 MGETs of 300 keys took 0.16, or 2.0 µs a key.
+Nearly the same mix, 24,000 single reads and 240 of 300 cells (`bench --scale 0.02 --reads 48`), added 0.61 of a core to twinsurge's 0.49 in one run: 1.2 times Redis's cost. It had 60,000 cells and nearly empty windows, and Redis 3 million keys.
