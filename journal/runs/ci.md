@@ -30,3 +30,12 @@ Both ran beside other builds and tests at a lower priority, and both failed some
 At f49f5e12, beside other work, the whole took 1,489 s. Clusters under the race detector fell to 6,800 CPU-s, but still took 913 s on 15 cores, so that lane is now bound by how many tests run at once.
 Four steps failed, for two causes. Fuzzing found that a generated decoder let a step through whose node's name is not UTF-8, and the saved input then failed two later steps. And a planted bug no longer compiled.
 `make test` then took 558 s on 5 cores, beside the rest of that run.
+
+## Filling idle cores
+
+8a88929d took 1,244 s. Fuzzing now begins while the log's race tests end, and the race lane runs seven clusters in place of six, which took it from 847 s to 792 with more tests.
+
+**Tried, and not kept:** the simulator's planted bugs on all cores, before the lanes. They took 3,255 CPU-s in place of 1,390, probably because builds that start together each compile the same packages. That run, of 0cdfc176, took 1,257 s, and its first three minutes were beside other tests.
+
+Two of its steps failed. Checking a block [allocated too much under the race detector](../drain-speed.md). And a product that was refused in a cut was added after the heal: an order's repeat can cross the refusal, and it then began a new wait.
+That cause was found by reading, and a unit test shows it. The leader now remembers such orders for 3 s.

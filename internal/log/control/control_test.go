@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/ledger/ledgertest"
@@ -12,6 +13,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 var holder = actor.Addr{Node: "a", Service: actor.Lease}
@@ -145,5 +148,24 @@ func TestAReadOfTheRegisterWaitsForAnEntryOfALogThatServes(t *testing.T) {
 	}
 	if m := r.Answer(answerable[0]); m.To != holder || !m.Body.(*shardpb.Outcome).Done {
 		t.Fatalf("the answer is %v", m)
+	}
+}
+
+func TestARepeatThatCrossesADeclarationsRefusalIsNotCarriedOut(t *testing.T) {
+	log := ledgertest.Open(t, event.East)
+	r := NewRegistrar(log.View)
+	change := &apiv1.UpdateSettingsRequest{Settings: map[string]string{"history": "1h"}, RequestId: 1}
+	order := &shardpb.Order{Id: 3, What: &shardpb.Order_Register{Register: &registerpb.Request{
+		Call: &registerpb.Request_Declare{Declare: &registerpb.Declaration{What: &registerpb.Declaration_Settings{Settings: change}}}}}}
+	came, before := log.World.Now(), r.Digest()
+	r.Submit(holder, order, came)
+	late := came + timing.Backlog
+	if refused := r.Amend(&shardpb.Entry{Closed: int64(late)}, Standing{}); len(refused) != 1 || refused[0].reply.Reason != string(refusal.Unavailable) {
+		t.Fatalf("in a cut, the entry answers %v", refused)
+	}
+	r.Submit(holder, order, late)
+	r.Amend(&shardpb.Entry{Closed: int64(late + 1)}, Standing{Linked: true, Acked: late})
+	if r.Digest() != before {
+		t.Fatal("the change was proposed after its refusal")
 	}
 }

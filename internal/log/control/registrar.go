@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -32,6 +34,9 @@ type Registrar struct {
 	*ledger.View
 	draft    *register.Register
 	requests []*Request
+	// timedOut has, by order ID, when each declaration came that was lately refused for its wait.
+	// A repeat can cross that refusal, and must not begin a new wait.
+	timedOut map[uint64]event.Millis
 
 	numbers survey
 
@@ -52,7 +57,8 @@ type Request struct {
 
 // NewRegistrar returns the Registrar of a new leader.
 func NewRegistrar(view *ledger.View) *Registrar {
-	return &Registrar{View: view, draft: view.Tip.Register(), archivist: register.NewArchivist(view.Applied.Archive(), catalog.Settings(view.Tip.Register(), view.Cluster).ForPolicy())}
+	return &Registrar{View: view, draft: view.Tip.Register(), timedOut: map[uint64]event.Millis{},
+		archivist: register.NewArchivist(view.Applied.Archive(), catalog.Settings(view.Tip.Register(), view.Cluster).ForPolicy())}
 }
 
 // Digest returns that of the register as the next entry will leave it.
@@ -84,7 +90,7 @@ func (r *Registrar) Submit(from actor.Addr, order *shardpb.Order, now event.Mill
 		reply := &registerpb.Reply{Reason: string(refusal.Invalid), Message: strings.ToValidUTF8(err.Error(), "?")}
 		return []ledger.Message{{To: from, Body: &shardpb.Outcome{Id: order.Id, Done: true, Reply: reply}}}
 	}
-	r.requests = append(r.requests, &Request{from: from, order: order, came: now})
+	r.requests = append(r.requests, &Request{from: from, order: order, came: cmp.Or(r.timedOut[order.Id], now)})
 	return nil
 }
 
@@ -99,6 +105,7 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 	r.surveyNumbers(event.Millis(e.Closed))
 	var proposals []*registerpb.Request
 	at := register.Stamp{Region: r.Region, Commit: event.Millis(e.Closed), Settled: min(r.Tip.Closed(), r.Tip.TwinClosed()), ArchiveFull: r.archivist.Full()}
+	maps.DeleteFunc(r.timedOut, func(_ uint64, came event.Millis) bool { return at.Commit-came > 2*timing.Backlog })
 	r.requests = slices.DeleteFunc(r.requests, func(w *Request) bool {
 		request := w.order.GetRegister()
 		if request.GetDeclare() != nil {
@@ -137,6 +144,7 @@ func (r *Registrar) outcome(w *Request, at register.Stamp) *registerpb.Reply {
 	if reply := catalog.Outcome(r.draft, w.order.GetRegister().GetDeclare(), r.Cluster); reply != nil || at.Commit-w.came < timing.Backlog {
 		return reply
 	}
+	r.timedOut[w.order.Id] = w.came
 	if !r.numbers.complete && w.order.GetRegister().GetDeclare().GetSettings() == nil {
 		return &registerpb.Reply{Reason: string(refusal.Unavailable),
 			Message: "some range has yet to say which signals and products it has events of: send this again once 'twinsurge status' shows every range served"}
