@@ -1,7 +1,7 @@
-# The check against the promises, from 496acaca
+# The check against the promises, from 496acaca to f029fcb2
 
 This is [the same check](promises.md) against [the list](../../test/promises/PROMISES.md), with two more promises: P78, on added logs, and P79, on `digest_each`. It was made apart from the work on the product.
-The commits are **A** 496acaca, **B** 909950b3, whose Go code differs only in a test, and **C** 27c70eda. **Later commits were not checked.**
+The commits are **A** 496acaca, **B** 909950b3, whose Go code differs only in a test, **C** 27c70eda and **D** f029fcb2, which had [a short repeat](#the-repeat-at-d). **Later commits were not checked.**
 
 Every node was its own process on one machine, with its data in memory. Up to eight lightly loaded clusters shared six CPUs. Runs with the benchmark had CPUs of their own, as listed.
 A † marks `--passive-standby-from 0`. No run lost an acknowledged event, counted one twice, gave a wrong window or signal, or took an epoch back, beyond what its scenario excuses.
@@ -38,6 +38,16 @@ Both were in `trials.py` at B. Its last recorded run was in [the fourth check](p
 `add_logs` goes from 2 logs to 11: in calm, beside an old and an empty disk, into a cut with crashes, and into a power cut of both regions. Sources take each tag as soon as any node gives it, and send to both regions. In the end everything is resent to both.
 In `digest_each`, none of 1,848 reuses with other bounds was acknowledged: 1,833 got 409, and the rest no answer or one to retry.
 
+## The repeat at D
+
+| run | what broke |
+|---|---|
+| `add_logs+windows`† (P9, P55, P78) | **A cut caught log 5 half added, and no node of east passed `/readyz` for 11.4 s**: from the crash of one node until the heal. The survivors said `ranges are loading or catching up`; earlier, one had said `log shard 5 is 1799436807 s behind here`. Acks, reads and prices went on, but a load balancer would have dropped the region. Status called east `unavailable`, said that it "was wholly down", and offered `region resume`. The cut's moment is random, and three earlier runs held. Not traced, and **open** |
+| `restart_under_overload` (P74) | As at B: 12.4 s for acks, 5.6 s for prices, and 48% of the events in time in the worst 10 s. The recount was right |
+
+These held: `age_limit_edge`, `cap_in_failover+areas`†, `digest_each`†, `etcd_down`, `identities`, `ordinary_trouble+windows+areas`†, `rush_while_a_domain_is_lost` (longest pause 2.5 s), `several_at_once+signals+windows`† and `secured.py`.
+`kafka` was skipped, for want of Kafka or its Python packages.
+
 ## Each promise
 
 A letter is the latest commit at which it was checked.
@@ -45,31 +55,35 @@ A letter is the latest commit at which it was checked.
 | promise | verdict |
 |---|---|
 | P1 | held at B, by slow syncs and modelled power cuts |
-| P2 to P7 | held at C, but for the excuses around takeovers, abandons, rebuilds and a restore |
+| P2 to P7 | held at D, but for the excuses around takeovers, abandons, rebuilds and a restore |
 | P8 | **broke** at B and C in floods, on nodes short of CPU. Held elsewhere |
-| P9 to P13, P16, P17, P21, P24 | held at B |
+| P9 | **broke** at D, for `/readyz` alone |
+| P10, P13 | held at B |
+| P11, P12, P16 to P22, P24 | held at D |
 | P14 | held at B, for a cut of 40 s only |
 | P15 | held at B; backpressure not checked |
-| P18 to P20, P22, P25, P33, P53 | held at B, in the outside check and its trials |
-| P23 | not checked |
-| P26 to P32, P34, P69 | held at B |
+| P25, P33, P53 | held at B, in the outside check and its trials |
+| P23 | held at D, in `age_limit_edge` only |
+| P26 to P32, P34, P69 | held at D |
 | P35 | held at B; a whole export at A. An expired span was not checked |
 | P36 to P42 | held at B. The witness's slowest takeover took 4.0 s |
 | P43 to P45 | held at B; that a refusal changes no data was not checked |
 | P46, P49 to P52 | held at B |
 | P47 | not checked |
 | P48 | held at B, for one damaged replica only |
-| P54 | not checked |
-| P55 | held at A for the metrics of lag, backlog, checkpoints, clashes and budgets, and at B for `/readyz` in a rolling restart. The history's span was not checked |
+| P54 | held at D |
+| P55 | **broke** at D. It held at A for the metrics of lag, backlog, checkpoints, clashes and budgets, and at B for `/readyz` in a rolling restart. The history's span was not checked |
 | P56 | **broke** at B on shared CPUs, and held alone. No node ran out of memory or disk |
-| P57 to P60 | held at B in one run of two; the other had no cluster |
+| P57 to P60 | held at D, and at B in one run of two; the other had no cluster |
 | P61, P62 | Python's held at B; Go's not checked |
-| P63 to P65 | not checked, but for the scans by cursor that the sink uses |
+| P63 | held at D, for sending twice only |
+| P64, P65 | not checked, but for the scans by cursor that the sink uses |
 | P66 | held at A for `bench`, and at B for the shell blocks. `chaos`, `make demo` and `make test` were not checked |
-| P67, P68, P70 to P72, P75 to P77 | held at B |
-| P73 | held at A for a lost domain, and at B for a slow disk. The load was not measured against half of the capacity |
-| P74 | **broke** at B and C, by pauses after a region's crash. Recovery held |
-| P78 | held at B |
-| P79 | held at A |
+| P67, P68, P77 | held at B |
+| P70 to P72, P75, P76 | held at D |
+| P73 | held at D for a lost domain, and at B for a slow disk. The load was not measured against half of the capacity |
+| P74 | **broke** at B, C and D, by pauses after a region's crash. Recovery held |
+| P78 | counts held at D. Readiness in a cut **broke** |
+| P79 | held at D |
 
 **Also not checked:** a cut of ten minutes, real power cuts, real disks, and an upgrade followed by added logs.
