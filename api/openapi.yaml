@@ -1095,6 +1095,11 @@ components:
                     description: |-
                         The disks that were given up may have run ahead of the clocks, and nothing is left to say how far. So the gap also holds
                          every ack with a later commit_ms that you had received when you first saw this through_ms.
+                may_count_twice:
+                    type: boolean
+                    description: |-
+                        An operator has accepted counts that hold events which the logs had lost, by "region abandon --lost-entries". Those of this gap
+                         that are or were sent again may count twice. That stays in the totals, so a read of cells lists such a gap for good.
             description: |-
                 Commit times that a region has given up, in "region abandon", a rebuild or a restore. What it acknowledged
                  with a commit_ms in (after_ms, through_ms] may be missing, whatever the watermarks say. Send that again.
@@ -1127,6 +1132,9 @@ components:
                 reserved:
                     type: boolean
                     description: The page is reserved.
+                twin_merged_ms:
+                    type: string
+                    description: The other region had merged this region's batches and reservations up to this commit time, before it took any batch that is not listed.
         ListBatchesResponse_Stored:
             type: object
             properties:
@@ -1162,6 +1170,11 @@ components:
                 partial:
                     type: boolean
                     description: Some of the span may still be missing here.
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: Those in which publications of the span may have been lost.
         ListPoliciesResponse:
             type: object
             properties:
@@ -1315,6 +1328,10 @@ components:
                     description: |-
                         Only in a watch with a snapshot, in the message that ends the snapshot. That message has no cell.
                          Nor have those that give only watermark_ms and partial: when that watermark rises, it holds for every price given before.
+                gap:
+                    allOf:
+                        - $ref: '#/components/schemas/Gap'
+                    description: Only for an at_ms that lies in a gap. A later publication may have been in force then, and been lost.
         NodeStatus:
             type: object
             properties:
@@ -2109,6 +2126,11 @@ components:
                 resumable:
                     type: boolean
                     description: The log is dormant, and "twinsurge region resume" would open it.
+                resume_awaits:
+                    type: array
+                    items:
+                        type: string
+                    description: The log is dormant, and "twinsurge region resume" is refused until these voters are back or replaced.
                 resumed:
                     type: boolean
                     description: The log serves on an operator's word, and the other region has yet to admit it.

@@ -34,14 +34,6 @@ type table struct {
 
 	name string // the cluster's
 	seed string // the last of Config.URLs to have answered
-
-	maxAge, maxAhead time.Duration
-}
-
-// AgeLimits returns how old an event may be, and how far ahead. Nodes of version 3 give zeros.
-func (c *Client) AgeLimits() (maxAge, maxAhead time.Duration) {
-	t := c.table.Load()
-	return t.maxAge, t.maxAhead
 }
 
 type region struct {
@@ -176,7 +168,7 @@ func (c *Client) informants() []target {
 
 // adopt replaces the table, and reports false if routes lacks the own region.
 func (c *Client) adopt(routes *apiv1.Routes, informant *node) bool {
-	next := table{name: routes.Cluster, maxAge: time.Duration(routes.MaxAgeSeconds) * time.Second, maxAhead: time.Duration(routes.MaxAheadSeconds) * time.Second}
+	next := table{name: routes.Cluster}
 	preferred := c.cfg.Region
 	if old := c.table.Load(); old != nil {
 		preferred, next.twin = old.own.name, old.twin

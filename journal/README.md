@@ -68,6 +68,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [api-transport](api-transport.md) | What a request costs, and what carries it |
 | [one-way-in](one-way-in.md) | What plain clients and an idle cluster cost; one failover engine; which tricks still show |
 | [plain-clients](plain-clients.md) | Holding plain clients' writes for the beat, and what their reads cost |
+| [plain-clients-threads](plain-clients-threads.md) | The roofline for HTTP and gRPC, and what fewer threads, stricter beats and fixed headers save |
 | [one-address](one-address.md) | How commands and clients work through a port forward or a load balancer |
 | [read-tail](read-tail.md) | Where a slow read spends its time on shared machines, and what shortens it |
 | [deputy](deputy.md) | How a standby gives out multipliers without putting reads out of order, and takes over without moving one. Replaced by prices in the log |
@@ -76,7 +77,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [client-overload](client-overload.md) | Why an overload waits in the client |
 | [input](input.md) | Why missing and unknown fields are refused, how mappings work, and how window counts pass 32 bits |
 | [files](files.md) | How files are read as they are really saved, without changing what an identity holds |
-| [mirrors](mirrors.md) | How a mirror under another identity is refused before it counts, and what can't be seen |
+| [mirrors](mirrors.md) | Why a second identity is refused by default, in place of sampling records, and what can't be seen |
 | [topics](topics.md) | How Avro, Protobuf and a registry are read; identities from fields; what a record costs |
 | [backtest](backtest.md) | What stands in for the cluster, how cores share the work, and where the time goes |
 | [kafka-identity](kafka-identity.md) | What names a Kafka record, and how an upgrade keeps the earlier names |
@@ -84,10 +85,13 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [admission](admission.md) | Fair shares: why the client that asks too much is the one refused |
 | [shedding](shedding.md) | One signal of overload, and why reads are paced before intake is |
 | [read-limit](read-limit.md) | A limit on reads that follows the delay within milliseconds, above a floor that no neighbour lowers |
+| [connection-triage](connection-triage.md) | Why acks paused for 10 s after a crash in a flood, and how senders now connect ahead of readers |
 | [one-cpu-floods](one-cpu-floods.md) | Whether the Go client is why nine nodes on one CPU lose intake to reads, and a quieter client that was not taken |
 | [staying-overloaded](staying-overloaded.md) | Why a rush, a returning domain and retries over HTTP kept a cluster or its client overloaded |
 | [cheap-refusals](cheap-refusals.md) | Refusing below `net/http`, and why an overloaded node accepts connections slowly |
 | [budgets](budgets.md) | Who is refused when memory or disk runs short, and how a leader knows that a cell is new |
+| [cell-sets-prefetch](cell-sets-prefetch.md) | Why that look-up was the dearest function at the full load, and what halved it |
+| [remaining-misses](remaining-misses.md) | What is left for local changes at the full load, and why prefetching won't reach the target |
 | [recovery](recovery.md) | Why a restart, a rebuild and a change of leader were slow under load, and what a node syncs as it starts |
 | [history](history.md) | Where every publication is kept, and what that costs |
 | [settings](settings.md) | Where a cluster keeps its settings, its policy and its caps |
@@ -126,6 +130,8 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [promises-sixth](runs/promises-sixth.md) | The verdict on each promise, after quorum reads, shedding, reused segments and areas |
 | [promises-seventh](runs/promises-seventh.md) | The verdict on each promise, with passive standbys, signals and live changes |
 | [promises-eighth](runs/promises-eighth.md) | The verdict on each promise, with added logs, digests and the new admission control |
+| [long-checks](runs/long-checks.md) | 53,500 seeds and the hours of chaos, with each failure |
+| [promises-ninth](runs/promises-ninth.md) | The verdict on each promise at 6dc3156d, with upgrades, installs, full disks, Kafka and both clients |
 | [last-faults](runs/last-faults.md) | Chaos and the simulator, after the last fixes |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What the fixes since 03d6772 cost in CPU |
 | [clients](runs/clients.md) | The clients, the connectors and `send`, with three brokers and a secured cluster |
@@ -133,15 +139,21 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [own-topics-and-signals](runs/own-topics-and-signals.md) | Topics, signals, live changes and backtests, used from the guides and recounted |
 | [inputs](runs/inputs.md) | Kafka topics, files and proxies, checked on one commit |
 | [summary](runs/summary.md) | The figures at 03d6772 in one place, with their profiles and comparisons |
+| [earlier-releases](runs/earlier-releases.md) | The figures that the manual gave for versions 1 to 3 |
 | [one-machine](runs/one-machine.md) | Cost and latency on one machine, against earlier commits |
 | [full-load](runs/full-load.md) | The full load and its failures, on eight machines; version 4 against version 3 on one |
 | [full-windows](runs/full-windows.md) | Version 4 at the full load: full windows, the rush, plain clients, faults, profiles, and Flink |
+| [final-timings](runs/final-timings.md) | Version 4 in turn with version 3, the baseline, Flink and Redis |
 | [catch-up](runs/catch-up.md) | Drains, moves and restarts, on small machines and at the full load |
 | [failover](runs/failover.md) | A dead, frozen or slow node, a lost domain and a concert, with passive standbys |
 | [scaling](runs/scaling.md) | Clusters of 20 to 360 machines |
 | [separate-machines](runs/separate-machines.md) | Real power cuts, and the standard reads on 24 and 96 machines |
 | [separate-machines-again](runs/separate-machines-again.md) | The same with the reworked reads, a lost domain, rising load and growth; what fills first |
 | [separate-machines-third](runs/separate-machines-third.md) | The same, after the throttles and wide reads were mended |
+| [separate-machines-fourth](runs/separate-machines-fourth.md) | The same with full windows; 200 machines, grown and founded |
+| [three-failures](runs/three-failures.md) | The concert, the ten-minute cut and the paused owner at the full load, on separate machines |
+| [separate-machines-fourth](runs/separate-machines-fourth.md) | The same at c499f8b3, with full windows |
+| [three-failures](runs/three-failures.md) | A concert, a ten-minute cut and a paused owner at the full load, on separate machines |
 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
 and [certificates and tokens](../docs/guides/security.md).

@@ -36,7 +36,7 @@ Leases and prices stay in the founding logs. Moving them would have touched the 
 | question | chosen | instead of | why |
 |---|---|---|---|
 | Where is the count? | In log 0, and in each of its frames and greetings | The plan | A plan may be old |
-| When does it rise? | Once the added twins are both open | With the operator's order | A cut after the order would stop the region's own watermark, and every load of a range |
+| When does it rise? | Once the added twins are both open, and [each has merged an entry of the other's](#a-cut-that-catches-a-log-half-added) | With the operator's order | A cut after the order would stop the region's own watermark, and every load of a range |
 | How many at a time? | One | All | Then at most one log is half paired when a region is lost, and the count is a number and not a set |
 | What is a range's position in a log that it has yet to hear? | Its watermarks of the moment before | Zero | Every answer would be partial for a round of pulls |
 | When do a log's actors start? | With the node, all 64 | With the plan | They sleep, as on any node without that log |
@@ -59,6 +59,25 @@ The simulator's seeds from 500000000 add one to three logs in the storm.
   Preferring a sound copy only if one had been offered was not enough for that seed.
 - Seed 1509007054 was stuck. An override lost the entry in which a pairing log had asked to be recorded, so the log was refused, and opened so. Its twin could then never open, and the log could never drain, which held up a rebuild of the whole region.
   A log that is refused beside a twin that has never opened, and holds nothing, now draws a new incarnation and pairs again as on empty disks. Letting it drain was not tried: a region would be rebuilt for the sake of an empty log.
+- Seed 510009294 was stuck. Two disks went back to a new log's first entry, and went on with another founder under the same lineage. The replaced founder had never opened, and [now gives way](bugs/LOG-55-an-added-logs-founder-stays-astray.md) to the admitted log.
+
+## A cut that catches a log half added
+
+In [the eighth check](runs/promises-eighth.md#the-repeat-at-d), no node of east was ready from a crash until the heal. No seed had minded, since the simulator asked neither for readiness nor for the verdict in a cut.
+A sweep of 60 cuts, 25 ms apart and each followed by a crash, showed it in 9, and found the last row below.
+
+| seen | cause | change |
+|---|---|---|
+| `ranges are loading or catching up`, and a twin's watermark of zero | The log was counted before it had merged anything. The floor that hides this is in no checkpoint, so every range that loaded in the cut lacked it | Twins that exchange entries are counted only once each has merged one. Readiness asks only the founding logs for the twin's entries |
+| `log shard 5 is 1799436807 s behind here` | An open log's first commit time waits for the twin's clock | A log that is being added, and has no commit time, is not behind |
+| The region "was wholly down", with an offer of `region resume` | Every new log is muted until it hears its twin's zones | An added log has no prices, so it reports neither that nor a lack of support |
+| The verdict `unavailable`, and the metric behind the alert for refused events | The log refuses events until it is counted in both regions | The notice of growth says so alone |
+| Routes gave the tag of a log that refused events until the heal | The planner took a counted log for open whenever it had no leader, as in the election after a crash | It waits while most replicas are about to elect one, and takes its word back if the next leader is still being added |
+
+Saving the floor was the other way. In the position itself it would be taken for how far the twin's log is merged, by which the feed drops events. Beside it, a range that loads an earlier checkpoint would still have none.
+
+Afterwards 240 such cuts left every node ready, with and without a witness; 60 had passive standbys, and 60 crashed a whole region.
+Twins that can't exchange, as when both have lost power, are still counted with nothing merged. If a cut follows at once, their ranges are ready, with a twin's watermark of zero.
 
 ## Measured
 

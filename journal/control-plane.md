@@ -14,7 +14,7 @@ So the question became: how little can etcd be trusted with, and still give one 
   an etcd member with no client port, and its Raft leader is the planner. An idle region commits nothing.
 - **A member never restarts.** It begins on an empty directory, under a new ID, as a learner. So it needs no fsync, and no disk is ever believed.
 - **A lost quorum is not repaired.** The best placed node founds a new cluster of one, a *generation*, from the newest plan
-  of the lineage that most nodes have. Of two generations that meet, the lower gives way. A minority waits a minute first.
+  of the lineage that most nodes have. Of two generations that meet, the lower gives way. A minority waits a minute first, and [its generation ranks lowest](large-regions.md#a-third-that-returns).
 - **The first plan is the only dangerous one**, as it lets logs start from nothing. It is made only when every seed of every node says,
   at that moment, that it has no plan and follows this planner.
 - **The pace falls as the region grows**, to one report per node every 3 ms × nodes. The planner's load is then constant.

@@ -45,10 +45,59 @@ A second script showed the reverse: disks from before a restore brought their ca
 
 The cost is a report of at most 2 KB a second from each node, and that nothing new is numbered while a range has been down since log 0's last election.
 
-Left as they are: the last two rules go by commit times, as a restore does. A returning tail's policy that names a signal which is gone stops prices, with an error, until that name is declared or the policy replaced.
-A node that alone heard a lost name, reports nothing, and takes a send in the second before it hears the next catalog would still misnumber that send.
-
 `TestEventsThatOutliveTheirDeclarationKeepItsNumber` and `TestDisksFromBeforeARestoreRenameNothing` in internal/harness/sim failed before.
+
+### A node that alone remembers a lost name
+
+A node with no range reports nothing, and nor does a paused one. In a test such a node answered 200 to a send of `eta`, which the log stored as `rating`, and it gave `rating`'s sums and price as `eta`'s, not partial.
+The guess had been a second, and sends only. It lasted for as long as the node didn't hear log 0.
+
+| way | why not, or why |
+|---|---|
+| Names lapse on a node that hasn't heard log 0 | Every outage of log 0 would stop signals and products, and a pause between the check and the append passes it |
+| Ask log 0 for each call | A commit's wait for each |
+| Every declaration waits for every node | One dead node would block it |
+| **Wait for every member, but only if both regions have a gap in log 0 since the last declaration** | Chosen. The leader asks those that don't report, and surveys the ranges after the last answer |
+| **Calls between gateways say which names they go by** | Chosen too, for a node that is no member. That leads no log and holds no range, so it must call one that is |
+
+A forwarded send has the digest of its events' names, which the leader's node checks as it would a client's. So one that has restarted and can't reach log 0 now refuses forwarded signals too.
+A read has only the time of the caller's last declaration, and is refused by a node whose later catalog lacks that. A call or a stream that outlives its names ends with `unavailable`. The cost is one more pass over a send's events, which was not timed. A gateway skips the pass if nothing is declared, and a leader's node if the part has no signal or product.
+
+The rules for a returning tail went by commit times alone, so disks whose clocks had been ahead could still rename a signal. A tail's catalog is now taken only if it has all of ours, and [a tail says what its log calls each number](bugs/PRICE-30-a-tail-from-before-a-restore-lacks-its-names.md).
+
+Tests: `TestAPausedNodeKeepsTheNumbersOfLostNames`, `TestANodeThatRemembersALostNameIsRefused`, `TestAReturningTailMayAddSignalsAndRenamesNone` and `TestATailsEventsCountOnlyUnderTheirOwnName`.
+
+On real processes with four logs, every node of the east was sent a signal's event four times a second:
+
+| fault | refusals | slowest ack |
+|---|---|---|
+| Five nodes a region, under the promises' load with `+signals`: three logs' leaders restart in turn, a cut, a restart of the whole east in the cut, the heal | 0 of 763 answers | 0.7 s |
+| The same with no other load, and log 0 idle | 0 of 890 | 0.6 s |
+| Six nodes: two of log 0's three are dead, and all three of the events' log restart | 3 in the first 6 s, then none: log 0's last follower gives the catalog | 3.8 s |
+
+The first two held every promise. The third ended with `P49 paused`, since its script turned the rig's own senders off and still asked for their acks.
+`rolling_restart+signals` broke P52 once, with pauses of 6 to 8 s in both regions, while the simulator was being compiled on the cluster's two CPUs. Run once more, alone on them, it held.
+
+`TestAPausedNodeKeepsTheNumbersOfLostNames` first failed with "no node can read", and got a wait of 20 s. Traced, the system was right. The east's copies had read the lost entries, the west was rebuilt from those,
+and both statuses said degraded and asked for `region abandon --lost-entries`. The simulator's `unhealthy` doesn't look at strayed copies, so the audit came before the comparison that clears them.
+The test now waits until the cell can be read, and fails if no node can read it while a status has no problem.
+
+### A returning policy or cap with a lost name
+
+A tail's policy that named a lost signal stopped every price. So did a rule or a cap for a lost product, and a signal that was declared again with another `keep`.
+A node that had compiled the target before kept the old number, and so would have read another signal.
+
+| way | why not, or why |
+|---|---|
+| Declare the name again for the tail | It needs the twin's agreement and a free number, and can't mend another `keep` |
+| Read a lost signal as zero | A wrong price, with nothing to show it |
+| Only let the target fail | A rule for everywhere would freeze every price |
+| **Archive the policy, and keep the one in force** | Chosen. The restore had taken that policy back anyway. The leader compiles targets only if the tail's catalog is lost |
+| **Keep the cap, and skip it while its product is undeclared** | Chosen, since dropping a cap could raise a price later |
+
+A tail's catalog could be taken and then lose to one that was being agreed: see [PRICE-39](bugs/PRICE-39-a-tail-meets-a-declaration-under-way.md). A target with a lost signal still fails, as a second defence. Targets are compiled again whenever the signals change.
+
+Tests: `TestAReturningPolicyWithLostNamesStopsNoPrices` in the simulator, and internal/settings/catalog/lost_names_test.go. All failed before.
 
 ## Every node takes it, once the call has returned
 

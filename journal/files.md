@@ -31,7 +31,7 @@ In the other order the old program is refused, and the count is right.
 
 **What is left.**
 - Two releases that send one replay, with one `--start`, to regions that can't hear each other would choose their origins alone, and the events would count twice. The region sees the same file and flags whichever release began it, so no origin is right in both cases.
-  So in a cluster that an earlier release founded, `send` refuses a `--start` in a cut unless this region has some of the replay. Two runs that both begin before either has stored anything still can't see each other.
+  So in a cluster that an earlier release founded, `send` refuses a `--start` in a cut unless this region has some of the replay. Two runs that began at one moment could not see each other. So there `send` also reserves the replay's pages, and asks again once the twin has merged the reservation.
 - 03d6772 numbered events, not records. A file that it sent with dead letters that now fit is refused until its events pass `--max-age`, as under a mended mapping. Nothing counts twice.
 
 ## strptime

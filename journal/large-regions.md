@@ -46,7 +46,21 @@ The founders were 60 to 95% busy before any node was added. Within 2 s of the jo
 Beside 45 idle nodes, every founder had looked slow. Probation then pushed its logs, its leases and the planner onto the other two.
 
 **That is not enough.** From 3 to 100, one newcomer joined the west a round ahead of the others, and 95 moves began towards it. The pause was 12.9 s.
-With [a wait of 2 s after each join](patches/wait-for-joins.patch) it was 4.9 s, with acks of 8.4 s, on founders that were over 90% busy. That patch is not applied, as it has not had the whole suite; the tests of `internal/cluster` and 100 seeds pass with it.
+With a wait of 2 s after each join it was 4.9 s, with acks of 8.4 s, on founders that were over 90% busy. The planner now has that wait (`joinGrace`). Without it, 57 moves begin at once in the planner's model, and with it one.
+
+## A third that returns
+
+A third of a region that is cut off for over `--replace-after` founds its own etcd, since the rest may be dead. On its return it displaced the majority's planner, and sound publishers' standbys were woken. The code allowed that in two ways:
+
+| cause | change |
+|---|---|
+| Generations ranked by the plan that they were founded with, and the third's was founded later | A minority's generation ranks below every majority's, and below an earlier minority's |
+| A planner adopts any later plan that a node reports, and the third's had the other two thirds down | A plan with most members down is adopted only by a planner whose own has too |
+
+Both showed on nine real coordinators, and neither does now. It was not run again on separate machines.
+To forbid the founding would leave a region that has really lost two thirds without a planner. To rank by how many nodes report now would let two planners each give way to the other.
+
+The cost: a `node remove` that was given to the third, and is unfinished, is dropped at the heal.
 
 ## Trials that gained nothing
 
@@ -59,4 +73,3 @@ With [a wait of 2 s after each join](patches/wait-for-joins.patch) it was 4.9 s,
 - A dozen one-core machines are 60% busy at the standard load, and take at most 1.2 to 1.5 times that. Any second that is lost takes several to make up.
 - The planner moved a range nearly every second for the first minute of a load. Each move wakes a passive standby, which replays up to 15 s of every log.
 - A client's buffer is shared by all logs, so its rate is that of the slowest. In one run a log with two replicas on stalling machines changed leader ten times in a minute, while the other nine had little queued.
-- A third of a region that is cut off for over `--replace-after` founds its own etcd. On its return that displaces the majority's planner, and some sound publishers' standbys are woken.

@@ -185,7 +185,7 @@ The scripts ran unchanged, once each, with the nodes and the recorder on six cor
 All seven trials held, and no rule of safety was broken. The late answer was one multiplier, read in the west, 2,154 ms old, while east-1 was being removed. The planner had changed 2.6 s before, a policy 1.3 s before, a log's leader 0.7 s before and a cap 0.1 s before.
 **Its cause has not been found**, and the run was not repeated.
 
-A separate reading of e8fa5f0 and 644b3db found nothing wrong for honest resends, and two small things that are left. If an identity is reused with other content in both regions, and resent after an override, the regions can differ, which the digests should report. And events that are shipped again count in status as accepted.
+A separate reading of e8fa5f0 and 644b3db found nothing wrong for honest resends, and two small things that are left. If an identity is reused with other content in both regions, and resent after an override, the regions can differ, which the digests should report. And events that are shipped again count in status as accepted. (Since d3a19be7 nothing is shipped again, and `TestAResendIsAcknowledgedWhateverItsClientHoldsAfterAnOverride` holds status to that.)
 
 ## Findings
 

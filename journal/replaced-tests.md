@@ -205,7 +205,7 @@ This reading was separate from the changes, and asked of each whether it is as s
 | test or judge | verdict |
 |---|---|
 | `TestAFloodLeavesRoomForARoundOfCheckpoints` | **Weaker.** It passes only since its model makes the leader's node late. The earlier workload still lags by 2.45 s, and is marked as [FLOOD-5](bugs/FLOOD-5-no-room-for-checkpoints.md) again |
-| LOG-30's | **Its proof is too wide.** The test now asks for what it used to forbid. That is right after a reboot, but after crashes the marks tell the two runs apart. [That part](bugs/LOG-30-a-wrong-step-back-that-looks-like-a-correction.md) is open again |
+| LOG-30's | **Its proof is too wide.** The test now asks for what it used to forbid. That is right after a reboot, but after crashes the marks tell the two runs apart. [That part](bugs/LOG-30-a-wrong-step-back-that-looks-like-a-correction.md) was opened again, and is now fixed |
 | LOG-41's | Stricter: the old script must now lose nothing, and a new one keeps the gap and the runbook's step. The assumption is a price and not an impossibility, since the node could wait for an operator in both runs |
 | The 10 ms in `TestALifeThatWasNeverAdmitted…` | Right where no operator attends: without it `refused` only waits for one. The two attended cases have their old timing back |
 | `TestAMoveAndARepairCopyTheLogWithRestsWhileTheyGain` | Follows a changed design, within the same 5 s. Nothing requires a repair to go at full speed any more, so a log may be on two disks for up to four times as long. It sets the peer's timer by hand, so no test has a busy log outrun a learner |
@@ -234,3 +234,17 @@ This reading also tried to break what is new:
 
 Nothing broke in 40 rosters of about a million keys against a map, with expiry and growing ids, or in 300 seeds with added logs and `digest_each` on three batches of four. Nor did it in 1.8 million cells read at once by the Go client and REST, with cancellations and a killed node, or in 35,000 under the race detector.
 The parsers were fuzzed for under a minute. The prices' watermarks, price-only checkpoints and losing histories were only read.
+
+## The reading after the registry of identities
+
+| test | verdict |
+|---|---|
+| `TestNoWatermarkGoesBackAsLogsAreAdded` | **Weaker.** It passes without the floor of an added log, which twins that can't exchange still need. `TestAnAddedLogThatHasMergedNothingTakesNoWatermarkBack` now fails without it |
+| test/kafka_copies_test.go | Stricter in refusing before any send. **Weaker in a cut**, where the right connector was given `--distinct-from`. `TestATopicThatWasAdmittedBeforeACutGoesOnAndRefusesItsMirror` has it go on with no flag again |
+| The schemas' and mirrors' tests | As strict. Each wrong mirror lacks just the statement that would admit it |
+| The archive's | Follows the design. It no longer takes a small policy at 128 MiB, and now forbids forgetting. It also lifts a cap past the last limit |
+| trail_test.go; the simulator's cursor readers | Only additions; and readers that keep the whole cursor, as clients do, with a termless one beside them |
+| `TestAPausedNodeKeepsTheNumbersOfLostNames` | Right. The wait comes after the check of the numbers, is bounded, and fails if status is silent |
+| `saveDormantLife` | As strict. A larger checkpoint shows one that wrote something |
+| LOG-30's, LOG-41's, and the second abandon's | The first two are stricter. The last resumes earlier, as a resume now needs every voter, and asserts the same |
+| [JUDGE-11](bugs/JUDGE-11-a-spell-noted-late.md) | Right. The rule is unchanged. A spell begins up to one poll sooner, and never before the second clock is wrong |

@@ -2,12 +2,16 @@ package test
 
 import (
 	"fmt"
+	"regexp"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
+
+const copiedMapping = "cell: cell\nkind: {always: RIDE_REQUEST}\ntime: {from: at, format: unix_ms}\nactor: {from: id}\n"
 
 // copied is a topic whose records carry an ID, and its mirror, which has other partitions.
 type copied struct {
@@ -22,9 +26,8 @@ func newCopied(t *testing.T, c *cluster) *copied {
 	original, _ := fakeBroker(t)
 	other, _ := fakeBroker(t)
 	k := &copied{rides: newRides(t, c, original, 2), mirror: newRides(t, c, other, 3)}
-	const plain = "cell: cell\nkind: {always: RIDE_REQUEST}\ntime: {from: at, format: unix_ms}\nactor: {from: id}\n"
-	k.right = []string{"--source-prefix", k.topic, "--mapping", fileWith(t, "m.yaml", plain+"identity: {name: "+k.topic+", id: id}")}
-	k.wrong = []string{"--source-prefix", k.topic, "--mapping", fileWith(t, "m.yaml", plain), "--region", west}
+	k.right = []string{"--mapping", fileWith(t, "m.yaml", copiedMapping+"identity: {name: rides, id: [cell, id]}")}
+	k.wrong = []string{"--mapping", fileWith(t, "m.yaml", copiedMapping), "--region", west}
 	for i, r := range []*rides{k.rides, k.mirror} {
 		k.producers[i] = r.broker.client(kgo.RecordPartitioner(kgo.RoundRobinPartitioner()), kgo.ProducerLinger(0))
 	}
@@ -40,6 +43,17 @@ func (k *copied) add(n int, at time.Time, mirrored bool) {
 			must(k.t, k.producers[1].ProduceSync(k.t.Context(), &kgo.Record{Topic: k.mirror.topic, Value: value, Timestamp: at}).FirstErr())
 		}
 	}
+}
+
+func (k *copied) addToMirrorAlone(at time.Time) {
+	value := fmt.Appendf(nil, `{"at": %d, "cell": %q, "id": %[1]d}`, at.UnixMilli(), k.cell)
+	must(k.t, k.producers[1].ProduceSync(k.t.Context(), &kgo.Record{Topic: k.mirror.topic, Value: value, Timestamp: at}).FirstErr())
+}
+
+func (s *rideSource) isRefused() {
+	s.t.Helper()
+	eventually(s.t, "the source exits", func() error { return unless(s.value("lag_known") < 0, "it runs") })
+	must(s.t, unless(s.Wait() != nil, "the source has succeeded"))
 }
 
 // flowsUntilRefused writes to both topics until one of some sources has failed.
@@ -64,82 +78,150 @@ func (k *copied) flowsUntilRefused(sources ...*rideSource) {
 	})
 }
 
-// refusesTheSecond requires that the first source goes on, and that nothing has counted twice but for some records.
-func (k *copied) refusesTheSecond(first, second *rideSource, twice uint64) {
-	k.flowsUntilRefused(second)
-	k.add(4, time.Now().Add(10*time.Second), true)
-	k.readBy(k.written+twice, first)
-}
-
+// Every topic that is admitted to the shared cluster has one identity, so a refused connector that left a trace would refuse them.
 func TestAMirrorUnderAnotherIdentityIsRefusedBeforeItCounts(t *testing.T) {
 	long(t)
 	c := newCluster(t)
+	const refusal = `--distinct-from "rides"`
 	together(t, map[string]func(*testing.T){
-		"it is read from the middle of ten seconds": func(t *testing.T) {
+		"it is read from the middle, or under another prefix": func(t *testing.T) {
 			k := newCopied(t, c)
-			began := time.Now().Add(-time.Minute).Truncate(10 * time.Second)
+			began := time.Now().Add(-time.Minute)
 			k.add(500, began, true)
 			k.add(3, began.Add(5*time.Second), true)
 			first := k.source(k.right...)
 			k.readBy(k.written, first)
-			fails(t, "a copy of the record", k.mirror.sourceArgs(append(k.wrong, "--from", began.Add(time.Second).Format(time.RFC3339))...)...)
-			k.readBy(k.written, first)
+			fails(t, refusal, k.mirror.sourceArgs(append(k.wrong, "--from", began.Add(time.Second).Format(time.RFC3339))...)...)
+			fails(t, refusal, k.mirror.sourceArgs(append(k.wrong, "--source-prefix", "own/")...)...)
+			k.readBy(k.written, first, k.mirror.source(append(k.right, "--region", west)...))
 		},
-		"the mirror begins in the middle of ten seconds": func(t *testing.T) {
+		"it has only a few of the records": func(t *testing.T) {
 			k := newCopied(t, c)
+			at := time.Now().Add(-time.Minute)
+			k.add(10, at, false)
+			k.add(3, at, true)
+			k.add(10, at, false)
 			first := k.source(k.right...)
-			second := k.mirror.source(k.wrong...)
-			at := time.Now()
-			k.add(500, at, false)
 			k.readBy(k.written, first)
-			k.add(9, at, true)
-			k.refusesTheSecond(first, second, 0)
+			fails(t, refusal, k.mirror.sourceArgs(k.wrong...)...)
+			k.readBy(k.written, first)
 		},
-		"both connectors start at once": func(t *testing.T) {
-			k := newCopied(t, c)
-			sources := []*rideSource{k.source(k.right...), k.mirror.source(k.wrong...)}
-			k.flowsUntilRefused(sources...)
-			eventually(t, "one has read everything, or both are refused", func() error {
-				accepted := max(sources[0].value(`records_total\{outcome="accepted"`), sources[1].value(`records_total\{outcome="accepted"`))
-				if accepted == int(k.written) || sources[0].value("lag_known") < 0 && sources[1].value("lag_known") < 0 {
-					k.counted(uint64(max(accepted, 0)))
-					return nil
-				}
-				return unless(false, "%d of %d records are accepted", accepted, k.written)
-			})
-		},
-		"it begins to feed a topic that is being read, and both readers are in step": func(t *testing.T) {
+		"it begins to feed a topic that has records of its own": func(t *testing.T) {
 			k := newCopied(t, c)
 			first := k.source(k.right...)
 			k.add(1, time.Now().Add(-time.Minute), false)
 			k.readBy(k.written, first)
-			for _, age := range []time.Duration{2 * time.Minute, time.Minute} {
-				at := time.Now().Add(-age)
-				own := fmt.Appendf(nil, `{"at": %d, "cell": %q, "id": 1000000}`, at.UnixMilli(), k.cell)
-				must(t, k.producers[1].ProduceSync(t.Context(), &kgo.Record{Topic: k.mirror.topic, Value: own, Timestamp: at}).FirstErr())
-			}
-			second := k.mirror.source(k.wrong...)
-			second.reports(`records_total\{outcome="accepted"`, 2)
-			k.flowsUntilRefused(first, second)
-		},
-		"it is first read in a cut, whose records count twice": func(t *testing.T) {
-			k := newCopied(t, startCluster(t))
-			first := k.source(k.right...)
-			k.add(5, time.Now().Add(-time.Minute), false)
-			k.readBy(k.written, first)
-			k.cluster.Cut()
-			k.add(7, time.Now().Add(-30*time.Second), true)
-			first.reports(`records_total\{outcome="accepted"`, 12)
-			second := k.mirror.source(k.wrong...)
-			second.reports(`records_total\{outcome="accepted"`, 7)
-			k.cluster.Heal()
-			k.readBy(k.written+7, first)
-			eventually(t, "the west hears the east", func() error {
-				var got reading
-				err := get(fmt.Sprint(k.cluster.any(west), "/v1/cells/", k.cell, "?min_watermark_ms=", time.Now().UnixMilli()), &got)
-				return unless(err == nil && !got.Partial, "it is partial (%v)", err)
-			})
-			k.refusesTheSecond(first, second, 7)
+			k.addToMirrorAlone(time.Now().Add(-2 * time.Minute))
+			k.addToMirrorAlone(time.Now().Add(-time.Minute))
+			fails(t, refusal, k.mirror.sourceArgs(k.wrong...)...)
+			k.add(4, time.Now(), true)
+			k.readBy(k.written+2, first, k.mirror.source(append(k.right, "--region", west)...))
 		},
 	})
+}
+
+func TestOfTwoIdentitiesThatStartAtOnceOneSendsAtMost(t *testing.T) {
+	long(t)
+	k := newCopied(t, newCluster(t))
+	sources := []*rideSource{k.source(k.right...), k.mirror.source(k.wrong...)}
+	k.flowsUntilRefused(sources...)
+	eventually(t, "one has read everything, or both are refused", func() error {
+		accepted := max(sources[0].value(`records_total\{outcome="accepted"`), sources[1].value(`records_total\{outcome="accepted"`))
+		if accepted == int(k.written) || sources[0].value("lag_known") < 0 && sources[1].value("lag_known") < 0 {
+			k.counted(uint64(max(accepted, 0)))
+			return nil
+		}
+		return unless(false, "%d of %d records are accepted", accepted, k.written)
+	})
+}
+
+func TestIdentitiesThatStartInACutAreRefusedAtTheHeal(t *testing.T) {
+	long(t)
+	k := newCopied(t, newCluster(t))
+	k.cluster.Cut()
+	k.add(7, time.Now().Add(-30*time.Second), true)
+	first := k.source(append(k.right, "--distinct-from", "offsets")...) // so that the mirror's connector is the one to stop
+	second := k.mirror.source(k.wrong...)
+	first.reports(`records_total\{outcome="accepted"`, 7)
+	second.reports(`records_total\{outcome="accepted"`, 7)
+	fails(t, `--distinct-from "rides"`, k.mirror.sourceArgs(append(k.wrong, "--region", east)...)...)
+	k.cluster.Heal()
+	second.isRefused()
+	k.add(4, time.Now(), true)
+	k.readBy(k.written+7, first)
+}
+
+func TestATopicThatWasAdmittedBeforeACutGoesOnAndRefusesItsMirror(t *testing.T) {
+	long(t)
+	k := newCopied(t, newCluster(t))
+	k.add(5, time.Now(), false)
+	first := k.source(k.right...)
+	k.readBy(k.written, first)
+	k.cluster.Cut()
+	k.cluster.waitUntilCutShows()
+	k.add(7, time.Now(), true)
+	fails(t, `--distinct-from "rides"`, k.mirror.sourceArgs(k.wrong...)...)
+	first.reports(`records_total\{outcome="accepted"`, 12)
+	first.stop()
+	k.add(2, time.Now(), true)
+	first = k.source(k.right...)
+	first.reports(`records_total\{outcome="accepted"`, 2)
+	k.cluster.Heal()
+	k.add(4, time.Now(), true)
+	k.readBy(k.written, first)
+
+	k.cluster.kill(k.cluster.names(west)...)
+	stalled := k.mirror.source(append(k.right, "--region", west)...)
+	eventually(t, "a source that can't register says that it waits", func() error {
+		_, metrics, _ := knock(nil, "http://"+stalled.metrics+"/metrics", "", "")
+		return unless(regexp.MustCompile(`_waiting_seconds\S* [1-9]`).MatchString(metrics), "it doesn't")
+	})
+}
+
+func TestTheLaterTopicStatesThatItIsDistinct(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	k, other := newCopied(t, c), newCopied(t, c)
+	other.add(2, time.Now(), false)
+	byOffsets := other.source(other.wrong...)
+	other.readBy(2, byOffsets)
+	k.add(3, time.Now(), true)
+	fails(t, `--distinct-from "offsets"`, k.sourceArgs(k.right...)...)
+	stated := append(k.right, "--distinct-from", "offsets")
+	first := k.source(stated...)
+	second := k.mirror.source(stated...)
+	k.readBy(3, first, second)
+
+	// The earlier topic needs no statement, even at a restart. A new one with its scheme does.
+	byOffsets.stop()
+	other.add(2, time.Now(), false)
+	other.readBy(4, other.source(other.wrong...))
+	fails(t, `--distinct-from "rides"`, other.mirror.sourceArgs(other.wrong...)...)
+
+	// A change of identity stops a mirror's connector that was left with the old one.
+	first.stop()
+	renamed := []string{"--distinct-from", "offsets", "--mapping", fileWith(t, "m.yaml", copiedMapping+"identity: {name: Fahrten \"é\", id: id}")}
+	refusal := strings.Fields(execute("", k.sourceArgs(renamed...)...).stderr)
+	first = k.source(append(renamed, "--replace-identity", refusal[len(refusal)-1])...)
+	second.isRefused()
+	fails(t, `--distinct-from "Fahrten \"é\""`, k.mirror.sourceArgs(stated...)...)
+	k.add(2, time.Now(), true)
+	k.readBy(5, first)
+}
+
+func TestAKafkaSourceNeedsATokenThatLetsItRegister(t *testing.T) {
+	long(t)
+	c := newSecuredCluster(t)
+	b, _ := fakeBroker(t)
+	r := newRides(t, c.cluster, b, 1)
+	r.produce(0, 3)
+	metrics := freeAddress(t)
+	with := func(prefixes ...string) []string {
+		return c.as(c.token(append(prefixes, "--scope", "write")...), "east-1",
+			"kafka", "source", r.topic, "--brokers", b.address, "--source-prefix", "own/", "--metrics-listen", metrics)
+	}
+	fails(t, "--source-prefix kafka/identities", with("--source-prefix", "own/")...)
+	fails(t, `begin with "other/" or "kafka/identities"`, with("--source-prefix", "other/", "--source-prefix", "kafka/identities")...)
+	source := &rideSource{daemon(t, binary, with("--source-prefix", "own/", "--source-prefix", "kafka/identities")...), t, metrics}
+	source.reports(`records_total\{outcome="accepted"`, 3)
 }

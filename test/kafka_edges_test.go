@@ -289,4 +289,10 @@ func TestAnUpgradedClusterCountsNothingTwiceThatAnEarlierReleaseSentAcrossACut(t
 	if got := c.totalsSoFar(cells[0]).RideRequest; got != 2 || finished.err != nil {
 		t.Errorf("the cluster counts %d of 2; send gave\n%s", got, finished)
 	}
+
+	// A replay shuts that release out of the other region before it sends anything.
+	late := batch{Source: "trace", FirstSeq: 2, Events: []event{{TimeMs: start.UnixMilli(), Cell: cells[0], Kind: "RIDE_REQUEST", Actor: 3}}}
+	if _, err := c.deliver(west, late); err == nil || !strings.Contains(err.Error(), "reserved") {
+		t.Errorf("the west answers the earlier release with %v", err)
+	}
 }

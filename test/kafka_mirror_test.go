@@ -77,6 +77,7 @@ func (m *mirrored) countOnce() {
 	mapping += "events: {main: {}, freed: {where: [{from: type, in: [FINISHED]}], kind: {always: DRIVER_AVAILABLE}, fare: {from: none}}}\n"
 	mappings := map[string]string{"counted": fileWith(t, "m.yaml", mapping),
 		"named": fileWith(t, "m.yaml", strings.Replace(mapping, "name: rides, source: producer, seq: sequence", "name: named, id: [producer, sequence]", 1))}
+	otherIdentity := map[string]string{"counted": "named", "named": "rides"}
 	sides := map[string]struct {
 		*broker
 		prefix string
@@ -85,7 +86,7 @@ func (m *mirrored) countOnce() {
 		var started []*exec.Cmd
 		for topic, mapping := range mappings {
 			started = append(started, daemon(t, "env", append([]string{"TWINSURGE_KAFKA_PASSWORD=" + kafkaPassword, binary, "kafka", "source", sides[region].prefix + topic,
-				"--dir", m.dir, "--region", region, "--schema-registry", m.registry, "--mapping", mapping}, m.logins[region]...)...))
+				"--dir", m.dir, "--region", region, "--schema-registry", m.registry, "--mapping", mapping, "--distinct-from", otherIdentity[topic]}, m.logins[region]...)...))
 		}
 		return func() {
 			for _, source := range started {
@@ -206,7 +207,8 @@ func TestApacheKafkaWithMirrorMakerAndApicurio(t *testing.T) {
 	m.broker, m.mirror = startBroker(t, secured...), startBroker(t, secured...)
 	m.logins = map[string][]string{}
 	for region, b := range map[string]*broker{east: m.broker, west: m.mirror} {
-		m.logins[region] = append(certs.flags("kafka"), "--brokers", b.secured, "--kafka-ca", b.ca, "--kafka-sasl", "oauthbearer", "--kafka-user", "app", "--kafka-oauth-url", tokens)
+		m.logins[region] = append(certs.flags("kafka"), "--brokers", b.secured, "--kafka-ca", b.ca, "--kafka-sasl", "oauthbearer", "--kafka-user", "app", "--kafka-oauth-url", tokens,
+			"--distinct-from", "offsets") // by which the protobuf topic below is read
 	}
 	m.createTopics()
 	fails(t, "the login is refused", append([]string{"kafka", "source", "counted", "--dir", m.dir}, m.logins[east]...)...)

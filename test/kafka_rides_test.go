@@ -27,6 +27,7 @@ type rides struct {
 	topic   string
 	cell    string
 	timeMs  int64
+	flags   []string // of every source
 }
 
 var ridesMade, ridersMade atomic.Uint64
@@ -37,7 +38,7 @@ func newRides(t *testing.T, c *cluster, shared *broker, partitions int32) *rides
 	cell := firstChild | n%7<<18 | n/7%7<<21 | n/49%7<<24
 	b := *shared
 	b.t = t
-	r := &rides{t, c, &b, fmt.Sprint("rides-", n), fmt.Sprintf("%x", cell), time.Now().UnixMilli()}
+	r := &rides{t, c, &b, fmt.Sprint("rides-", n), fmt.Sprintf("%x", cell), time.Now().UnixMilli(), nil}
 	b.create(partitions, r.topic)
 	b.create(1, r.topic+".dead")
 	return r
@@ -91,7 +92,7 @@ type rideSource struct {
 }
 
 func (r *rides) sourceArgs(flags ...string) []string {
-	return append([]string{"kafka", "source", r.topic, "--brokers", r.broker.address, "--dir", r.cluster.dir, "--region", east}, flags...)
+	return slices.Concat([]string{"kafka", "source", r.topic, "--brokers", r.broker.address, "--dir", r.cluster.dir, "--region", east}, r.flags, flags)
 }
 
 func (r *rides) source(flags ...string) *rideSource { return r.sourceOf(binary, flags...) }

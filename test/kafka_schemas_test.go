@@ -151,6 +151,9 @@ func TestAKafkaSourceReadsTopicsAsTheyAre(t *testing.T) {
 	start := func(t *testing.T) (r *rides, write func(...[]byte), jsonHail func(rider int) []byte) {
 		b, _ := fakeBroker(t)
 		r = newRides(t, c, b, 1)
+		for _, name := range []string{"offsets", "keyed", "shared", "mirrored", "hails"} { // the scenarios share a cluster
+			r.flags = append(r.flags, "--distinct-from="+name)
+		}
 		return r, func(values ...[]byte) {
 				for _, value := range values {
 					r.write([]*kgo.Record{{Topic: r.topic, Key: []byte("key"), Value: value}})
@@ -279,9 +282,10 @@ key_format: registry`)))
 			for _, mapping := range []string{plain, byID + "events: {only: {}}", strings.Replace(byID, "mirrored", "east.mirrored", 1)} {
 				mirror, write, _ := start(t)
 				write(jsonHail(2), jsonHail(1))
-				fails(t, "a copy of the record", mirror.sourceArgs("--mapping", fileWith(t, "m.yaml", mapping))...)
+				mirror.flags = slices.DeleteFunc(mirror.flags, func(flag string) bool { return flag == "--distinct-from=mirrored" })
+				fails(t, `theirs by the identity "mirrored"`, mirror.sourceArgs("--mapping", fileWith(t, "m.yaml", mapping))...)
 				if mapping == plain {
-					r.readBy(2, mirror.source("--mapping", fileWith(t, "m.yaml", byID), "--replace-identity", "offsets"))
+					r.readBy(2, mirror.source("--mapping", fileWith(t, "m.yaml", byID)))
 				}
 			}
 			r.counted(2)

@@ -976,6 +976,8 @@ type ShardStatus struct {
 	DormantLeftMs int64  `protobuf:"varint,232,opt,name=dormant_left_ms,json=dormantLeftMs,proto3" json:"dormant_left_ms,omitempty"`
 	// The log is dormant, and "twinsurge region resume" would open it.
 	Resumable bool `protobuf:"varint,233,opt,name=resumable,proto3" json:"resumable,omitempty"`
+	// The log is dormant, and "twinsurge region resume" is refused until these voters are back or replaced.
+	ResumeAwaits []string `protobuf:"bytes,441,rep,name=resume_awaits,json=resumeAwaits,proto3" json:"resume_awaits,omitempty"`
 	// The log serves on an operator's word, and the other region has yet to admit it.
 	Resumed bool `protobuf:"varint,234,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// As in Status, for this log and its twin.
@@ -1434,6 +1436,13 @@ func (x *ShardStatus) GetResumable() bool {
 		return x.Resumable
 	}
 	return false
+}
+
+func (x *ShardStatus) GetResumeAwaits() []string {
+	if x != nil {
+		return x.ResumeAwaits
+	}
+	return nil
 }
 
 func (x *ShardStatus) GetResumed() bool {
@@ -2688,7 +2697,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xb6\x12\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xdc\x12\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2756,7 +2765,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x04life\x18\xe6\x01 \x01(\tR\x04life\x12\x19\n" +
 	"\adormant\x18\xe7\x01 \x01(\tR\adormant\x12'\n" +
 	"\x0fdormant_left_ms\x18\xe8\x01 \x01(\x03R\rdormantLeftMs\x12\x1d\n" +
-	"\tresumable\x18\xe9\x01 \x01(\bR\tresumable\x12\x19\n" +
+	"\tresumable\x18\xe9\x01 \x01(\bR\tresumable\x12$\n" +
+	"\rresume_awaits\x18\xb9\x03 \x03(\tR\fresumeAwaits\x12\x19\n" +
 	"\aresumed\x18\xea\x01 \x01(\bR\aresumed\x12&\n" +
 	"\x04gaps\x18\xeb\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12(\n" +
 	"\x10leap_in_doubt_ms\x18\xec\x01 \x01(\x03R\rleapInDoubtMs\x12\"\n" +

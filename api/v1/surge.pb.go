@@ -533,7 +533,9 @@ type ListBatchesResponse struct {
 	// It has each region's batches up to this commit time.
 	Watermarks *Watermarks `protobuf:"bytes,2,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// The page is reserved.
-	Reserved      bool `protobuf:"varint,3,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	Reserved bool `protobuf:"varint,3,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	// The other region had merged this region's batches and reservations up to this commit time, before it took any batch that is not listed.
+	TwinMergedMs  int64 `protobuf:"varint,4,opt,name=twin_merged_ms,json=twinMergedMs,proto3" json:"twin_merged_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +589,13 @@ func (x *ListBatchesResponse) GetReserved() bool {
 		return x.Reserved
 	}
 	return false
+}
+
+func (x *ListBatchesResponse) GetTwinMergedMs() int64 {
+	if x != nil {
+		return x.TwinMergedMs
+	}
+	return 0
 }
 
 type GetCellRequest struct {
@@ -1189,7 +1198,10 @@ type Gap struct {
 	ThroughMs int64                  `protobuf:"varint,3,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
 	// The disks that were given up may have run ahead of the clocks, and nothing is left to say how far. So the gap also holds
 	// every ack with a later commit_ms that you had received when you first saw this through_ms.
-	OpenEnded     bool `protobuf:"varint,4,opt,name=open_ended,json=openEnded,proto3" json:"open_ended,omitempty"`
+	OpenEnded bool `protobuf:"varint,4,opt,name=open_ended,json=openEnded,proto3" json:"open_ended,omitempty"`
+	// An operator has accepted counts that hold events which the logs had lost, by "region abandon --lost-entries". Those of this gap
+	// that are or were sent again may count twice. That stays in the totals, so a read of cells lists such a gap for good.
+	MayCountTwice bool `protobuf:"varint,5,opt,name=may_count_twice,json=mayCountTwice,proto3" json:"may_count_twice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1248,6 +1260,13 @@ func (x *Gap) GetThroughMs() int64 {
 func (x *Gap) GetOpenEnded() bool {
 	if x != nil {
 		return x.OpenEnded
+	}
+	return false
+}
+
+func (x *Gap) GetMayCountTwice() bool {
+	if x != nil {
+		return x.MayCountTwice
 	}
 	return false
 }
@@ -1596,7 +1615,9 @@ type ListMultipliersResponse struct {
 	// The oldest first, each with the watermark that it was published with.
 	Publications []*Multiplier `protobuf:"bytes,1,rep,name=publications,proto3" json:"publications,omitempty"`
 	// Some of the span may still be missing here.
-	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Those in which publications of the span may have been lost.
+	Gaps          []*Gap `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1643,6 +1664,13 @@ func (x *ListMultipliersResponse) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *ListMultipliersResponse) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
 }
 
 type ScanHistoryRequest struct {
@@ -2252,7 +2280,9 @@ type Multiplier struct {
 	AsOfMs int64 `protobuf:"varint,18,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
 	// Only in a watch with a snapshot, in the message that ends the snapshot. That message has no cell.
 	// Nor have those that give only watermark_ms and partial: when that watermark rises, it holds for every price given before.
-	SnapshotDone  *bool `protobuf:"varint,19,opt,name=snapshot_done,json=snapshotDone,proto3,oneof" json:"snapshot_done,omitempty"`
+	SnapshotDone *bool `protobuf:"varint,19,opt,name=snapshot_done,json=snapshotDone,proto3,oneof" json:"snapshot_done,omitempty"`
+	// Only for an at_ms that lies in a gap. A later publication may have been in force then, and been lost.
+	Gap           *Gap `protobuf:"bytes,20,opt,name=gap,proto3,oneof" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2418,6 +2448,13 @@ func (x *Multiplier) GetSnapshotDone() bool {
 		return *x.SnapshotDone
 	}
 	return false
+}
+
+func (x *Multiplier) GetGap() *Gap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
 }
 
 type SendStreamRequest struct {
@@ -3759,13 +3796,14 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\x04R\x04page\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\rR\x04skip\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\x84\x02\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\xaa\x02\n" +
 	"\x13ListBatchesResponse\x12B\n" +
 	"\abatches\x18\x01 \x03(\v2(.twinsurge.v1.ListBatchesResponse.StoredR\abatches\x128\n" +
 	"\n" +
 	"watermarks\x18\x02 \x01(\v2\x18.twinsurge.v1.WatermarksR\n" +
 	"watermarks\x12\x1a\n" +
-	"\breserved\x18\x03 \x01(\bR\breserved\x1aS\n" +
+	"\breserved\x18\x03 \x01(\bR\breserved\x12$\n" +
+	"\x0etwin_merged_ms\x18\x04 \x01(\x03R\ftwinMergedMs\x1aS\n" +
 	"\x06Stored\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +
@@ -3823,14 +3861,15 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x04west\x18\x02 \x01(\x03R\x04west\"/\n" +
 	"\x05Lives\x12\x12\n" +
 	"\x04east\x18\x01 \x01(\rR\x04east\x12\x12\n" +
-	"\x04west\x18\x02 \x01(\rR\x04west\"v\n" +
+	"\x04west\x18\x02 \x01(\rR\x04west\"\x9e\x01\n" +
 	"\x03Gap\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x19\n" +
 	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1d\n" +
 	"\n" +
 	"through_ms\x18\x03 \x01(\x03R\tthroughMs\x12\x1d\n" +
 	"\n" +
-	"open_ended\x18\x04 \x01(\bR\topenEnded\"\x86\x01\n" +
+	"open_ended\x18\x04 \x01(\bR\topenEnded\x12&\n" +
+	"\x0fmay_count_twice\x18\x05 \x01(\bR\rmayCountTwice\"\x86\x01\n" +
 	"\x06Shards\x12(\n" +
 	"\x04east\x18\x01 \x01(\v2\x14.twinsurge.v1.CountsR\x04east\x12(\n" +
 	"\x04west\x18\x02 \x01(\v2\x14.twinsurge.v1.CountsR\x04west\x12(\n" +
@@ -3864,10 +3903,11 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12\x18\n" +
-	"\aproduct\x18\x04 \x01(\tR\aproduct\"q\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\"\x98\x01\n" +
 	"\x17ListMultipliersResponse\x12<\n" +
 	"\fpublications\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\fpublications\x12\x18\n" +
-	"\apartial\x18\x02 \x01(\bR\apartial\"\x9a\x01\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\x12%\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\"\x9a\x01\n" +
 	"\x12ScanHistoryRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
@@ -3920,7 +3960,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
 	"\fowner_region\x18\x03 \x01(\tR\vownerRegion\x12\x18\n" +
-	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xbc\x05\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xee\x05\n" +
 	"\n" +
 	"Multiplier\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1e\n" +
@@ -3945,12 +3985,14 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x06inputs\x18\x10 \x03(\v2$.twinsurge.v1.Multiplier.InputsEntryR\x06inputs\x12(\n" +
 	"\rreaffirmed_ms\x18\x11 \x01(\x03H\x00R\freaffirmedMs\x88\x01\x01\x12\x18\n" +
 	"\bas_of_ms\x18\x12 \x01(\x03R\x06asOfMs\x12(\n" +
-	"\rsnapshot_done\x18\x13 \x01(\bH\x01R\fsnapshotDone\x88\x01\x01\x1a9\n" +
+	"\rsnapshot_done\x18\x13 \x01(\bH\x01R\fsnapshotDone\x88\x01\x01\x12(\n" +
+	"\x03gap\x18\x14 \x01(\v2\x11.twinsurge.v1.GapH\x02R\x03gap\x88\x01\x01\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x10\n" +
 	"\x0e_reaffirmed_msB\x10\n" +
-	"\x0e_snapshot_done\"R\n" +
+	"\x0e_snapshot_doneB\x06\n" +
+	"\x04_gap\"R\n" +
 	"\x11SendStreamRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x04send\x18\x02 \x01(\v2\x19.twinsurge.v1.SendRequestR\x04send\"\x91\x01\n" +
@@ -4153,69 +4195,71 @@ var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	17, // 21: twinsurge.v1.Cell.gaps:type_name -> twinsurge.v1.Gap
 	44, // 22: twinsurge.v1.Cell.signal_totals:type_name -> twinsurge.v1.Cell.SignalTotalsEntry
 	30, // 23: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
-	45, // 24: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
-	16, // 25: twinsurge.v1.ScanHistoryResponse.lives:type_name -> twinsurge.v1.Lives
-	17, // 26: twinsurge.v1.ScanHistoryResponse.gaps:type_name -> twinsurge.v1.Gap
-	30, // 27: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
-	29, // 28: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
-	30, // 29: twinsurge.v1.ReadAreaResponse.multipliers:type_name -> twinsurge.v1.Multiplier
-	29, // 30: twinsurge.v1.ReadAreaResponse.refused:type_name -> twinsurge.v1.Refused
-	46, // 31: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
-	3,  // 32: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
-	35, // 33: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	4,  // 34: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
-	8,  // 35: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
-	9,  // 36: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
-	20, // 37: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
-	25, // 38: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
-	35, // 39: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	19, // 40: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
-	10, // 41: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
-	30, // 42: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
-	26, // 43: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
-	47, // 44: twinsurge.v1.MirrorUpdate.steps:type_name -> twinsurge.v1.MirrorUpdate.Step
-	50, // 45: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
-	51, // 46: twinsurge.v1.Routes.signals:type_name -> twinsurge.v1.Signal
-	13, // 47: twinsurge.v1.Window.SignalsEntry.value:type_name -> twinsurge.v1.SignalWindow
-	14, // 48: twinsurge.v1.Cell.SignalTotalsEntry.value:type_name -> twinsurge.v1.SignalTotals
-	30, // 49: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
-	48, // 50: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
-	49, // 51: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
-	49, // 52: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
-	49, // 53: twinsurge.v1.Routes.Region.added_shards:type_name -> twinsurge.v1.Routes.Choice
-	3,  // 54: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
-	6,  // 55: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
-	8,  // 56: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
-	9,  // 57: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
-	20, // 58: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
-	25, // 59: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
-	27, // 60: twinsurge.v1.Surge.ReadArea:input_type -> twinsurge.v1.ReadAreaRequest
-	21, // 61: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
-	23, // 62: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
-	31, // 63: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
-	33, // 64: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
-	36, // 65: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
-	37, // 66: twinsurge.v1.Surge.MirrorMultipliers:input_type -> twinsurge.v1.MirrorMultipliersRequest
-	39, // 67: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
-	4,  // 68: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
-	7,  // 69: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
-	19, // 70: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
-	10, // 71: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
-	30, // 72: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
-	26, // 73: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
-	28, // 74: twinsurge.v1.Surge.ReadArea:output_type -> twinsurge.v1.ReadAreaResponse
-	22, // 75: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
-	24, // 76: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
-	32, // 77: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
-	34, // 78: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
-	30, // 79: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
-	38, // 80: twinsurge.v1.Surge.MirrorMultipliers:output_type -> twinsurge.v1.MirrorUpdate
-	40, // 81: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
-	68, // [68:82] is the sub-list for method output_type
-	54, // [54:68] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	17, // 24: twinsurge.v1.ListMultipliersResponse.gaps:type_name -> twinsurge.v1.Gap
+	45, // 25: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
+	16, // 26: twinsurge.v1.ScanHistoryResponse.lives:type_name -> twinsurge.v1.Lives
+	17, // 27: twinsurge.v1.ScanHistoryResponse.gaps:type_name -> twinsurge.v1.Gap
+	30, // 28: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
+	29, // 29: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
+	30, // 30: twinsurge.v1.ReadAreaResponse.multipliers:type_name -> twinsurge.v1.Multiplier
+	29, // 31: twinsurge.v1.ReadAreaResponse.refused:type_name -> twinsurge.v1.Refused
+	46, // 32: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
+	17, // 33: twinsurge.v1.Multiplier.gap:type_name -> twinsurge.v1.Gap
+	3,  // 34: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
+	35, // 35: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	4,  // 36: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
+	8,  // 37: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
+	9,  // 38: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
+	20, // 39: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
+	25, // 40: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
+	35, // 41: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	19, // 42: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
+	10, // 43: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
+	30, // 44: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
+	26, // 45: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
+	47, // 46: twinsurge.v1.MirrorUpdate.steps:type_name -> twinsurge.v1.MirrorUpdate.Step
+	50, // 47: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
+	51, // 48: twinsurge.v1.Routes.signals:type_name -> twinsurge.v1.Signal
+	13, // 49: twinsurge.v1.Window.SignalsEntry.value:type_name -> twinsurge.v1.SignalWindow
+	14, // 50: twinsurge.v1.Cell.SignalTotalsEntry.value:type_name -> twinsurge.v1.SignalTotals
+	30, // 51: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
+	48, // 52: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
+	49, // 53: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
+	49, // 54: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
+	49, // 55: twinsurge.v1.Routes.Region.added_shards:type_name -> twinsurge.v1.Routes.Choice
+	3,  // 56: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
+	6,  // 57: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
+	8,  // 58: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
+	9,  // 59: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
+	20, // 60: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
+	25, // 61: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
+	27, // 62: twinsurge.v1.Surge.ReadArea:input_type -> twinsurge.v1.ReadAreaRequest
+	21, // 63: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
+	23, // 64: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
+	31, // 65: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
+	33, // 66: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
+	36, // 67: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
+	37, // 68: twinsurge.v1.Surge.MirrorMultipliers:input_type -> twinsurge.v1.MirrorMultipliersRequest
+	39, // 69: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
+	4,  // 70: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
+	7,  // 71: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
+	19, // 72: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
+	10, // 73: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
+	30, // 74: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
+	26, // 75: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
+	28, // 76: twinsurge.v1.Surge.ReadArea:output_type -> twinsurge.v1.ReadAreaResponse
+	22, // 77: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
+	24, // 78: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
+	32, // 79: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
+	34, // 80: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
+	30, // 81: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
+	38, // 82: twinsurge.v1.Surge.MirrorMultipliers:output_type -> twinsurge.v1.MirrorUpdate
+	40, // 83: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
+	70, // [70:84] is the sub-list for method output_type
+	56, // [56:70] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_surge_proto_init() }

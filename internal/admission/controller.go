@@ -70,7 +70,8 @@ type Controller struct {
 	copedFor              time.Duration
 	batchedAt, probeUntil time.Time
 	backgroundSlots       int
-	starved               int // samples in a row
+	connections           int64 // as of the last sample
+	starved               int   // samples in a row
 	debts                 map[Flow]debt
 }
 

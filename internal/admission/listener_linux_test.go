@@ -28,7 +28,7 @@ func TestNoClientQueuesLongOrBehindAbandonedConnectionsInAnOverload(t *testing.T
 	}
 	defer last.Close()
 	time.Sleep(50 * time.Millisecond) // for the last close to arrive
-	first, err := c.Pace(plain).Accept()
+	first, err := c.Pace(plain, nil).Accept()
 	if err != nil || first.RemoteAddr().String() != last.LocalAddr().String() {
 		t.Fatalf("an abandoned connection was accepted, or %v", err)
 	}

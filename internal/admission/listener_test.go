@@ -14,7 +14,7 @@ func (endlessListener) Accept() (net.Conn, error) { return nil, nil }
 func TestConnectionsAreAcceptedSlowlyOnlyInAnOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := New(1, 1<<20)
-		l := c.Pace(endlessListener{})
+		l := c.Pace(endlessListener{}, nil)
 		for _, delay := range []time.Duration{0, time.Second, 0} {
 			for range overloadSamples {
 				c.Observe(Sample{Delay: delay})

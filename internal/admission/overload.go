@@ -106,6 +106,7 @@ func (c *Controller) Observe(s Sample) {
 	c.writeLimit.observe(forWrites, writes, period)
 	c.readLimit.observe(s, reads, period, s.Lagging || c.writeLimit.binding(), c.Sensors.Busy)
 	c.backoff.observe(reads, period)
+	c.connections = s.Connections
 	c.held.observe(c.readLimit.refused > 0, s.Connections, period)
 	if c.starved++; s.Delay < starvedDelay {
 		c.starved = 0

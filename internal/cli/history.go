@@ -75,6 +75,9 @@ other inputs that each was made from, its policy, and the cap that held it down.
 			var m *apiv1.Multiplier
 			m, err = c.MultiplierAt(ctx, cell, *at)
 			list.Publications, list.Partial = []*apiv1.Multiplier{m}, m.GetPartial()
+			if m.GetGap() != nil {
+				list.Gaps = []*apiv1.Gap{m.Gap}
+			}
 		}
 		if err != nil {
 			return err
@@ -98,6 +101,9 @@ func printHistory(cmd *cobra.Command, list *apiv1.ListMultipliersResponse) {
 	}
 	if t.flush(); list.Partial {
 		fmt.Fprintln(cmd.OutOrStdout(), "PARTIAL: the regions are not level, or that time is not long past, so later publications may be missing")
+	}
+	for _, gap := range list.Gaps {
+		fmt.Fprintf(cmd.OutOrStdout(), "GAP: publications of %s from %s to %s may have been lost\n", gap.Region, dateAndTime(gap.AfterMs), dateAndTime(gap.ThroughMs))
 	}
 }
 

@@ -46,6 +46,7 @@ Both topics must exist. See docs/guides/kafka.md.`,
 	flags.StringVar(&source.SchemaFile, "schema", "", "the .avsc or .proto `file` of values that have no schema registry's framing")
 	flags.StringVar(&source.Message, "message", "", "the `name` of their message, if --schema has several")
 	flags.StringVar(&source.ReplacesIdentity, "replace-identity", "", "let the --mapping give records other identities than they had under this `scheme`, which the refusal names")
+	flags.StringArrayVar(&source.DistinctFrom, "distinct-from", nil, "state that this topic shares no records with those read under the identity of this `name`, or by \"offsets\"; any that it shares count twice (repeatable)")
 	flags.Func("from", "at the group's first start, begin at this `time`: a duration ago such as 15m, or RFC 3339 (default: the topic's start)", func(text string) (err error) {
 		source.From, err = parseFrom(text)
 		return err

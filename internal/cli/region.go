@@ -74,7 +74,7 @@ If the disks are an old copy, prices go on from old ones, an epoch can go back, 
 region must be rebuilt once the twin is heard.
 
 It is refused if a log went on without most of its nodes, is on one disk, or is known to
-have lost entries.
+have lost entries. It also needs every voter of a dormant log: start or replace any that is down.
 `
 
 const latestDisksRisk = `
@@ -172,6 +172,8 @@ If the node can be started again, on any disk that it had, do that instead.
 
 --lost-entries is for when status says that no replica holds some committed entries
 any more. It gives them up, so that a disk that still has them is of no use later.
+It is also for when status says that every copy of a range has counted lost entries.
+It accepts those copies. Resent events may then count twice, and reads say so in their gaps.
 `
 
 const unconfirmedRisk = `
@@ -184,6 +186,7 @@ const strayedRisk = `SOME EVENTS MAY COUNT TWICE.
 
 Every copy of some ranges has counted entries that a log then lost. Those of their
 events that were resent count twice: in the windows for 15 minutes, and in the totals for good.
+Every read of those ranges will list a gap with may_count_twice.
 `
 
 // riskOfAbandoning is for logs that wait. The order is repeated once they run, and --lost-entries then accepts strayed copies too.
@@ -202,7 +205,7 @@ func newAbandonCommand() *cobra.Command {
 		Example: "  twinsurge region abandon east-1 --addr https://east-2.example.com:7600",
 	}
 	in := regionFlag(cmd, "region", "the nodes' region, if their names don't settle it")
-	lostEntries := cmd.Flags().Bool("lost-entries", false, "go on without committed entries that no replica holds any more")
+	lostEntries := cmd.Flags().Bool("lost-entries", false, "go on without committed entries that no replica holds any more, or with ranges whose every copy has counted lost entries")
 	consent := consentFlag(cmd)
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, nodes []string) error {
 		what, named := &apiv1.AbandonReplicasRequest{Nodes: nodes, LostEntries: *lostEntries}, slices.Clone(nodes)

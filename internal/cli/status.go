@@ -135,8 +135,9 @@ func printSummary(out io.Writer, s *apiv1.Status) {
 		fmt.Fprintln(out, "witness:", s.Witness)
 	}
 	for _, gap := range s.Gaps {
-		fmt.Fprintf(out, "given up %s ago: what %s acknowledged with a commit_ms after %d and up to %d may be missing%s\n",
-			span(s.NowMs-gap.ThroughMs), gap.Region, gap.AfterMs, gap.ThroughMs, either(gap.OpenEnded, ", and so may any ack from before then with a later commit_ms", ""))
+		fmt.Fprintf(out, "given up %s ago: what %s acknowledged with a commit_ms after %d and up to %d may be missing%s%s\n",
+			span(s.NowMs-gap.ThroughMs), gap.Region, gap.AfterMs, gap.ThroughMs, either(gap.OpenEnded, ", and so may any ack from before then with a later commit_ms", ""),
+			either(gap.MayCountTwice, "; resends may count twice", ""))
 	}
 	printSettings(out, s.Settings)
 	fmt.Fprintf(out, "policy version %d, %d caps in force, prices kept for %s\n", s.PolicyVersion, s.CapsInForce, span(s.NowMs-s.HistoryFromMs))

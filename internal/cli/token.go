@@ -10,8 +10,8 @@ import (
 )
 
 func newTokenCommand() *cobra.Command {
-	var dir, prefix string
-	var names []string
+	var dir string
+	var names, prefixes []string
 	var days int
 	cmd := &cobra.Command{
 		Use:   "token --certs DIR --scope write|read|admin HOLDER",
@@ -35,7 +35,7 @@ To revoke one, add its ID to the file "revoked" in each node's --certs directory
 			for _, name := range names {
 				scopes = append(scopes, security.Scope(name))
 			}
-			token, id, err := authority.IssueToken(holder[0], scopes, prefix, time.Duration(days)*day)
+			token, id, err := authority.IssueToken(holder[0], scopes, prefixes, time.Duration(days)*day)
 			if err != nil {
 				return err
 			}
@@ -46,7 +46,7 @@ To revoke one, add its ID to the file "revoked" in each node's --certs directory
 	}
 	cmd.Flags().StringVar(&dir, "certs", "", "the --out directory of 'twinsurge certs'")
 	cmd.Flags().StringSliceVar(&names, "scope", nil, "write, read or admin, or several")
-	cmd.Flags().StringVar(&prefix, "source-prefix", "", "let it write only as sources that begin with this")
+	cmd.Flags().StringArrayVar(&prefixes, "source-prefix", nil, "let it write only as sources that begin with this `prefix` (repeatable)")
 	cmd.Flags().IntVar(&days, "days", 90, "how long the token lasts")
 	cmd.MarkFlagRequired("certs")
 	cmd.MarkFlagRequired("scope")

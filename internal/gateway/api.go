@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -77,6 +78,9 @@ func (g *Gateway) Handler() http.Handler { return g.handler }
 
 // Server returns a server for the client port. If it has a TLSConfig, use ServeTLS.
 func (g *Gateway) Server() *fastpath.Server { return g.port.Server(g.handler) }
+
+// Pace returns the listener that such a server should serve.
+func (g *Gateway) Pace(l net.Listener) net.Listener { return g.port.Pace(l) }
 
 // Caller names who made the request that an Admin or Pricing method is serving.
 func Caller(ctx context.Context) admission.Client { return transport.VisitOf(ctx).Client }

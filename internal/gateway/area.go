@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -30,8 +31,8 @@ type Areas interface {
 	Survey(event.Range, *board.Query) (board.Survey, error)
 	// Progress refuses with Elsewhere unless this node holds the range's lease.
 	Progress(event.Range) (board.Progress, error)
-	// Excerpt refuses with Elsewhere unless this node's replica has read the range's log up to a commit time.
-	Excerpt(r event.Range, area *event.Area, product event.Product, from event.Millis) (*board.Excerpt, error)
+	// Excerpt refuses with Elsewhere unless this node's replica has read the range's log up to a position, in the same history.
+	Excerpt(r event.Range, area *event.Area, product event.Product, from feed.Position) (*board.Excerpt, error)
 }
 
 func (g *Gateway) readArea(ctx context.Context, req *apiv1.ReadAreaRequest) (*apiv1.ReadAreaResponse, error) {

@@ -16,6 +16,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -90,7 +91,7 @@ func (a fakeAreas) Progress(id event.Range) (p board.Progress, err error) {
 	return p, err
 }
 
-func (a fakeAreas) Excerpt(id event.Range, area *event.Area, product event.Product, _ event.Millis) (x *board.Excerpt, _ error) {
+func (a fakeAreas) Excerpt(id event.Range, area *event.Area, product event.Product, _ feed.Position) (x *board.Excerpt, _ error) {
 	a.world.set(func() {
 		b, read := a.replay(id)
 		x = b.Excerpt(area, product, read)

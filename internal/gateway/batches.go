@@ -42,7 +42,7 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 	case refused != nil:
 		return nil, refused
 	case !v.Grant.MayWriteAs(req.Source):
-		return nil, refusal.New(refusal.Forbidden, "source: this token may write only as sources that begin with %q", v.Grant.SourcePrefix)
+		return nil, refusal.New(refusal.Forbidden, "source: this token may write only as sources that begin with %s", v.Grant.QuotedPrefixes())
 	case req.Count == 0 && g.twinMayHideBatches(): // a count is given only for seqs that this region is known to have
 		return nil, errTwinTooOld
 	}
@@ -110,7 +110,7 @@ func (g *Gateway) batchesHere(client admission.Client, req *apiv1.ListBatchesReq
 	if err := <-answered; err != nil {
 		return nil, transport.RefusalOf(err)
 	}
-	res := &apiv1.ListBatchesResponse{Watermarks: fillWatermarks(&apiv1.Watermarks{}, found.Through), Reserved: found.Reserved}
+	res := &apiv1.ListBatchesResponse{Watermarks: fillWatermarks(&apiv1.Watermarks{}, found.Through), Reserved: found.Reserved, TwinMergedMs: int64(found.TwinSaw)}
 	for _, r := range found.Records {
 		res.Batches = append(res.Batches, &apiv1.ListBatchesResponse_Stored{FirstSeq: first + uint64(r.First), Count: uint32(r.Last-r.First) + 1, Digest: r.Digest})
 	}

@@ -45,36 +45,40 @@ func (g *Gateway) partsOf(client admission.Client, req *apiv1.SendRequest) (part
 	scratch := scratchEvents.Get().(*[]event.Event)
 	defer scratchEvents.Put(scratch)
 	now := g.Clock.Now()
-	add := func(b int, span event.Span) {
+	grid := g.grid()
+	add := func(b int, span event.Span, events []event.Event) {
 		s := event.ShardOf(span.Source, span.FirstSeq, g.Cluster.Shards)
 		i := slices.IndexFunc(parts, func(p forward.Part) bool { return p.Shard == s })
 		if i < 0 {
 			i, parts = len(parts), append(parts, forward.Part{Shard: s, Client: client})
 		}
 		parts[i].Spans, parts[i].Batches = append(parts[i].Spans, span), append(parts[i].Batches, b)
+		if len(grid.Products)+len(grid.Signals) > 0 {
+			parts[i].Numbering += event.Numbering(grid, events)
+		}
 	}
 	for b, batch := range req.Batches {
-		events, err := g.eventsOf(batch, (*scratch)[:0], now)
+		events, err := g.eventsOf(batch, (*scratch)[:0], grid, now)
 		if err != nil {
 			return nil, schema.Within(err, "batches[%d]", b)
 		}
 		*scratch = events
 		if batch.GetReserved() && len(events) == 0 {
-			add(b, event.Span{Source: batch.Source, FirstSeq: batch.FirstSeq, Block: event.AppendBlock(nil, nil), Reserved: true})
+			add(b, event.Span{Source: batch.Source, FirstSeq: batch.FirstSeq, Block: event.AppendBlock(nil, nil), Reserved: true}, nil)
 		}
 		for seq, page := range event.Pages(batch.FirstSeq, events) {
 			span := event.Span{Source: batch.Source, FirstSeq: seq, Summary: event.Summarize(seq, page), Block: batch.Packed, Reserved: batch.GetReserved(), DigestEach: batch.GetDigestEach()}
 			if len(span.Block) == 0 || len(page) < len(events) {
 				span.Block = event.AppendBlock(nil, page)
 			}
-			add(b, span)
+			add(b, span, page)
 		}
 	}
 	return parts, nil
 }
 
 // eventsOf appends a batch's events to dst, if all is well with them.
-func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, now event.Millis) ([]event.Event, *refusal.Error) {
+func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, grid event.Grid, now event.Millis) ([]event.Event, *refusal.Error) {
 	if err := g.checkSender(batch.GetSource()); err != nil {
 		return nil, err
 	}
@@ -83,11 +87,10 @@ func (g *Gateway) eventsOf(batch *apiv1.Batch, dst []event.Event, now event.Mill
 			return nil, schema.Invalid("packed", "give either events or packed, not both")
 		}
 		var err *refusal.Error
-		if dst, err = unpack(dst, batch.Packed, g.grid(), batch.GetNumbering()); err != nil {
+		if dst, err = unpack(dst, batch.Packed, grid, batch.GetNumbering()); err != nil {
 			return nil, err
 		}
 	}
-	grid := g.grid()
 	for i, in := range batch.Events {
 		e, err := schema.Event(in, grid)
 		if err != nil {

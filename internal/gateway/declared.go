@@ -44,7 +44,9 @@ var errUnheard = refusal.New(refusal.Unavailable, "the answer depends on the lat
 func (g *Gateway) afresh(ctx context.Context, call func() error) error {
 	known := g.Cluster.Current()
 	err := call()
-	if err == nil || !errors.Is(err, event.ErrUndeclared) {
+	if err == nil && g.Cluster.Current().Lost(known.LastDeclared()) {
+		return errLostName
+	} else if err == nil || !errors.Is(err, event.ErrUndeclared) {
 		return err
 	}
 	if failed := g.refresh(ctx); failed != nil {
@@ -69,10 +71,25 @@ func declared[Req, Res any](g *Gateway, method func(context.Context, *Req) (*Res
 // declaredStream is the same for a stream.
 func declaredStream[Req, M any](g *Gateway, stream transport.Streamer[Req, M]) transport.Streamer[Req, M] {
 	return func(ctx context.Context, req *Req, send func(iter.Seq[*M]) error) error {
-		return g.afresh(ctx, func() error { return stream(ctx, req, send) })
+		return g.afresh(ctx, func() error {
+			declared := g.Cluster.Current().LastDeclared()
+			return stream(ctx, req, func(messages iter.Seq[*M]) error {
+				if g.Cluster.Current().Lost(declared) {
+					return errLostName
+				}
+				return send(messages)
+			})
+		})
 	}
 }
 
 // errUnnamed stands for an answer with a product or a signal that the node has yet to hear of.
 var errUnnamed = &refusal.Error{Reason: refusal.Unavailable, Cause: event.ErrUndeclared,
 	Message: "the answer has a product or a signal whose declaration has yet to reach this region: try again, or ask the other region"}
+
+// errLostName ends a call that began under names which both regions' logs have since lost.
+var errLostName = refusal.New(refusal.Unavailable, "the cluster has lost a declaration that this node went by: try again")
+
+// errOtherNames refuses another node's events if this node lacks their products or signals, or numbers them otherwise.
+var errOtherNames = &refusal.Error{Reason: refusal.Unavailable, Cause: event.ErrUndeclared,
+	Message: "the cluster has lost the declaration of a product or signal of these events: declare any that are missing, and resend"}

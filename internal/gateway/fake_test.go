@@ -359,6 +359,10 @@ func (h fakeLog) Extent() (e feed.Extent) {
 	return e
 }
 
+func (fakeLog) Next(after event.Millis) (feed.Position, bool) {
+	return feed.Position{Closed: after + 1}, true
+}
+
 func (h fakeLog) Steps(after event.Millis, _ int) (steps []*leasepb.Step, through event.Millis) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
@@ -289,12 +290,15 @@ func (g *Gateway) inForce(view history.View, q *recollection, watermark event.Mi
 	}
 	m := g.recorded(r)
 	m.Partial = incomplete
+	if lost := g.gapsBetween(view, q.To, q.To); len(lost) > 0 {
+		m.Gap = lost[0]
+	}
 	m.AsOfMs = max(m.AsOfMs, int64(min(q.To, watermark)))
 	return m, err
 }
 
 func (g *Gateway) listed(view history.View, q *recollection, incomplete bool) (*apiv1.ListMultipliersResponse, error) {
-	res, from := &apiv1.ListMultipliersResponse{Partial: incomplete}, q.From
+	res, from := &apiv1.ListMultipliersResponse{Partial: incomplete, Gaps: g.gapsBetween(view, q.From, q.To)}, q.From
 	if from == 0 {
 		first, err := view.At(q.cell, g.Cluster.Home(q.cell.Zone()), q.start)
 		if from = q.start + 1; err != nil {
@@ -308,6 +312,12 @@ func (g *Gateway) listed(view history.View, q *recollection, incomplete bool) (*
 		res.Publications = append(res.Publications, g.recorded(&records[i]))
 	}
 	return res, err
+}
+
+// gapsBetween returns the gaps whose publications can have been in force from one time to another. A date lies shortly after its commit time.
+func (g *Gateway) gapsBetween(view history.View, from, to event.Millis) gaps.List {
+	since := gaps.Since(view.Scope.Gaps, from-lease.CommitWithin(g.Cluster.Lease))
+	return slices.DeleteFunc(since, func(gap *apiv1.Gap) bool { return gap.AfterMs >= int64(to) })
 }
 
 func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Millis) (*apiv1.ScanHistoryResponse, error) {

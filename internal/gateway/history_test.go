@@ -14,6 +14,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
@@ -140,6 +141,31 @@ func TestARegionWhoseClocksAreBehindRefusesNoCursorForGood(t *testing.T) {
 		res, body := newWorld(t, doubt).nodes[0][1].curl(t, fmt.Sprintf("/v1/ranges/0/multipliers?cursor=%d-0", testNow+600_000), "")
 		if res.StatusCode != http.StatusServiceUnavailable {
 			t.Errorf("if %s, the cursor gets %s %s", name, res.Status, body)
+		}
+	}
+}
+
+// gapped is a replica whose region gave up disks that ran from 60 to 30 s ago.
+type gapped struct{ Prices }
+
+func (gapped) PriceHistory(event.Range) (history.View, replica.Watermarks, error) {
+	return history.View{Scope: replica.Scope{Gaps: gaps.Lost(event.East, testNow-60_000, testNow-30_000)}}, replica.Watermarks{testNow, testNow}, nil
+}
+
+func TestACellsHistoryNamesTheGapsInWhichPricesMayBeLost(t *testing.T) {
+	n := newWorld(t, func(c *Config) { c.Prices = gapped{c.Prices} }).nodes[0][0]
+	for query, want := range map[string]bool{
+		fmt.Sprint("multiplier?at_ms=", testNow-70_000): false,
+		fmt.Sprint("multiplier?at_ms=", testNow-40_000): true,
+		fmt.Sprint("multiplier?at_ms=", testNow-20_000): false,
+		"multipliers": true,
+		fmt.Sprint("multipliers?to_ms=", testNow-70_000):   false,
+		fmt.Sprint("multipliers?from_ms=", testNow-40_000): true,
+		fmt.Sprint("multipliers?from_ms=", testNow-20_000): false,
+	} {
+		res, body := n.curl(t, fmt.Sprintf("/v1/cells/%v/%s", testCell, query), "")
+		if named := strings.Contains(body, fmt.Sprintf(`"through_ms":"%d"`, testNow-30_000)); res.StatusCode != http.StatusOK || named != want {
+			t.Errorf("%s gives %s %s", query, res.Status, body)
 		}
 	}
 }

@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -48,6 +51,24 @@ func TestANodeWithoutALogHearsOfQuietRangesFromItsTails(t *testing.T) {
 		}
 		if asked.rounds.Load() > 0 {
 			t.Errorf("the node asked the holders %d times", asked.rounds.Load())
+		}
+	})
+}
+
+func TestANodeWithNoPlanSurvivesATailThatAsksForReports(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		config := newWorld(t).nodes[0][0].Config
+		config.Metrics = nil
+		started := New(config)
+		defer started.Close()
+		counted := &countedHolders{Holders: started.watches.Holders}
+		started.watches.Holders = counted
+		if _, err := (relay{g: started}).Tail(t.Context(), connect.NewRequest(&relaypb.TailRequest{ProgressOf: []uint32{0, 1}})); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		if counted.rounds.Load() == 0 {
+			t.Fatal("the node looked for no reports")
 		}
 	})
 }

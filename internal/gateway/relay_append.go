@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -56,18 +57,23 @@ func (r relay) append(ctx context.Context, req *relaypb.AppendRequest, done func
 		done(slices.Repeat([]forward.Receipt{{Refused: refused}}, len(req.Parts)))
 	}
 	client := admission.Client(req.Client)
-	permit, refused := r.g.Admission.CPU.Join(client, admission.Relayed)
-	if refused != nil {
-		refuse(refused)
-		return
-	}
+	var parts []forward.Part
+	var size int
+	err := r.g.afresh(ctx, func() (err error) {
+		permit, refused := r.g.Admission.CPU.Join(client, admission.Relayed)
+		if refused != nil {
+			return refused
+		}
+		defer permit.End()
+		if ctx.Err() == nil {
+			parts, size, err = r.parts(req)
+		}
+		return err
+	})
 	if ctx.Err() != nil {
-		permit.End()
 		return
-	}
-	parts, size, ok := r.parts(req)
-	if permit.End(); !ok {
-		refuse(errGarbled)
+	} else if err != nil {
+		refuse(transport.RefusalOf(err))
 		return
 	}
 	if refused := r.g.Admission.Memory.Take(client, size); refused != nil {

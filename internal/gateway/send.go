@@ -35,7 +35,7 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 	v := transport.VisitOf(ctx)
 	for b, batch := range req.Batches {
 		if !v.Grant.MayWriteAs(batch.GetSource()) {
-			return nil, refusal.New(refusal.Forbidden, "batches[%d].source: this token may write only as sources that begin with %q", b, v.Grant.SourcePrefix)
+			return nil, refusal.New(refusal.Forbidden, "batches[%d].source: this token may write only as sources that begin with %s", b, v.Grant.QuotedPrefixes())
 		}
 	}
 	if err := v.Hold(events*bytesPerEvent + len(req.Batches)*forward.BytesPerBatch); err != nil {

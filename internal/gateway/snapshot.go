@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -55,8 +56,12 @@ func (g *Gateway) snapshot(ctx context.Context, f *watch.Follower, area *event.A
 				return g.replicas(g.Region, id)
 			},
 			Ask: func(to *forward.Peer, ids []event.Range, done func([]*rangeSnapshot, error)) {
-				req := &relaypb.SnapshotRequest{Ranges: convert[uint32](ids), Area: convert[uint64](area.Parts()), Product: uint32(product), FromMs: convert[int64](from),
+				req := &relaypb.SnapshotRequest{DeclaredMs: to.Declared(), Ranges: convert[uint32](ids), Area: convert[uint64](area.Parts()), Product: uint32(product),
 					MinWatermarkMs: int64(now), WaitMs: uint32(max(snapshotWait-time.Since(start), 0).Milliseconds()), Client: string(client)}
+				for _, at := range from {
+					req.FromMs = append(req.FromMs, int64(at.Closed))
+					req.Branches = append(req.Branches, watch.BranchOf(at))
+				}
 				go func() { done(g.askSnapshots(transport.WithoutVisit(ctx), to, req)) }()
 			},
 			Settle: func(i int, _ *forward.Peer, answer **rangeSnapshot) bool {
@@ -93,7 +98,7 @@ func later(a, b time.Time) time.Time {
 }
 
 // awaitTails returns the follower's From.
-func (g *Gateway) awaitTails(ctx context.Context, f *watch.Follower) ([]event.Millis, error) {
+func (g *Gateway) awaitTails(ctx context.Context, f *watch.Follower) ([]feed.Position, error) {
 	for patience := time.After(timing.Failover); ; {
 		if from := f.From(); from != nil {
 			return from, nil
@@ -125,8 +130,10 @@ func (g *Gateway) askSnapshots(ctx context.Context, to *forward.Peer, req *relay
 func (r relay) Snapshot(ctx context.Context, req *connect.Request[relaypb.SnapshotRequest]) (*connect.Response[relaypb.Snapshots], error) {
 	m, g := req.Msg, r.g
 	ids, area := r.checkRanges(m.Ranges), r.checkArea(m.Area)
-	if ids == nil || area == nil || len(m.FromMs) != g.Cluster.Shards {
+	if ids == nil || area == nil || len(m.FromMs) != g.Cluster.Shards || len(m.Branches) != g.Cluster.Shards {
 		return nil, errMalformed
+	} else if r.callerIsStale(req.Msg.DeclaredMs) {
+		return nil, errStaleCaller
 	}
 	waiting, cancel := context.WithTimeout(ctx, min(time.Duration(m.WaitMs)*time.Millisecond, snapshotWait))
 	defer cancel()
@@ -137,12 +144,13 @@ func (r relay) Snapshot(ctx context.Context, req *connect.Request[relaypb.Snapsh
 	}
 	for _, id := range ids {
 		g.State.Await(waiting, id, event.Millis(m.MinWatermarkMs))
-		res.Snapshots = append(res.Snapshots, g.snapshotHere(admission.Client(m.Client), id, area, event.Product(m.Product), event.Millis(m.FromMs[id.LeaseShard(len(m.FromMs))])))
+		s := id.LeaseShard(g.Cluster.Shards)
+		res.Snapshots = append(res.Snapshots, g.snapshotHere(admission.Client(m.Client), id, area, event.Product(m.Product), watch.PositionOn(m.Branches[s], event.Millis(m.FromMs[s]))))
 	}
 	return connect.NewResponse(res), nil
 }
 
-func (g *Gateway) snapshotHere(client admission.Client, id event.Range, area *event.Area, product event.Product, from event.Millis) *rangeSnapshot {
+func (g *Gateway) snapshotHere(client admission.Client, id event.Range, area *event.Area, product event.Product, from feed.Position) *rangeSnapshot {
 	permit, refused := g.Admission.CPU.Join(client, admission.Read)
 	if refused != nil {
 		return &rangeSnapshot{Refusal: forward.EncodeRefusal(refused)}
@@ -168,6 +176,9 @@ func (g holders) HasLog(s event.Shard) bool {
 }
 
 func (g holders) Progress(ctx context.Context, region event.Region, ids []event.Range, note func(event.Range, board.Progress)) {
+	if !g.peers.HasView() { // other nodes' tails may ask for reports before this node has a plan
+		return
+	}
 	there := g.peers.Placement(region)
 	if there.Plan == nil {
 		return

@@ -308,7 +308,7 @@ func (g *Gateway) askSurveys(ctx context.Context, to *forward.Peer, client admis
 	if to == g.peers.Self {
 		return g.surveysHere(ctx, client, ids, q), nil
 	}
-	req := &relaypb.SurveyRequest{Ranges: convert[uint32](ids), Area: convert[uint64](q.Area.Parts()), Product: uint32(q.Product),
+	req := &relaypb.SurveyRequest{DeclaredMs: to.Declared(), Ranges: convert[uint32](ids), Area: convert[uint64](q.Area.Parts()), Product: uint32(q.Product),
 		AboveTenths: uint32(q.Above), After: uint64(q.After), Highest: q.Highest, Limit: uint32(q.Limit), Client: string(client)}
 	res, err := forward.Call(to, timing.Silence, req, to.Relay.Survey)
 	if err != nil || len(res.Surveys) != len(ids) {
@@ -335,6 +335,8 @@ func (r relay) Survey(ctx context.Context, req *connect.Request[relaypb.SurveyRe
 	ids, area := r.checkRanges(m.Ranges), r.checkArea(m.Area)
 	if ids == nil || area == nil || m.Limit == 0 || m.Limit > maxSurveyCells {
 		return nil, errMalformed
+	} else if r.callerIsStale(req.Msg.DeclaredMs) {
+		return nil, errStaleCaller
 	}
 	q := &board.Query{Area: area, Product: event.Product(m.Product), Above: rule.Tenths(m.AboveTenths), After: event.Cell(m.After), Highest: m.Highest, Limit: int(m.Limit)}
 	client, res := admission.Client(m.Client), &relaypb.Surveys{Overloaded: r.g.Admission.Overloaded()}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/forward"
@@ -92,6 +94,8 @@ func (g logReplicas) Tail(attempt int, req *relaypb.TailRequest) *relaypb.TailRe
 	if p == g.peers.Self {
 		return g.tailHere(req)
 	}
+	req = proto.CloneOf(req) // hedges share it
+	req.DeclaredMs = p.Declared()
 	res, _ := forward.Call(p, timing.Silence, req, p.Relay.Tail)
 	return res
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -115,4 +116,34 @@ func TestCompare(t *testing.T) {
 			}
 		})
 	}
+}
+
+// crowdedRegion takes long over each recount. It answers without a socket, so that a test can run in simulated time.
+type crowdedRegion struct{ fakeRegion }
+
+func (c *crowdedRegion) ReadCells(ctx context.Context, request *connect.Request[apiv1.ReadCellsRequest]) (*connect.Response[apiv1.ReadCellsResponse], error) {
+	select {
+	case <-time.After(19 * time.Second):
+		return c.fakeRegion.ReadCells(ctx, request)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (c *crowdedRegion) RoundTrip(r *http.Request) (*http.Response, error) {
+	mux := http.NewServeMux()
+	mux.Handle(apiv1connect.NewAdminHandler(c))
+	mux.Handle(apiv1connect.NewSurgeHandler(c))
+	answer := httptest.NewRecorder()
+	mux.ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+func TestCompareWaitsForTheRecountOfACrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		region := Region{URLs: []string{"http://node"}, HTTP: &http.Client{Transport: new(crowdedRegion)}}
+		if result, err := (Cluster{region, region}).Compare(t.Context(), nil); err != nil || !result.Agree || result.Windows.Equal != 2*len(windowAges) {
+			t.Fatalf("got %+v, %v", result, err)
+		}
+	})
 }

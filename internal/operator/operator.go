@@ -134,6 +134,11 @@ type method[Request, Response any] func(node, context.Context, *connect.Request[
 // ask tries one node after another, until one answers or gives a refusal that
 // the others would give too. It turns to the next as soon as one is slow.
 func ask[Request, Response any](ctx context.Context, r Region, call method[Request, Response], request *Request) (*Response, error) {
+	return askWithin(ctx, callTimeout, r, call, request)
+}
+
+// askWithin is ask with another timeout for each node.
+func askWithin[Request, Response any](ctx context.Context, timeout time.Duration, r Region, call method[Request, Response], request *Request) (*Response, error) {
 	const patience = 500 * time.Millisecond
 	type outcome struct {
 		response *connect.Response[Response]
@@ -148,7 +153,7 @@ func ask[Request, Response any](ctx context.Context, r Region, call method[Reque
 		var slow <-chan time.Time
 		if asked < len(ways) {
 			go func(n node) {
-				ctx, cancel := context.WithTimeout(ctx, callTimeout)
+				ctx, cancel := context.WithTimeout(ctx, timeout)
 				defer cancel()
 				response, err := call(n, ctx, connect.NewRequest(request))
 				outcomes <- outcome{response, err}
@@ -163,7 +168,8 @@ func ask[Request, Response any](ctx context.Context, r Region, call method[Reque
 			} else if final(o.err) && !unimplemented(o.err) {
 				return nil, o.err
 			}
-			if failed == 0 || !unreached(err) && !unimplemented(o.err) {
+			hidesRefusal := connect.IsWireError(err) && !unimplemented(err) && !connect.IsWireError(o.err) // as a dead node's error would
+			if failed == 0 || !unreached(err) && !unimplemented(o.err) && !hidesRefusal {
 				err = o.err
 			}
 			failed++

@@ -19,6 +19,8 @@ const (
 	scanPage     = 10_000
 	scansAtOnce  = 16
 	catchUpLimit = 30 * time.Second
+	// A node may take 20 s to recount the past windows of a crowd.
+	recountTimeout = 21 * time.Second
 )
 
 // snapshot holds counters that only grow. A cell that is left out has zeros.
@@ -81,7 +83,7 @@ func scanRanges(ranges []*apiv1.RangeStatus) reader {
 func scanRange(ctx context.Context, r Region, which uint32, upToMs int64) (snapshot, error) {
 	cells := make(snapshot)
 	for after := ""; ; {
-		page, err := caughtUp(ctx, r, node.ScanRange, &apiv1.ScanRangeRequest{Range: which, After: after, Limit: scanPage, Signals: true}, upToMs,
+		page, err := caughtUp(ctx, callTimeout, r, node.ScanRange, &apiv1.ScanRangeRequest{Range: which, After: after, Limit: scanPage, Signals: true}, upToMs,
 			func(page *apiv1.ScanRangeResponse) int64 {
 				return max(page.ReadThroughMs, min(page.Watermarks.GetEast(), page.Watermarks.GetWest())) // an older node gives only those
 			})
@@ -105,7 +107,7 @@ func readWindows(cells []event.Cell, products event.Products, signals event.Sign
 		for _, cell := range cells {
 			request.Cells, request.Products = append(request.Cells, cell.String()), append(request.Products, products.Name(cell.Product()))
 		}
-		response, err := caughtUp(ctx, r, node.ReadCells, request, upToMs, func(response *apiv1.ReadCellsResponse) int64 {
+		response, err := caughtUp(ctx, recountTimeout, r, node.ReadCells, request, upToMs, func(response *apiv1.ReadCellsResponse) int64 {
 			least := upToMs
 			for _, cell := range response.Cells {
 				least = min(least, cell.WatermarkMs)
@@ -131,13 +133,13 @@ func readWindows(cells []event.Cell, products event.Products, signals event.Sign
 	}
 }
 
-// caughtUp repeats a read until its watermark has reached upToMs.
-func caughtUp[Request, Response any](ctx context.Context, r Region, call method[Request, Response], request *Request,
+// caughtUp repeats a read until its watermark has reached upToMs. The timeout is for each call.
+func caughtUp[Request, Response any](ctx context.Context, timeout time.Duration, r Region, call method[Request, Response], request *Request,
 	upToMs int64, watermark func(*Response) int64) (response *Response, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, catchUpLimit, errors.New("the regions can't be compared in a cut, or while one is far behind"))
 	defer cancel()
 	err = Poll(ctx, nil, func() (string, error) {
-		if response, err = ask(ctx, r, call, request); err != nil {
+		if response, err = askWithin(ctx, timeout, r, call, request); err != nil {
 			return setback(err)
 		}
 		if behind := upToMs - watermark(response); behind > 0 {

@@ -70,6 +70,22 @@ func (c *Cluster) DeclaredAt(e *event.Event) (at event.Millis) {
 	return at
 }
 
+// LastDeclared returns when the latest product or signal was declared, or zero.
+func (c *Cluster) LastDeclared() (at event.Millis) {
+	if n := len(c.productsAt); n > 0 {
+		at = c.productsAt[n-1]
+	}
+	if n := len(c.signalsAt); n > 0 {
+		at = max(at, c.signalsAt[n-1])
+	}
+	return at
+}
+
+// Lost reports whether c is later than other settings' LastDeclared and lacks that declaration, so that its numbers may have other names.
+func (c *Cluster) Lost(declared event.Millis) bool {
+	return 0 < declared && declared < c.ChangedAt && !slices.Contains(c.productsAt, declared) && !slices.Contains(c.signalsAt, declared)
+}
+
 // Overlaid returns the Changeable values v once later ones have been set too, in their usual text.
 func (v Values) Overlaid(later Values) (Values, error) {
 	both := Values{}

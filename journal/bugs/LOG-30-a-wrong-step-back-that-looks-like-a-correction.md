@@ -1,7 +1,6 @@
 # LOG-30: A wrong step back that looks like a correction stops service
 
-**Open.** After a reboot or a clean stop it is [an assumption](../../docs/guarantees.md#clocks), by the proof below. After crashes of the processes alone the marks show that the time did pass, but the clock is told of every leap.
-`TestAnOutageThatTheMachinesSawPassExcusesNoStepBack` in internal/log/shard shows that.
+**Fixed** after crashes of the processes alone. After a reboot or a clean stop it is [an assumption](../../docs/guarantees.md#clocks), by the proof below.
 
 It came with the fix of [LOG-5](LOG-5-clocks-ahead-at-start.md), which was a wrong price and so the worse bug. The check against the promises found it.
 
@@ -12,11 +11,13 @@ A step is promised to cost only freshness (P23), and cd4a5653 served throughout.
 
 **What was done.** They return as soon as their machines do, where they first waited for minutes. One live sender that keeps the old time prevents it.
 So now does any event that has borne the nodes' time since the leap. And senders speak for the new time only if their youngest event is near it, where anything up to half way would do.
-What is left needs a cluster that has had no event since its outage, or whose youngest events are late by just the length of the step.
+The clock is no longer told of a leap that the marks and the machines' uptimes explain: it hears only of one that an entry has in doubt, and of the unexplained part of one that is being held.
+A cluster on loopback doubts no leap, so its entry says that it would have (`leap_trusted`).
+What is left needs a cluster that has had no event since an outage which some log's leader has no mark of, or whose youngest events are late by just the length of the step.
 
 **What failed.** With no sender, following only if no log has passed the new time. Prices are `partial` meanwhile, but an idle cluster that did run ahead then gave whole windows of a time to come, which `TestBothRegionsThatRanAheadRefuseOnceTheClocksAreRight` forbids.
 
 **Why no system can tell, and so no fix keeps LOG-5's.** In one run the cluster was down for an hour, and its clocks are now wrongly set back by an hour. In the other it restarted at once with its clocks an hour ahead, and they are now put right.
 With no sender, every disk, clock and message is the same in both. The first must go on by the old time. In the second that prices a crowd of a minute ago at 1.0, and calls the answer whole.
 
-**Shown by** `TestAWrongStepBackThatLooksLikeACorrectionIsFollowedUntilItIsUndone` in internal/platform/clock.
+**Shown by** `TestAWrongStepBackThatLooksLikeACorrectionIsFollowedUntilItIsUndone` in internal/platform/clock, and `TestOnlyAnOutageThatNoMachineSawPassExcusesAStepBack` in internal/log/shard.

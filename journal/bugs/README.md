@@ -2,7 +2,7 @@
 
 A file here is named for a bug's ID, and says how the bug shows, what causes it, and which test shows it.
 A fixed bug's file adds the fix and what it cost. An open one's begins with **Open.**, and says what was tried.
-[bugs.md](../bugs.md) has those that were fixed before 03d6772, and [recorded-earlier.md](recorded-earlier.md) the older failures that have no test.
+[bugs.md](../bugs.md) has those that were fixed before 03d6772, and [recorded-earlier.md](recorded-earlier.md) says where some older failures were seen.
 
 ## The marks
 
@@ -18,6 +18,12 @@ if got != want {
 
 Such a test runs like any other. It fails if its set-up breaks, and also if the symptom is gone. `known.ByChance` is for a bug that shows only in some runs.
 In the simulator, `showBug` takes the place of `scenario`, and is given the words that the run must fail with. `go test -v` prints each symptom.
+
+A bug that takes real processes under a load has its test in test/known_loads_linux_test.go. Those go by the clock, so CI skips them. They take six idle CPUs and a quarter of an hour, and their loads suit a virtual EPYC:
+
+    TWINSURGE_LOADS=1 go test ./test -run TestUnderLoad -v -timeout 2h
+
+Three more need a new cluster on separate machines, whose URLs go in `TWINSURGE_LOADS_EAST` and `TWINSURGE_LOADS_WEST`. Run those one at a time.
 
 When you fix a bug:
 

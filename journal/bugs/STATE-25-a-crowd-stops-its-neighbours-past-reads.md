@@ -13,4 +13,5 @@ More patience in `compare` was tried first, and did not help.
 
 **Test.** `TestACrowdIsNotReadForItsNeighbours` in internal/state/window/piece. `TestRoundTrip` checks what `Pick` finds.
 
-**Not changed.** `compare` gives a node 5 s for a call, though a node may take 20 s to recount. The crowd itself took under 2 s here; one several times as large could outlast that.
+**A larger crowd.** `compare` gave a node 5 s for a call, though a node may take 20 s to recount. The crowd itself took under 2 s here, and one several times as large would have outlasted that.
+A read of windows now has 21 s, so a frozen node can cost that long if the others refuse too. `TestCompareWaitsForTheRecountOfACrowd` in internal/operator shows it.

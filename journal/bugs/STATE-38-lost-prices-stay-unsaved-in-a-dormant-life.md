@@ -20,5 +20,7 @@ A holder's early step had needed that already, so a replay passes over them, and
 
 **What no checkpoint can do.** A price is only in the log and in memory until the next round. If the log's disks and the replicas go within that time, it was only on disks that were lost, as promise 8 allows.
 If one replica alone kept it, a move of that replica before the rebuild drops it too. A draft of the second test, whose restart came before the log's first new entry, showed both.
+`TestPricesThatNoDiskKeptAreInADeclaredGap` shows that no replica's watermark passes such a price before its gap is declared. But only scans gave the gap: a cell's list lacked the price, and `at_ms` gave the one before, both as final. They now name it too.
+To call them `partial` would have had clients wait for what never comes.
 
 **Tests.** `TestPricesThatOnlyRangesHoldOutlastARestartBeforeTheRebuild` and `TestPricesThatOnlyRangesHoldAreSavedAsSoonAsTheLogGoesOnWithoutThem` in internal/harness/sim.

@@ -1,7 +1,7 @@
 # Failures that were recorded earlier, and left
 
-At 03d6772 the journal was searched for every failure that is not clearly fixed. These are the ones that have no file of their own.
-None was reproduced again, before or after the fixes in this folder. None has a test, and nothing has been tried beyond what its page says. The numbers are the rows of that search's list.
+At 03d6772 the journal was searched for every failure that is not clearly fixed. These are now [PRICE-36](PRICE-36-partial-in-calm-on-360-machines.md), [ROW-27](ROW-27-stalls-in-calm.md) and part of [STATE-47](STATE-47-a-busy-region-catches-up-slowly.md).
+None was reproduced again, before or after the fixes in this folder. Nothing has been tried beyond what its page says. The numbers are the rows of that search's list.
 
 ## Freshness and time
 

@@ -1,10 +1,9 @@
 # Changes that are not applied
 
-Each is a patch for `git apply`, on its base commit. Only the first is meant to be applied. The rest are trials, and many no longer fit the present code.
+Each is a patch for `git apply`, on its base commit. All are trials, and many no longer fit the present code.
 
 | patch | base | what it does | its entry |
 |---|---|---|---|
-| [wait-for-joins](wait-for-joins.patch) | 3086f5ab | No move begins until 2 s after the last node has joined. It shortened a growth's pause, and is worth keeping, but has not had the whole suite | [large-regions](../large-regions.md#growth-from-three-nodes) |
 | [short-time-slices](short-time-slices.patch) | 3cff4662 | Asks Linux for time slices of 300 µs. It showed no gain | [drain-speed](../drain-speed.md#nine-tenths-and-yielding) |
 | [paced-gather-trial](../paced-gather-trial.patch) | 3cff4662 | Spaces the Go client's shared reads by how long a node takes over them | [large-regions](../large-regions.md) |
 | [two-way-mesh-trial](../two-way-mesh-trial.patch) | 864494ce | Two nodes of a region share one connection. That saved packets, and no CPU that showed | [large-regions](../large-regions.md) |
@@ -16,3 +15,7 @@ Each is a patch for `git apply`, on its base commit. Only the first is meant to 
 | [STATE-18](../bugs/STATE-18-later-disk-that-started-over.patch) | 49e901c7 | Counts an unapplied entry only if most replicas' logs reach it | [STATE-18](../bugs/STATE-18-later-disk-wins-a-restored-log.md) |
 | [stop-reads](../runs/results/full-load/stop-reads.patch) | 66ec984a | Lets the benchmark end its reads in the middle of a run | [full-windows](../runs/full-windows.md) |
 | [quieter-client](quieter-client.patch) | 496acaca | The Go client sends a starved node fewer pings and calls. Intake showed no gain | [one-cpu-floods](../one-cpu-floods.md) |
+| [branchless-extras](branchless-extras.patch) | fc34cdbf | A read skips over a layer's extras without a branch. It gains about 0.2% of all CPU | [remaining-misses](../remaining-misses.md) |
+| [short-refusal-queue](short-refusal-queue.patch) | 5cb5db7c | Refusals wait less for their budget while connections grow. All three runs were worse | [connection-triage](../connection-triage.md#not-taken) |
+| [fill-of-one-source](fill-of-one-source.patch) | c499f8b3 | The benchmark's fill sends four ticks at once, however large, so that it ends with `--shape one-source`. It came after the release's last checks had begun | [final-timings](../runs/final-timings.md#one-source) |
+| [fewer-logs-cover](fewer-logs-cover.patch) | 6dc3156d | A checkpoint can replace one with logs that a restore took back. It came after the release's last checks had begun | [LOG-52](../bugs/LOG-52-a-checkpoint-of-logs-that-a-restore-took-back.md) |

@@ -39,3 +39,9 @@ Four steps failed, for two causes. Fuzzing found that a generated decoder let a 
 
 Two of its steps failed. Checking a block [allocated too much under the race detector](../drain-speed.md). And a product that was refused in a cut was added after the heal: an order's repeat can cross the refusal, and it then began a new wait.
 That cause was found by reading, and a unit test shows it. The leader now remembers such orders for 3 s.
+
+## One build for each fuzzed package
+
+263c8dce took 1,244 s, and its last lane ended 80 s after the rest. That lane's two steps now run together. Each fuzzed package is also built once, and not once for each of its targets.
+
+In a fresh clone on 8 CPUs of a busy machine, just before 629f62c3, `make test` passed in 8 min 48 s. That one run **missed** the target of 8 minutes.

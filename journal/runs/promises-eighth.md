@@ -42,7 +42,7 @@ In `digest_each`, none of 1,848 reuses with other bounds was acknowledged: 1,833
 
 | run | what broke |
 |---|---|
-| `add_logs+windows`† (P9, P55, P78) | **A cut caught log 5 half added, and no node of east passed `/readyz` for 11.4 s**: from the crash of one node until the heal. The survivors said `ranges are loading or catching up`; earlier, one had said `log shard 5 is 1799436807 s behind here`. Acks, reads and prices went on, but a load balancer would have dropped the region. Status called east `unavailable`, said that it "was wholly down", and offered `region resume`. The cut's moment is random, and three earlier runs held. Not traced, and **open** |
+| `add_logs+windows`† (P9, P55, P78) | **A cut caught log 5 half added, and no node of east passed `/readyz` for 11.4 s**: from the crash of one node until the heal. The survivors said `ranges are loading or catching up`; earlier, one had said `log shard 5 is 1799436807 s behind here`. Acks, reads and prices went on, but a load balancer would have dropped the region. Status called east `unavailable`, said that it "was wholly down", and offered `region resume`. The cut's moment is random, and three earlier runs held. [Since fixed](../adding-logs.md#a-cut-that-catches-a-log-half-added) |
 | `restart_under_overload` (P74) | As at B: 12.4 s for acks, 5.6 s for prices, and 48% of the events in time in the worst 10 s. The recount was right |
 
 These held: `age_limit_edge`, `cap_in_failover+areas`†, `digest_each`†, `etcd_down`, `identities`, `ordinary_trouble+windows+areas`†, `rush_while_a_domain_is_lost` (longest pause 2.5 s), `several_at_once+signals+windows`† and `secured.py`.

@@ -10,7 +10,20 @@ from loaded import build_powercut, lose_power
 from mixed import load
 from reports import metric
 from rig import ALL, EAST, KINDS, REGIONS, SERVED, Batch, Run, Stuck, child, now, twin
-from scenarios import E1, E2, E3, EASTS, W1, W2, W3, WESTS, event, scenario
+from scenarios import (
+    E1,
+    E2,
+    E3,
+    EASTS,
+    W1,
+    W2,
+    W3,
+    WESTS,
+    earlier_release,
+    event,
+    scenario,
+    upgrade,
+)
 
 RETRYABLE = 0, 429, 503
 
@@ -120,6 +133,28 @@ def add_logs(run: Run, how: str = "") -> None:
             run.do("cluster add --region east")
             run.do("cluster remove " + E3)
         use_every_log(run, 11)
+    for region in REGIONS:
+        run.resend(region)
+    run.finish()
+
+
+@scenario(caps=True, prepare=earlier_release, flags=["--shards", "2"])
+def upgrade_then_add_logs(run: Run) -> None:
+    """The upgrade, and then added logs, an empty disk, a rescale and a power cut of both regions. All is resent."""
+    upgrade(run, finish=False)
+    TaggedSenders(run)
+    with run.owe("P78", *SERVED):
+        run.do("settings set --total-shards 5")
+        run.kill(W2)
+        run.wipe(W2)
+        run.start(W2)
+        await_logs(run, 5)
+        run.do("cluster add --region east")
+        run.do("cluster remove " + E3)
+    run.power_cut(*run.nodes())
+    run.start(*run.nodes())
+    await_logs(run, 5)
+    use_every_log(run, 5)
     for region in REGIONS:
         run.resend(region)
     run.finish()

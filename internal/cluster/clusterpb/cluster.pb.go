@@ -465,12 +465,14 @@ func (x *Planner) GetGeneration() *Generation {
 	return nil
 }
 
-// One embedded etcd cluster. Generations are ordered by their fields, in turn.
+// One embedded etcd cluster. Of two that meet, the lower by compareGenerations gives way.
 type Generation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the plan that it was founded with.
-	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Nonce   uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Its founder reached half of the region at most.
+	Minority      bool `protobuf:"varint,3,opt,name=minority,proto3" json:"minority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +519,13 @@ func (x *Generation) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *Generation) GetMinority() bool {
+	if x != nil {
+		return x.Minority
+	}
+	return false
 }
 
 type HelloRequest struct {
@@ -1970,11 +1979,12 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12=\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\v2\x1d.twinsurge.cluster.GenerationR\n" +
-	"generation\"<\n" +
+	"generation\"X\n" +
 	"\n" +
 	"Generation\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x94\x01\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1a\n" +
+	"\bminority\x18\x03 \x01(\bR\bminority\"\x94\x01\n" +
 	"\fHelloRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x124\n" +
 	"\aplanner\x18\x02 \x01(\v2\x1a.twinsurge.cluster.PlannerR\aplanner\x12\x19\n" +

@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -252,6 +253,54 @@ func TestTwoGenerationsMerge(t *testing.T) {
 	}
 	r.sides.Clear()
 	r.awaitWhole(r.nodes...)
+}
+
+func TestAThirdThatWasCutOffDisplacesNeitherThePlannerNorItsPlan(t *testing.T) {
+	t.Parallel()
+	r := newTestRegion(t, event.East, 9)
+	r.tweak = func(cfg *Config) { cfg.ReplaceAfter = 2 * time.Second }
+	r.found(r.nodes...)
+	third := slices.DeleteFunc(slices.Clone(r.nodes), func(n *testNode) bool { return n.etcdRole.Load().taken() })[:3]
+	stop(third...) // which ends their connections
+	for _, n := range third {
+		r.sides.Store(n.addr, "cut off")
+	}
+	start(third...)
+
+	// The third's plan is marked, and made the later one.
+	var generation uint64
+	r.await("the third's own plan", func() bool {
+		return slices.ContainsFunc(third, func(n *testNode) bool {
+			own := n.term.Load()
+			if own == nil || countMembers(n.plan(), func(m plan.Member) bool { return m.Down }) < 6 {
+				return false
+			}
+			generation = own.planner.Generation.Nonce
+			own.publishing.Lock()
+			defer own.publishing.Unlock()
+			marked := n.local.latest().plan.Successor()
+			marked.Version += 1000
+			marked.Removed = []string{"mark"}
+			return own.publish(t.Context(), marked) == nil
+		})
+	})
+	r.sides.Clear()
+	r.awaitWhole(r.nodes...)
+	if known, _ := third[0].knownPlanner(); known.GetGeneration().GetNonce() == generation {
+		t.Error("the third's etcd has displaced the majority's")
+	}
+	if slices.Contains(third[0].plan().Removed, "mark") {
+		t.Error("the region follows a plan that had most of it down")
+	}
+}
+
+func TestGenerationsRankByWhoFoundedThem(t *testing.T) {
+	rising := []*pb.Generation{{Version: 9, Minority: true}, {Version: 4, Minority: true}, {Version: 0}, {Version: 2}, {Version: 2, Nonce: 1}}
+	for i := 1; i < len(rising); i++ {
+		if compareGenerations(rising[i-1], rising[i]) >= 0 {
+			t.Errorf("%v doesn't give way to %v", rising[i-1], rising[i])
+		}
+	}
 }
 
 func TestRemovingThePlanner(t *testing.T) {

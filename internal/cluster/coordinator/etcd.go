@@ -39,15 +39,15 @@ func (c *Coordinator) etcdHost() registry.Host {
 }
 
 // foundEtcd starts a new generation, or stands for election in the user's etcd.
-func (c *Coordinator) foundEtcd(ctx context.Context) {
+func (c *Coordinator) foundEtcd(ctx context.Context, minority bool) {
 	if len(c.cfg.EtcdEndpoints) > 0 {
 		c.occupy(ctx, nil, 0, func() (registry.Registry, error) {
 			return registry.Connect(c.cfg.EtcdEndpoints, c.cfg.EtcdTLS, fmt.Sprintf("/twinsurge/%s/%s/version-%d/", c.guard.Badge().Cluster, c.cfg.Region, format.Base))
 		})
 		return
 	}
-	generation := &pb.Generation{Version: c.local.latest().version(), Nonce: rand.Uint64()}
-	c.log.Info("founding a generation of etcd", "plan", generation.Version)
+	generation := &pb.Generation{Version: c.local.latest().version(), Nonce: rand.Uint64(), Minority: minority}
+	c.log.Info("founding a generation of etcd", "plan", generation.Version, "minority", minority)
 	c.occupy(ctx, generation, 0, func() (registry.Registry, error) {
 		return registry.Found(c.etcdHost(), fmt.Sprint(generation.Nonce), c.log)
 	})

@@ -180,7 +180,19 @@ func (s *seeker) found(ctx context.Context, answers []answer) {
 		return
 	}
 	s.since = time.Now()
-	s.foundEtcd(ctx)
+	s.foundEtcd(ctx, s.inMinority(answers))
+}
+
+// inMinority reports whether this node has reached half of its plan's members at most.
+func (s *seeker) inMinority(answers []answer) bool {
+	reached, _ := s.recentCallers()
+	reached[s.self.Name] = true
+	for _, a := range answers {
+		if a.err == nil {
+			reached[a.Name] = true
+		}
+	}
+	return 2*len(reached) <= len(s.local.latest().members())
 }
 
 // fetchNewest returns nil if it gets no plan past that version. The planner

@@ -155,6 +155,14 @@ func (c *Coordinator) waitFor(reason string) {
 	c.waitingFor = reason
 }
 
+// compareGenerations ranks a majority's generation above the earlier ones, which it replaces.
+// A minority's ranks below the earlier ones, since one of those may still plan for the rest of the region.
 func compareGenerations(a, b *pb.Generation) int {
-	return cmp.Or(cmp.Compare(a.GetVersion(), b.GetVersion()), cmp.Compare(a.GetNonce(), b.GetNonce()))
+	rank := func(g *pb.Generation) int64 {
+		if g.GetMinority() {
+			return -int64(g.Version)
+		}
+		return int64(g.GetVersion())
+	}
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.GetNonce(), b.GetNonce()))
 }

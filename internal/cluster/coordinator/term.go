@@ -112,14 +112,14 @@ func (t *term) round(ctx context.Context) error {
 }
 
 // overtake deals with a node whose plan would keep it from taking this
-// planner's. A later plan of the same lineage is the better one, and is adopted.
+// planner's. A later plan of the same lineage is the better one, and is adopted, unless a minority made it while cut off.
 // Either way the version is raised above the node's.
 func (t *term) overtake(ctx context.Context, current edition, ahead *pb.SyncRequest) error {
 	best, theirs := current.plan, ahead.GetLocal()
 	t.c.log.Info("a node has a plan that the planner has not", "holder", ahead.From.GetName(), "theirs", theirs, "ours", current.stamp)
 	if best == nil || theirs.GetLineage() == best.Lineage && theirs.GetVersion() > best.Version {
 		if reply, err := call(ctx, timing.Silence, t.c.peer(ahead.From.GetAddr()).Fetch, &pb.FetchRequest{From: t.c.self}); err == nil {
-			if p, err := patch(nil, reply.Delta, t.c.cfg.Cluster); err == nil {
+			if p, err := patch(nil, reply.Delta, t.c.cfg.Cluster); err == nil && (best == nil || !mostlyDown(p) || mostlyDown(best)) {
 				best = p
 			}
 		}
@@ -130,6 +130,16 @@ func (t *term) overtake(ctx context.Context, current edition, ahead *pb.SyncRequ
 	next := best.Successor()
 	next.Version = max(next.Version, theirs.GetVersion()+1)
 	return t.publish(ctx, next)
+}
+
+func mostlyDown(p *plan.Plan) bool {
+	down := 0
+	for _, m := range p.Members {
+		if m.Down {
+			down++
+		}
+	}
+	return 2*down > len(p.Members)
 }
 
 func (t *term) remove(ctx context.Context, name string) error {

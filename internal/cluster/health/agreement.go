@@ -79,7 +79,9 @@ func (a *assessment) checkLostRanges() {
 	}
 	var lost []uint32
 	for _, r := range a.status.Ranges {
-		if !runs(r) && a.everyReplica(r, func(c *apiv1.RangeCopy) bool { return c.State == "fetching" && c.CheckpointLost }) {
+		// The planner is about to try such a copy.
+		stray := slices.ContainsFunc(r.Copies, func(c *apiv1.RangeCopy) bool { return c.State == "leaving" && c.CheckpointMs != 0 })
+		if !runs(r) && !stray && a.everyReplica(r, func(c *apiv1.RangeCopy) bool { return c.State == "fetching" && c.CheckpointLost }) {
 			lost = append(lost, r.Range)
 		}
 	}

@@ -66,8 +66,15 @@ func (a *assessment) adviseSurvivor() string {
 // adviseAlone offers a resume only if every log would obey one.
 func (a *assessment) adviseAlone() string {
 	advice := fmt.Sprintf("restore the link, or start %s", a.Region.Twin())
-	if slices.ContainsFunc(a.status.Shards, func(s *apiv1.ShardStatus) bool { return !led(s) || dormant(s) && !s.Resumable }) {
-		return advice + fmt.Sprintf("; if it is gone for good, start it on empty disks, and run `twinsurge region rebuild %s`", a.Region.Twin())
+	var awaited []string
+	for _, s := range a.status.Shards {
+		if !led(s) || dormant(s) && !s.Resumable && len(s.ResumeAwaits) == 0 {
+			return advice + fmt.Sprintf("; if it is gone for good, start it on empty disks, and run `twinsurge region rebuild %s`", a.Region.Twin())
+		}
+		awaited = append(awaited, s.ResumeAwaits...)
+	}
+	if slices.Sort(awaited); awaited != nil {
+		return advice + fmt.Sprintf("; or start or replace %s, without which this region can't be resumed", list(slices.Compact(awaited)))
 	}
 	return advice + fmt.Sprintf("; or, if %s took nothing over meanwhile, `twinsurge region resume %s`", a.Region.Twin(), a.Region)
 }

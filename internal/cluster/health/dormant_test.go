@@ -17,6 +17,7 @@ func TestADormantLogHasOneNextStep(t *testing.T) {
 		{&apiv1.ShardStatus{Dormant: apiv1.DormantVoters}, "start another node", "resume"},
 		{&apiv1.ShardStatus{Dormant: apiv1.DormantTwin, Resumable: true}, "region resume east", "rebuild"},
 		{&apiv1.ShardStatus{Dormant: apiv1.DormantTwin}, "restore the link", "resume"},
+		{&apiv1.ShardStatus{Dormant: apiv1.DormantTwin, ResumeAwaits: []string{"c"}}, "start or replace c", "twinsurge region"},
 		{&apiv1.ShardStatus{Dormant: apiv1.DormantTwinRefused}, "region rebuild west", "rebuild east"},
 		{&apiv1.ShardStatus{Dormant: apiv1.DormantAdmission}, "wait", "resume"},
 		{&apiv1.ShardStatus{Dormant: apiv1.DormantClock}, "clocks", "resume"},
@@ -28,6 +29,7 @@ func TestADormantLogHasOneNextStep(t *testing.T) {
 		leader.Dormant = c.shard.Dormant
 		leader.DormantLeftMs = c.shard.DormantLeftMs
 		leader.Resumable = c.shard.Resumable
+		leader.ResumeAwaits = c.shard.ResumeAwaits
 		leader.WentBack = c.shard.WentBack
 		leader.Refusing = "it is dormant"
 		leader.PricingMuted = true

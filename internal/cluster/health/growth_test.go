@@ -30,3 +30,13 @@ func TestALogThatWaitsForItsTurnToPairIsLeftOut(t *testing.T) {
 		t.Errorf("the logs are %v", got.Shards)
 	}
 }
+
+func TestALogThatAwaitsItsFirstCommitTimeKeepsNoNodeFromBeingReady(t *testing.T) {
+	follower := &apiv1.ShardStatus{Shard: 1, Role: "follower", Leader: "a", Pairing: "paired"}
+	for adding := range 2 {
+		p := &plan.Plan{Shards: make([]plan.Shard, 2), Adding: adding}
+		if err := Unready(follower, p, 1_800_000_000_000); (err == nil) != (adding == 1) {
+			t.Errorf("with %d logs being added: %v", adding, err)
+		}
+	}
+}

@@ -170,7 +170,7 @@ func (a *assessment) checkLogs() {
 			fmt.Sprintf("the logs make room as the other region merges them; if this lasts, grow this region's disks, by at most three times the backlog that %s reports, in all", a.Region.Twin()))
 	}
 	if refusing, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool {
-		return s.Refusing != "" && s.Pairing == "paired" && s.TimeAheadMs == 0 && !dormant(s)
+		return s.Refusing != "" && s.Pairing == "paired" && s.TimeAheadMs == 0 && !dormant(s) && int(s.Shard) < a.Plan.OpenShards() // else see checkGrowth
 	}); refusing != nil {
 		a.add(unavailable, named+": refusing events: "+refusing[0].Refusing, "senders will resend once the cause is gone; see docs/guides/runbook.md")
 	}

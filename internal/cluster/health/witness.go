@@ -27,7 +27,7 @@ func (a *assessment) checkWitness() {
 		{apiv1.WitnessOneSided, notice, fmt.Sprintf("%s has not been told of the witness, so a takeover needs an operator", twin), "give --witness to every node"},
 		{apiv1.WitnessReady, notice, "", ""},
 	} {
-		shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Witness == state.name })
+		shards, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Witness == state.name && !s.Adding })
 		if shards != nil && a.status.Witness == "" {
 			a.status.Witness = state.name
 		}

@@ -15,9 +15,12 @@ func (r *round) addShards() {
 	leaders := r.leaders()
 	counted := int(leaders[0].GetCountedShards())
 	for ; p.Adding > 0; p.Adding-- {
-		if next := leaders[p.OpenShards()]; next.GetAdding() || next == nil && p.OpenShards() >= counted {
+		if next := leaders[p.OpenShards()]; next.GetAdding() || next == nil && (p.OpenShards() >= counted || r.mayStillBeAdding(p.OpenShards())) {
 			break
 		}
+	}
+	if last := leaders[p.OpenShards()-1]; last.GetAdding() && last.GetPairing() == "paired" { // it was taken to be open while it had no leader
+		p.Adding++
 	}
 	if counted != 0 { // a restore takes back the logs that were added after its backup
 		p.Adding = max(p.Adding, len(p.Shards)-counted)
@@ -35,6 +38,18 @@ func (r *round) addShards() {
 		p.Shards = append(p.Shards, r.placeOn(slices.Concat(begun, empty)))
 		r.window.ordered = true
 	}
+}
+
+// mayStillBeAdding reports whether a counted log that has no leader is about to have one that may take no events yet.
+// A log that has lost its majority is taken to be open, so that status and operators' orders don't pass over it.
+func (r *round) mayStillBeAdding(shard int) bool {
+	electing := 0
+	r.eachReplica(func(i int, s *apiv1.ShardStatus) {
+		if i == shard && s.GetAdding() && s.GetRole() != joining && len(s.GetWaitingFor()) == 0 && !s.GetLostEntries() {
+			electing++
+		}
+	})
+	return r.listening() || 2*electing > len(r.next.Shards[shard].Nodes)
 }
 
 // wouldFindAnyLog reports whether some replica of every log has reported. The plan may be an

@@ -117,7 +117,9 @@ func (r *round) admit() {
 		}
 		r.next.Members = append(r.next.Members, plan.Member{Name: name})
 		r.next.Removed = without(r.next.Removed, name)
-		r.window.ordered = r.current.Version > 0
+		if r.window.ordered = r.current.Version > 0; r.window.ordered {
+			r.window.joinsEnd = r.now + joinGrace
+		}
 	}
 	slices.SortFunc(r.next.Members, func(a, b plan.Member) int { return cmp.Compare(a.Name, b.Name) })
 }

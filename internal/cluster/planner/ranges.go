@@ -129,17 +129,29 @@ func (r *round) strayCopies() map[int][]string {
 
 // recallStrays lists a range's stray copies again if no listed node has one to
 // offer, as after a return to an old plan: nodes fetch only from those listed.
+//
+// If the logs have refused what the listed nodes offer, the strays return as replicas. The refused
+// checkpoint may be a later one of another history, which only a copy that runs can overtake.
 func (r *round) recallStrays(i int, strays []string) {
 	g := &r.next.Ranges[i]
 	listed := slices.Concat(g.Replicas, g.Keepers)
-	if strays = without(strays, listed...); len(strays) == 0 || r.listening() ||
-		slices.ContainsFunc(listed, func(name string) bool { return r.copyOn(name, i).GetCheckpointMs() != 0 }) {
+	if strays = without(strays, listed...); len(strays) == 0 || r.listening() {
+		return
+	}
+	refused := slices.ContainsFunc(g.Replicas, func(name string) bool { return r.copyOn(name, i).GetCheckpointLost() }) &&
+		!slices.ContainsFunc(g.Replicas, func(name string) bool { return r.copyOn(name, i).GetState() == serving })
+	if !refused && slices.ContainsFunc(listed, func(name string) bool { return r.copyOn(name, i).GetCheckpointMs() != 0 }) {
 		return
 	}
 	if g.Goal == nil {
 		g.Goal = listed
 	}
-	g.Keepers, g.Asked = slices.Concat(g.Keepers, strays), r.next.Version
+	g.Asked = r.next.Version
+	if refused {
+		g.Replicas = slices.Concat(g.Replicas, strays)
+	} else {
+		g.Keepers = slices.Concat(g.Keepers, strays)
+	}
 }
 
 // rangeGroups describes the ranges to the balancer.

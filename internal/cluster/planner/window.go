@@ -17,6 +17,8 @@ const (
 	wholeWindow = 1 + logsCost
 	// logsCost is what moving a replica of every log takes.
 	logsCost = 0.5
+	// Nodes that are started together join up to joinGrace apart. Moves wait for the last, or all would go to the first.
+	joinGrace = 2 * timing.Report
 	// Lag that lasts this long may be one that only moves can end, so leastWindow is let through.
 	longestDeferral = timing.Restart
 )
@@ -28,6 +30,7 @@ type window struct {
 	begun     float64       // the moves since then
 	admitted  time.Duration // when a move last began, or none was waiting
 	calmFrom  time.Duration // the region counts as lagging until then
+	joinsEnd  time.Duration // more nodes are expected until then
 	deferring bool          // the last round had to leave a move for later
 	busy      bool          // moves have been made since the region was last settled
 	ordered   bool          // a node has been added or is being removed, and its moves are not over
@@ -65,7 +68,7 @@ func (r *round) openWindow(groups []*group) {
 		w.resized = r.now
 		w.begun = 0
 	}
-	if !r.lagging || w.ordered {
+	if (!r.lagging || w.ordered) && r.now >= w.joinsEnd {
 		r.room = w.size - used
 	}
 	if w.deferring && r.now-w.admitted >= longestDeferral {

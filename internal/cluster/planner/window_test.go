@@ -259,3 +259,21 @@ func TestBusyFoundersFeedFewOfManyNewNodesAndAreNotTakenToBeSlow(t *testing.T) {
 	}
 	w.settle(3 * time.Minute)
 }
+
+func TestTheFirstOfManyNewNodesOpensNoWideWindow(t *testing.T) {
+	w := newRegion(t, 3, 4, 128)
+	w.settle(time.Minute)
+	for _, m := range w.machines {
+		m.busy = 0.8
+	}
+	w.add(1)
+	w.run(time.Second)
+	w.add(44)
+	for len(Moves(w.plan)) == 0 {
+		w.step()
+	}
+	if moves := Moves(w.plan); len(moves) > 1 {
+		t.Errorf("%d moves began at once", len(moves))
+	}
+	w.settle(10 * time.Minute)
+}

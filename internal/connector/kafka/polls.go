@@ -114,12 +114,7 @@ func (s *session) finish(ctx context.Context, p *poll) error {
 }
 
 func (s *session) await(ctx context.Context, p *poll) error {
-	stalled := time.AfterFunc(stalledAfter, func() {
-		s.Logger.Warn("still waiting for acknowledgements, and retrying; see 'twinsurge status'", "records", p.fetches.NumRecords())
-	})
-	defer stalled.Stop()
-	s.meters.since.Store(&p.fetchedAt)
-	defer s.meters.since.Store(nil)
+	defer s.reportWait(p.fetchedAt, p.fetches.NumRecords())()
 	if <-p.stored; p.err != nil || len(p.dead) == 0 {
 		return p.err
 	}
@@ -130,4 +125,16 @@ func (s *session) await(ctx context.Context, p *poll) error {
 		drafts[i] = l.record(s.names.full(l.of.Partition, l.of.LeaderEpoch, ""))
 	}
 	return s.letters.write(ctx, drafts)
+}
+
+// reportWait has the metrics, and in time the log, show a wait until it ends.
+func (s *session) reportWait(since time.Time, records int) (end func()) {
+	stalled := time.AfterFunc(stalledAfter, func() {
+		s.Logger.Warn("still waiting for acknowledgements, and retrying; see 'twinsurge status'", "records", records)
+	})
+	s.meters.since.Store(&since)
+	return func() {
+		stalled.Stop()
+		s.meters.since.Store(nil)
+	}
 }

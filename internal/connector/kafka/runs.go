@@ -42,7 +42,7 @@ func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := s.claimRecords(ctx, d); err != nil {
+	if err := s.register(ctx); err != nil {
 		return nil, nil, err
 	}
 	for n, shape := range s.decoder.Shapes {

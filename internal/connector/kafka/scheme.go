@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -39,6 +40,14 @@ func schemeOf(m *mapping.Mapping) scheme {
 
 func (s scheme) String() string { return strings.Join(append([]string{s.By}, s.Events...), "+") }
 
+func parseScheme(text string) scheme {
+	by, events, found := strings.Cut(text, "+")
+	if !found {
+		return scheme{By: by}
+	}
+	return scheme{by, strings.Split(events, "+")}
+}
+
 // includes reports whether s makes all the events that another scheme does, under the same identities.
 func (s scheme) includes(other scheme) bool {
 	return s.By == other.By && (s.Events == nil) == (other.Events == nil) &&
@@ -54,8 +63,14 @@ type storedSchemes struct {
 func (s *session) schemeGroup() string { return s.names.store + "-identities" }
 
 // claimScheme must come after the names are settled, and before any record is sent.
+// Kafka is asked first and written last, so that a refusal by either Kafka or the cluster leaves nothing in the other.
 func (s *session) claimScheme(ctx context.Context) error {
-	if _, changed, err := s.withOwnScheme(ctx); err != nil || !changed {
+	_, changed, err := s.withOwnScheme(ctx)
+	if err != nil {
+		return err
+	}
+	defer s.reportWait(time.Now(), 0)()
+	if err := s.register(ctx); err != nil || !changed {
 		return err
 	}
 	return s.storeScheme(ctx)

@@ -40,9 +40,10 @@ type session struct {
 	names      *names
 	letters    *writer
 	positions  *positions
-	samples    *sampler // owned by the goroutine that fetches; nil if the token allows no claims
 	committing sync.Mutex
 	surveyed   map[int32]kgo.EpochOffset // the positions at the last survey, whose goroutine owns this
+
+	registration registration // owned by the goroutine that fetches, once there is one
 }
 
 func (source *Source) runSession(ctx context.Context) error {
@@ -51,7 +52,7 @@ func (source *Source) runSession(ctx context.Context) error {
 		return err
 	}
 	defer kafka.Close()
-	s := &session{Source: source, cluster: source.Cluster.ClusterName(), kafka: kafka, admin: kadm.NewClient(kafka), positions: newPositions(), samples: newSampler(),
+	s := &session{Source: source, cluster: source.Cluster.ClusterName(), kafka: kafka, admin: kadm.NewClient(kafka), positions: newPositions(),
 		letters: newWriter(source.Kafka, source.DeadLetters, source.Logger)}
 	defer s.letters.close()
 	if err := whenReady(ctx, s.Logger, func() error { return s.prepare(ctx) }); err != nil {

@@ -35,8 +35,9 @@ type Source struct {
 	From time.Time
 	// ReplacesIdentity names a scheme of identities that the topic has had, and that the mapping's is to replace.
 	ReplacesIdentity string
+	// DistinctFrom names identities under which, on the user's word, none of the topic's records is ever read.
+	DistinctFrom []string
 
-	began   time.Time
 	decoder *decoder
 	meters  *sourceMeters
 	current atomic.Pointer[session] // nil until the first knows its topic
@@ -71,7 +72,6 @@ func (s *Source) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	s.began = time.Now()
 	err = startingOver(ctx, s.Logger, s.runSession)
 	if errors.Is(err, kerr.GroupAuthorizationFailed) {
 		return fmt.Errorf("under Kafka's ACLs, this user needs Read on the groups whose names start with %q, and on its --group: %w", groupPrefix, err)

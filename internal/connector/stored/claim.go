@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -70,33 +69,6 @@ func (c Claim) State(ctx context.Context, cluster *client.Client) (State, error)
 		}
 	}
 	return Contested, nil
-}
-
-// announcedBits leaves one chance in 16 million that two schemes look alike.
-const announcedBits = 24
-
-// bits returns a claim for each bit of a hash of the scheme, or for its opposite if flip is 1.
-func (c Claim) bits(flip uint32) (bits []Claim) {
-	sum := sha256.Sum256([]byte(slices.Min(c.Schemes)))
-	hash := binary.BigEndian.Uint32(sum[:])
-	for i := range announcedBits {
-		bits = append(bits, Claim{Source: c.Source, Content: fmt.Sprintf("%q bit %d is %d", c.Content, i, hash>>i&1^flip)})
-	}
-	return bits
-}
-
-// Announcement returns what to Store so that senders under other schemes find the content Rivalled.
-// That shows even once they have announced it themselves, which a second claim would not.
-func (c Claim) Announcement() []Claim { return c.bits(0) }
-
-// Rivalled reports whether the content has been announced under another scheme.
-func (c Claim) Rivalled(ctx context.Context, cluster *client.Client) (bool, error) {
-	for _, bit := range c.bits(1) {
-		if made, err := bit.Made(ctx, cluster); made || err != nil {
-			return made, err
-		}
-	}
-	return false, nil
 }
 
 // Store makes claims that have one Source.

@@ -16,7 +16,9 @@ import (
 // Lister lists what both regions had stored by its first call, unless the other region is cut off.
 type Lister struct {
 	Client *client.Client
-	CutOff bool // a list may have lacked batches of the other region
+	// Reserved has a list also wait until the other region has the reservations from before the first call.
+	Reserved bool
+	CutOff   bool // a list may have lacked batches of the other region
 
 	began time.Time
 	now   int64 // no commit time before began is later
@@ -24,9 +26,14 @@ type Lister struct {
 
 // Page lists one page of a source's seqs. It fails as client.ListBatches does.
 func (l *Lister) Page(ctx context.Context, source string, page uint64) ([]*apiv1.ListBatchesResponse_Stored, error) {
+	return l.awaitTwin(func() (*apiv1.ListBatchesResponse, error) { return l.Client.ListBatches(ctx, source, page) })
+}
+
+// awaitTwin repeats a list until the other region's part is complete, or that region proves to be cut off.
+func (l *Lister) awaitTwin(list func() (*apiv1.ListBatchesResponse, error)) ([]*apiv1.ListBatchesResponse_Stored, error) {
 	l.began = cmp.Or(l.began, time.Now())
 	for ; ; time.Sleep(timing.Beat) {
-		res, err := l.Client.ListBatches(ctx, source, page)
+		res, err := list()
 		if err != nil {
 			l.CutOff = l.CutOff || client.ReasonOf(err) == client.Conflict
 			return nil, err
@@ -34,7 +41,7 @@ func (l *Lister) Page(ctx context.Context, source string, page uint64) ([]*apiv1
 		behind := min(res.Watermarks.GetEast(), res.Watermarks.GetWest())
 		ahead := max(res.Watermarks.GetEast(), res.Watermarks.GetWest())
 		l.now = cmp.Or(l.now, ahead+(timing.Poll+timing.Skew).Milliseconds())
-		if behind >= l.now {
+		if behind >= l.now && (!l.Reserved || res.TwinMergedMs >= l.now) {
 			return res.Batches, nil
 		}
 		if event.Millis(ahead-behind) >= timing.Partial || time.Since(l.began) > 2*timing.Fresh {

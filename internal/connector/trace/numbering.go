@@ -25,7 +25,7 @@ const (
 
 // chooseNumbering returns the one under which the file has the very batches that the cluster
 // remembers of the source. Under any other, an event that is stored could land on a free seq.
-// If the two differ, it reserves the seqs and asks again, so that the earlier release adds nothing after that answer.
+// If the two differ, or a replay's times may, it reserves the seqs and asks again, so that the earlier release adds nothing after that answer.
 // A file that can add nothing reserves nothing: its source may be another sender's, which would be shut out.
 // For a replay it also sets the survey's origin: see storedOrigin.
 func (l Load) chooseNumbering(ctx context.Context, u *upload, survey *Survey) (numbering, error) {
@@ -42,28 +42,28 @@ func (l Load) chooseNumbering(ctx context.Context, u *upload, survey *Survey) (n
 	case err != nil:
 		return 0, err
 	}
-	n, adds, err := l.askNumbering(ctx, u.client, source, survey)
-	if err != nil || !adds || !hasGaps {
+	n, adds, err := l.askNumbering(ctx, &stored.Lister{Client: u.client}, source, survey)
+	mayDiffer := hasGaps || l.StartGiven && stored.Upgraded(u.client)
+	if err != nil || !adds || !mayDiffer {
 		return n, err
 	}
 	u.toReserve = survey.Places
 	if err := u.reserve(ctx); err != nil {
 		return 0, err
 	}
-	n, _, err = l.askNumbering(ctx, u.client, source, survey)
+	n, _, err = l.askNumbering(ctx, &stored.Lister{Client: u.client, Reserved: true}, source, survey)
 	return n, err
 }
 
 var errMayHaveBegunElsewhere = errors.New("the other region is cut off, and an earlier release may have begun this replay there with other times: " +
 	"finish it in the region where it began, or once the regions hear each other; if it is a new replay, leave --start out")
 
-func (l Load) askNumbering(ctx context.Context, c *client.Client, source string, survey *Survey) (_ numbering, adds bool, _ error) {
-	lister := &stored.Lister{Client: c}
+func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source string, survey *Survey) (_ numbering, adds bool, _ error) {
 	found, err := storedBatches(ctx, lister, source, survey.Places)
 	if err == nil && len(found) == 0 { // a mapping with more shapes spreads the same records over more seqs
 		found, err = storedBatches(ctx, lister, source, survey.Places*mapping.MaxShapes)
 	}
-	if err == nil && len(found) == 0 && l.StartGiven && lister.CutOff && stored.Upgraded(c) {
+	if err == nil && len(found) == 0 && l.StartGiven && lister.CutOff && stored.Upgraded(lister.Client) {
 		err = errMayHaveBegunElsewhere
 	}
 	if err != nil || len(found) == 0 {

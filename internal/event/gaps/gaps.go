@@ -36,6 +36,14 @@ func Lost(region event.Region, after, now event.Millis) List {
 	return list
 }
 
+// Accepted returns the list which says that resent events of every gap until now may count twice.
+// The log that accepts a range doesn't know the gaps of the other logs that the range has read, so Union marks those.
+func Accepted(region event.Region, now event.Millis) List {
+	list := Of(region, now, now+1)
+	list[0].MayCountTwice = true
+	return list
+}
+
 // Union returns a list that covers both.
 func Union(a, b List) List {
 	if len(b) == 0 {
@@ -45,6 +53,7 @@ func Union(a, b List) List {
 	slices.SortFunc(all, func(x, y *apiv1.Gap) int {
 		return cmp.Or(cmp.Compare(x.Region, y.Region), cmp.Compare(x.AfterMs, y.AfterMs))
 	})
+	markAccepted(all)
 	var union List
 	first := 0 // of the present region's gaps
 	for _, gap := range all {
@@ -64,9 +73,24 @@ func Union(a, b List) List {
 	return union
 }
 
+// markAccepted replaces each gap that begins before one with MayCountTwice by a copy that has it too.
+func markAccepted(list List) {
+	var until int64
+	for _, gap := range list {
+		if gap.MayCountTwice {
+			until = max(until, gap.ThroughMs)
+		}
+	}
+	for i, gap := range list {
+		if gap.AfterMs < until && !gap.MayCountTwice {
+			list[i] = covering(gap, &apiv1.Gap{MayCountTwice: true})
+		}
+	}
+}
+
 func covering(earlier, later *apiv1.Gap) *apiv1.Gap {
 	return &apiv1.Gap{Region: earlier.Region, AfterMs: earlier.AfterMs, ThroughMs: max(earlier.ThroughMs, later.ThroughMs),
-		OpenEnded: earlier.OpenEnded || later.OpenEnded}
+		OpenEnded: earlier.OpenEnded || later.OpenEnded, MayCountTwice: earlier.MayCountTwice || later.MayCountTwice}
 }
 
 // Since returns the gaps that end at or after a time.
@@ -79,11 +103,26 @@ func Since(list List, t event.Millis) (recent List) {
 	return recent
 }
 
+// OpenEnded returns the gaps for disks that were given up.
+func OpenEnded(list List) List {
+	return slices.DeleteFunc(slices.Clone(list), func(gap *apiv1.Gap) bool { return !gap.OpenEnded })
+}
+
+// CountedTwice returns the gaps whose resent events may count twice.
+func CountedTwice(list List) (marked List) {
+	for _, gap := range list {
+		if gap.MayCountTwice {
+			marked = append(marked, gap)
+		}
+	}
+	return marked
+}
+
 // Digest is the same for equal lists, and zero for an empty one.
 func Digest(list List) (sum uint32) {
 	for _, gap := range list {
 		span := binary.AppendVarint(binary.AppendVarint([]byte(gap.Region), gap.AfterMs), gap.ThroughMs)
-		sum = crc32.Update(sum, crc32.IEEETable, strconv.AppendBool(span, gap.OpenEnded))
+		sum = crc32.Update(sum, crc32.IEEETable, strconv.AppendBool(strconv.AppendBool(span, gap.OpenEnded), gap.MayCountTwice))
 	}
 	return sum
 }

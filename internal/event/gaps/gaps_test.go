@@ -51,3 +51,14 @@ func TestALossIsDeclaredWhateverTheClocksReadAndStaysOpenEnded(t *testing.T) {
 		t.Errorf("the union is %v", merged)
 	}
 }
+
+func TestAnAcceptanceMarksTheEarlierGapsOfEveryLogAndNoLaterOne(t *testing.T) {
+	others := Union(Of(event.West, 10, 20), Of(event.West, 60, 70))
+	list := Union(others, Accepted(event.East, 50))
+	if len(list) != 3 || !list[0].MayCountTwice || !list[1].MayCountTwice || list[1].ThroughMs != 20 || list[2].MayCountTwice {
+		t.Errorf("the union is %v", list)
+	}
+	if others[0].MayCountTwice || Digest(list[1:]) == Digest(others) {
+		t.Error("a gap was changed in place, or the twin would not hear of its mark")
+	}
+}

@@ -16,6 +16,7 @@ type Part struct {
 	Spans   []event.Span
 	Batches []int // for each span, the index of its batch; only at the node that took the request
 
+	Numbering uint64 // the sum of each span's event.Numbering
 	ForwardTo string // a leader which that node can't reach
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/gather"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/route"
+	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -49,6 +50,8 @@ type Peer struct {
 	Region event.Region
 	addr   string
 
+	cluster *settings.Cluster // this node's
+
 	transport *http.Transport
 	Relay     relaypbconnect.RelayClient
 	oneOff    relaypbconnect.RelayClient // for probes: dials afresh, and so waits behind nothing
@@ -64,7 +67,7 @@ type Peer struct {
 }
 
 func (ps *Peers) newPeer(region event.Region, name, addr string) *Peer {
-	p := &Peer{name: name, Region: region, addr: addr, overload: &ps.Overload, Calls: admission.NewBudget("calls to other nodes", MaxCalls)}
+	p := &Peer{name: name, Region: region, addr: addr, cluster: ps.Cluster, overload: &ps.Overload, Calls: admission.NewBudget("calls to other nodes", MaxCalls)}
 	p.Health = route.Health{Life: ps.Life, Ping: p.ping, Overdue: timing.Beat, Limit: timing.LinkSilence}
 	p.transport = &http.Transport{DialContext: ps.Dial, TLSClientConfig: ps.Credentials.ForPeers()}
 	url := ps.Credentials.Scheme() + "://" + addr + RelayPrefix(region)
@@ -94,6 +97,9 @@ func (ps *Peers) newPeer(region event.Region, name, addr string) *Peer {
 	p.Quotes.OnBeat = true
 	return p
 }
+
+// Declared returns the declared_ms of this node's requests to the peer.
+func (p *Peer) Declared() int64 { return int64(p.cluster.Current().LastDeclared()) }
 
 // StreamingClient returns a client for calls that are passed on whole, to any node.
 func (ps *Peers) StreamingClient() *http.Client {

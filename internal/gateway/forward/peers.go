@@ -48,7 +48,7 @@ type Peers struct {
 
 // NewPeers returns Peers that know no other node until they are given a view.
 func NewPeers(c Config) *Peers {
-	ps := &Peers{Config: c, Self: &Peer{name: c.Node, Region: c.Region}}
+	ps := &Peers{Config: c, Self: &Peer{name: c.Node, Region: c.Region, cluster: c.Cluster}}
 	ps.Self.appends.deliver = ps.deliverHere
 	return ps
 }

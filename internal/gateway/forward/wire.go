@@ -25,7 +25,7 @@ import (
 func encodeParts(parts []Part) *relaypb.AppendRequest {
 	req := &relaypb.AppendRequest{Client: string(parts[0].Client)}
 	for _, from := range parts {
-		to := &relaypb.AppendRequest_Part{ForwardTo: from.ForwardTo}
+		to := &relaypb.AppendRequest_Part{ForwardTo: from.ForwardTo, Numbering: from.Numbering}
 		for _, span := range from.Spans {
 			to.Spans = append(to.Spans, &relaypb.AppendRequest_Span{Source: span.Source, FirstSeq: span.FirstSeq, Block: span.Block, Reserved: span.Reserved, DigestEach: span.DigestEach})
 		}
@@ -55,7 +55,8 @@ func EncodeReceipts(index int, receipts []Receipt) *relaypb.AppendResponse {
 
 // Read makes one call for readings.
 func (p *Peer) Read(client admission.Client, queries []Query, minWatermark event.Millis, limit time.Duration) ([]Reading, error) {
-	req := &relaypb.ReadRequest{Client: string(client), Cells: make([]uint64, len(queries)), Ends: make([]int64, len(queries)), MinWatermarkMs: int64(minWatermark)}
+	req := &relaypb.ReadRequest{Client: string(client), Cells: make([]uint64, len(queries)), Ends: make([]int64, len(queries)), MinWatermarkMs: int64(minWatermark),
+		DeclaredMs: p.Declared()}
 	for i, q := range queries {
 		req.Cells[i], req.Ends[i] = uint64(q.Cell), int64(q.End)
 	}
@@ -146,7 +147,7 @@ func countsOf(r *window.Reading) (all [countsPerReading]*uint64) {
 
 // Quote makes one call for quotes.
 func (p *Peer) Quote(cells []event.Cell) ([]Quote, error) {
-	req := &relaypb.QuoteRequest{Cells: make([]uint64, len(cells))}
+	req := &relaypb.QuoteRequest{Cells: make([]uint64, len(cells)), DeclaredMs: p.Declared()}
 	for i, cell := range cells {
 		req.Cells[i] = uint64(cell)
 	}

@@ -382,6 +382,7 @@ type ReadRequest struct {
 	MinWatermarkMs int64 `protobuf:"varint,3,opt,name=min_watermark_ms,json=minWatermarkMs,proto3" json:"min_watermark_ms,omitempty"`
 	// Who is reading: an admission.Client. Empty in a call that several share.
 	Client        string `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
+	DeclaredMs    int64  `protobuf:"varint,5,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +443,13 @@ func (x *ReadRequest) GetClient() string {
 		return x.Client
 	}
 	return ""
+}
+
+func (x *ReadRequest) GetDeclaredMs() int64 {
+	if x != nil {
+		return x.DeclaredMs
+	}
+	return 0
 }
 
 type ReadResponse struct {
@@ -529,6 +537,7 @@ func (x *ReadResponse) GetSignals() map[uint32][]byte {
 type QuoteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cells         []uint64               `protobuf:"fixed64,1,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	DeclaredMs    int64                  `protobuf:"varint,2,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +577,13 @@ func (x *QuoteRequest) GetCells() []uint64 {
 		return x.Cells
 	}
 	return nil
+}
+
+func (x *QuoteRequest) GetDeclaredMs() int64 {
+	if x != nil {
+		return x.DeclaredMs
+	}
+	return 0
 }
 
 type Quotes struct {
@@ -663,6 +679,7 @@ type SurveyRequest struct {
 	Limit       uint32                 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Who is reading: an admission.Client.
 	Client        string `protobuf:"bytes,8,opt,name=client,proto3" json:"client,omitempty"`
+	DeclaredMs    int64  `protobuf:"varint,9,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +770,13 @@ func (x *SurveyRequest) GetClient() string {
 	return ""
 }
 
+func (x *SurveyRequest) GetDeclaredMs() int64 {
+	if x != nil {
+		return x.DeclaredMs
+	}
+	return 0
+}
+
 // See board.Survey.
 type Surveys struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -818,7 +842,10 @@ type SnapshotRequest struct {
 	MinWatermarkMs int64  `protobuf:"varint,5,opt,name=min_watermark_ms,json=minWatermarkMs,proto3" json:"min_watermark_ms,omitempty"`
 	WaitMs         uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Who is reading: an admission.Client.
-	Client        string `protobuf:"bytes,7,opt,name=client,proto3" json:"client,omitempty"`
+	Client     string `protobuf:"bytes,7,opt,name=client,proto3" json:"client,omitempty"`
+	DeclaredMs int64  `protobuf:"varint,8,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
+	// By shard: a replica that has read another history refuses too.
+	Branches      []*Branch `protobuf:"bytes,9,rep,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +927,20 @@ func (x *SnapshotRequest) GetClient() string {
 		return x.Client
 	}
 	return ""
+}
+
+func (x *SnapshotRequest) GetDeclaredMs() int64 {
+	if x != nil {
+		return x.DeclaredMs
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetBranches() []*Branch {
+	if x != nil {
+		return x.Branches
+	}
+	return nil
 }
 
 // See board.Snapshot.
@@ -1044,7 +1085,10 @@ type TailRequest struct {
 	// Zero stands for every zone.
 	Zones []uint64 `protobuf:"fixed64,3,rep,packed,name=zones,proto3" json:"zones,omitempty"`
 	// The regions whose holders' progress is wanted too.
-	ProgressOf    []uint32 `protobuf:"varint,4,rep,packed,name=progress_of,json=progressOf,proto3" json:"progress_of,omitempty"`
+	ProgressOf []uint32 `protobuf:"varint,4,rep,packed,name=progress_of,json=progressOf,proto3" json:"progress_of,omitempty"`
+	DeclaredMs int64    `protobuf:"varint,5,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
+	// That of the entry at `after`.
+	Branch        *Branch `protobuf:"bytes,6,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,26 +1151,95 @@ func (x *TailRequest) GetProgressOf() []uint32 {
 	return nil
 }
 
+func (x *TailRequest) GetDeclaredMs() int64 {
+	if x != nil {
+		return x.DeclaredMs
+	}
+	return 0
+}
+
+func (x *TailRequest) GetBranch() *Branch {
+	if x != nil {
+		return x.Branch
+	}
+	return nil
+}
+
+// Tells apart the histories of a log, in which commit times recur. See feed.Position.
+type Branch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	OverriddenMs  int64                  `protobuf:"varint,2,opt,name=overridden_ms,json=overriddenMs,proto3" json:"overridden_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Branch) Reset() {
+	*x = Branch{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Branch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Branch) ProtoMessage() {}
+
+func (x *Branch) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Branch.ProtoReflect.Descriptor instead.
+func (*Branch) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Branch) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Branch) GetOverriddenMs() int64 {
+	if x != nil {
+		return x.OverriddenMs
+	}
+	return 0
+}
+
 type TailResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where to go on from.
 	Through int64 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
 	// The replica's latest commit time; zero if it has no log.
 	Head int64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
-	// The log has been trimmed past `after`.
+	// The log has been trimmed past `after`, or has gone on without that entry.
 	Trimmed bool `protobuf:"varint,3,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// With only the quotes of the zones that were asked for.
 	// Each claim among them has the quotes of all zones, and says what overrules it.
 	Steps []*leasepb.Step `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The latest that the replica has of each of the log's ranges.
-	Reports       []*TailResponse_Report `protobuf:"bytes,6,rep,name=reports,proto3" json:"reports,omitempty"`
+	Reports []*TailResponse_Report `protobuf:"bytes,6,rep,name=reports,proto3" json:"reports,omitempty"`
+	// That of the entry at `through`.
+	Branch        *Branch `protobuf:"bytes,7,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1251,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1264,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TailResponse) GetThrough() int64 {
@@ -1189,6 +1302,13 @@ func (x *TailResponse) GetReports() []*TailResponse_Report {
 	return nil
 }
 
+func (x *TailResponse) GetBranch() *Branch {
+	if x != nil {
+		return x.Branch
+	}
+	return nil
+}
+
 // Reads the history of prices.
 type RecallRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1206,7 +1326,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1338,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1351,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecallRequest) GetQuestion() isRecallRequest_Question {
@@ -1311,7 +1431,7 @@ type RecallResponse struct {
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[20]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1443,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[20]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1456,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecallResponse) GetRefusal() *Refusal {
@@ -1385,7 +1505,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1517,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1530,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListBatchesRequest) GetQuestion() *v1.ListBatchesRequest {
@@ -1437,7 +1557,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[22]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1569,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[22]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1582,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListBatchesResponse) GetRefusal() *Refusal {
@@ -1493,7 +1613,7 @@ type AppendRequest_Span struct {
 
 func (x *AppendRequest_Span) Reset() {
 	*x = AppendRequest_Span{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[23]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1625,7 @@ func (x *AppendRequest_Span) String() string {
 func (*AppendRequest_Span) ProtoMessage() {}
 
 func (x *AppendRequest_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[23]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,14 +1681,16 @@ type AppendRequest_Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spans []*AppendRequest_Span  `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	// A leader that the sender can't reach. A replica that follows this leader forwards the part.
-	ForwardTo     string `protobuf:"bytes,2,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	ForwardTo string `protobuf:"bytes,2,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	// The sum of each span's event.Numbering, by the caller's names.
+	Numbering     uint64 `protobuf:"fixed64,3,opt,name=numbering,proto3" json:"numbering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest_Part) Reset() {
 	*x = AppendRequest_Part{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[24]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1702,7 @@ func (x *AppendRequest_Part) String() string {
 func (*AppendRequest_Part) ProtoMessage() {}
 
 func (x *AppendRequest_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[24]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,6 +1732,13 @@ func (x *AppendRequest_Part) GetForwardTo() string {
 	return ""
 }
 
+func (x *AppendRequest_Part) GetNumbering() uint64 {
+	if x != nil {
+		return x.Numbering
+	}
+	return 0
+}
+
 type AppendResponse_Receipt struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Refusal          *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -1623,7 +1752,7 @@ type AppendResponse_Receipt struct {
 
 func (x *AppendResponse_Receipt) Reset() {
 	*x = AppendResponse_Receipt{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[25]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1764,7 @@ func (x *AppendResponse_Receipt) String() string {
 func (*AppendResponse_Receipt) ProtoMessage() {}
 
 func (x *AppendResponse_Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[25]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1830,7 @@ type Surveys_Survey struct {
 
 func (x *Surveys_Survey) Reset() {
 	*x = Surveys_Survey{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[29]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1842,7 @@ func (x *Surveys_Survey) String() string {
 func (*Surveys_Survey) ProtoMessage() {}
 
 func (x *Surveys_Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[29]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1919,7 @@ type Snapshots_Snapshot struct {
 
 func (x *Snapshots_Snapshot) Reset() {
 	*x = Snapshots_Snapshot{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[30]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1931,7 @@ func (x *Snapshots_Snapshot) String() string {
 func (*Snapshots_Snapshot) ProtoMessage() {}
 
 func (x *Snapshots_Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[30]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1987,7 @@ type ProgressResponse_Progress struct {
 
 func (x *ProgressResponse_Progress) Reset() {
 	*x = ProgressResponse_Progress{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[31]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1999,7 @@ func (x *ProgressResponse_Progress) String() string {
 func (*ProgressResponse_Progress) ProtoMessage() {}
 
 func (x *ProgressResponse_Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[31]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2054,7 @@ type TailResponse_Report struct {
 
 func (x *TailResponse_Report) Reset() {
 	*x = TailResponse_Report{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[32]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2066,7 @@ func (x *TailResponse_Report) String() string {
 func (*TailResponse_Report) ProtoMessage() {}
 
 func (x *TailResponse_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[32]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2079,7 @@ func (x *TailResponse_Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse_Report.ProtoReflect.Descriptor instead.
 func (*TailResponse_Report) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{18, 0}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *TailResponse_Report) GetRange() uint32 {
@@ -1991,7 +2120,7 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\aAppends\x12:\n" +
 	"\brequests\x18\x01 \x03(\v2\x1e.twinsurge.relay.AppendRequestR\brequests\"I\n" +
 	"\bReceipts\x12=\n" +
-	"\tresponses\x18\x01 \x03(\v2\x1f.twinsurge.relay.AppendResponseR\tresponses\"\xd5\x02\n" +
+	"\tresponses\x18\x01 \x03(\v2\x1f.twinsurge.relay.AppendResponseR\tresponses\"\xf3\x02\n" +
 	"\rAppendRequest\x129\n" +
 	"\x05parts\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.PartR\x05parts\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x1a\x8e\x01\n" +
@@ -2001,11 +2130,12 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x05block\x18\x03 \x01(\fR\x05block\x12\x1a\n" +
 	"\breserved\x18\x04 \x01(\bR\breserved\x12\x1f\n" +
 	"\vdigest_each\x18\x05 \x01(\bR\n" +
-	"digestEach\x1a`\n" +
+	"digestEach\x1a~\n" +
 	"\x04Part\x129\n" +
 	"\x05spans\x18\x01 \x03(\v2#.twinsurge.relay.AppendRequest.SpanR\x05spans\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18\x02 \x01(\tR\tforwardTo\"\xb2\x02\n" +
+	"forward_to\x18\x02 \x01(\tR\tforwardTo\x12\x1c\n" +
+	"\tnumbering\x18\x03 \x01(\x06R\tnumbering\"\xb2\x02\n" +
 	"\x0eAppendResponse\x12C\n" +
 	"\breceipts\x18\x01 \x03(\v2'.twinsurge.relay.AppendResponse.ReceiptR\breceipts\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x1a\xc4\x01\n" +
@@ -2016,12 +2146,14 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\x04 \x01(\rR\n" +
 	"duplicates\x12,\n" +
-	"\x12duplicates_by_span\x18\x05 \x03(\rR\x10duplicatesBySpan\"y\n" +
+	"\x12duplicates_by_span\x18\x05 \x03(\rR\x10duplicatesBySpan\"\x9a\x01\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\x06R\x05cells\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x03R\x04ends\x12(\n" +
 	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\x12\x16\n" +
-	"\x06client\x18\x04 \x01(\tR\x06client\"\x8b\x03\n" +
+	"\x06client\x18\x04 \x01(\tR\x06client\x12\x1f\n" +
+	"\vdeclared_ms\x18\x05 \x01(\x03R\n" +
+	"declaredMs\"\x8b\x03\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x01(\fR\anumbers\x12G\n" +
 	"\brefusals\x18\x02 \x03(\v2+.twinsurge.relay.ReadResponse.RefusalsEntryR\brefusals\x12\x18\n" +
@@ -2034,9 +2166,11 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\x1a:\n" +
 	"\fSignalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"$\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"E\n" +
 	"\fQuoteRequest\x12\x14\n" +
-	"\x05cells\x18\x01 \x03(\x06R\x05cells\"\x8c\x02\n" +
+	"\x05cells\x18\x01 \x03(\x06R\x05cells\x12\x1f\n" +
+	"\vdeclared_ms\x18\x02 \x01(\x03R\n" +
+	"declaredMs\"\x8c\x02\n" +
 	"\x06Quotes\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12A\n" +
 	"\brefusals\x18\x03 \x03(\v2%.twinsurge.relay.Quotes.RefusalsEntryR\brefusals\x12\x1a\n" +
@@ -2047,7 +2181,7 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"overloaded\x1aU\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"\xd6\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"\xf7\x01\n" +
 	"\rSurveyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x12\n" +
 	"\x04area\x18\x02 \x03(\x06R\x04area\x12\x18\n" +
@@ -2056,7 +2190,9 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x05after\x18\x05 \x01(\x06R\x05after\x12\x18\n" +
 	"\ahighest\x18\x06 \x01(\bR\ahighest\x12\x14\n" +
 	"\x05limit\x18\a \x01(\rR\x05limit\x12\x16\n" +
-	"\x06client\x18\b \x01(\tR\x06client\"\xf7\x02\n" +
+	"\x06client\x18\b \x01(\tR\x06client\x12\x1f\n" +
+	"\vdeclared_ms\x18\t \x01(\x03R\n" +
+	"declaredMs\"\xf7\x02\n" +
 	"\aSurveys\x129\n" +
 	"\asurveys\x18\x01 \x03(\v2\x1f.twinsurge.relay.Surveys.SurveyR\asurveys\x12\x1e\n" +
 	"\n" +
@@ -2070,7 +2206,7 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x06quotes\x18\x05 \x01(\v2\x17.twinsurge.relay.QuotesR\x06quotes\x12\x1b\n" +
 	"\tlast_cell\x18\x06 \x01(\x06R\blastCell\x12\x1f\n" +
 	"\vlast_tenths\x18\a \x01(\rR\n" +
-	"lastTenths\"\xcb\x01\n" +
+	"lastTenths\"\xa1\x02\n" +
 	"\x0fSnapshotRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x12\n" +
 	"\x04area\x18\x02 \x03(\x06R\x04area\x12\x18\n" +
@@ -2078,7 +2214,10 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\afrom_ms\x18\x04 \x03(\x03R\x06fromMs\x12(\n" +
 	"\x10min_watermark_ms\x18\x05 \x01(\x03R\x0eminWatermarkMs\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x16\n" +
-	"\x06client\x18\a \x01(\tR\x06client\"\x83\x02\n" +
+	"\x06client\x18\a \x01(\tR\x06client\x12\x1f\n" +
+	"\vdeclared_ms\x18\b \x01(\x03R\n" +
+	"declaredMs\x123\n" +
+	"\bbranches\x18\t \x03(\v2\x17.twinsurge.relay.BranchR\bbranches\"\x83\x02\n" +
 	"\tSnapshots\x12A\n" +
 	"\tsnapshots\x18\x01 \x03(\v2#.twinsurge.relay.Snapshots.SnapshotR\tsnapshots\x1a\xb2\x01\n" +
 	"\bSnapshot\x122\n" +
@@ -2094,19 +2233,26 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12,\n" +
 	"\x05zones\x18\x02 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x1b\n" +
 	"\tcommit_ms\x18\x03 \x01(\x03R\bcommitMs\x12!\n" +
-	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\"p\n" +
+	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\"\xc2\x01\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
 	"\x05zones\x18\x03 \x03(\x06R\x05zones\x12\x1f\n" +
 	"\vprogress_of\x18\x04 \x03(\rR\n" +
-	"progressOf\"\xc9\x02\n" +
+	"progressOf\x12\x1f\n" +
+	"\vdeclared_ms\x18\x05 \x01(\x03R\n" +
+	"declaredMs\x12/\n" +
+	"\x06branch\x18\x06 \x01(\v2\x17.twinsurge.relay.BranchR\x06branch\"O\n" +
+	"\x06Branch\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12#\n" +
+	"\roverridden_ms\x18\x02 \x01(\x03R\foverriddenMs\"\xfa\x02\n" +
 	"\fTailResponse\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x03R\x04head\x12\x18\n" +
 	"\atrimmed\x18\x03 \x01(\bR\atrimmed\x12+\n" +
 	"\x05steps\x18\x04 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12>\n" +
-	"\areports\x18\x06 \x03(\v2$.twinsurge.relay.TailResponse.ReportR\areports\x1a~\n" +
+	"\areports\x18\x06 \x03(\v2$.twinsurge.relay.TailResponse.ReportR\areports\x12/\n" +
+	"\x06branch\x18\a \x01(\v2\x17.twinsurge.relay.BranchR\x06branch\x1a~\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12F\n" +
@@ -2155,7 +2301,7 @@ func file_twinsurge_relay_relay_proto_rawDescGZIP() []byte {
 	return file_twinsurge_relay_relay_proto_rawDescData
 }
 
-var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*Refusal)(nil),                    // 0: twinsurge.relay.Refusal
 	(*PingRequest)(nil),                // 1: twinsurge.relay.PingRequest
@@ -2175,99 +2321,103 @@ var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*ProgressRequest)(nil),            // 15: twinsurge.relay.ProgressRequest
 	(*ProgressResponse)(nil),           // 16: twinsurge.relay.ProgressResponse
 	(*TailRequest)(nil),                // 17: twinsurge.relay.TailRequest
-	(*TailResponse)(nil),               // 18: twinsurge.relay.TailResponse
-	(*RecallRequest)(nil),              // 19: twinsurge.relay.RecallRequest
-	(*RecallResponse)(nil),             // 20: twinsurge.relay.RecallResponse
-	(*ListBatchesRequest)(nil),         // 21: twinsurge.relay.ListBatchesRequest
-	(*ListBatchesResponse)(nil),        // 22: twinsurge.relay.ListBatchesResponse
-	(*AppendRequest_Span)(nil),         // 23: twinsurge.relay.AppendRequest.Span
-	(*AppendRequest_Part)(nil),         // 24: twinsurge.relay.AppendRequest.Part
-	(*AppendResponse_Receipt)(nil),     // 25: twinsurge.relay.AppendResponse.Receipt
-	nil,                                // 26: twinsurge.relay.ReadResponse.RefusalsEntry
-	nil,                                // 27: twinsurge.relay.ReadResponse.SignalsEntry
-	nil,                                // 28: twinsurge.relay.Quotes.RefusalsEntry
-	(*Surveys_Survey)(nil),             // 29: twinsurge.relay.Surveys.Survey
-	(*Snapshots_Snapshot)(nil),         // 30: twinsurge.relay.Snapshots.Snapshot
-	(*ProgressResponse_Progress)(nil),  // 31: twinsurge.relay.ProgressResponse.Progress
-	(*TailResponse_Report)(nil),        // 32: twinsurge.relay.TailResponse.Report
-	(*v1.Gap)(nil),                     // 33: twinsurge.v1.Gap
-	(*leasepb.Step)(nil),               // 34: twinsurge.lease.Step
-	(*v1.GetMultiplierRequest)(nil),    // 35: twinsurge.v1.GetMultiplierRequest
-	(*v1.ListMultipliersRequest)(nil),  // 36: twinsurge.v1.ListMultipliersRequest
-	(*v1.ScanHistoryRequest)(nil),      // 37: twinsurge.v1.ScanHistoryRequest
-	(*v1.Multiplier)(nil),              // 38: twinsurge.v1.Multiplier
-	(*v1.ListMultipliersResponse)(nil), // 39: twinsurge.v1.ListMultipliersResponse
-	(*v1.ScanHistoryResponse)(nil),     // 40: twinsurge.v1.ScanHistoryResponse
-	(*v1.ListBatchesRequest)(nil),      // 41: twinsurge.v1.ListBatchesRequest
-	(*v1.ListBatchesResponse)(nil),     // 42: twinsurge.v1.ListBatchesResponse
-	(*leasepb.Zones)(nil),              // 43: twinsurge.lease.Zones
-	(*v1.ScanRangeRequest)(nil),        // 44: twinsurge.v1.ScanRangeRequest
-	(*v1.ScanRangeResponse)(nil),       // 45: twinsurge.v1.ScanRangeResponse
+	(*Branch)(nil),                     // 18: twinsurge.relay.Branch
+	(*TailResponse)(nil),               // 19: twinsurge.relay.TailResponse
+	(*RecallRequest)(nil),              // 20: twinsurge.relay.RecallRequest
+	(*RecallResponse)(nil),             // 21: twinsurge.relay.RecallResponse
+	(*ListBatchesRequest)(nil),         // 22: twinsurge.relay.ListBatchesRequest
+	(*ListBatchesResponse)(nil),        // 23: twinsurge.relay.ListBatchesResponse
+	(*AppendRequest_Span)(nil),         // 24: twinsurge.relay.AppendRequest.Span
+	(*AppendRequest_Part)(nil),         // 25: twinsurge.relay.AppendRequest.Part
+	(*AppendResponse_Receipt)(nil),     // 26: twinsurge.relay.AppendResponse.Receipt
+	nil,                                // 27: twinsurge.relay.ReadResponse.RefusalsEntry
+	nil,                                // 28: twinsurge.relay.ReadResponse.SignalsEntry
+	nil,                                // 29: twinsurge.relay.Quotes.RefusalsEntry
+	(*Surveys_Survey)(nil),             // 30: twinsurge.relay.Surveys.Survey
+	(*Snapshots_Snapshot)(nil),         // 31: twinsurge.relay.Snapshots.Snapshot
+	(*ProgressResponse_Progress)(nil),  // 32: twinsurge.relay.ProgressResponse.Progress
+	(*TailResponse_Report)(nil),        // 33: twinsurge.relay.TailResponse.Report
+	(*v1.Gap)(nil),                     // 34: twinsurge.v1.Gap
+	(*leasepb.Step)(nil),               // 35: twinsurge.lease.Step
+	(*v1.GetMultiplierRequest)(nil),    // 36: twinsurge.v1.GetMultiplierRequest
+	(*v1.ListMultipliersRequest)(nil),  // 37: twinsurge.v1.ListMultipliersRequest
+	(*v1.ScanHistoryRequest)(nil),      // 38: twinsurge.v1.ScanHistoryRequest
+	(*v1.Multiplier)(nil),              // 39: twinsurge.v1.Multiplier
+	(*v1.ListMultipliersResponse)(nil), // 40: twinsurge.v1.ListMultipliersResponse
+	(*v1.ScanHistoryResponse)(nil),     // 41: twinsurge.v1.ScanHistoryResponse
+	(*v1.ListBatchesRequest)(nil),      // 42: twinsurge.v1.ListBatchesRequest
+	(*v1.ListBatchesResponse)(nil),     // 43: twinsurge.v1.ListBatchesResponse
+	(*leasepb.Zones)(nil),              // 44: twinsurge.lease.Zones
+	(*v1.ScanRangeRequest)(nil),        // 45: twinsurge.v1.ScanRangeRequest
+	(*v1.ScanRangeResponse)(nil),       // 46: twinsurge.v1.ScanRangeResponse
 }
 var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	5,  // 0: twinsurge.relay.Appends.requests:type_name -> twinsurge.relay.AppendRequest
 	6,  // 1: twinsurge.relay.Receipts.responses:type_name -> twinsurge.relay.AppendResponse
-	24, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
-	25, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
-	26, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
-	33, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
-	27, // 6: twinsurge.relay.ReadResponse.signals:type_name -> twinsurge.relay.ReadResponse.SignalsEntry
-	28, // 7: twinsurge.relay.Quotes.refusals:type_name -> twinsurge.relay.Quotes.RefusalsEntry
-	29, // 8: twinsurge.relay.Surveys.surveys:type_name -> twinsurge.relay.Surveys.Survey
-	30, // 9: twinsurge.relay.Snapshots.snapshots:type_name -> twinsurge.relay.Snapshots.Snapshot
-	31, // 10: twinsurge.relay.ProgressResponse.ranges:type_name -> twinsurge.relay.ProgressResponse.Progress
-	34, // 11: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
-	32, // 12: twinsurge.relay.TailResponse.reports:type_name -> twinsurge.relay.TailResponse.Report
-	35, // 13: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
-	36, // 14: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
-	37, // 15: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
-	0,  // 16: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
-	38, // 17: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
-	39, // 18: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
-	40, // 19: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
-	41, // 20: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
-	0,  // 21: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
-	42, // 22: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
-	23, // 23: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
-	0,  // 24: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
-	0,  // 25: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 26: twinsurge.relay.Quotes.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 27: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
-	43, // 28: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
-	10, // 29: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
-	0,  // 30: twinsurge.relay.Snapshots.Snapshot.refusal:type_name -> twinsurge.relay.Refusal
-	34, // 31: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
-	43, // 32: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
-	0,  // 33: twinsurge.relay.ProgressResponse.Progress.refusal:type_name -> twinsurge.relay.Refusal
-	43, // 34: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
-	31, // 35: twinsurge.relay.TailResponse.Report.progress:type_name -> twinsurge.relay.ProgressResponse.Progress
-	1,  // 36: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
-	3,  // 37: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
-	7,  // 38: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
-	9,  // 39: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	11, // 40: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
-	13, // 41: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
-	15, // 42: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
-	17, // 43: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
-	44, // 44: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	19, // 45: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
-	21, // 46: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
-	2,  // 47: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 48: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
-	8,  // 49: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	10, // 50: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	12, // 51: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
-	14, // 52: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
-	16, // 53: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
-	18, // 54: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
-	45, // 55: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	20, // 56: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
-	22, // 57: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
-	47, // [47:58] is the sub-list for method output_type
-	36, // [36:47] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	25, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
+	26, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
+	27, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
+	34, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
+	28, // 6: twinsurge.relay.ReadResponse.signals:type_name -> twinsurge.relay.ReadResponse.SignalsEntry
+	29, // 7: twinsurge.relay.Quotes.refusals:type_name -> twinsurge.relay.Quotes.RefusalsEntry
+	30, // 8: twinsurge.relay.Surveys.surveys:type_name -> twinsurge.relay.Surveys.Survey
+	18, // 9: twinsurge.relay.SnapshotRequest.branches:type_name -> twinsurge.relay.Branch
+	31, // 10: twinsurge.relay.Snapshots.snapshots:type_name -> twinsurge.relay.Snapshots.Snapshot
+	32, // 11: twinsurge.relay.ProgressResponse.ranges:type_name -> twinsurge.relay.ProgressResponse.Progress
+	18, // 12: twinsurge.relay.TailRequest.branch:type_name -> twinsurge.relay.Branch
+	35, // 13: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
+	33, // 14: twinsurge.relay.TailResponse.reports:type_name -> twinsurge.relay.TailResponse.Report
+	18, // 15: twinsurge.relay.TailResponse.branch:type_name -> twinsurge.relay.Branch
+	36, // 16: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
+	37, // 17: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
+	38, // 18: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
+	0,  // 19: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
+	39, // 20: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
+	40, // 21: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
+	41, // 22: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
+	42, // 23: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
+	0,  // 24: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
+	43, // 25: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
+	24, // 26: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
+	0,  // 27: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 28: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 29: twinsurge.relay.Quotes.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 30: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
+	44, // 31: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
+	10, // 32: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
+	0,  // 33: twinsurge.relay.Snapshots.Snapshot.refusal:type_name -> twinsurge.relay.Refusal
+	35, // 34: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
+	44, // 35: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
+	0,  // 36: twinsurge.relay.ProgressResponse.Progress.refusal:type_name -> twinsurge.relay.Refusal
+	44, // 37: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
+	32, // 38: twinsurge.relay.TailResponse.Report.progress:type_name -> twinsurge.relay.ProgressResponse.Progress
+	1,  // 39: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
+	3,  // 40: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
+	7,  // 41: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
+	9,  // 42: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
+	11, // 43: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
+	13, // 44: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
+	15, // 45: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
+	17, // 46: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
+	45, // 47: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	20, // 48: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
+	22, // 49: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
+	2,  // 50: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 51: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
+	8,  // 52: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	10, // 53: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	12, // 54: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
+	14, // 55: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
+	16, // 56: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
+	19, // 57: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
+	46, // 58: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	21, // 59: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
+	23, // 60: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
+	50, // [50:61] is the sub-list for method output_type
+	39, // [39:50] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_relay_relay_proto_init() }
@@ -2275,7 +2425,7 @@ func file_twinsurge_relay_relay_proto_init() {
 	if File_twinsurge_relay_relay_proto != nil {
 		return
 	}
-	file_twinsurge_relay_relay_proto_msgTypes[19].OneofWrappers = []any{
+	file_twinsurge_relay_relay_proto_msgTypes[20].OneofWrappers = []any{
 		(*RecallRequest_At)(nil),
 		(*RecallRequest_List)(nil),
 		(*RecallRequest_Scan)(nil),
@@ -2286,7 +2436,7 @@ func file_twinsurge_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_relay_relay_proto_rawDesc), len(file_twinsurge_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

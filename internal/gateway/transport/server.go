@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"bytes"
 	"crypto/tls"
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
@@ -57,4 +59,18 @@ func (p *Port) clientTLS() *tls.Config {
 		}
 	}
 	return config
+}
+
+// Pace returns a listener that accepts slowly in an overload. Unless TLS hides their requests, readers over REST then wait behind all others.
+func (p *Port) Pace(l net.Listener) net.Listener {
+	if p.clientTLS() != nil {
+		return p.Admission.Pace(l, nil)
+	}
+	return p.Admission.Pace(l, urgent)
+}
+
+// urgent reports whether a connection that begins with these bytes is for anything but a read over REST.
+func urgent(head []byte) bool {
+	_, target, _ := bytes.Cut(head, []byte(" "))
+	return !bytes.HasPrefix(target, []byte("/v1/cells")) && !bytes.HasPrefix(target, []byte("/v1/multipliers"))
 }

@@ -33,7 +33,7 @@ func newPorch(t *testing.T) *porch {
 	if err != nil {
 		t.Fatal(err)
 	}
-	token, _, _ := authority.IssueToken("friend", []security.Scope{security.Read}, "", time.Hour)
+	token, _, _ := authority.IssueToken("friend", []security.Scope{security.Read}, nil, time.Hour)
 	p := &Port{Config: Config{Credentials: credentials, Admission: admission.New(1, 256<<20)}}
 	p.holdings = p.newHoldings()
 	return &porch{Port: p, t: t, token: token}

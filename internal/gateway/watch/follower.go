@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -28,8 +29,8 @@ type Follower struct {
 	wake     chan struct{}
 
 	// These are guarded by the hub's lock.
-	from []event.Millis // by shard: the tail misses nothing of the area after this; zero until it has asked
-	next int            // in the backlog
+	from []feed.Position // by shard: the tail misses nothing of the area after this; zero until it has asked
+	next int             // in the backlog
 	err  error
 
 	positions []position // by range
@@ -46,7 +47,7 @@ type position struct {
 
 func newFollower(h *Hub, area *event.Area, product event.Product) *Follower {
 	f := &Follower{hub: h, area: area, product: product, zones: zonesOf(area), ranges: area.Ranges(product, h.cluster.Partitioner()), wake: make(chan struct{}, 1),
-		touches: make([]bool, h.cluster.Ranges), from: make([]event.Millis, h.cluster.Shards), positions: make([]position, h.cluster.Ranges)}
+		touches: make([]bool, h.cluster.Ranges), from: make([]feed.Position, h.cluster.Shards), positions: make([]position, h.cluster.Ranges)}
 	for _, r := range f.ranges {
 		f.touches[r] = true
 	}
@@ -60,10 +61,10 @@ func (f *Follower) Ready() <-chan struct{} { return f.wake }
 func (f *Follower) Ranges() []event.Range { return f.ranges }
 
 // From returns how far each log must have been read for the snapshot, or nil if a tail has yet to ask for the area.
-func (f *Follower) From() []event.Millis {
+func (f *Follower) From() []feed.Position {
 	f.hub.mu.Lock()
 	defer f.hub.mu.Unlock()
-	if slices.ContainsFunc(f.ranges, func(r event.Range) bool { return f.from[r.LeaseShard(len(f.from))] == 0 }) {
+	if slices.ContainsFunc(f.ranges, func(r event.Range) bool { return f.from[r.LeaseShard(len(f.from))].Closed == 0 }) {
 		return nil
 	}
 	return slices.Clone(f.from)

@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -193,7 +194,7 @@ func (h *Hub) wanted(shard event.Shard) (zones []uint64, waiting newcomers) {
 		for _, zone := range f.zones {
 			zones = append(zones, uint64(zone))
 		}
-		if f.from[shard] == 0 {
+		if f.from[shard].Closed == 0 {
 			waiting.followers = append(waiting.followers, f)
 		}
 	}
@@ -201,8 +202,8 @@ func (h *Hub) wanted(shard event.Shard) (zones []uint64, waiting newcomers) {
 	return slices.Compact(zones), waiting
 }
 
-// welcome tells streams that after a commit time a shard's tail misses nothing of theirs.
-func (h *Hub) welcome(shard event.Shard, waiting newcomers, from event.Millis) {
+// welcome tells streams that after a position a shard's tail misses nothing of theirs.
+func (h *Hub) welcome(shard event.Shard, waiting newcomers, from feed.Position) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.moved[shard] = time.Now()

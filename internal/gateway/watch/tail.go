@@ -36,7 +36,8 @@ type tail struct {
 	shard   event.Shard
 	attempt int // it moves on from a replica that fails or falls silent
 	after   event.Millis
-	movedAt time.Time // when after last did
+	branch  *relaypb.Branch // of the entry at after
+	movedAt time.Time       // when after last did
 	// seen has the commit time of each range's last step from each region. After an override the twin's may come twice.
 	seen map[event.Range][2]event.Millis
 	step board.Step // for its memory
@@ -76,7 +77,7 @@ func (t *tail) run(life context.Context) {
 func (t *tail) poll(life context.Context) (more bool) {
 	defer t.atOnce(life, t.deliverDue)
 	zones, newcomers := t.wanted(t.shard)
-	res := t.logs.Tail(t.attempt, &relaypb.TailRequest{Shard: uint32(t.shard), After: int64(t.after), Zones: zones, ProgressOf: t.reportsWanted(t.shard)})
+	res := t.logs.Tail(t.attempt, &relaypb.TailRequest{Shard: uint32(t.shard), After: int64(t.after), Branch: t.branch, Zones: zones, ProgressOf: t.reportsWanted(t.shard)})
 	t.hearReports(res.GetReports())
 	through := event.Millis(res.GetThrough())
 	if through <= t.after {
@@ -89,8 +90,10 @@ func (t *tail) poll(life context.Context) (more bool) {
 		t.dismiss(life, errLogTrimmed)
 		t.held = nil
 		t.early = nil
+		clear(t.seen)
 	}
-	from := cmp.Or(t.after, through)
+	from := PositionOn(res.Branch, cmp.Or(t.after, through))
+	t.branch = res.Branch
 	t.after, t.movedAt = through, time.Now()
 	if t.held = append(t.held, res); !t.catchingUp() {
 		for _, held := range t.held {
@@ -137,8 +140,19 @@ func (t *tail) deliverDue() {
 
 // History is the part of a *ledger.History that streams read.
 type History interface {
+	feed.Index
 	Extent() feed.Extent
 	Steps(after event.Millis, maxBytes int) (steps []*leasepb.Step, through event.Millis)
+}
+
+// PositionOn returns the position at a commit time in one history of a log.
+func PositionOn(b *relaypb.Branch, closed event.Millis) feed.Position {
+	return feed.Position{Incarnation: b.GetIncarnation(), Closed: closed, Overridden: event.Millis(b.GetOverriddenMs())}
+}
+
+// BranchOf names the history that a position is in.
+func BranchOf(at feed.Position) *relaypb.Branch {
+	return &relaypb.Branch{Incarnation: at.Incarnation, OverriddenMs: int64(at.Overridden)}
 }
 
 // Answer answers a tail from this node's replica of the log.
@@ -147,12 +161,24 @@ func Answer(log History, cluster *settings.Cluster, req *relaypb.TailRequest) *r
 	if req.After == 0 && extent.Dated { // a stream that began here would be given what was published before a crash
 		return new(relaypb.TailResponse)
 	}
-	res := &relaypb.TailResponse{Head: int64(extent.Head.Closed), Through: int64(extent.Head.Closed)}
+	res := &relaypb.TailResponse{Head: int64(extent.Head.Closed), Through: int64(extent.Head.Closed), Branch: BranchOf(extent.Head)}
 	if res.Trimmed = req.After != 0 && event.Millis(req.After) < extent.Trimmed; res.Trimmed || req.After == 0 {
 		return res
 	}
 	steps, through := log.Steps(event.Millis(req.After), maxTailBytes)
+	last, found := log.Next(through - 1)
+	astray := extent.Disowns(log, PositionOn(req.Branch, event.Millis(req.After))) // after Steps, since the log may only just have passed the tail
+	switch {
+	case log.Extent().Generation != extent.Generation, astray && extent.Dated: // it may be this replica that is of a lost history
+		return new(relaypb.TailResponse)
+	case astray:
+		res.Trimmed = true
+		return res
+	case !found && through > event.Millis(req.After): // trimmed meanwhile
+		return new(relaypb.TailResponse)
+	}
 	res.Through = int64(through)
+	res.Branch = BranchOf(last)
 	wanted := map[event.Cell]bool{}
 	for _, zone := range req.Zones {
 		wanted[event.Cell(zone)] = true

@@ -56,6 +56,10 @@ type replica feed.Extent
 
 func (r replica) Extent() feed.Extent { return feed.Extent(r) }
 
+func (replica) Next(after event.Millis) (feed.Position, bool) {
+	return feed.Position{Closed: after + 1}, true
+}
+
 func (r replica) Steps(event.Millis, int) ([]*leasepb.Step, event.Millis) { return nil, r.Head.Closed }
 
 // Its head is where its disk left off, and what lies beyond was published before the stream opened.
@@ -74,6 +78,10 @@ type stepsLog []*leasepb.Step
 
 func (l stepsLog) Extent() feed.Extent {
 	return feed.Extent{Head: feed.Position{Closed: event.Millis(len(l) + 1)}}
+}
+
+func (stepsLog) Next(after event.Millis) (feed.Position, bool) {
+	return feed.Position{Closed: after + 1}, true
 }
 
 func (l stepsLog) Steps(after event.Millis, _ int) ([]*leasepb.Step, event.Millis) {

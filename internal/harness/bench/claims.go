@@ -76,8 +76,13 @@ func (r *run) takeClaims(ctx context.Context) error {
 	var claims [2]recount.Claims
 	reads, ctx := errgroup.WithContext(ctx)
 	for region := range event.Region(2) {
-		reads.Go(func() error { return r.readChecked(ctx, region, level, &claims[region]) })
-		reads.Go(func() error { return r.sumAll(ctx, region, level, &claims[region]) })
+		reads.Go(func() error {
+			// readChecked goes first, and waits out any backlog. Polling by scans would take the cores that a drain needs.
+			if err := r.readChecked(ctx, region, level, &claims[region]); err != nil {
+				return err
+			}
+			return r.sumAll(ctx, region, level, &claims[region])
+		})
 	}
 	if err := reads.Wait(); err != nil {
 		return err

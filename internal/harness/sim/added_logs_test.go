@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/health"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -71,21 +73,26 @@ func greetsAs(matches func(*shardpb.Pairing) bool) func(any) bool {
 	}
 }
 
+// growUntil orders three logs, and returns as soon as a matching message is sent.
+func (r *run) growUntil(matches func(msg any) bool) {
+	reached := false
+	r.Network.Lose = func(msg any) bool {
+		reached = reached || matches(msg)
+		return false
+	}
+	r.growTo(3)
+	for deadline := r.Elapsed() + timing.Gone; !reached; r.pass(ms) {
+		if r.Elapsed() > deadline {
+			r.fail(errors.New("the step was not reached"))
+		}
+	}
+}
+
 // atEachStepOfGrowth plays a script from the moment at which each step's message is sent.
 func atEachStepOfGrowth(t *testing.T, script func(r *run, g *region)) {
 	for seed, step := range growthSteps {
 		err := playScenario(t, uint64(seed), growable, func(r *run, _, _ *region) {
-			reached := false
-			r.Network.Lose = func(msg any) bool {
-				reached = reached || step.matches(msg)
-				return false
-			}
-			r.growTo(3)
-			for deadline := r.Elapsed() + timing.Gone; !reached; r.pass(ms) {
-				if r.Elapsed() > deadline {
-					r.fail(errors.New("the step was not reached"))
-				}
-			}
+			r.growUntil(step.matches)
 			script(r, r.regions[seed%2])
 			r.useAddedLogs()
 		})
@@ -108,6 +115,57 @@ func TestACutDuringGrowthHoldsNoRegionsOwnWatermarkBack(t *testing.T) {
 		}
 		r.fail(r.unpriced())
 	})
+}
+
+// unready says which node would fail /readyz for its logs or ranges.
+func (r *run) unready() error {
+	for _, n := range r.nodes() {
+		for _, s := range n.shards() {
+			if err := health.Unready(s, n.view.Local, r.Now()); err != nil {
+				return fmt.Errorf("%s: %w", n.Name, err)
+			}
+		}
+		if !n.State.Ready() {
+			return fmt.Errorf("%s: the ranges are %v", n.Name, n.ranges())
+		}
+	}
+	return nil
+}
+
+// mistakenForAnOutage says which region's status has more to complain of than a cut, or which range has lost a watermark.
+func (r *run) mistakenForAnOutage() error {
+	for _, g := range r.regions {
+		status := g.status()
+		if status.Verdict == "unavailable" || strings.Contains(fmt.Sprint(status.Problems), "no multipliers") {
+			return fmt.Errorf("%v is %s: %v", g.id, status.Verdict, status.Problems)
+		}
+	}
+	for _, n := range r.nodes() {
+		for _, c := range n.ranges() {
+			if c.State == "serving" && min(c.Watermarks.East, c.Watermarks.West) <= 1 {
+				return fmt.Errorf("range %d on %s has the watermarks %v", c.Range, n.Name, c.Watermarks)
+			}
+		}
+	}
+	return nil
+}
+
+// cutAndCrash crashes some nodes in a cut. A range that then loads has only its checkpoint to go by.
+func (r *run) cutAndCrash(nodes ...*server) {
+	defer cutRegions(r.regions[0], 0)()
+	r.pass(time.Second)
+	r.expect(time.Second, r.unready) // a leader may be handing over
+	r.pass(5 * time.Second)
+	for _, n := range nodes {
+		n.Kill()
+		r.After(time.Second, n.hold())
+	}
+	r.pass(8 * time.Second)
+	r.expect(time.Second, func() error { return errors.Join(r.unready(), r.mistakenForAnOutage()) })
+}
+
+func TestNodesAreReadyInACutThatCatchesALogHalfAdded(t *testing.T) {
+	atEachStepOfGrowth(t, func(r *run, _ *region) { r.cutAndCrash(r.regions[0].nodes[1], r.regions[1].nodes[0]) })
 }
 
 func TestGrowthGoesOnAfterBothRegionsLosePower(t *testing.T) {
@@ -207,6 +265,17 @@ func TestABackupFromBeforeGrowthIsRestoredAndGrowsAgain(t *testing.T) {
 	})
 }
 
+// JUDGE-15
+func TestSendersOfLogsThatARestoreTookBackAreAnsweredOnceTheTotalIsSetAgain(t *testing.T) {
+	scenario(t, 1, func(s *shape) { growable(s); s.cluster.MaxAge = time.Hour }, func(r *run, east, _ *region) {
+		r.After(time.Second, func() { r.growTo(3) })
+		if east.restoreAfter(5*time.Second) == nil || r.clients.spread != 3 {
+			r.fail(errors.New("no growing cluster was restored"))
+		}
+		r.pass(2 * time.Second)
+	})
+}
+
 // No other node has the added logs, so that disk's would win them, and no range could go on from there.
 func TestADiskFromAfterTheBackupBringsNoAddedLogBack(t *testing.T) {
 	trimming := func(s *shape) {
@@ -251,17 +320,37 @@ func TestAnAddedLogOutlivesAFounderThatNeverStartedIt(t *testing.T) {
 	})
 }
 
-// An added log may be counted before it has merged anything of its twin's.
+func isFirstShipment(msg any) bool {
+	shipment, _ := msg.(*shardpb.Shipment)
+	return shipment.GetThrough() != 0 && shipment.After == 0
+}
+
+func TestRangesKeepTheirWatermarksInACutBeforeAnAddedLogsFirstShipment(t *testing.T) {
+	scenario(t, 1, growable, func(r *run, east, _ *region) {
+		r.Network.Lose = func(msg any) bool {
+			_, detour := msg.(*shardpb.Detour)
+			return detour || isFirstShipment(msg)
+		}
+		r.beginGrowth()
+		r.pass(4 * time.Second)
+		if !slices.ContainsFunc(east.shards(), func(s *apiv1.ShardStatus) bool { return s.Pairing == "paired" && s.TwinClosedMs == 0 }) {
+			r.fail(fmt.Errorf("no open log lacks its twin's first entry: %v", east.shards()))
+		}
+		r.cutAndCrash(east.find(east.plan.Ranges[0].Replicas[0]))
+		r.Network.Lose = nil
+		r.useAddedLogs()
+	})
+}
+
 func TestNoWatermarkGoesBackAsLogsAreAdded(t *testing.T) {
 	scenario(t, 2, growable, func(r *run, _, _ *region) {
-		r.Network.Lose = func(msg any) bool {
-			shipment, _ := msg.(*shardpb.Shipment)
-			pairing := shipment.GetGreeting().GetPairing()
-			return shipment.GetThrough() != 0 && shipment.After == 0 && pairing.GetCountedLife() == 0
-		}
+		r.Network.Lose = isFirstShipment
 		r.growTo(3)
 		last := map[*server]event.Millis{}
-		for range 400 {
+		for step := range 800 {
+			if step == 400 { // no log is counted until then
+				r.Network.Lose = nil
+			}
 			r.pass(20 * ms)
 			for _, n := range r.nodes() {
 				if read, ok := r.readCell(n, r.clients.cells[0], r.Now().Second()); ok && read.Watermarks.Least() < last[n] {
@@ -271,7 +360,6 @@ func TestNoWatermarkGoesBackAsLogsAreAdded(t *testing.T) {
 				}
 			}
 		}
-		r.Network.Lose = nil
 		r.useAddedLogs()
 	})
 }
@@ -314,5 +402,29 @@ func TestAnAddedLogThatIsRefusedWhilePairingPairsAgain(t *testing.T) {
 		r.Network.Lose = nil
 		r.pass(time.Second)
 		r.useAddedLogs()
+	})
+}
+
+// JUDGE-13. The east's order to start over reaches no log. The west is then refused, and added logs wait for its rebuild.
+func TestARegionIsRebuiltFromATwinWhoseOrderToStartOverWasLost(t *testing.T) {
+	scenario(t, 1, growable, func(r *run, east, west *region) {
+		west.spared = true
+		r.Network.Lose = func(msg any) bool {
+			_, detour := msg.(*shardpb.Detour)
+			m, greets := msg.(interface{ GetGreeting() *shardpb.Greeting })
+			return detour || greets && m.GetGreeting().GetPairing().GetPhase() == shardpb.Phase_PHASE_PAIRING
+		}
+		r.beginGrowth()
+		survivor := west.leader()
+		survivor.Kill()
+		r.pass(3 * time.Second)
+		startOthers := survivor.goOnAlone()
+		survivor.start()
+		r.pass(8 * time.Second)
+		startEmpty(slices.DeleteFunc(west.present(), func(n *server) bool { return n == survivor }))
+		startOthers()
+		r.Network.Lose = nil
+		east.established = false // as startOver leaves it
+		west.spared = false
 	})
 }

@@ -318,12 +318,17 @@ func TestASurgeIsConfirmedByWayOfAFollowerOfTheCaps(t *testing.T) {
 
 // No clock in the region shows the pause, which begins before the holder has heard of the cap. It was raising the price.
 func TestARegionThatWasPausedJustAfterACapGivesNoPriceAboveIt(t *testing.T) {
-	for shards := 1; shards <= 2; shards++ {
+	for variant := range 4 {
+		shards, stalled := 1+variant%2, variant >= 2
 		steered(t, func(s *shape) { calmRegions(3*shards, 12)(s); s.cluster.Shards, s.pauses = shards, true }, func(r *run, east *region, cells []event.Cell) {
 			cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return int(east.rangeOf(c).LeaseShard(shards)) == shards-1 })]
 			r.crowd(east, cell, event.RideRequest)
 			r.pass(2 * time.Second)
 			holder := east.holderOf(cell)
+			if stalled { // so that the holder surely has a confirmation from before the cap, and no word of the cap
+				r.askEveryNode(cell, 500*ms)
+				holder.Stall(actor.State, 9*time.Second)
+			}
 			east.acknowledge(capOrder(1))
 			due := r.Now() + timing.Partial
 			for _, n := range east.nodes {

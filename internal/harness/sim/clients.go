@@ -30,6 +30,8 @@ type clients struct {
 	signals int  // that they know to be declared
 	careful bool // they reuse no identity
 	closing bool
+
+	spreadTakenBack bool // by the restore of a backup whose plan had fewer shards
 }
 
 // source is a sender, and all that it has ever made.

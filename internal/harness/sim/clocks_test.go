@@ -176,6 +176,25 @@ func TestARegionThatRanAheadRefusesAndIsCuredByARebuild(t *testing.T) {
 	})
 }
 
+// JUDGE-12
+func TestARegionThatRanAheadIsRebuiltFromATwinThatWasOverridden(t *testing.T) {
+	withASurge(t, 1, func(r *run, g *region) {
+		r.shape.wildClocks = true // so that the operator attends to clocks
+		survivor := g.twin().leader()
+		startOthers := survivor.goOnAlone()
+		r.pass(10 * time.Second)
+		startOthers()
+		r.await(r.unhealthy)
+		r.pass(15 * time.Second)
+		r.await(r.unhealthy)
+		g.runAhead(8 * time.Hour)
+		g.restartWithClocksMoved(-8 * time.Hour)
+		r.pass(10 * time.Second)
+		r.expect(time.Minute, r.unhealthy)
+		g.expectTimely()
+	})
+}
+
 // ownWatermark reads the region's, at the crowded cell.
 func (g *region) ownWatermark() (mark event.Millis) {
 	r := g.run

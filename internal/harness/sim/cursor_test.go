@@ -48,12 +48,15 @@ func readAcrossARebuild(ahead time.Duration, want error) func(r *run, g, _ *regi
 		r.crowd(g, cells[0], event.RideRequest)
 		r.pass(max(time.Duration(paused.page.Next[g.id]-r.Now())*ms, 5*time.Second))
 		r.fail(fresh.readOn(g, cells[0]))
-		err := paused.readOn(g, cells[0])
-		missed := slices.DeleteFunc(fresh.records, func(a history.Record) bool {
-			return slices.ContainsFunc(paused.records, func(b history.Record) bool { return a.Cell == b.Cell && sameRecord(a, b) })
-		})
-		if !errors.Is(err, want) || err == nil && len(missed) > 0 {
-			r.fail(fmt.Errorf("the cursor passed over %d records, with the error %v", len(missed), err))
+		termless := rangeReader{history.Page{Next: paused.page.Next}, slices.Clone(paused.records)}
+		for _, paused := range []rangeReader{paused, termless} {
+			err := paused.readOn(g, cells[0])
+			missed := slices.DeleteFunc(slices.Clone(fresh.records), func(a history.Record) bool {
+				return slices.ContainsFunc(paused.records, func(b history.Record) bool { return a.Cell == b.Cell && sameRecord(a, b) })
+			})
+			if !errors.Is(err, want) || err == nil && len(missed) > 0 {
+				r.fail(fmt.Errorf("the cursor passed over %d records, with the error %v", len(missed), err))
+			}
 		}
 	}
 }

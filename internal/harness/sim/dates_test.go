@@ -486,3 +486,18 @@ func TestAWokenHolderGivesNoPriceThatAStepHasReplaced(t *testing.T) {
 		})
 	}
 }
+
+// A paused voter gives no reading, so its clock counts as wrong from the moment that it wakes, and no sooner.
+func TestASpellBeginsAsTheSecondPausedMachineWakes(t *testing.T) {
+	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, _ []event.Cell) {
+		const first, second = 1500 * ms, 2003 * ms
+		east.nodes[0].pauseWithClocks(first)
+		r.pass(first)
+		wakes := r.Now() + event.Millis(second/ms)
+		east.nodes[1].pauseWithClocks(second)
+		r.pass(10 * time.Second)
+		if east.inSpell(wakes-1) || !east.inSpell(wakes) {
+			r.fail(fmt.Errorf("the second machine woke at %d, and the spells are %v", wakes, east.spells))
+		}
+	})
+}

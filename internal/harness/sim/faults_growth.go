@@ -44,6 +44,14 @@ func (r *run) growTo(shards int) {
 	}, func() { r.storm.unfinished-- })
 }
 
+// regrow sets the total again, as the guide says, if a restore has taken back logs that senders use.
+func (r *run) regrow() {
+	if r.clients.spreadTakenBack && max(r.regions[0].openShards(), r.regions[1].openShards()) < r.clients.spread {
+		r.growTo(r.clients.spread)
+		r.settle()
+	}
+}
+
 // openShards returns how many logs the region's routes show to clients.
 func (g *region) openShards() int {
 	if g.plan == nil {

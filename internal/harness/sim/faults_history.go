@@ -61,6 +61,7 @@ func (g *region) restoreAfter(d time.Duration) map[*server]diskCopy {
 	forget(r.Elapsed())
 	r.prices = r.prices.Restored(zone.RestoreTermAt(r.Now()))
 	g.plan, g.plans, g.seat = plans[len(plans)-1], slices.Clip(plans), nil
+	r.clients.spreadTakenBack = r.clients.spreadTakenBack || len(g.plan.Shards) < r.clients.spread
 	g.incarnation, g.restored, g.copied = g.incarnation+1, true, 0
 	for _, either := range r.regions {
 		either.noteLoss(crossed[either.id])

@@ -117,7 +117,10 @@ func freeze(g *region, d time.Duration) func() {
 func (n *server) pauseWithClocks(d time.Duration) {
 	n.region.run.paused = true
 	n.Suspend(d)
-	n.region.run.After(d, func() { n.ClockError -= d })
+	n.region.run.After(d, func() {
+		n.ClockError -= d
+		n.region.noteClocks()
+	})
 	n.region.run.After(d+5*time.Second, func() { n.ClockError += d })
 }
 

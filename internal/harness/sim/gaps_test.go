@@ -43,7 +43,7 @@ func (g *region) scanFrom(cursor history.Cursor, cell event.Cell) (records []his
 	g.run.fail(err)
 	page := history.Page{More: true, Next: cursor}
 	for page.More {
-		page, err = v.Next(history.Query{After: page.Next, To: math.MaxInt64, Limit: 100})
+		page, err = v.Next(history.Query{After: page.Next, Trail: page.Trail, To: math.MaxInt64, Limit: 100})
 		g.run.fail(err)
 		records = append(records, page.Records...)
 	}
@@ -68,6 +68,71 @@ func TestAGapHoldsTheAcksOfALostRegionThatRanAheadUnheard(t *testing.T) {
 		r.pass(by)
 		if mark := g.ownWatermark(); mark < lost.Commit() {
 			r.fail(fmt.Errorf("the watermark %d has not passed the ack at %d", mark, lost.Commit()))
+		}
+	})
+}
+
+// A climb never crosses the link. Its log's disks and its range's processes are lost together, before the next checkpoint.
+func TestPricesThatNoDiskKeptAreInADeclaredGap(t *testing.T) {
+	scenario(t, 2, func(s *shape) {
+		slowClimbs(7)(s)
+		s.cluster.Ranges = 32
+		s.checkpointEvery = time.Minute
+	}, func(r *run, east, west *region) {
+		cells, release := east.holdStill()
+		cell, holders, log := east.apartFromTheLog(cells)
+		east.spared = true
+		heal := cutRegions(east, 0)
+		r.crowd(east, cell, event.RideRequest)
+		r.pass(time.Second)
+		log[0].Kill()
+		r.pass(3 * time.Second)
+		given := east.scanned(cell, event.East)
+		for _, n := range holders {
+			n.Kill()
+		}
+		east.goOnFrom(log, log[0])
+		startEmpty(log[1:])
+		for _, n := range holders {
+			n.start()
+		}
+
+		// watch holds every replica's scan to its watermark, and returns the regions that have declared a price lost.
+		watch := func(span time.Duration) (declared [2]bool) {
+			for end := r.Elapsed() + span; r.Elapsed() < end; r.pass(100 * ms) {
+				for _, n := range r.nodes() {
+					if !n.Running() {
+						continue
+					}
+					v, watermarks, err := n.Prices.PriceHistory(east.rangeOf(cell))
+					if err != nil {
+						continue
+					}
+					held := n.scanned(cell, event.East)
+					for _, p := range given {
+						covers := func(g *apiv1.Gap) bool {
+							return g.Region == "east" && g.AfterMs < int64(p.Commit) && int64(p.Commit) <= g.ThroughMs
+						}
+						switch {
+						case slices.Contains(held, p) || watermarks[event.East] < p.Commit:
+						case slices.ContainsFunc(v.Scope.Gaps, covers):
+							declared[n.region.id] = true
+						default:
+							r.fail(fmt.Errorf("%s lacks %+v, at the watermarks %v and with the gaps %v", n.Name, p, watermarks, v.Scope.Gaps))
+						}
+					}
+				}
+			}
+			return declared
+		}
+		watch(40 * time.Second)
+		heal()
+		east.spared = false
+		release()
+		watch(30 * time.Second)
+		r.await(r.unhealthy)
+		if declared := watch(time.Second); declared != [2]bool{true, true} {
+			r.fail(fmt.Errorf("by region, a lost price was in a gap: %v", declared))
 		}
 	})
 }

@@ -167,7 +167,7 @@ func (n *server) scanned(cell event.Cell, by event.Region) (records []history.Re
 	v, _, err := n.Prices.PriceHistory(g.rangeOf(cell))
 	g.run.fail(err)
 	for page := (history.Page{More: true}); page.More; {
-		page, err = v.Next(history.Query{After: page.Next, To: math.MaxInt64, Limit: 3})
+		page, err = v.Next(history.Query{After: page.Next, Trail: page.Trail, To: math.MaxInt64, Limit: 3})
 		g.run.fail(err)
 		records = append(records, page.Records...)
 	}

@@ -56,7 +56,7 @@ func (r *run) expectHistoryToEndAtThePrice(owner *region, cell event.Cell) {
 		listed, _ := v.Between(cell, 1, r.Now(), 1000)
 		var scanned []history.Record
 		for page := (history.Page{More: true}); page.More; {
-			page, _ = v.Next(history.Query{After: page.Next, To: math.MaxInt64, Limit: 1000})
+			page, _ = v.Next(history.Query{After: page.Next, Trail: page.Trail, To: math.MaxInt64, Limit: 1000})
 			scanned = append(scanned, slices.DeleteFunc(page.Records, func(p history.Record) bool { return p.Cell != cell })...)
 		}
 		for _, records := range [][]history.Record{listed, scanned} {

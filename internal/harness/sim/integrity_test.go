@@ -346,10 +346,17 @@ func (n *server) saveDormantLife(cell event.Cell) {
 	r.pass(time.Second)
 	n.maxUnsaved = 4 << 10
 	n.start()
+	var loadedBytes uint64
 	r.await(func() error {
 		r.readCell(n, cell, r.Now().Second()) // a few events are counted only once they are read
 		saved := func(c *apiv1.RangeCopy) bool {
-			return event.Range(c.Range) == r.shape.cluster.RangeOf(cell) && c.CheckpointWrittenBytes > 0
+			if event.Range(c.Range) != r.shape.cluster.RangeOf(cell) {
+				return false
+			}
+			if loadedBytes == 0 {
+				loadedBytes = c.CheckpointBytes
+			}
+			return c.CheckpointWrittenBytes > 0 || c.CheckpointBytes > loadedBytes // a second checkpoint may have written nothing since
 		}
 		if !slices.ContainsFunc(n.ranges(), saved) {
 			return errors.New("the range has not saved the dormant life")

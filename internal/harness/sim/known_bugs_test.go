@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -10,9 +11,14 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -45,6 +51,72 @@ func TestACellBesideARangeThatIsDownInBothRegionsStaysFreshAsSmoothingBegins(t *
 			r.fail(fmt.Errorf("a price was %d ms old, or refused for as long", oldest))
 		}
 	})
+}
+
+// As TestRangesKeepTheirWatermarksInACutBeforeAnAddedLogsFirstShipment, but both regions lose power, so the added twins can't exchange.
+func TestRangesKeepTheirWatermarksInAPowerCutBeforeAnAddedLogsFirstShipment(t *testing.T) {
+	showBug(t, "LOG-50", "has the watermarks", growable, func(r *run, east, _ *region) {
+		r.Network.Lose = func(msg any) bool {
+			_, detour := msg.(*shardpb.Detour)
+			return detour || isFirstShipment(msg)
+		}
+		r.beginGrowth()
+		r.pass(4 * time.Second)
+		for _, n := range r.nodes() {
+			n.Reboot()
+			r.After(time.Second, n.hold())
+		}
+		r.pass(4 * time.Second)
+		heal := cutRegions(east, 0)
+		r.pass(6 * time.Second)
+		crashed := east.find(east.plan.Ranges[0].Replicas[0])
+		crashed.Kill()
+		r.After(time.Second, crashed.hold())
+		r.pass(8 * time.Second)
+		for _, n := range r.nodes() {
+			for _, c := range n.ranges() {
+				if c.State == "serving" && min(c.Watermarks.East, c.Watermarks.West) <= 1 {
+					r.fail(fmt.Errorf("range %d on %s has the watermarks %v", c.Range, n.Name, c.Watermarks))
+				}
+			}
+		}
+		heal()
+		r.Network.Lose = nil
+		r.useAddedLogs()
+	})
+}
+
+func TestAMovingPriceStaysFreshThoughEveryDiskIsSlow(t *testing.T) {
+	slow := func(s *shape) {
+		calmRegions(3, 1)(s)
+		s.disk = 400 * ms
+	}
+	showBug(t, "PRICE-35", "a price was", slow, func(_ *run, east, _ *region) { east.expectAMovingPriceFresh(func() {}) })
+}
+
+// As TestAPublisherThatIsShortOfCPULosesItsPrices, but no node can relieve the publisher. Each counts for a sixth of the time.
+func TestAMovingPriceStaysFreshThoughEveryNodeIsShortOfCPU(t *testing.T) {
+	showBug(t, "STATE-46", "a price was", calmRegions(3, 1), func(_ *run, east, _ *region) {
+		east.expectAMovingPriceFresh(func() {
+			for _, n := range east.nodes {
+				n.Stall(actor.State, 1700*ms)
+			}
+		})
+	})
+}
+
+// expectAMovingPriceFresh watches a price for 20 s, and calls disturb about every 2 s.
+func (g *region) expectAMovingPriceFresh(disturb func()) {
+	g.run.prices = audit.NewPrices(1000) // the policy has larger steps than the default
+	cells, release := g.holdStill()
+	defer release()
+	g.climbSlowly(cells[0])
+	for range 10 {
+		disturb()
+		if _, price, windows, wait := g.worstAges(cells[0], 2030*ms); price >= timing.Partial {
+			g.run.fail(fmt.Errorf("a price was %d ms old and windows %d ms, and none was given for %d ms", price, windows, wait))
+		}
+	}
 }
 
 // calmRegions have right clocks, a sound network, the default lease, and hardly any events but the script's.
@@ -93,4 +165,87 @@ func (g *region) copyDisks() (putBack func()) {
 		}
 		g.watchHistory(15 * time.Second)
 	}
+}
+
+// The frozen nodes held no election, so the override doesn't give way to their log, which the twin still takes for the right one.
+func TestARebuildBesideASecondHistoryLeavesTheRegionServing(t *testing.T) {
+	showBug(t, "LOG-56", "^the rebuild has left the east without a log$", func(s *shape) { calmRegions(3, 2)(s); s.sendEvery = 100 * ms }, func(r *run, east, _ *region) {
+		survivor, heal := east.overrideApart()
+		heal()
+		r.pass(5 * time.Second)
+		serves := func(s *apiv1.ShardStatus) bool { return s.Role == "leader" && s.Pairing == "paired" && s.Dormant == "" }
+		if status := east.status(); len(status.Shards[0].LaterHistoryOn) == 0 || !slices.ContainsFunc(east.shards(), serves) {
+			r.fail(fmt.Errorf("no log serves beside a second history: %v", east.shards()))
+		}
+		for range 60 {
+			east.attendRebuild()
+			r.pass(time.Second)
+		}
+		served := slices.ContainsFunc(east.shards(), serves)
+		survivor.restore(diskCopy{})
+		survivor.start()
+		east.unattended = false
+		if r.converge(); !served {
+			_, _, lost := r.ledger.Check()
+			r.fail(errors.Join(lost, errors.New("the rebuild has left the east without a log")))
+		}
+	})
+}
+
+// The later disk's checkpoints have positions in the added logs, so none that is made without those logs replaces them.
+func TestARebuildEndsThoughALaterDiskHasCheckpointsOfAddedLogs(t *testing.T) {
+	showBug(t, "LOG-52", "is still being refilled", func(s *shape) {
+		growable(s)
+		trimmedLogs(3)(s)
+	}, func(r *run, east, west *region) {
+		r.pass(5 * time.Second)
+		r.After(time.Second, func() { r.growTo(3) })
+		later := east.restoreAfter(10 * time.Second)
+		west.spared = true
+		r.pass(5 * time.Second)
+		n := east.nodes[0]
+		east.bad = n
+		n.restore(later[n])
+		n.start()
+		r.pass(time.Second)
+		// At first the west hears of checkpoints only from nodes that have the later disk's.
+		r.Network.Lose = func(msg any) bool {
+			answer, offers := msg.(*checkpointpb.Offers)
+			return offers && !slices.ContainsFunc(answer.Offers, func(o *checkpointpb.Offers_Offer) bool { return len(o.Manifest.Positions) == 3 })
+		}
+		west.spared = false
+		r.pass(15 * time.Second)
+		r.Network.Lose = nil
+		r.pass(45 * time.Second)
+		if west.status().Shards[0].Pairing == "rebuilding" {
+			r.fail(errors.New("the west is still being refilled"))
+		}
+	})
+}
+
+// As TestAForgottenCopyOfARangeReplacesThoseOfAnotherHistory, but the plan makes keepers of the nodes with the good copies.
+func TestKeepersHoldOnToTheirCheckpointsBesideThoseOfAnotherHistory(t *testing.T) {
+	showBug(t, "LOG-57", "^no node serves the range", trimmedLogs(5), func(r *run, east, west *region) {
+		later := east.restoreAfter(5 * time.Second)
+		east.unattended = true
+		west.unattended = true
+		holders := east.plan.Holders(0)
+		others := slices.DeleteFunc(east.present(), func(n *server) bool { return slices.Contains(holders, n.Name) })
+		r.pass(3 * time.Second)
+		r.await(east.leaderless)
+		r.pass(3 * time.Second)
+		east.bad = east.find(holders[2])
+		east.bad.restore(later[east.bad])
+		east.bad.start()
+		r.pass(time.Second)
+		next := east.plan.Successor()
+		next.Ranges[0] = plan.Range{Replicas: []string{others[0].Name, others[1].Name}, Keepers: holders, Goal: []string{others[0].Name, others[1].Name, holders[2]}}
+		east.adopt(next)
+		r.pass(time.Minute)
+		if copies := east.status().Ranges[0].Copies; !slices.ContainsFunc(copies, func(c *apiv1.RangeCopy) bool { return c.State == "serving" }) {
+			r.fail(fmt.Errorf("no node serves the range: %v", copies))
+		}
+		east.unattended = false
+		west.unattended = false
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 )
 
 // trimmedLogs has logs that go on only from recent checkpoints.
@@ -117,6 +118,46 @@ func (g *region) holdersApartFromTheLog() []*server {
 		}
 	}
 	panic("every range shares two nodes with the log")
+}
+
+// After a restore, a plan forgets a range's replicas once its keeper has returned on a later disk. The listed nodes copy that
+// disk's checkpoint, which the log refuses. Those that it goes on from are earlier, and on the forgotten nodes.
+func TestAForgottenCopyOfARangeReplacesThoseOfAnotherHistory(t *testing.T) {
+	for _, passive := range []bool{false, true} {
+		scenario(t, 1, func(s *shape) { trimmedLogs(5)(s); s.passive = passive }, func(r *run, east, west *region) {
+			later := east.restoreAfter(5 * time.Second)
+			east.unattended = true
+			west.unattended = true
+			r.pass(3 * time.Second)
+			r.await(east.leaderless)
+			r.pass(3 * time.Second)
+			holders := east.plan.Holders(0)
+			others := slices.DeleteFunc(east.present(), func(n *server) bool { return slices.Contains(holders, n.Name) })
+			keeper := east.find(holders[2])
+			east.bad = keeper
+			keeper.restore(later[keeper])
+			keeper.start()
+			r.pass(time.Second)
+			next := east.plan.Successor()
+			next.Ranges[0] = plan.Range{Replicas: []string{others[0].Name, others[1].Name}, Keepers: holders[2:]}
+			east.adopt(next)
+			refused := false
+			for range 300 {
+				r.pass(50 * ms)
+				status := east.status()
+				refused = refused || slices.ContainsFunc(status.Ranges[0].Copies, (*apiv1.RangeCopy).GetCheckpointLost)
+				if east.advises("region rebuild") == nil {
+					r.fail(fmt.Errorf("status gives up a range that a node still has: %v", status.Ranges[0]))
+				}
+			}
+			copies := east.status().Ranges[0].Copies
+			if !refused || !slices.ContainsFunc(copies, func(c *apiv1.RangeCopy) bool { return c.State == "serving" }) {
+				r.fail(fmt.Errorf("the log refused the listed copies: %v, and the range now has %v", refused, copies))
+			}
+			east.unattended = false
+			west.unattended = false
+		})
+	}
 }
 
 // The later disk's log wins, and has been trimmed past the backup's checkpoints. So the other two disks are the old ones.

@@ -23,6 +23,7 @@ func slowClimbsUnwitnessed(s *shape) { slowClimbs(3)(s); s.witness = false }
 type follower struct {
 	cell    event.Cell
 	cursor  history.Cursor
+	trail   history.Trail
 	records []history.Record
 }
 
@@ -36,8 +37,9 @@ func (f *follower) follow(g *region, d time.Duration) {
 			}
 			r.readHistory(n, f.cell)
 			if v, _, err := n.Prices.PriceHistory(g.rangeOf(f.cell)); err == nil && !v.Lacking {
-				if page, err := v.Next(history.Query{After: f.cursor, To: math.MaxInt64, Limit: 1000}); err == nil {
+				if page, err := v.Next(history.Query{After: f.cursor, Trail: f.trail, To: math.MaxInt64, Limit: 1000}); err == nil {
 					f.cursor, f.records = page.Next, append(f.records, page.Records...)
+					f.trail = page.Trail
 				}
 			}
 		}

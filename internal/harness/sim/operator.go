@@ -414,8 +414,16 @@ func takeOverByMistake(g *region, _ time.Duration) func() {
 
 // loseRegion wipes every disk of g. The operator rebuilds it when status says so.
 func loseRegion(g *region, d time.Duration) func() {
+	if g.twin().forfeited {
+		return nil
+	}
+	return wipeRegion(g, d)
+}
+
+// wipeRegion is loseRegion even if the twin has given entries up.
+func wipeRegion(g *region, d time.Duration) func() {
 	r := g.run
-	if r.storm.takingOver || !g.twin().established || g.twin().forfeited {
+	if r.storm.takingOver || !g.twin().established {
 		return nil
 	}
 	r.ledger.LoseRegion(g.id, r.Elapsed())

@@ -127,7 +127,7 @@ func (g *region) attendClocks() {
 	if twin.closed()-r.Now() > timing.Ahead || !twin.established {
 		r.outOfTime, r.Reached["no sound twin for a region that ran ahead"] = true, 1
 	} else if r.excuses.Grant("wipe_after_wrong_clocks", twin.leader() != nil && !r.storm.takingOver) {
-		r.strike(fault{"wipe after wrong clocks", loseRegion}, g, time.Second)
+		r.strike(fault{"wipe after wrong clocks", wipeRegion}, g, time.Second)
 	}
 }
 
@@ -140,12 +140,20 @@ func (g *region) aheadBy() (most time.Duration) {
 
 func (g *region) startOver() {
 	g.order(drainOrder, func(err error) {
-		if g.wipeIfTold(err); err == nil && g.twin().established {
+		if g.wipeIfTold(err); err == nil && (g.twin().established || g.twin().neverStartedOver()) {
 			g.run.Reached["region started over"] = 1
 			g.established, g.startedOver, g.unsureUntil = false, true, g.run.Elapsed()+orderTimeout+g.run.shape.weather.StraggleFor
 			g.order(startOverOrder, func(error) {})
 		}
 	})
+}
+
+// neverStartedOver reports whether status shows that an order to start over came to nothing.
+// Such a region is not healthy, and so not established again, while added logs wait for its twin's rebuild.
+func (g *region) neverStartedOver() bool {
+	emptied := func(s *apiv1.ShardStatus) bool { return s.Refilled || s.Pairing != "paired" }
+	shards := g.status().GetShards()
+	return !g.forfeited && g.run.Elapsed() > g.unsureUntil && shards != nil && len(shards) < len(g.plan.Shards) && !slices.ContainsFunc(shards, emptied)
 }
 
 // wipeIfTold is for a region that an override has taken back to before it started over.

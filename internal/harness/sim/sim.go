@@ -233,6 +233,7 @@ func (r *run) converge() {
 	if r.settle(); r.outOfTime {
 		return
 	}
+	r.regrow()
 	r.clients.closing = true
 	r.await(r.unanswered)
 	// An attempt that was never answered may have been stored up to now.

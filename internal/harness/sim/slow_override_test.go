@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
@@ -43,6 +44,61 @@ func TestASurvivorWithASlowClockChangesNoWholeHistory(t *testing.T) {
 			if after, _ := view.Between(w.cell, 0, whole, math.MaxInt); !slices.EqualFunc(before, after, sameRecord) {
 				r.fail(fmt.Errorf("the history up to %d was called whole with %+v, and now has %+v", whole, before, after))
 			}
+		})
+	}
+}
+
+// The range's replicas have prices that the survivor lacks, and its slow clock dates the override before them. No event is lost.
+// The log hears the replicas only once it has been trimmed, and perhaps overridden again.
+func TestPricesThatASlowSurvivorLostAreReported(t *testing.T) {
+	for _, again := range []string{"never", "while dormant", "once admitted"} {
+		t.Run(again, func(t *testing.T) {
+			scenario(t, 1, func(s *shape) {
+				calmRegions(7, 32)(s)
+				s.checkpointEvery = time.Second
+				s.tuning.TrimSlack = 0
+				s.tuning.Log.SegmentBytes = 512
+			}, func(r *run, east, _ *region) {
+				cells, release := east.holdStill()
+				cell, _, log := east.apartFromTheLog(cells)
+				east.spared = true
+				r.clients.closing = true
+				r.crowd(east, cell, event.RideRequest)
+				r.pass(2 * time.Second)
+				heal := cutRegions(east, 0)
+				log[0].Kill()
+				r.pass(10 * time.Second)
+				r.Network.Lose = func(msg any) bool { _, report := msg.(*leasepb.Kept); return report }
+				override := func() {
+					east.goOnFrom(log, log[0])
+					startEmpty(log[1:])
+					r.pass(5 * time.Second)
+				}
+				log[0].ClockError -= time.Minute
+				override()
+				log[0].ClockError += time.Minute
+				if again == "while dormant" {
+					r.pass(10 * time.Second)
+					override()
+				}
+				heal()
+				east.awaitVerdict(done)
+				r.pass(20 * time.Second)
+				if again == "once admitted" {
+					override()
+					east.awaitVerdict(done)
+					r.pass(20 * time.Second)
+				}
+				if east.status().Shards[0].LackingPrices != nil {
+					r.fail(errors.New("the log has heard of the loss already"))
+				}
+				r.Network.Lose = nil
+				if r.pass(10 * time.Second); east.status().Shards[0].LackingPrices == nil {
+					r.fail(errors.New("status says nothing of the prices that only the east's ranges have"))
+				}
+				east.spared = false
+				release()
+			})
 		})
 	}
 }
@@ -190,6 +246,7 @@ type historyWatch struct {
 	cell     event.Cell
 	given    []board.Publication
 	cursor   history.Cursor
+	trail    history.Trail
 	scanned  []history.Record
 	held     []*shardpb.Shipment
 	heldFrom actor.Addr
@@ -217,9 +274,10 @@ func (w *historyWatch) read() (view history.View, marks [2]event.Millis) {
 
 func (w *historyWatch) scan() {
 	view, _ := w.read()
-	page, err := view.Next(history.Query{After: w.cursor, To: math.MaxInt64, Limit: 3})
+	page, err := view.Next(history.Query{After: w.cursor, Trail: w.trail, To: math.MaxInt64, Limit: 3})
 	w.fail(err)
 	w.cursor = page.Next
+	w.trail = page.Trail
 	w.scanned = append(w.scanned, slices.DeleteFunc(page.Records, func(r history.Record) bool { return r.Cell != w.cell || r.Restated })...)
 }
 

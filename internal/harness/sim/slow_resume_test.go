@@ -4,6 +4,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -78,6 +79,61 @@ func TestPricesResumedAfterAnOverrideWithASlowClockStayInTheHistory(t *testing.T
 			w.wantEachOnce()
 		})
 	}
+}
+
+// PRICE-41. One replica of a range is far past the survivors' time as they drop a price to a cap. No event and no step is lost.
+func TestAReplicaThatIsPastThePricesOfASlowResumeSaysSo(t *testing.T) {
+	scenario(t, 1, func(s *shape) {
+		calmRegions(7, 1)(s)
+		s.witness = false
+		s.passive = false
+		s.cluster.PriceHistory = time.Hour
+		s.checkpointEvery = time.Second
+	}, func(r *run, _, _ *region) {
+		const quiet = event.Cell(0x892a100d2c3ffff + 3<<18)
+		const slowBy = timing.Lapse + 40*time.Second
+		g := r.regions[r.shape.cluster.Home(quiet.Zone())]
+		_, release := g.holdStill()
+		cell, holders, log := g.apartFromTheLog([]event.Cell{quiet})
+		g.spared = true
+		r.clients.closing = true
+		r.crowd(g, cell, event.RideRequest)
+		r.pass(110 * time.Second) // until the price rests
+		heal := cutRegions(g, 0)
+		old := g.copyEveryDisk()
+		r.pass(slowBy)
+		for _, n := range []*server{log[0], log[1], holders[0], holders[2]} {
+			n.restore(old[n])
+		}
+		log[2].Kill()
+		g.moveClocks(-slowBy)
+		holders[0].start()
+		holders[2].start()
+		g.goOnFrom(log, log[0], log[1])
+		startEmpty(log[2:])
+		r.pass(timing.Lapse + 5*time.Second)
+		r.prices.Abandon(r.Elapsed(), r.Elapsed()+4*time.Minute)
+		g.insist(resumeOrder, func() {})
+		r.pass(time.Second)
+		g.acknowledge(capOrder(1.1))
+		r.pass(15 * time.Second)
+		g.moveClocks(slowBy)
+		heal()
+		g.awaitVerdict(done)
+		if r.pass(20 * time.Second); g.status().Shards[0].LackingPrices == nil {
+			r.fail(errors.New("status says nothing of the drop that one replica never read"))
+		}
+		g.spared = false
+		release()
+		r.await(r.unhealthy)
+		r.pass(10 * time.Second)
+		all, _, err := r.recall(cell)
+		r.fail(err)
+		dropped := slices.DeleteFunc(all, func(h recollection) bool { return h.listed[len(h.listed)-1].Value != 11 })
+		if len(dropped) != 4 {
+			r.fail(fmt.Errorf("after the rebuild, %d of 4 replicas have the drop", len(dropped)))
+		}
+	})
 }
 
 // rescanGaps does what a sink must: once the cluster is whole, it scans again the commit times that were declared as gaps.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 )
 
 // restoreWithout restores a backup, and goes on without some nodes. They then return on their disks from after the backup, so their
@@ -88,5 +89,29 @@ func TestAnOperatorCanAcceptStrayedCopies(t *testing.T) {
 	scenario(t, 1, straying(1), func(_ *run, east, _ *region) {
 		east.strayEveryCopy(done)
 		east.wary = false
+	})
+}
+
+// Only the east is given the word, and its copies then clear the west's.
+func TestAcceptedCopiesGiveNoCountWithoutSayingThatResendsMayCountTwice(t *testing.T) {
+	scenario(t, 1, straying(1), func(r *run, east, _ *region) {
+		east.strayEveryCopy(done)
+		east.wary = false
+		bothSaySo := func() error {
+			var answered [2]bool
+			for _, n := range r.nodes() {
+				if read, ok := r.readCell(n, r.clients.cells[0], r.Now().Second()); ok {
+					answered[n.Region] = true
+					if len(read.Gaps) == 0 || len(gaps.CountedTwice(read.Gaps)) != len(read.Gaps) {
+						r.fail(fmt.Errorf("%s gives counts with the gaps %v", n.Name, read.Gaps))
+					}
+				}
+			}
+			if answered != [2]bool{true, true} {
+				return errors.New("a region gives no counts")
+			}
+			return nil
+		}
+		r.await(bothSaySo)
 	})
 }

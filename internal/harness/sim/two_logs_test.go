@@ -4,6 +4,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -51,5 +52,43 @@ func TestTwoLogsOfOneRegionBecomeOne(t *testing.T) {
 		if leaders := slices.DeleteFunc(east.present(), func(n *server) bool { return !leads(n) }); len(leaders) > 1 {
 			r.fail(errors.New("the log still has two leaders"))
 		}
+	})
+}
+
+// PROM-30. The clocks agree, so both sides commit on the same beats while the admitted one merges the twin's backlog.
+func TestRangesThatFollowedARefusedOverrideCountAllOfTheLogThatPrevails(t *testing.T) {
+	scenario(t, 7, func(s *shape) {
+		calmRegions(5, 8)(s)
+		s.sendEvery = 30 * ms
+		s.tuning.TrimSlack = time.Hour
+	}, func(r *run, east, _ *region) {
+		voters := slices.Clone(east.plan.Shards[0].Nodes)
+		survivor := east.find(voters[2])
+		survivor.Kill()
+		release := survivor.hold()
+		r.pass(2 * time.Second)
+		startOthers := survivor.goOnAlone()
+		release()
+		r.await(east.leaderless)
+		east.spared = true
+		r.pass(timing.Lapse)
+		abandoned := func(m *world.Machine) bool { return slices.Contains(voters[:2], m.Name) }
+		mend := r.Network.Sever(func(from, to *world.Machine) bool { return abandoned(from) != abandoned(to) })
+		r.pass(stride)
+		startOthers()
+		r.pass(5 * time.Second)
+		mendRest := r.Network.Sever(func(from, to *world.Machine) bool { // so that only the survivor feeds the nodes without a log
+			return abandoned(from) && to.Region == east.id && !slices.Contains(voters, to.Name)
+		})
+		mend()
+		r.pass(3 * time.Second)
+		mendRest()
+		if r.pass(15 * time.Second); east.leader().shards()[0].OverriddenMs != 0 {
+			r.fail(errors.New("the override has prevailed"))
+		}
+		if s := east.leader().shards()[0]; len(s.DifferingRanges) > 0 {
+			r.fail(fmt.Errorf("the regions differ: %v", s))
+		}
+		east.spared = false
 	})
 }

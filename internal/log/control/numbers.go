@@ -2,20 +2,28 @@ package control
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings/catalog"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // survey is what a leader has heard of the numbers that signals and products use. Its log can have lost a declaration
 // only before its term, so one report from each range is enough, and a range that fails later holds nothing up.
 type survey struct {
-	from     event.Millis // the term's first commit time
+	from     event.Millis // the term's first commit time at which no node was awaited
 	complete bool         // every range has reported, having read that far
 	own      *registerpb.Numbers
 	twin     *registerpb.Numbers // nil unless the twin's survey is complete
+
+	heard    map[string]bool // the nodes that have reported
+	queryDue time.Duration
 }
 
 // inBothRegions returns nil until both surveys are complete.
@@ -27,15 +35,50 @@ func (s *survey) inBothRegions() *registerpb.Numbers {
 }
 
 func (r *Registrar) surveyNumbers(commit event.Millis) {
-	if s := &r.numbers; !s.complete && r.Self().Shard == register.Shard {
+	if s := &r.numbers; len(r.awaitedNodes()) > 0 {
+		s.from = 0
+		s.complete = false
+	} else if !s.complete && r.Self().Shard == register.Shard {
 		s.from = cmp.Or(s.from, commit)
 		s.complete = r.Readers.NumbersReported(s.from, r.Uptime())
 	}
 }
 
+// awaitedNodes returns the members that may remember a lost declaration, and so take events under its number.
+// A declaration can be lost only if both regions have given up entries since the last one that the catalog has.
+func (r *Registrar) awaitedNodes() (names []string) {
+	all := r.Tip.Recovery().GetGaps()
+	if len(all) == 0 || r.Self().Shard != register.Shard {
+		return nil
+	}
+	lost := gaps.Since(all, catalog.LastDeclared(r.draft.Catalog()))
+	if len(lost) == 0 || lost[0].Region == lost[len(lost)-1].Region {
+		return nil
+	}
+	for _, member := range r.Plan.Local.Members {
+		if !r.numbers.heard[member.Name] {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// AskNumbers returns the queries that are due. A node with no range reports only when asked.
+func (r *Registrar) AskNumbers() (queries []ledger.Message) {
+	if r.Uptime() < r.numbers.queryDue {
+		return nil
+	}
+	r.numbers.queryDue = r.Uptime() + timing.Report
+	for _, node := range r.awaitedNodes() {
+		queries = append(queries, ledger.Message{To: r.Self().Sibling(actor.State, 0).At(node), Body: new(registerpb.NumbersQuery)})
+	}
+	return queries
+}
+
 // HearNumbers takes a node's report, which may be nil.
-func (r *Registrar) HearNumbers(numbers *registerpb.Numbers) {
+func (r *Registrar) HearNumbers(node string, numbers *registerpb.Numbers) {
 	if numbers != nil {
+		r.numbers.heard[node] = true
 		r.numbers.own = catalog.JoinNumbers(r.numbers.own, numbers)
 	}
 }

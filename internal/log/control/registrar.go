@@ -26,7 +26,8 @@ const maxRequestsWaiting = 1024
 //
 // Invariants:
 //   - draft is the tip's register and what the next entry adds.
-//   - No signal or product is proposed until both regions' leaders know every number that their ranges use.
+//   - No signal or product is proposed until both regions' leaders know every number that their ranges use,
+//     and, if a declaration may have been lost, that any member remembers.
 //   - A record that leaves the draft is archived by the same entry.
 //   - A request is answered only after an entry that was proposed after the request came (asserted as far as it has been carried out).
 //     That holds for a read too, since nothing else proves that this replica still leads.
@@ -57,7 +58,7 @@ type Request struct {
 
 // NewRegistrar returns the Registrar of a new leader.
 func NewRegistrar(view *ledger.View) *Registrar {
-	return &Registrar{View: view, draft: view.Tip.Register(), timedOut: map[uint64]event.Millis{},
+	return &Registrar{View: view, draft: view.Tip.Register(), timedOut: map[uint64]event.Millis{}, numbers: survey{heard: map[string]bool{}},
 		archivist: register.NewArchivist(view.Applied.Archive(), catalog.Settings(view.Tip.Register(), view.Cluster).ForPolicy())}
 }
 
@@ -75,6 +76,12 @@ func (r *Registrar) redraft(next *register.Register, incoming *registerpb.Record
 
 // Merge takes in the twin's records.
 func (r *Registrar) Merge(theirs *registerpb.Records) { r.redraft(r.draft.Merge(theirs), theirs) }
+
+// MergeTail takes in the records of a life of the twin that is being replaced.
+// A policy that names a lost signal or product is only archived, for the tail's prices.
+func (r *Registrar) MergeTail(theirs *registerpb.Records) {
+	r.redraft(r.draft.Merge(catalog.Salvaged(r.draft, theirs, r.Cluster)), theirs)
+}
 
 // AddArchived takes in earlier records that the twin has lent.
 func (r *Registrar) AddArchived(records []*registerpb.Archived) { r.archivist.Add(records...) }
@@ -104,7 +111,7 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 	}
 	r.surveyNumbers(event.Millis(e.Closed))
 	var proposals []*registerpb.Request
-	at := register.Stamp{Region: r.Region, Commit: event.Millis(e.Closed), Settled: min(r.Tip.Closed(), r.Tip.TwinClosed()), ArchiveFull: r.archivist.Full()}
+	at := register.Stamp{Region: r.Region, Commit: event.Millis(e.Closed), Settled: min(r.Tip.Closed(), r.Tip.TwinClosed()), ArchiveBytes: r.archivist.Bytes()}
 	maps.DeleteFunc(r.timedOut, func(_ uint64, came event.Millis) bool { return at.Commit-came > 2*timing.Backlog })
 	r.requests = slices.DeleteFunc(r.requests, func(w *Request) bool {
 		request := w.order.GetRegister()
@@ -146,6 +153,10 @@ func (r *Registrar) outcome(w *Request, at register.Stamp) *registerpb.Reply {
 	}
 	r.timedOut[w.order.Id] = w.came
 	if !r.numbers.complete && w.order.GetRegister().GetDeclare().GetSettings() == nil {
+		if nodes := r.awaitedNodes(); len(nodes) > 0 {
+			return &registerpb.Reply{Reason: string(refusal.Unavailable), Message: fmt.Sprintf(
+				"both regions have given up disks, and %s may remember a declaration that was lost: start or remove that node, and send this again", nodes[0])}
+		}
 		return &registerpb.Reply{Reason: string(refusal.Unavailable),
 			Message: "some range has yet to say which signals and products it has events of: send this again once 'twinsurge status' shows every range served"}
 	}
@@ -181,9 +192,7 @@ func (r *Registrar) Census() (questions []ledger.Message) {
 	if !r.Tip.Open() || !r.Applied.Register().Overflowed() {
 		return nil
 	}
-	if evicted := r.archivist.Sweep(max(r.Applied.Closed(), r.Applied.TwinClosed()), r.Applied.TwinSaw()); evicted > 0 {
-		r.Logger().Error("the archive of earlier caps and policies is over its limit; forgetting some that prices may name", "records", evicted)
-	}
+	r.archivist.Sweep(max(r.Applied.Closed(), r.Applied.TwinClosed()), r.Applied.TwinSaw())
 	if r.Applied.LevelWithTwin() { // otherwise the backlog will bring the missing records
 		r.wanted = r.archivist.Missing(r.Applied.Register())
 	}

@@ -114,11 +114,13 @@ func complete(copies []heard) bool {
 	return len(copies) >= replicas || len(copies) == 1 && copies[0].Alone
 }
 
-// AcceptStrayed lets the next comparison clear the ranges that have only strayed copies.
-func (j *Judge) AcceptStrayed() {
+// AcceptStrayed lets the next comparison clear the ranges that have only strayed copies, and reports whether there are any.
+func (j *Judge) AcceptStrayed() (found bool) {
 	for _, d := range j.dockets {
 		d.accepted = d.accepted || d.onlyStrayed
+		found = found || d.onlyStrayed
 	}
+	return found
 }
 
 // Verdict returns nil unless samples have come since it was last asked.

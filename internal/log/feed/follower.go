@@ -12,6 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/catalog"
@@ -158,6 +159,9 @@ func (f *Follower) Unfollow(r event.Range) {
 func (f *Follower) Receive(from actor.Addr, msg any) {
 	if view, ok := msg.(*plan.View); ok {
 		f.setPlan(view.Local)
+	}
+	if _, ok := msg.(*registerpb.NumbersQuery); ok {
+		f.env.Send(from, f.numbers())
 	}
 	if awaited, ok := msg.(lease.Awaited); ok {
 		src := &f.shards[awaited.Shard]

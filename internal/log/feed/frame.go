@@ -30,7 +30,7 @@ type Position struct {
 	Strayed event.Millis
 	// PastHole says that the log may have lacked prices when the range read this entry. It too is the range's to keep.
 	PastHole bool
-	// Missed says that the range has strayed from such an entry. The history that is now
+	// Missed says that the range has strayed from such an entry, or has Skipped some. The history that is now
 	// in force may have steps in that hole, which the range will never get.
 	Missed bool
 	// Foreseen, unless zero, is the commit time of a later entry than Closed up to which the range's checkpoint has steps: a holder
@@ -47,6 +47,11 @@ func (p Position) Then(next Position) Position {
 		next.Foreseen = p.Foreseen
 	}
 	return next
+}
+
+// Reaches reports whether p is at or past another position, in the same incarnation and under the same override.
+func (p Position) Reaches(other Position) bool {
+	return p.Incarnation == other.Incarnation && p.Overridden == other.Overridden && p.Closed >= other.Closed
 }
 
 // is reports whether p is at that entry. One that an earlier release saved doesn't name the override.
@@ -85,6 +90,7 @@ type Part struct {
 	Steps   []*leasepb.Step
 	Notices Notices // about the neighbours of its cells
 	Astray  bool    // the range stood at an entry that the log doesn't have
+	Skipped bool    // the range is Astray, and past entries that it never read and that may have steps
 }
 
 // Len returns the number of events that a part stands for.

@@ -80,6 +80,16 @@ func integrityOf(pb *feedpb.Integrity) Integrity {
 		Shards: int(min(pb.GetShards(), event.MaxShards))}
 }
 
+// Disowns reports whether a position is in another incarnation, or at an entry that the log has gone on without.
+func (e *Extent) Disowns(log Index, at Position) bool {
+	return at.Incarnation != e.Head.Incarnation || wentOnWithout(log, at) || e.contests(at)
+}
+
+// Index is the part of a Log that finds its entries.
+type Index interface {
+	Next(after event.Millis) (Position, bool)
+}
+
 // contests reports whether a position may be in another history, even if this log has an entry at its commit time.
 func (e *Extent) contests(at Position) bool {
 	neverHad := at.Closed <= e.Head.Closed && at.Overridden > e.Head.Overridden // astray can't see that at the last entry that was trimmed
@@ -94,6 +104,17 @@ func (e *Extent) locate(log Log, at Position) (astray, stranded bool) {
 	return astray, !e.continues(at) || elsewhere && e.Whole
 }
 
+// openedBefore reports whether the log may have served, before a position in another history, under an override which that history lacks.
+// Slow clocks allow that. A range goes on from its own commit time, so it never reads those entries.
+func (e *Extent) openedBefore(at Position) bool {
+	for _, stepless := range e.GivenUp {
+		if at.Overridden != 0 && event.Millis(stepless.From) > at.Overridden && event.Millis(stepless.Through) < at.Closed {
+			return true
+		}
+	}
+	return false
+}
+
 // willStrand reports whether a position is past a leader's last entry, and will be refused once the log's time has passed it.
 func (e *Extent) willStrand(at Position) bool {
 	return e.Whole && max(at.Closed, at.Foreseen) > e.Head.Closed
@@ -104,7 +125,7 @@ func (e *Extent) needsCheckpoints() bool { return !e.Rebuilding && !e.continues(
 
 // wentOnWithout reports whether a position in a log is at an entry that the log has gone on without.
 // Replicas that an override left out may have closed the same commit times, while they were dormant.
-func wentOnWithout(log Log, at Position) bool {
+func wentOnWithout(log Index, at Position) bool {
 	next, ok := log.Next(at.Closed - 1)
 	return ok && at.Incarnation == next.Incarnation && (next.Closed != at.Closed || at.Overridden != 0 && next.Overridden != at.Overridden)
 }

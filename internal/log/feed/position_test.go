@@ -14,3 +14,19 @@ func TestARangeRemembersAForeseenEntryUntilItHasReadIt(t *testing.T) {
 		}
 	}
 }
+
+// PROM-31. A snapshot from another history may lack steps that its stream has passed.
+func TestOnlyAPositionInTheSameHistoryReachesAnother(t *testing.T) {
+	stream := Position{Incarnation: 1, Closed: 20, Overridden: NeverOverridden}
+	for at, want := range map[Position]bool{
+		stream: true,
+		{Incarnation: 1, Closed: 30, Overridden: NeverOverridden}: true,
+		{Incarnation: 1, Closed: 10, Overridden: NeverOverridden}: false,
+		{Incarnation: 1, Closed: 30, Overridden: 15}:              false,
+		{Incarnation: 2, Closed: 30, Overridden: NeverOverridden}: false,
+	} {
+		if at.Reaches(stream) != want {
+			t.Errorf("%+v reaches the stream: %v", at, !want)
+		}
+	}
+}

@@ -66,6 +66,9 @@ func (s *response) marshal(hotPart int) *feedpb.PullResponse {
 		pb.Ranges, pb.Counts = append(pb.Ranges, uint32(part.Range)), append(pb.Counts, uint32(count))
 		if pb.Steps = append(pb.Steps, part.Steps...); part.Astray {
 			pb.Astray = append(pb.Astray, uint32(part.Range))
+			if part.Skipped {
+				pb.Skipped = append(pb.Skipped, uint32(part.Range))
+			}
 		}
 	}
 	w.flush(pb)
@@ -154,6 +157,7 @@ func unmarshalResponse(pb *feedpb.PullResponse, buf []event.Event) (*response, [
 			return nil, buf, errBadResponse
 		}
 		part := Part{Range: event.Range(r), Events: [][]event.Event{rest[:pb.Counts[i]]}, Astray: slices.Contains(pb.Astray, r)}
+		part.Skipped = slices.Contains(pb.Skipped, r)
 		late = late[copy(part.Late[:], late):]
 		if i < len(pb.Notices) {
 			part.Notices = pb.Notices[i]

@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
@@ -56,6 +57,10 @@ type Extent struct {
 	// Whole says that the log is not known to have lost entries. A position that is none of its own is then of another
 	// history, such as a restore has given up. Otherwise every copy of a range may be at one, and a rebuild is the cure.
 	Whole bool
+	// Generation rises whenever the replica's entries are replaced. Another history may have other entries at the same commit times.
+	Generation uint64
+	// GivenUp is the pairing's, and is not to be changed.
+	GivenUp []*shardpb.Stretch
 
 	Leader    string             // if known
 	Register  *register.Register // as of Head
@@ -107,6 +112,7 @@ type Server struct {
 	busy    actor.Busy
 
 	incarnation  uint64
+	generation   uint64
 	cache        []*split // oldest first
 	cachedEvents int
 	cacheParts   int
@@ -149,6 +155,9 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 	extent := s.log.Extent()
 	answer := &response{id: pull.Id, head: extent.Head.Closed, leader: extent.Leader, dated: extent.Dated, integrity: extent.Integrity}
 	answer.register = extent.Register.UpdateFor(pull.Register, extent.Head.Closed, extent.Head.TwinClosed)
+	if answer.register != nil {
+		answer.register.Dormant = extent.Integrity.Unconfirmed
+	}
 	if extent.Rebuilding {
 		answer.rebuiltFrom = extent.Trimmed
 	}
@@ -162,7 +171,8 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 	if answer.head == 0 {
 		return answer
 	}
-	if s.incarnation != extent.Head.Incarnation {
+	if s.incarnation != extent.Head.Incarnation || s.generation != extent.Generation {
+		s.generation = extent.Generation
 		s.incarnation, s.cache, s.cachedEvents = extent.Head.Incarnation, nil, 0
 	}
 	readers := s.readers(pull, &extent, answer)
@@ -206,6 +216,11 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 		s.deal(entry, readers)
 		answer.through, events = next, events+len(entry.events)+entry.skipped/siftGain
 	}
+	if s.log.Extent().Generation != extent.Generation { // the entries may be of two histories
+		answer.through = Position{}
+		answer.stranded = nil
+		return answer
+	}
 	// A range that was saved at the last entry would otherwise not learn that it is of this log until there is a leader.
 	confirming := answer.through.Closed == 0 && extent.Dated
 	if confirming {
@@ -246,7 +261,7 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []
 			case at.Incarnation != s.incarnation:
 				readers = append(readers, reader{Position{Closed: at.Closed}, Part{Range: event.Range(r)}})
 			default:
-				readers = append(readers, reader{at, Part{Range: event.Range(r), Astray: astray}})
+				readers = append(readers, reader{at, Part{Range: event.Range(r), Astray: astray, Skipped: astray && extent.openedBefore(at)}})
 			}
 		}
 	}

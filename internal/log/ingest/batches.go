@@ -13,12 +13,14 @@ type Batches struct {
 	Records  []dedupe.Record
 	Through  [2]event.Millis // by region, the commit time up to which none is missing
 	Reserved bool
+	TwinSaw  event.Millis // how far the twin had merged this log before it took any batch that is missing
 }
 
 // Batches returns what the log remembers of count seqs from (source, seq), all in one page.
 func (st *Stage) Batches(source string, seq uint64, count int) (b Batches) {
 	b.Through[st.Region] = st.Tip.Closed()
 	b.Through[st.Region.Twin()] = st.Tip.TwinClosed()
+	b.TwinSaw = st.Applied.TwinSaw()
 	asked := event.Span{FirstSeq: seq, Summary: event.Summary{Count: count}}
 	oldest := st.Tip.Closed() - ledger.Millis(st.Cluster.MaxAge) - ledger.AgeSlack
 	b.Records = slices.DeleteFunc(st.Applied.Dedupe().Overlaps(dedupe.KeyOf(source, seq), &asked), func(r dedupe.Record) bool { return r.Latest < oldest })

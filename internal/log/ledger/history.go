@@ -57,7 +57,7 @@ func (h *History) Attach(log *wal.Log) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.log = log
-	h.extent = feed.Extent{Dated: true}
+	h.extent = feed.Extent{Dated: true, Generation: h.extent.Generation + 1}
 	h.lines = nil
 	h.clashes = nil
 	h.damage = nil
@@ -67,7 +67,7 @@ func (h *History) Attach(log *wal.Log) {
 func (h *History) reset(at *frontier) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.extent = feed.Extent{Trimmed: at.closed, Dated: h.extent.Dated}
+	h.extent = feed.Extent{Trimmed: at.closed, Dated: h.extent.Dated, Generation: h.extent.Generation + 1}
 	h.lines = nil
 	h.clashes = nil
 	clear(h.recent[:])
@@ -104,6 +104,7 @@ func (h *History) moveHead(at *frontier) {
 	p := at.pairing
 	h.extent.Register = at.register
 	h.extent.Integrity = at.Integrity()
+	h.extent.GivenUp = p.GetGivenUp()
 	h.extent.Head = feed.Position{Incarnation: p.GetIncarnation(), Closed: at.closed, TwinClosed: at.twinClosed, Overridden: at.overridden()}
 	h.extent.Trimmed = max(h.extent.Trimmed, event.Millis(p.GetShadowFrom()))
 	h.extent.Rebuilding = p.GetPhase() == shardpb.Phase_PHASE_SHADOWING

@@ -127,7 +127,7 @@ func (l *State) Merged() uint64 { return l.merged }
 // Takeover returns the term of the last operator's takeover that this process has applied.
 func (l *State) Takeover() zone.Term { return l.takeover }
 
-// TakeLeap returns the longest step between two entries since the last call.
+// TakeLeap returns the longest step between two entries since the last call, leaving out those that some uptime has seen pass.
 func (l *Ledger) TakeLeap() event.Millis {
 	leapt := l.leapt
 	l.leapt = 0
@@ -188,7 +188,7 @@ func (l *State) Add(key dedupe.Key, s *event.Span, accepted event.Region, stamp 
 // Enter applies all of an entry but its identities and charges, which a leader has applied as it proposed.
 // It returns the lease sessions that are due a grant.
 func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, err error) {
-	if l.closed != 0 {
+	if l.closed != 0 && (e.Leap != nil || e.LeapTrusted) {
 		l.leapt = max(l.leapt, event.Millis(e.Closed)-l.closed)
 	}
 	if e.Register != nil { // one with no commit time goes with the next

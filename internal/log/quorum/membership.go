@@ -136,6 +136,29 @@ func (g *Group) levelVoters(except uint64) (n int) {
 	return n
 }
 
+// SilentVoters returns the voters' nodes that a leader has not heard from lately.
+func (g *Group) SilentVoters() []string {
+	return g.votersWithout(func(id uint64) bool {
+		return g.peers[id] != nil && g.env.Uptime()-g.peers[id].heard < timing.Silence
+	})
+}
+
+// AllVotersHave reports whether a leader knows an applied entry to be on the disk of every other voter's node.
+func (g *Group) AllVotersHave(index uint64) bool {
+	return len(g.votersWithout(func(id uint64) bool { return g.progress(id).Match >= index })) == 0
+}
+
+// votersWithout returns the other nodes that have a vote, and no member that passes a test. A node that has restarted has two members.
+func (g *Group) votersWithout(passes func(id uint64) bool) (nodes []string) {
+	for _, voter := range g.roster {
+		if voter.voter && voter.node != g.env.Self().Node && !slices.Contains(nodes, voter.node) &&
+			!slices.ContainsFunc(g.roster, func(m member) bool { return m.node == voter.node && passes(m.id) }) {
+			nodes = append(nodes, voter.node)
+		}
+	}
+	return nodes
+}
+
 // reconcile takes the leader's next step toward the plan.
 func (g *Group) reconcile() {
 	status := g.raft.BasicStatus()

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
@@ -25,8 +26,12 @@ func (s *Stage) HearSamples(region event.Region, samples *digestpb.Samples) {
 	s.judge.Hear(region, samples, event.Millis(rebuilt))
 }
 
-// AcceptStrayed carries out that order.
-func (s *Stage) AcceptStrayed() { s.judge.AcceptStrayed() }
+// AcceptStrayed carries out that order. The gap is in the log no later than the verdict that lets the ranges answer.
+func (s *Stage) AcceptStrayed() {
+	if s.judge.AcceptStrayed() {
+		s.life.Declare(gaps.Accepted(s.Region, s.Tip.Closed()))
+	}
+}
 
 // recordFindings puts a new verdict in an entry, and what either log is now known to have gone through.
 func (s *Stage) recordFindings(e *shardpb.Entry, elections ledger.Elections) {

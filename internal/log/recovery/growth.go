@@ -15,8 +15,8 @@ import (
 // whose watermark passes an event in a log that it doesn't read. Log 0 therefore keeps a count of the logs:
 //
 //  1. The first log that is not counted pairs with its twin, as at a founding. No range waits for it, so a cut holds nothing up.
-//  2. Once both twins are open, log 0 commits the higher count. The count reaches the ranges in every frame of log 0,
-//     and the twin in every greeting. A range reads the added log before it applies that frame.
+//  2. Once both twins are open and have merged each other's first entry, log 0 commits the higher count. The count reaches
+//     the ranges in every frame of log 0, and the twin in every greeting. A range reads the added log before it applies that frame.
 //  3. Log 0 commits that the twin's log 0 has the count too. Either can now lose it, and have it back before being admitted.
 //  4. The added log accepts events, at commit times after that entry's.
 //
@@ -62,7 +62,10 @@ func (s *Stage) AskCount() (questions []ledger.Message) {
 		s.growth.askAt = s.Uptime() + timing.Report
 	}
 	twinIsPairing := theirs == nil || paired(ours, theirs) && theirs.Phase == shardpb.Phase_PHASE_PAIRING
-	opened := ours.GetCountedLife() != 0 || s.Applied.Open() && !twinIsPairing
+	// Until each twin has merged an entry of the other's, a range that loads would have no watermark, for as long as a cut lasts.
+	// Twins that can't exchange don't wait, since the rebuild that mends them needs the count.
+	firstEntriesDue := s.Exchanging() && s.peer.mismatch == "" && s.Applied.TwinSaw() == 0
+	opened := ours.GetCountedLife() != 0 || s.Applied.Open() && !twinIsPairing && !firstEntriesDue
 	query := &shardpb.CountQuery{Ready: opened && s.Readers.AllFollow(s.History, s.Uptime())}
 	for _, node := range s.Plan.Local.LogNodes(0) {
 		questions = append(questions, ledger.Message{To: s.Self().Sibling(actor.Log, 0).At(node), Body: query})

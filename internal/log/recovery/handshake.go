@@ -18,6 +18,8 @@ type Facts struct {
 	Uptime time.Duration
 	Age    time.Duration // for at least so long, the life has been in the log
 	Voters int           // nodes, not Raft IDs
+	// SilentVoters are the voters' nodes that the leader has not heard from lately.
+	SilentVoters []string
 
 	Closed event.Millis // the last committed time; zero if the log has never had an entry with one
 	// OwnsTime is false in a founding or a refill, when the log makes no commit times of its own.

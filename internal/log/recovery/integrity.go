@@ -38,6 +38,21 @@ func (s *Stage) recordIntegrity(e *shardpb.Entry) {
 	}
 }
 
+// recordDormancy notes the commit times for which an overridden log was dormant, once that ends. They have no step in this log,
+// but under slow clocks the lost entries had the same times.
+func (s *Stage) recordDormancy(e *shardpb.Entry) {
+	was := s.Tip.Pairing()
+	if !s.Tip.Recovery().GetOverridden() || Open(s.Tip.Recovery()) || was.OverriddenAt == 0 {
+		return
+	}
+	ends := Open(s.life.State()) || cmp.Or(e.Pairing, was).OverriddenAt != was.OverriddenAt
+	noted := slices.ContainsFunc(was.GivenUp, func(lost *shardpb.Stretch) bool { return lost.From == was.OverriddenAt })
+	if ends && !noted { // a resumed log is dormant again after each restart
+		p := s.editPairing(e)
+		p.GivenUp = append(p.GivenUp, &shardpb.Stretch{From: was.OverriddenAt, Through: e.Closed - 1})
+	}
+}
+
 // CheckKept tests a step that a range has in its history against the log, and reports whether to tell the range that the log has it.
 // A lost step is recorded, since the twin may never have had the step, and so can't show the loss.
 func (s *Stage) CheckKept(kept *leasepb.Kept, elections ledger.Elections) bool {
@@ -52,11 +67,13 @@ func (s *Stage) CheckKept(kept *leasepb.Kept, elections ledger.Elections) bool {
 	return !kept.Missed
 }
 
-// gaveUp reports whether an unclean election has lost the entry at a commit time. That is known however far the log is trimmed.
+// gaveUp reports whether an unclean election has lost a step from before an override. That is known however far the log is trimmed.
+// Such a step can't follow the entry that the latest override went on from, though slow clocks may date the override before the step.
 func (s *Stage) gaveUp(commit int64) bool {
 	p := s.Applied.Pairing()
 	earlier := slices.ContainsFunc(p.GetGivenUp(), func(lost *shardpb.Stretch) bool { return lost.From <= commit && commit <= lost.Through })
-	return earlier || commit < p.GetOverriddenAt() && (p.GetWentOnFrom() != 0 && commit > p.WentOnFrom || s.History.Lacks(event.Millis(commit)))
+	latest := p.GetWentOnFrom() != 0 && commit > p.WentOnFrom
+	return earlier || latest || commit < p.GetOverriddenAt() && s.History.Lacks(event.Millis(commit))
 }
 
 // twinIsThere reports whether the twin could be given the zones. A new leader goes by what the last one found.

@@ -93,6 +93,8 @@ func successor(last *recoverypb.State, e Election) *recoverypb.State {
 		Refusal:    last.GetRefusal(),
 		Record:     last.GetRecord(),
 		Gaps:       last.GetGaps(),
+		Numbers:    last.GetNumbers(),
+		DeclaredMs: last.GetDeclaredMs(),
 		RolledBack: last.GetRolledBack() || e.Rollbacks != last.GetRollbacks(),
 		Rollbacks:  e.Rollbacks,
 

@@ -43,6 +43,9 @@ func (s *Stage) OpensNow(order *shardpb.Order, in Inputs) bool {
 	return !order.Tentative && s.life.ResumesNow(s.facts(in))
 }
 
+// PrepareResume has the next entry tell the voters that the log is about to be resumed.
+func (s *Stage) PrepareResume(in Inputs) { s.life.PrepareResume(s.facts(in)) }
+
 // Resume opens a dormant log by an operator's order, which may also say that the disks are the latest.
 func (s *Stage) Resume(in Inputs, latestDisks bool) { s.life.Resume(s.facts(in), latestDisks) }
 

@@ -3,6 +3,8 @@ package recovery
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -17,6 +19,8 @@ var (
 	ErrMinority = errors.New("it went on without most of its replicas, so only the other region can tell what it lost; restore the link, " +
 		"or if that region is gone for good, start it on empty disks and rebuild it")
 	ErrAlone = errors.New("it is on one disk; start or add a node first")
+	// ErrSilentVoter follows the names of the nodes.
+	ErrSilentVoter = errors.New("every voter must record the resume; start those nodes, or replace them (\"A dormant log\" in the runbook)")
 )
 
 // MayResume returns why an operator can't open this life without the twin, or nil.
@@ -26,6 +30,8 @@ func (l *Life) MayResume(f Facts) error {
 		return ErrRefused
 	case l.state.Minority:
 		return ErrMinority
+	case l.state.Stage == Dormant && len(f.SilentVoters) > 0:
+		return fmt.Errorf("it can't reach %s: %w", strings.Join(f.SilentVoters, ", "), ErrSilentVoter)
 	}
 	return l.MaySurvive(f)
 }
@@ -41,6 +47,16 @@ func (l *Life) MaySurvive(f Facts) error {
 // ResumesNow is false while the replicas that an override left out could still go on by themselves.
 func (l *Life) ResumesNow(f Facts) bool {
 	return Open(l.state) || !l.state.Overridden || l.SettlesIn(f) == 0
+}
+
+// PrepareResume is the first of a resume's two phases. The life stays dormant until every voter has the State on its disk.
+//
+// The log may have been abandoned. A voter that knew of no resume would then join the log that replaced this one,
+// and after a restart the other voters could elect no leader to give the twin what they had acknowledged.
+func (l *Life) PrepareResume(f Facts) {
+	if l.state.Stage == Dormant {
+		l.change(func(s *recoverypb.State) { s.ResumedMs = cmp.Or(s.ResumedMs, int64(f.Closed)) })
+	}
 }
 
 // Resume opens a dormant life on an operator's word, which may also be that the disks are the latest.

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,6 +39,7 @@ type Stage struct {
 	tail     tailSender
 	leftOut  uint64        // see Pairing.left_out; not yet in an entry
 	incoming *incomingTail // nil unless a shipment of the twin's tail is being merged
+	names    namesWait
 	returns  priceReturn
 	growth   growth
 }
@@ -48,6 +50,8 @@ type Inputs struct {
 	LifeSeenAt time.Duration // the Uptime from which this replica has had the ledger's life
 	Now        event.Millis  // the time that a new life of the twin must pass
 	Received   event.Millis  // how far the twin's log has come in, merged or not
+
+	SilentVoters []string // see Facts
 }
 
 // Origin is what Raft knows of how the log's life began. The fields are those of an Election.
@@ -79,7 +83,7 @@ func (s *Stage) stranded() bool {
 }
 
 func (s *Stage) facts(in Inputs) Facts {
-	f := Facts{Uptime: s.Uptime(), Voters: in.Voters, Closed: s.Applied.Closed(), OwnsTime: s.Tip.Open(),
+	f := Facts{Uptime: s.Uptime(), Voters: in.Voters, SilentVoters: in.SilentVoters, Closed: s.Applied.Closed(), OwnsTime: s.Tip.Open(),
 		Refilling: !s.Tip.Open() && s.peer.recorded.GetTwinRebuiltAt() != 0, Now: in.Now, Confirmed: s.Applied.TwinSaw(), Received: in.Received}
 	if s.Applied.Recovery().GetLife() == s.life.State().Life {
 		f.Age = f.Uptime - in.LifeSeenAt
@@ -123,10 +127,12 @@ func (s *Stage) AdvanceUntimed(in Inputs) bool {
 // Record puts in an entry what has been found out about either log. It comes after the entry's admissions and orders.
 func (s *Stage) Record(e *shardpb.Entry, elections ledger.Elections) {
 	s.recordFindings(e, elections)
-	s.recordIntegrity(e) // these two act on what recordFindings has changed
+	s.recordIntegrity(e) // these three act on what recordFindings has changed
+	s.recordDormancy(e)
 	s.spareIdentities(e)
 	s.recordReplayed(e)
 	s.recordLeftOut(e)
+	s.recordNames()
 }
 
 // editPairing returns the entry's own copy of the pairing.
@@ -168,7 +174,11 @@ func (s *Stage) DescribeDormancy(status *apiv1.ShardStatus, in Inputs) {
 	if status.Dormant == apiv1.DormantSettling {
 		status.DormantLeftMs = s.life.SettlesIn(f).Milliseconds()
 	}
-	status.Resumable = s.MayOpen(&shardpb.Order{What: new(shardpb.Order_ResumePricing)}, in) == nil
+	objection := s.MayOpen(&shardpb.Order{What: new(shardpb.Order_ResumePricing)}, in)
+	status.Resumable = objection == nil
+	if errors.Is(objection, ErrSilentVoter) {
+		status.ResumeAwaits = in.SilentVoters
+	}
 	status.WentBack = status.Dormant == apiv1.DormantRefused && s.Tip.Pairing().OverriddenAt == 0
 }
 

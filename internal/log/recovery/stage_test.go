@@ -130,8 +130,9 @@ func TestARefusedLogReplaysItsTailAndTheTwinAnswersAfterTheLastEntry(t *testing.
 	_, tail := east.TailOffer()
 	tail.Greeting = east.Greeting(0, ledger.Latest{})
 
-	entries := west.TakeTail(east.Self(), tail, 7)
-	if len(entries) != 2 || ledgertest.Count(entries[0].Spans) != 3 || entries[0].Closed != 7 || west.TakeTail(east.Self(), tail, 7) != nil {
+	entries, _ := west.TakeTail(east.Self(), tail, 7)
+	again, _ := west.TakeTail(east.Self(), tail, 7)
+	if len(entries) != 2 || ledgertest.Count(entries[0].Spans) != 3 || entries[0].Closed != 7 || again != nil {
 		t.Fatalf("the west took %v, or took it twice", entries)
 	}
 	if early := west.MergedTail(&shardpb.Merged{Fresh: entries[0].Spans}, false); early != nil || east.TailReplayed() {

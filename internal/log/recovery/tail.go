@@ -6,7 +6,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -88,6 +90,7 @@ func (s *Stage) NextTailRead() *TailRead {
 	}
 	from := int64(s.tailStart())
 	read := &TailRead{&shardpb.Shipment{Salvage: s.Rand().Uint64() | 1, After: from, Through: from}, s.Applied.Register().Digest()}
+	read.Shipment.Numbers = s.Applied.Recovery().GetNumbers()
 	if read.digest != s.tail.digest {
 		read.Shipment.Register = s.Applied.Register().Records()
 	}
@@ -138,4 +141,16 @@ func (s *Stage) recordLeftOut(e *shardpb.Entry) {
 		s.editPairing(e).LeftOut += s.leftOut
 	}
 	s.leftOut = 0
+}
+
+// recordNames keeps in the log the names by which the leader's node checks events. The log's disks may return
+// without those of log 0, to a cluster that has lost a declaration and given its number again.
+func (s *Stage) recordNames() {
+	current := s.Cluster.Current()
+	if declared := int64(current.LastDeclared()); Open(s.life.State()) && declared > s.life.State().DeclaredMs {
+		s.life.change(func(state *recoverypb.State) {
+			state.Numbers = catalog.NumbersOf(current, 0, 0)
+			state.DeclaredMs = declared
+		})
+	}
 }

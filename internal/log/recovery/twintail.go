@@ -11,7 +11,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -24,16 +26,22 @@ type incomingTail struct {
 }
 
 // TakeTail returns the entries of a shipment of the twin's tail, as they are to be merged at the offset received.
-// It returns nil if another shipment is being merged, or this one is from this log's future.
-func (s *Stage) TakeTail(from actor.Addr, shipment *shardpb.Shipment, received event.Millis) (entries []*shardpb.Shipped) {
+// The shipment is not usable if another is being merged, or it is from this log's future.
+// A usable one gives no entries while its names are awaited. Its register may bring those, and the twin sends it again.
+func (s *Stage) TakeTail(from actor.Addr, shipment *shardpb.Shipment, received event.Millis) (entries []*shardpb.Shipped, usable bool) {
 	early := func(e *shardpb.Shipped) bool { return event.Millis(e.Closed)-s.Tip.Closed() > timing.Ahead }
 	theirs := shipment.Greeting.GetPairing()
 	related := s.Tip.Open() && paired(s.Tip.Pairing(), theirs) || supersedes(s.Tip.Pairing(), theirs)
 	if shipment.Greeting.GetSettings() != s.settings || !related || s.incoming != nil || !ledger.WellFormed(shipment) || slices.ContainsFunc(shipment.Entries, early) {
-		return nil
+		return nil, false
 	}
 	// Whatever the twin acknowledged since its recorded life was last heard is younger than oldest.
 	ours := &memory{oldest: received - ledger.Millis(s.Cluster.MaxAge) - 2*ledger.AgeSlack, spared: ledger.Spared(s.Tip.Pairing()), settings: s.Cluster.Current()}
+	ours.names = catalog.JoinNumbers(catalog.NumbersOf(ours.settings, 0, 0), s.names.ofLogZero)
+	ours.tailNames = shipment.Numbers
+	if s.awaitsNames(ours, shipment.Greeting.GetRecovery().GetLife()) {
+		return nil, true
+	}
 	s.incoming = &incomingTail{from: from, id: shipment.Salvage}
 	for _, e := range append(slices.Clip(shipment.Entries), new(shardpb.Shipped)) {
 		s.incoming.commits = append(s.incoming.commits, event.Millis(e.Closed))
@@ -43,13 +51,18 @@ func (s *Stage) TakeTail(from actor.Addr, shipment *shardpb.Shipment, received e
 		}
 		before := ours.leftOut
 		spans := ours.known(e.Spans)
-		if ours.leftOut > before {
+		pages := pagesOf(e.Steps)
+		misnamed := len(pages) > 0 && ours.productMisnamed() // a page mixes the products' prices
+		if misnamed {
+			pages = nil
+		}
+		if ours.leftOut > before || misnamed {
 			s.life.Declare(gaps.Of(s.Region.Twin(), event.Millis(shipment.After), event.Millis(e.Closed)))
 		}
-		entries = append(entries, &shardpb.Shipped{Closed: int64(received), Spans: spans, Steps: pagesOf(e.Steps), Salvaged: true})
+		entries = append(entries, &shardpb.Shipped{Closed: int64(received), Spans: spans, Steps: pages, Salvaged: true})
 	}
 	s.incoming.leftOut = ours.leftOut
-	return entries
+	return entries, true
 }
 
 // MergedTail follows the merge of each of those entries. After the last it returns the receipt, which is due once the merge is committed.
@@ -106,13 +119,20 @@ type memory struct {
 	// A restore or an override may have taken a declaration back. So in the tail, a number that was declared after declaredBy has another meaning.
 	settings   *settings.Cluster
 	declaredBy event.Millis
+	// So has one that the sender names otherwise, whatever its clocks read.
+	names, tailNames *registerpb.Numbers
+}
+
+func (m *memory) productMisnamed() bool {
+	ours, theirs := m.names.GetProducts(), m.tailNames.GetProducts()
+	return len(ours) < len(theirs) || !slices.Equal(ours[:len(theirs)], theirs)
 }
 
 // sift calls those of a span's events duplicates.
 func (m *memory) sift(span *event.Span, events []event.Event, verdicts []dedupe.Verdict) []dedupe.Verdict {
 	for i, e := range events {
 		forgotten := e.Time < m.oldest && !slices.ContainsFunc(m.spared, func(s dedupe.Stretch) bool { return s.From <= e.Time && e.Time <= s.Through })
-		if forgotten || m.settings.DeclaredAt(&e) > m.declaredBy {
+		if forgotten || m.settings.DeclaredAt(&e) > m.declaredBy || catalog.Misnamed(m.names, m.tailNames, &e) {
 			verdicts[i] = dedupe.Duplicate
 			if !ledger.IsReservation(span) {
 				m.leftOut++

@@ -33,7 +33,7 @@ func (s *Shard) Crossed(afterIndex uint64, afterMs int64, unapplied [][]byte) bo
 	}
 	for _, data := range slices.Backward(unapplied) {
 		e := new(shardpb.Entry)
-		if wire.Unmarshal(data, e) != nil || e.Recovery.GetStage() == recovery.Resumed {
+		if wire.Unmarshal(data, e) != nil || e.Recovery.GetStage() == recovery.Resumed || !resumed && e.Recovery.GetResumedMs() != 0 {
 			return false
 		}
 		settled = max(settled, e.Pairing.GetSalvagedThrough())

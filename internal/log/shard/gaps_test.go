@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -249,5 +250,31 @@ func TestLaterDisksThatReturnDeclareWhatTheTwinHasPassedOver(t *testing.T) {
 	w.wantSalvaged(west, 5)
 	if twin := w.leader(west); !declares(twin, lost) || declares(twin, lost+timing.Partial) {
 		t.Errorf("the west had passed over an entry at %d, and declares %v", lost, twin.ledger.Recovery().Gaps)
+	}
+}
+
+// When each region has lost events, in different logs, some log is rebuilt from a twin that lacks more.
+func TestARebuildFromALogThatHasLostItsOwnEventsDeclaresThem(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	w.Run(time.Second)
+	var copies []vfs.FS
+	for _, n := range w.nodes[east] {
+		copies = append(copies, w.copyOf(n.disk))
+	}
+	w.send(east, []event.Span{span("s", 0, 10)})
+	acked := w.leader(east).ledger.Closed()
+	w.settle()
+	w.putBack(east, copies)
+	w.wantDormant(east, apiv1.DormantRefused)
+	if !w.startsOver(west) {
+		t.Fatal("the west doesn't start over")
+	}
+	w.refill(west)
+	w.settle()
+	for _, region := range []event.Region{east, west} {
+		if l := w.leader(region); !declares(l, acked) {
+			t.Errorf("the %v declares no gap at %d, only %v", region, acked, l.Status().Gaps)
+		}
 	}
 }

@@ -392,10 +392,11 @@ func TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed(t *testing.T) 
 func TestAnOldDiskFromAnOverrideHandsOverItsEventsOnASecondAbandon(t *testing.T) {
 	w := newTwins(t, 1)
 	w.cut = true
-	a, c := w.returnFromAnOverride(func() { w.send(east, []event.Span{span("s", 0, 10)}) })
+	a, c := w.returnFromAnOverride(func() { w.send(east, []event.Span{span("s", 0, 10)}) }, func() {
+		w.wantDormant(east, apiv1.DormantTwin)
+		w.resume(east) // which takes every voter, so c's old disk is not back yet
+	})
 	b := w.nodes[east][1]
-	w.wantDormant(east, apiv1.DormantTwin)
-	w.resume(east)
 	w.send(east, []event.Span{span("s", 10, 20)})
 	w.cut = false
 	w.Run(5 * time.Second)

@@ -37,7 +37,8 @@ func (l *leader) elections() ledger.Elections {
 }
 
 func (l *leader) recoveryInputs() recovery.Inputs {
-	return recovery.Inputs{Voters: l.group.VoterNodes(), LifeSeenAt: max(l.lifeSeenAt, l.since), Now: l.timeForTwin(), Received: l.merger.Received()}
+	return recovery.Inputs{Voters: l.group.VoterNodes(), LifeSeenAt: max(l.lifeSeenAt, l.since), Now: l.timeForTwin(), Received: l.merger.Received(),
+		SilentVoters: l.group.SilentVoters()}
 }
 
 func (l *leader) backlog() recovery.Backlog {

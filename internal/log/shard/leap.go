@@ -18,6 +18,7 @@ import (
 type shownTime struct {
 	offset  event.Millis // less Uptime
 	seen    event.Millis // likewise, by the stricter rule of unseen.go
+	stored  event.Millis // likewise, of the last entry that was on the disk at the start. A mark adds the outage to that time
 	askedAt time.Duration
 	heldFor time.Duration // counted by ticks, so that a freeze doesn't use it up
 }
@@ -29,13 +30,19 @@ type Timekeeper interface {
 }
 
 // testify also tells of a leap that is being held, so that it ends once the clocks are put right.
+// An outage that the machines' uptimes have seen pass is no error of the clocks, and so excuses no step back.
 func (s *Shard) testify() {
 	taken := s.ledger.TakeLeap()
 	youngest := s.ledger.TakeYoungest()
 	if s.Timekeeper == nil {
 		return
 	}
-	if leapt := max(taken, s.clocksTime()-s.now()); leapt > timing.Partial {
+	if s.lastSeen == s.group.OpenedSeen() {
+		s.shown.stored = s.ledger.Closed() - millis(s.lastSeen)
+	}
+	uptime := millis(s.env.Uptime())
+	s.shown.stored = min(s.shown.stored, s.env.Now()-uptime) // the entry may be from clocks that have since been put right
+	if leapt := max(taken, s.clocksTime()-max(s.now(), s.shown.stored+uptime)); leapt > timing.Partial {
 		s.Timekeeper.Leapt(leapt)
 	}
 	if youngest != 0 {

@@ -38,7 +38,7 @@ func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 		outcome.Term = uint32(l.ledger.Ownership().TopZoneTerm())
 	default:
 		outcome.Refused = l.objection(msg)
-		if outcome.Refused == "" && l.ripe(msg) {
+		if outcome.Refused == "" && l.ripe(msg) && l.prepareResume(msg) {
 			l.orders.Add(msg, l.env.Uptime())
 		}
 	}
@@ -74,6 +74,21 @@ func (l *leader) lifeObjection(order *shardpb.Order) string {
 func (l *leader) ripe(order *shardpb.Order) bool {
 	return l.ownership.Ripe(order, l.standing()) &&
 		(!l.recovery.Dormant() || order.GetAbandon() != nil || l.recovery.OpensNow(order, l.recoveryInputs()))
+}
+
+// prepareResume reports false while an order would resume a dormant log, and some voter has yet to record that. See recovery.Life.PrepareResume.
+func (l *leader) prepareResume(order *shardpb.Order) bool {
+	if !l.recovery.Dormant() || !recovery.Opens(order) || order.GetRebuildTwin() {
+		return true
+	}
+	if l.ledger.Recovery().GetResumedMs() == 0 {
+		l.recovery.PrepareResume(l.recoveryInputs())
+		return false
+	}
+	if l.resumeIndex == 0 {
+		_, l.resumeIndex = l.group.Applied()
+	}
+	return l.group.AllVotersHave(l.resumeIndex)
 }
 
 // due holds back an order whose terms are the time of day, while that is in doubt, and until

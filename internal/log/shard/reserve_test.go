@@ -76,3 +76,24 @@ func TestAReservationThatIsTooOldToShipIsNoEventLeftOut(t *testing.T) {
 		t.Errorf("no event was sent, and status has %d that can't be shipped", w.leader(east).Status().EventsLeftOut)
 	}
 }
+
+func TestAListSaysThatTheTwinHasAReservationOnlyWithTheBatchesThatItTookBefore(t *testing.T) {
+	w := newTwins(t, 1)
+	w.settle()
+	w.cut = true
+	w.send(east, []event.Span{reservation})
+	reserved := w.leader(east).ledger.Closed()
+	w.Run(time.Second)
+	w.send(west, []event.Span{span("s", 0, 4)})
+	w.cut = false
+	for range 1000 {
+		if list, err := w.leader(east).batches("s", 0, 10); err == nil && list.TwinSaw >= reserved {
+			if len(list.Records) != 1 {
+				t.Errorf("the list has %v", list.Records)
+			}
+			return
+		}
+		w.Run(5 * time.Millisecond)
+	}
+	t.Error("the list never said that the twin had the reservation")
+}

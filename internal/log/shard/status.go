@@ -68,7 +68,7 @@ func (s *Shard) publishStatus() {
 	status.Refilled = l.Pairing().GetShadowFrom() != 0
 	status.Resumed = l.Recovery().GetStage() == recovery.Resumed
 	status.Pairing = phaseNames[l.Pairing().GetPhase()]
-	status.PricingMuted = !s.unmuted && l.Pairing().GetPhase() == shardpb.Phase_PHASE_OPEN
+	status.PricingMuted = !s.added() && !s.unmuted && l.Pairing().GetPhase() == shardpb.Phase_PHASE_OPEN
 	if group.Voter {
 		status.Role = "follower"
 	}
@@ -131,6 +131,7 @@ func (l *leader) describe(status *apiv1.ShardStatus) {
 	status.DrainLeftMs = l.merger.DrainLeft().Milliseconds()
 	status.Budgets = l.ingest.Budgets()
 	l.ownership.Describe(status, l.standing())
+	status.Unsupported = status.Unsupported && !l.added() // an added log has no prices
 	l.recovery.Describe(status, l.merger.Received())
 	if l.tip.Open() && l.recovery.Dormant() {
 		l.recovery.DescribeDormancy(status, l.recoveryInputs())

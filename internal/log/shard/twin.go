@@ -11,7 +11,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/replication"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -110,12 +109,14 @@ func (l *leader) receiveShipment(from actor.Addr, msg *shardpb.Shipment, exchang
 }
 
 func (l *leader) receiveTail(from actor.Addr, tail *shardpb.Shipment) {
-	entries := l.recovery.TakeTail(from, tail, l.merger.Received())
-	if entries == nil {
+	entries, usable := l.recovery.TakeTail(from, tail, l.merger.Received())
+	if !usable {
 		return
+	} else if entries == nil {
+		l.send(l.recovery.AskNames()...)
 	}
 	l.merger.EnqueueTail(entries)
-	l.registrar.Merge(register.Salvaged(tail.Register))
+	l.registrar.MergeTail(tail.Register)
 	if tail.Register != nil { // the twin's present life may lack the policies of the life that sent them
 		l.shipper.ResendRegister()
 	}

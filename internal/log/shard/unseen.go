@@ -78,6 +78,7 @@ func (l *leader) noteLeap(p *proposal, now time.Duration) {
 	l.unseen.hearReplica(l.seenTime(), now)
 	if l.unseen.leap != nil && l.OneClock != nil && l.OneClock() {
 		l.unseen.leap = nil
+		p.LeapTrusted = true
 	}
 	if p.Leap = l.unseen.leap; p.Leap != nil && p.Leap != before {
 		l.env.Logger().Info("the log's time has leapt; multipliers are partial until the other region or most events bear the new time", "by_ms", p.Leap.ByMs)

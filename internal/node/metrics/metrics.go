@@ -128,7 +128,7 @@ func (s scrape) shard(r *apiv1.ShardStatus) {
 	s.flag("shard_voter", "1 if this replica counts toward its log's quorum.", r.Role == "leader" || r.Role == "follower")
 	s.gauge("shard_awaited_nodes", "Nodes that must return before the log can go on.", uint64(len(r.WaitingFor)))
 	s.flag("shard_paired", "1 if the log is paired with its twin.", r.Pairing == "paired")
-	s.flag("shard_refusing", "1 if the log is refusing events.", r.Refusing != "")
+	s.flag("shard_refusing", "1 if the log is refusing events.", r.Refusing != "" && !(r.Adding && r.Role == "leader"))
 	s.flag("shard_dormant", "1 if the log acknowledges nothing until its twin admits it, or an operator acts.", r.Dormant != "")
 	s.flag("shard_pricing_muted", "1 if the region was wholly down, and won't price until it hears from its twin.", r.PricingMuted)
 	s.flag("shard_unsupported", "1 if the leader publishes nothing, as neither its twin nor the witness answers.", r.Unsupported)

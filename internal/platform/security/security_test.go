@@ -28,7 +28,7 @@ func newCluster(t testing.TB) (*Authority, *Credentials) {
 }
 
 func bearer(a *Authority, lifetime time.Duration, scopes ...Scope) (header, id string) {
-	token, id, err := a.IssueToken("test", scopes, "", lifetime)
+	token, id, err := a.IssueToken("test", scopes, nil, lifetime)
 	return "Bearer " + must(token, err), id
 }
 

@@ -31,21 +31,26 @@ const AnyScope Scope = ""
 // Ed25519, so nodes hold nothing from which one could be made.
 type Grant struct {
 	Scopes []Scope `json:"scopes"`
-	// SourcePrefix, unless empty, begins every source that the holder may write as.
-	SourcePrefix string `json:"source_prefix,omitempty"`
+	// SourcePrefix, or one of MorePrefixes, begins every source that the holder may write as.
+	SourcePrefix string   `json:"source_prefix,omitempty"`
+	MorePrefixes []string `json:"more_prefixes,omitempty"`
 	jwt.RegisteredClaims
 }
 
 // IssueToken returns a token for holder, and the ID by which it can be revoked.
-func (a *Authority) IssueToken(holder string, scopes []Scope, sourcePrefix string, lifetime time.Duration) (token, id string, err error) {
+func (a *Authority) IssueToken(holder string, scopes []Scope, sourcePrefixes []string, lifetime time.Duration) (token, id string, err error) {
 	unknown := func(s Scope) bool { return s != Write && s != Read && s != Admin }
 	switch {
 	case len(scopes) == 0 || slices.ContainsFunc(scopes, unknown):
 		return "", "", fmt.Errorf("a token's scopes are one or more of write, read and admin, not %q", scopes)
-	case sourcePrefix != "" && !slices.Contains(scopes, Write):
+	case strings.Join(sourcePrefixes, "") != "" && !slices.Contains(scopes, Write):
 		return "", "", errors.New("a source prefix confines only writes, and this token can't write")
 	}
-	grant := Grant{scopes, sourcePrefix, jwt.RegisteredClaims{ID: rand.Text(), Subject: holder, ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime))}}
+	grant := Grant{Scopes: scopes, RegisteredClaims: jwt.RegisteredClaims{ID: rand.Text(), Subject: holder, ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime))}}
+	if len(sourcePrefixes) > 0 {
+		grant.SourcePrefix = sourcePrefixes[0]
+		grant.MorePrefixes = sourcePrefixes[1:]
+	}
 	token, err = jwt.NewWithClaims(jwt.SigningMethodEdDSA, grant).SignedString(a.tokenKey)
 	return token, grant.ID, err
 }
@@ -77,5 +82,15 @@ func (g *Grant) allows(need Scope) bool {
 // MayWriteAs reports whether the holder may use a source's identities. A nil
 // Grant, that of a node without credentials, allows all.
 func (g *Grant) MayWriteAs(source string) bool {
-	return g == nil || strings.HasPrefix(source, g.SourcePrefix)
+	return g == nil || strings.HasPrefix(source, g.SourcePrefix) ||
+		slices.ContainsFunc(g.MorePrefixes, func(prefix string) bool { return strings.HasPrefix(source, prefix) })
+}
+
+// QuotedPrefixes lists the prefixes for a refusal.
+func (g *Grant) QuotedPrefixes() string {
+	text := fmt.Appendf(nil, "%q", g.SourcePrefix)
+	for _, prefix := range g.MorePrefixes {
+		text = fmt.Appendf(text, " or %q", prefix)
+	}
+	return string(text)
 }

@@ -21,3 +21,14 @@ func (l Listener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
 	return Wrap(c, l.Meter), err
 }
+
+// Lane is what a Triage knows of a connection.
+type Lane int
+
+// The lanes.
+const (
+	Urgent Lane = iota
+	Ordinary
+	Silent // it has sent nothing yet
+	lanes
+)

@@ -70,7 +70,7 @@ func compile(text string, freeDrivers bool, signals event.Signals, deepest int) 
 	}
 	f := new(rule.Formula)
 	if f.Signals, err = signalVariables(parsed.NativeRep(), signals); err != nil {
-		return nil, err
+		return nil, SignalError{err}
 	} else if env, err = declare(env, f.Signals); err != nil {
 		return nil, err
 	}

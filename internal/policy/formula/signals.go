@@ -12,6 +12,11 @@ import (
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
+// SignalError is the mistake of a target that reads a signal, or a figure of one, that the cluster doesn't keep.
+type SignalError struct{ error }
+
+func (e SignalError) Unwrap() error { return e.error }
+
 // signalVariables returns those that a parsed target names, each once.
 func signalVariables(tree *ast.AST, signals event.Signals) (named []rule.SignalVariable, err error) {
 	for _, part := range ast.MatchDescendants(ast.NavigateAST(tree), ast.KindMatcher(ast.IdentKind)) {

@@ -78,6 +78,9 @@ func (r *Register) Agree(here event.Region) *Register {
 // Catalog returns the agreed one, which is nil until there has been a change.
 func (r *Register) Catalog() *pb.Catalog { return r.orEmpty().agreement.GetAgreed() }
 
+// Proposal returns the Catalog that has yet to be agreed, or nil.
+func (r *Register) Proposal() *pb.Catalog { return r.orEmpty().agreement.GetProposed() }
+
 // Settled reports whether both regions' logs are known to have that Catalog.
 func (r *Register) Settled() bool {
 	return r.orEmpty().agreement.GetSettled() >= r.Catalog().GetVersion()

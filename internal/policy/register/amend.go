@@ -2,6 +2,7 @@ package register
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -24,8 +25,8 @@ type Stamp struct {
 	Commit event.Millis
 	// Settled is a time up to which the Register has every change of both regions.
 	Settled event.Millis
-	// ArchiveFull is what Archivist.Full reports.
-	ArchiveFull bool
+	// ArchiveBytes is what Archivist.Bytes returns.
+	ArchiveBytes int
 }
 
 // Amend carries out a request that has passed Check. One that it has carried out
@@ -77,6 +78,8 @@ func (r *Register) setCap(in *apiv1.SetCapRequest, by string, at Stamp) (*apiv1.
 			time.UnixMilli(c.UntilMs).UTC().Format(time.RFC3339))
 	case inForce+proto.Size(c) > maxCapBytes:
 		return nil, refusal.New(refusal.TooLarge, "the caps in force may take %d MiB in all: lift some, or use fewer and coarser areas", maxCapBytes>>20)
+	case past > 2*maxCapBytes && at.ArchiveBytes >= noCapArchiveBytes:
+		return nil, archiveFull(at, "caps can only be lifted")
 	case past > 2*maxCapBytes:
 		return nil, refusal.New(refusal.TooLarge, "too many caps have ended since the other region was last heard from: restore the link, or lower max in the policy instead")
 	}
@@ -98,7 +101,7 @@ func (r *Register) capBytes(at event.Millis) (inForce, past int) {
 // Merely deleting a lifted cap would let a twin that has missed the lifting bring it back.
 func (r *Register) forgetEnded(at Stamp) *Register {
 	_, past := r.capBytes(at.Commit)
-	if past <= maxCapBytes {
+	if past <= maxCapBytes || at.ArchiveBytes >= noCapArchiveBytes {
 		return r
 	}
 	h := &pb.Horizon{Kept: map[string]int64{}}
@@ -152,9 +155,11 @@ func (r *Register) putPolicy(in *apiv1.PutPolicyRequest, by string, at Stamp) (*
 	if in.IfVersion != nil && *in.IfVersion != current.Version {
 		return nil, refusal.New(refusal.Conflict, "if_version: the policy is at version %d in %s, not %d; read it again, and make your change to that", current.Version, at.Region, *in.IfVersion)
 	}
-	if at.ArchiveFull && proto.Size(&apiv1.Policy{Rules: in.Rules}) > smallPolicyBytes {
-		return nil, refusal.New(refusal.TooLarge, "the earlier policies and caps that kept prices may name take %d MiB, which is the limit; room returns as those prices "+
-			"leave the history, which needs both regions. Until then, set a cap or put a policy of at most %d KiB", fullArchiveBytes>>20, smallPolicyBytes>>10)
+	if at.ArchiveBytes >= noPolicyArchiveBytes {
+		return nil, archiveFull(at, "set a cap")
+	}
+	if at.ArchiveBytes >= fullArchiveBytes && proto.Size(&apiv1.Policy{Rules: in.Rules}) > smallPolicyBytes {
+		return nil, archiveFull(at, fmt.Sprintf("set a cap or put a policy of at most %d KiB", smallPolicyBytes>>10))
 	}
 	// Going by the time makes the later of two concurrent policies win, and uses no
 	// number again after a region has lost entries. The last bit is the region.
@@ -165,6 +170,11 @@ func (r *Register) putPolicy(in *apiv1.PutPolicyRequest, by string, at Stamp) (*
 		p.Replaces = append(p.Replaces, lost.Version)
 	}
 	return p, nil
+}
+
+func archiveFull(at Stamp, advice string) *refusal.Error {
+	return refusal.New(refusal.TooLarge, "the earlier policies and caps that kept prices may name take %d MiB, which is the limit; room returns as those prices "+
+		"leave the history, which needs both regions. Until then, %s", at.ArchiveBytes>>20, advice)
 }
 
 // commitOf returns the commit time of a policy that is stored now. From then on a watermark vouches for it, and a cell that it

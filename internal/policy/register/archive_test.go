@@ -39,25 +39,24 @@ func (k *keeper) become(next *Register, incoming *pb.Records) {
 
 func (k *keeper) amend(request *pb.Request) *pb.Reply {
 	k.now++
-	next, reply := k.register.Amend(request, Stamp{Commit: k.now, Settled: k.now, ArchiveFull: k.Full()})
+	next, reply := k.register.Amend(request, Stamp{Commit: k.now, Settled: k.now, ArchiveBytes: k.Bytes()})
 	k.become(next, nil)
 	return reply
 }
 
 // sweep takes a census in which each range has that watermark.
-func (k *keeper) sweep(present, past *pb.Names, twinSaw event.Millis, watermarks ...event.Millis) (evicted int) {
+func (k *keeper) sweep(present, past *pb.Names, twinSaw event.Millis, watermarks ...event.Millis) {
 	answer := &pb.CensusReturn{Id: k.BeginCensus(uint64(k.now)).Id, Watermarks: map[uint32]int64{}, Present: present, Past: past}
 	for id, watermark := range watermarks {
 		answer.Watermarks[uint32(id)] = int64(watermark)
 	}
 	k.Count(answer)
-	evicted = k.Sweep(k.now, twinSaw)
+	k.Sweep(k.now, twinSaw)
 	k.archive.Apply(k.TakeChange())
-	return evicted
 }
 
-func (k *keeper) sweepLevel(present, past *pb.Names) int {
-	return k.sweep(present, past, k.now, k.now, k.now)
+func (k *keeper) sweepLevel(present, past *pb.Names) {
+	k.sweep(present, past, k.now, k.now, k.now)
 }
 
 // addBulk archives a policy whose rules take so many bytes compressed.
@@ -94,7 +93,7 @@ func TestTheLargestPolicyCanBePutEveryMinuteForEver(t *testing.T) {
 		k.now += minute
 		k.addBulk(version, compressed)
 		past.Policies = append(past.Policies[max(len(past.Policies)-134, 0):], version)
-		if k.sweepLevel(resting, past); k.Full() || k.Missing(nil) != nil {
+		if k.sweepLevel(resting, past); k.Bytes() >= fullArchiveBytes || k.Missing(nil) != nil {
 			t.Fatalf("after %d policies the archive has %d MiB, and lacks %v", version, k.archive.bytes>>20, k.Missing(nil))
 		}
 	}
@@ -124,7 +123,7 @@ func TestAnUnnamedRecordIsDroppedOnlyOnceEveryRangeAndTheTwinHaveGoneOn(t *testi
 	}
 }
 
-func TestAFullArchiveRefusesOnlyLargePolicies(t *testing.T) {
+func TestAFullArchiveRefusesLargePoliciesFirstAndForgetsNothingNamed(t *testing.T) {
 	k, named := newKeeper(), new(pb.Names)
 	fill := func(bytes int) {
 		for version := uint64(len(named.Policies)); k.archive.bytes <= bytes; named.Policies = append(named.Policies, version) {
@@ -134,10 +133,7 @@ func TestAFullArchiveRefusesOnlyLargePolicies(t *testing.T) {
 	}
 	large := slices.Repeat([]*apiv1.Rule{{Areas: []string{cell}}}, 1000)
 	first := k.amend(putPolicy(1, nil, large...))
-	fill(2 * fullArchiveBytes)
-	if evicted := k.sweepLevel(nil, named); evicted > 0 {
-		t.Errorf("%d named policies were forgotten", evicted)
-	}
+	fill(fullArchiveBytes)
 	if reply := k.amend(putPolicy(2, nil, large...)); reply.Reason != string(refusal.TooLarge) || !strings.Contains(reply.Message, "kept prices") {
 		t.Errorf("a large policy got %q: %s", reply.Reason, reply.Message)
 	}
@@ -149,10 +145,38 @@ func TestAFullArchiveRefusesOnlyLargePolicies(t *testing.T) {
 			t.Errorf("%v got %s", urgent, reply.Message)
 		}
 	}
-	fill(maxArchiveBytes)
-	evicted := k.sweepLevel(&pb.Names{Policies: []uint64{1}}, named)
-	if missing := k.Missing(nil).GetPolicies(); evicted != 1 || !slices.Equal(missing, []uint64{2}) {
-		t.Errorf("past the last limit, %d were evicted and %v are missing; want the oldest that no present price names", evicted, missing)
+	fill(noPolicyArchiveBytes)
+	if reply := k.amend(putPolicy(4, nil, &apiv1.Rule{Max: new(1.4)})); reply.Reason != string(refusal.TooLarge) {
+		t.Errorf("past the second limit, a small policy got %q", reply.Reason)
+	}
+	fill(2*noCapArchiveBytes + 1<<20) // as after a cut in which each region filled its own
+	before := k.Bytes()
+	var reply *pb.Reply
+	taken := uint64(0)
+	for ; taken < 1000; taken++ {
+		id := CapID(2 + taken)
+		if reply = k.amend(setCap(&apiv1.SetCapRequest{Id: id, Max: 1, Areas: slices.Repeat([]string{cell}, 1000), UntilMs: int64(k.now + 2)})); reply.Reason != "" {
+			break
+		}
+	}
+	if taken < 100 || !strings.Contains(reply.Message, "kept prices") || k.Bytes() != before {
+		t.Errorf("%d caps added %d bytes to the archive, and the last got %q", taken, k.Bytes()-before, reply.Message)
+	}
+	if reply := k.amend(&pb.Request{Call: &pb.Request_LiftCap{LiftCap: &apiv1.LiftCapRequest{Id: CapID(1)}}}); reply.Reason != "" {
+		t.Errorf("lifting a cap got %s", reply.Message)
+	}
+	k.sweepLevel(&pb.Names{Policies: []uint64{1}}, named)
+	if missing := k.Missing(nil).GetPolicies(); len(missing) > 0 {
+		t.Errorf("prices name %v, which were forgotten", missing)
+	}
+	for range 2 {
+		k.now += minute
+		k.sweepLevel(nil, nil)
+	}
+	for _, request := range []*pb.Request{putPolicy(5, nil, large...), setCap(&apiv1.SetCapRequest{Id: CapID(5000), Max: 1})} {
+		if reply := k.amend(request); reply.Reason != "" {
+			t.Errorf("once no price names the archived policies, a request got %s", reply.Message)
+		}
 	}
 }
 

@@ -17,8 +17,10 @@ import (
 const (
 	// From this size of the Archive on, only policies of up to smallPolicyBytes are taken.
 	fullArchiveBytes, smallPolicyBytes = 64 << 20, 4 << 10
-	// Beyond this size, even named records are dropped. Each region may fill its Archive in a cut, and the rest is for caps and small policies.
-	maxArchiveBytes = 160 << 20
+	// From these sizes on no policy is taken, and no ended cap leaves the Register, which then comes to refuse caps.
+	// Each region may fill its Archive in a cut, so one can reach twice the size.
+	noPolicyArchiveBytes = 72 << 20
+	noCapArchiveBytes    = 80 << 20
 
 	// A page has at most so many bytes of heads, and bodies that take so many once parsed.
 	maxPageHeadBytes, maxPageParsedBytes = 4 << 20, 8 << 20
@@ -67,8 +69,8 @@ func NewArchivist(archive *Archive, cluster *rule.Cluster) *Archivist {
 	return &Archivist{archive: archive, cluster: cluster}
 }
 
-// Full reports whether large policies are to be refused.
-func (a *Archivist) Full() bool { return a.archive.bytes >= fullArchiveBytes }
+// Bytes returns the size of the Archive.
+func (a *Archivist) Bytes() int { return a.archive.bytes }
 
 // Keep archives whatever a Register dropped, or never took of some incoming records, in becoming another at a commit time.
 func (a *Archivist) Keep(before *Register, incoming *pb.Records, after *Register, at event.Millis) {
@@ -128,8 +130,8 @@ func (a *Archivist) Count(answer *pb.CensusReturn) {
 }
 
 // Sweep ends the census, and has the next entry drop what is no longer needed. now is the later of the two logs' commit times,
-// and twinSaw how far the twin has merged this one. It returns how many more records it dropped, though they may be needed, to stay within maxArchiveBytes.
-func (a *Archivist) Sweep(now, twinSaw event.Millis) (evicted int) {
+// and twinSaw how far the twin has merged this one.
+func (a *Archivist) Sweep(now, twinSaw event.Millis) {
 	dropped := map[name]bool{}
 	if a.open.needs != nil && !slices.Contains(a.open.watermarks, 0) {
 		a.last = a.open
@@ -141,26 +143,15 @@ func (a *Archivist) Sweep(now, twinSaw event.Millis) (evicted int) {
 	}
 	a.open = census{}
 
-	names, bytes := decodeNames(a.change.GetDropped()), a.archive.bytes
+	names := decodeNames(a.change.GetDropped())
 	for _, record := range a.archive.records {
 		if dropped[nameOf(record)] {
 			names = append(names, nameOf(record))
-			bytes -= weigh(record)
-		}
-	}
-	if bytes > maxArchiveBytes {
-		for _, record := range slices.Concat(a.byNeed()...) {
-			if bytes > maxArchiveBytes && !dropped[nameOf(record)] {
-				names = append(names, nameOf(record))
-				bytes -= weigh(record)
-				evicted++
-			}
 		}
 	}
 	if names != nil {
 		a.change = &pb.ArchiveChange{Dropped: encodeNames(distinctBy(names, func(n name) name { return n })), Added: a.change.GetAdded()}
 	}
-	return evicted
 }
 
 // noteUnnamed counts a record as named until the twin has merged the entry that archived it, since the twin may still price by it.

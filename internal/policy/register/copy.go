@@ -2,9 +2,9 @@ package register
 
 import (
 	"math"
+	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/policy/formula"
 	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -72,9 +72,10 @@ type Reader struct {
 	copy    Copy
 
 	book    *rule.Book
-	targets targets      // of book
-	digest  uint64       // of the Register that book was made from
-	expires event.Millis // when the first of its caps runs out
+	targets targets       // of book
+	signals event.Signals // that targets were compiled for
+	digest  uint64        // of the Register that book was made from
+	expires event.Millis  // when the first of its caps runs out
 }
 
 // NewReader returns a Reader that has yet to be updated. It calls cluster for the settings under each new Register.
@@ -99,17 +100,26 @@ func (r *Reader) Update(u *pb.Update) (err error) {
 			}
 		}
 	}
-	r.source.Set(r.book, event.Millis(min(u.Closed, u.TwinClosed)), rule.Heard{Closed: r.copy.Closed, Digest: u.Digest})
+	heard := rule.Heard{Closed: r.copy.Closed, Digest: u.Digest}
+	if u.Dormant { // so that only the digest can show that no cap is missing
+		heard.Closed = 1
+	}
+	r.source.Set(r.book, event.Millis(min(u.Closed, u.TwinClosed)), heard)
 	return err
 }
 
 // index compiles only the targets that are new, so that a cap never waits for that.
 func (r *Reader) index(at event.Millis) (*rule.Book, error) {
+	cluster := r.cluster(r.copy.Register)
 	known := r.targets
+	if !slices.Equal(r.signals, cluster.Signals) { // a compiled target has its signals' numbers
+		known = nil
+	}
+	r.signals = cluster.Signals
 	r.targets = targets{}
-	return r.copy.bookBy(at, r.cluster(r.copy.Register), func(text string, freeDrivers bool, signals ...event.SignalSpec) (f *rule.Formula, err error) {
+	return r.copy.bookBy(at, cluster, func(text string, freeDrivers bool, signals ...event.SignalSpec) (f *rule.Formula, err error) {
 		if f = known[text]; f == nil {
-			f, err = formula.CompileStored(text, freeDrivers, signals...)
+			f, err = compileOrFail(text, freeDrivers, signals...)
 		}
 		r.targets[text] = f
 		return f, err

@@ -179,7 +179,7 @@ func parseAreas(in []string, cluster *rule.Cluster) (areas []event.Cell, _ error
 // bookBy indexes the policy and the caps that are in force at a commit time.
 func (r *Register) bookBy(at event.Millis, cluster *rule.Cluster, compile compiler) (*rule.Book, error) {
 	inForce := r.Caps(at)
-	book, err := index(r.Policy(), inForce, cluster, compile)
+	book, err := index(r.Policy(), ofDeclaredProducts(inForce, cluster), cluster, compile)
 	if err == nil {
 		book.Past, book.Recall = r.past(), func(version uint64) *rule.Book { return r.recall(version, cluster) }
 	}
@@ -192,7 +192,7 @@ func (r *Register) recall(version uint64, cluster *rule.Cluster) *rule.Book {
 	if i := slices.IndexFunc(r.Policies(), func(p *apiv1.Policy) bool { return p.Version == version }); i >= 0 {
 		policy = r.policies[i]
 	}
-	book, _ := index(policy, nil, cluster, formula.CompileStored)
+	book, _ := index(policy, nil, cluster, compileOrFail)
 	return book
 }
 
@@ -226,7 +226,7 @@ func Book(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *rule.Cluster) (*rule.
 // index doesn't hold a policy to the limits of Check, since an earlier release may have stored it.
 func index(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *rule.Cluster, compile compiler) (_ *rule.Book, err error) {
 	policy := rule.Policy{Version: in.Version}
-	if policy.Clauses, err = parseRules(in.Rules, cluster, compile); err != nil {
+	if policy.Clauses, err = parseRules(ofDeclaredProducts(in.Rules, cluster), cluster, compile); err != nil {
 		return nil, err
 	}
 	caps := make([]rule.Cap, len(inForce))

@@ -9,7 +9,9 @@ import (
 	"strings"
 	"sync"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 )
@@ -18,6 +20,7 @@ import (
 // from before would pass over all that is published until its time. But a rebuild also gives every zone a term beyond
 // any that is left. So a reader keeps the terms that it has passed, and a history that has another behind its Cursor refuses it.
 // If only later steps were lost, as with right clocks, the reader has had all that is left, and goes on.
+// A Trail may lack terms that its reader has passed. A history gives it the benefit of that doubt only if no disks were given up since.
 
 // ErrAstray means that a Cursor is past records that its reader was never given.
 var ErrAstray = errors.New("the cursor is of a history that was given up")
@@ -29,7 +32,12 @@ const trailTerms = 8
 type Trail struct {
 	Since event.Millis // it may lack those that were in use by then; zero if it says nothing
 	Terms []zone.Term  // in rising order
+	// Losses is the gaps.Digest of the View.Losses that the Cursor has been checked against.
+	Losses uint32
 }
+
+// lossesMark is followed by a Trail's Losses, unless that is zero.
+const lossesMark = "-g"
 
 // of returns a region's terms.
 func (t Trail) of(region event.Region) []zone.Term {
@@ -48,12 +56,23 @@ func FormatCursor(c Cursor, t Trail) string {
 	for _, term := range t.Terms {
 		text = fmt.Appendf(text, "-%d", term)
 	}
+	if t.Losses != 0 {
+		text = fmt.Appendf(text, "%s%d", lossesMark, t.Losses)
+	}
 	return string(text)
 }
 
 // ParseCursor takes what FormatCursor gave, or an older program, or nothing.
 func ParseCursor(text string) (c Cursor, t Trail, ok bool) {
-	fields := strings.SplitN(text, "-", 4+2*trailTerms)
+	numbers, losses, marked := strings.Cut(text, lossesMark)
+	if marked {
+		digest, err := strconv.ParseUint(losses, 10, 32)
+		if err != nil {
+			return Cursor{}, Trail{}, false
+		}
+		t.Losses = uint32(digest)
+	}
+	fields := strings.SplitN(numbers, "-", 4+2*trailTerms)
 	times := [...]*event.Millis{&c[0], &c[1], &t.Since}
 	for i, field := range fields {
 		n, err := strconv.ParseUint(field, 10, 63)
@@ -84,12 +103,20 @@ func (f firstUses) passed(c Cursor, region event.Region) []zone.Term {
 }
 
 // astray goes by each region's highest term. A lower one may have joined the history late, from disks that returned.
-func (f firstUses) astray(c Cursor, t Trail) bool {
+func (f firstUses) astray(c Cursor, t Trail, losses gaps.List) bool {
+	if t.Losses == gaps.Digest(losses) {
+		losses = nil
+	}
 	for region := range event.Region(len(c)) {
-		if passed := f.passed(c, region); t.Since != 0 && len(passed) > 0 {
-			if top := slices.Max(passed); f[top] > t.Since && !t.mayHavePassed(top) {
-				return true
-			}
+		passed := f.passed(c, region)
+		if len(passed) == 0 {
+			continue
+		}
+		top := slices.Max(passed)
+		plausible := t.Since == 0 || f[top] <= t.Since || t.mayHavePassed(top)
+		afterLoss := slices.ContainsFunc(losses, func(loss *apiv1.Gap) bool { return int64(f[top]) > loss.AfterMs })
+		if !slices.Contains(t.Terms, top) && (afterLoss || !plausible) {
+			return true
 		}
 	}
 	return false
@@ -97,7 +124,7 @@ func (f firstUses) astray(c Cursor, t Trail) bool {
 
 // extend returns the Trail of a reader that has gone on to a Cursor. It keeps the terms that this replica has yet to see.
 func (f firstUses) extend(t Trail, c Cursor) Trail {
-	next := Trail{Since: t.Since}
+	next := Trail{Since: t.Since, Losses: t.Losses}
 	for region := range event.Region(len(c)) {
 		terms := slices.Compact(slices.Sorted(slices.Values(append(t.of(region), f.passed(c, region)...))))
 		for ; len(terms) > trailTerms; terms = terms[1:] {

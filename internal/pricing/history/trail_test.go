@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
 // dated is a publication under a zone term, so many seconds after the epoch.
@@ -78,6 +80,54 @@ func TestACursorIsRefusedOnlyIfItIsPastATermThatItsReaderNeverHad(t *testing.T) 
 			if errors.Is(err, ErrAstray) != c.astray || !c.astray && (err != nil || records != len(c.since)) {
 				t.Errorf("if %s, %s gets %d records, and %v", name, cursor, records, err)
 			}
+		}
+	}
+}
+
+// rebuilt gives a history the gap of disks that were lost from second 20 to 99, and watermarks at another second.
+func rebuilt(v View, second event.Millis) View {
+	v.Losses = gaps.Lost(zone.Term(101).Owner(), epoch+20_000, epoch+99_000)
+	v.Watermarks = replica.Watermarks{epoch + 1000*second, epoch + 1000*second}
+	return v
+}
+
+func TestACursorThatLacksTermsOutlastsARebuildOnlyIfItsTimeWasRight(t *testing.T) {
+	kept := moves(dated{1, 1}, 20)
+	since := []dated{{101, 100}, {101, 1000}}
+	for _, first := range []dated{{21, 21}, {901, 900}} {
+		manyTerms, _, _ := readOn(historyOf(t, 3_600_000, true, kept, moves(first, 40)), "", 100)
+		at := epoch + 1000*first.second
+		for name, cursor := range map[string]string{
+			"has passed many terms":         manyTerms,
+			"began after its terms expired": FormatCursor(Cursor{at, at}, Trail{Since: at}),
+			"is of version 2":               fmt.Sprintf("%d-%d", at, at),
+		} {
+			early, _, err := readOn(rebuilt(historyOf(t, 3_600_000, true, kept), 99), cursor, 100)
+			if err != nil {
+				t.Fatalf("before any new publication, %s gets %v", cursor, err)
+			}
+			for _, cursor := range []string{cursor, early} {
+				_, records, err := readOn(rebuilt(historyOf(t, 3_600_000, true, kept, since), 1000), cursor, 100)
+				if ahead := first.second > 99; errors.Is(err, ErrAstray) != ahead || !ahead && records != len(since) {
+					t.Errorf("%s, which %s, gets %d records, and %v", cursor, name, records, err)
+				}
+			}
+		}
+	}
+}
+
+func TestACursorFromAfterARebuildGoesOnAtAReplicaThatIsManyTermsBehind(t *testing.T) {
+	since := moves(dated{101, 100}, 40)
+	cursor, _, _ := readOn(rebuilt(historyOf(t, 3_600_000, true, since), 140), "", 100)
+	if _, _, err := readOn(rebuilt(historyOf(t, 3_600_000, true, since[:2]), 101), cursor, 100); err != nil || cursor == "" {
+		t.Errorf("%q gets %v", cursor, err)
+	}
+}
+
+func TestAMalformedDigestOfLossesIsRefused(t *testing.T) {
+	for _, cursor := range []string{"-g1", "1-g1", "1-2-3-g", "1-2-3-gx", "1-2-3-g1-4", "1-2-3-g4294967296"} {
+		if _, _, ok := ParseCursor(cursor); ok {
+			t.Errorf("%s is taken", cursor)
 		}
 	}
 }

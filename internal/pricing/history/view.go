@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
@@ -24,6 +25,9 @@ type View struct {
 	Lacking bool
 	// So is the Scope of the range's watermarks.
 	Scope replica.Scope
+	// So are those Watermarks, and Losses: the open-ended gaps of all time, after which commit times may have been used again.
+	Watermarks replica.Watermarks
+	Losses     gaps.List
 
 	disk     window.Disk
 	segments []segment
@@ -200,8 +204,11 @@ func (v View) Next(q Query) (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
-	if uses.astray(q.After, q.Trail) {
+	if uses.astray(q.After, q.Trail, v.Losses) {
 		return Page{}, ErrAstray
+	}
+	if q.After[0] <= v.Watermarks[0] && q.After[1] <= v.Watermarks[1] { // else a new term may yet begin behind the Cursor
+		q.Trail.Losses = gaps.Digest(v.Losses)
 	}
 	if q.Trail.Since == 0 { // an older program's Cursor may be past terms that have yet to come here
 		q.Trail.Since = max(q.After[0], q.After[1], 1)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -54,6 +55,9 @@ func (p *Publisher) Survey(id event.Range, q *board.Query) (board.Survey, error)
 	if !p.standsStill(r, tenure) && p.worthAWait(r, checkedAt, windows, inTerm) {
 		return board.Survey{}, errNoLease
 	}
+	if books.unready && r.lacksARule() { // a read of such a cell vouches for no time
+		s.Watermark = min(s.Watermark, 1)
+	}
 	if q.Limit == 0 {
 		return s, nil
 	}
@@ -75,7 +79,7 @@ func (u *upcoming) within(area *event.Area) iter.Seq[int] {
 
 // holds reports whether the node has a range's lease, and every step of the earlier holders.
 func (p *Publisher) holds(id event.Range, locked replica.Locked, tenure lease.Tenure) bool {
-	return tenure.Term != 0 && p.read(id, locked) >= tenure.Since
+	return tenure.Term != 0 && p.hasRead(id, locked, tenure.Since)
 }
 
 // latestZones returns the highest terms that a replica knows of. A zone that is leaving counts as the twin's.
@@ -182,11 +186,11 @@ func (p *Publisher) Progress(id event.Range) (progress board.Progress, err error
 	return progress, err
 }
 
-// Excerpt copies an area's committed surges, of both regions, from a replica that has read the range's log up to a commit time.
-func (p *Publisher) Excerpt(id event.Range, area *event.Area, product event.Product, from event.Millis) (x *board.Excerpt, err error) {
+// Excerpt copies an area's committed surges, of both regions, from a replica that has read the range's log up to a position.
+func (p *Publisher) Excerpt(id event.Range, area *event.Area, product event.Product, from feed.Position) (x *board.Excerpt, err error) {
 	err = errNotServed
 	p.with(id, func(r *priced, locked replica.Locked) {
-		if err = errBehindStream; p.read(id, locked) >= from && !locked.Strayed() {
+		if err = errBehindStream; locked.At()[id.LeaseShard(p.Cluster.Shards)].Reaches(from) && !locked.Strayed() {
 			x, err = r.Excerpt(area, product, p.read(id, locked)), nil
 		}
 	})

@@ -221,6 +221,12 @@ func (p *Publisher) read(id event.Range, locked replica.Locked) event.Millis {
 	return locked.At()[id.LeaseShard(p.Cluster.Shards)].Closed
 }
 
+// hasRead reports whether a range has every step up to a grant's commit time.
+// A dormant log lets nobody publish, so the grant may be of another history, beside which that log only closes time.
+func (p *Publisher) hasRead(id event.Range, locked replica.Locked, granted event.Millis) bool {
+	return p.read(id, locked) >= granted && !locked.LeaseLogDormant()
+}
+
 // follow brings r.term into line with the lease. A lease that has lapsed is not taken up
 // again, so that nothing which was in flight under it can matter afterwards.
 func (p *Publisher) follow(id event.Range, r *priced, locked replica.Locked) lease.Tenure {

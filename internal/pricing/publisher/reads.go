@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -82,7 +83,7 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 		return board.Publication{}, errNotOwner
 	case locked.Abstains():
 		return board.Publication{}, errAbstains
-	case !owned || tenure.Term == 0 || p.read(id, locked) < tenure.Since || r.ZoneTerm(cell.Zone()) != zoneTerm || books.Book == nil:
+	case !owned || tenure.Term == 0 || !p.hasRead(id, locked, tenure.Since) || r.ZoneTerm(cell.Zone()) != zoneTerm || books.Book == nil:
 		return board.Publication{}, errNoLease
 	case p.missedItsStep(r, tenure):
 		return board.Publication{}, errStepUnread
@@ -90,7 +91,7 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 
 	edition, terms := books.of(cell)
 	if edition.Book == nil {
-		if rebuilt := r.Rings.Reached() > r.Rings.CompleteForAll(); rebuilt || !r.premises.unready { // a rule is a moment away
+		if !r.lacksARule() { // a rule is a moment away
 			return board.Publication{}, errNoLease
 		}
 		// The cell's rule is too old to recall. Its price stands until the neighbours are heard, and vouches for no time.
@@ -214,6 +215,8 @@ func (p *Publisher) PriceHistory(id event.Range) (v history.View, marks replica.
 		v, err = r.history.View(), nil
 		marks, v.Lacking = locked.PriceWatermarks(p.region)
 		v.Scope = locked.Scope(p.region, v.Start())
+		v.Watermarks = marks
+		v.Losses = gaps.OpenEnded(locked.Scope(p.region, 0).Gaps)
 	})
 	return v, marks, err
 }

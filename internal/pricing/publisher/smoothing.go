@@ -101,6 +101,12 @@ func (r *priced) ageRings(book *rule.Book) {
 	}
 }
 
+// lacksARule reports whether the holder has found that some smoothed cells may have no rule until their neighbours are heard.
+func (r *priced) lacksARule() bool {
+	rebuilt := r.Rings.Reached() > r.Rings.CompleteForAll()
+	return r.premises.unready && !rebuilt
+}
+
 // announcing reports whether any own target may have to be announced, or withdrawn.
 func (r *priced) announcing() bool { return r.premises.book.Smooths || r.Rings.Len() > 0 }
 

@@ -144,3 +144,20 @@ func TestADeclarationIsAnsweredOnlyOnceBothRegionsHaveIt(t *testing.T) {
 		}
 	}
 }
+
+// The tail's catalog is the later by its clocks.
+func TestAReturningTailMayAddSignalsAndRenamesNone(t *testing.T) {
+	agreed := func(signals ...*apiv1.Signal) *pb.Records {
+		c := &pb.Catalog{Version: uint64(len(signals)), CommitMs: signals[len(signals)-1].CommitMs, Signals: signals}
+		return &pb.Records{Agreement: &pb.Agreement{Agreed: c, Settled: c.Version}}
+	}
+	rating := &apiv1.Signal{Name: "rating", CommitMs: 10}
+	eta := &apiv1.Signal{Name: "eta", CommitMs: 20}
+	ours := register.Of(agreed(rating))
+	if got := ours.Merge(Salvaged(ours, agreed(eta), new(settings.Default()))).Catalog(); got.Signals[0].Name != "rating" {
+		t.Errorf("a catalog from before a restore left %v", got)
+	}
+	if got := ours.Merge(Salvaged(ours, agreed(rating, eta), new(settings.Default()))).Catalog(); len(got.Signals) != 2 {
+		t.Errorf("the next catalog left %v", got)
+	}
+}

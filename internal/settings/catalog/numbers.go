@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
 	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
@@ -51,6 +54,61 @@ func joinNamed[T any](a, b []T, name func(T) string) []T {
 // Lacks reports whether some of the numbers are not in a Catalog, which may be nil.
 func Lacks(c *pb.Catalog, numbers *pb.Numbers, founding *settings.Cluster) bool {
 	return len(numbers.GetSignals()) > len(c.GetSignals()) || len(numbers.GetProducts()) > len(founding.Products)+len(c.GetProducts())
+}
+
+// LastDeclared returns when a Catalog's latest product or signal was declared. The Catalog may be nil.
+func LastDeclared(c *pb.Catalog) (at event.Millis) {
+	for _, s := range c.GetSignals() {
+		at = max(at, event.Millis(s.CommitMs))
+	}
+	for _, p := range c.GetProducts() {
+		at = max(at, event.Millis(p.CommitMs))
+	}
+	return at
+}
+
+// Misnamed reports whether a sender has a name for an event's product or signal, and this node has another or none.
+func Misnamed(ours, sender *pb.Numbers, e *event.Event) bool {
+	return differ(ours.GetProducts(), sender.GetProducts(), int(e.Cell.Product())-1, func(name string) string { return name }) ||
+		differ(ours.GetSignals(), sender.GetSignals(), int(e.Kind.Signal())-1, (*apiv1.PutSignalRequest).GetName)
+}
+
+func differ[T any](ours, sender []T, i int, name func(T) string) bool {
+	return 0 <= i && i < len(sender) && (i >= len(ours) || name(ours[i]) != name(sender[i]))
+}
+
+// Salvaged returns what a register may take of a returning tail's records. A Catalog that lacks any of the register's
+// declarations is left out, however late its time: it is from before a restore, and its clocks were ahead.
+// So is one that a change under way could replace. So is a policy that names a declaration which stays lost, and the policy in force then goes on pricing.
+func Salvaged(r *register.Register, tail *pb.Records, founding *settings.Cluster) *pb.Records {
+	theirs := tail.GetAgreement().GetAgreed()
+	taken := register.Salvaged(tail)
+	if theirs == nil {
+		return taken
+	} else if !extends(theirs, r.Catalog()) || mayBeReplaced(theirs, r) {
+		taken = &pb.Records{Caps: tail.Caps, Policies: tail.Policies, Horizon: tail.Horizon}
+	}
+	if merged := r.Apply(&pb.Records{Agreement: taken.Agreement}); !extends(merged.Catalog(), theirs) {
+		return r.WithoutInvalidPolicies(taken, Settings(merged, founding).ForPolicy())
+	}
+	return taken
+}
+
+// mayBeReplaced reports whether a tail's Catalog could lose to a proposal: one that the twin may have agreed to, or one on its way here.
+func mayBeReplaced(theirs *pb.Catalog, r *register.Register) bool {
+	if proposal := r.Proposal(); proposal != nil && (theirs.CommitMs < proposal.CommitMs || !extends(theirs, proposal)) {
+		return true
+	}
+	return theirs.Version <= r.Catalog().GetVersion() && theirs.CommitMs != r.Catalog().GetCommitMs()
+}
+
+// extends reports whether a Catalog has all the signals and products of another. Either may be nil.
+func extends(c, other *pb.Catalog) bool {
+	return hasPrefix(c.GetSignals(), other.GetSignals()) && hasPrefix(c.GetProducts(), other.GetProducts())
+}
+
+func hasPrefix[M proto.Message](list, prefix []M) bool {
+	return len(list) >= len(prefix) && slices.EqualFunc(list[:len(prefix)], prefix, func(a, b M) bool { return proto.Equal(a, b) })
 }
 
 // redeclare adds to a Catalog from nextCatalog the numbers that it lacks. Where no node remembers the name,

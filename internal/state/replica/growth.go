@@ -29,3 +29,6 @@ func (h *Host) extend(r *running, shards int) {
 	r.meter.Extend(shards)
 	h.follower.Extend(r.id, r.at)
 }
+
+// unmerged reports whether a position is from before the log had an entry of each region.
+func unmerged(at feed.Position) bool { return at.Closed == 0 || at.TwinClosed == 0 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
@@ -69,6 +70,31 @@ func TestNothingIsServedOrSavedUntilEveryShardHasSpoken(t *testing.T) {
 	}
 	g.stalled[1] = false
 	g.ready(time.Second).checkLevel()
+}
+
+// Twins that can't exchange entries, as after a power cut of both, are counted with none merged.
+func TestAnAddedLogThatHasMergedNothingKeepsNoRangeFromBeingReady(t *testing.T) {
+	g := newRig(t).start().ready(5 * time.Second)
+	for _, r := range g.host.running {
+		g.host.extend(r, shards+1)
+		r.at[shards].TwinClosed = 0
+		r.floors = nil // as after a load
+	}
+	if !g.host.Ready() {
+		t.Error(g.host.Status())
+	}
+}
+
+func TestAnAddedLogThatHasMergedNothingTakesNoWatermarkBack(t *testing.T) {
+	g := newRig(t).start().ready(5 * time.Second)
+	r := g.host.running[0]
+	before := r.watermarks(event.East)
+	g.host.extend(r, shards+1)
+	first := feed.Position{Incarnation: 1, Closed: r.at[shards].Closed + 1}
+	(*sink)(g.host).Apply(feed.Frame{Shard: shards, Through: first, Parts: []feed.Part{{Range: r.id}}})
+	if after := r.watermarks(event.East); r.at[shards].TwinClosed != 0 || after != before {
+		t.Errorf("at %+v in the added log, the watermarks went from %v to %v", r.at[shards], before, after)
+	}
 }
 
 func TestAWrongClockOnlyDelaysServing(t *testing.T) {
@@ -161,6 +187,18 @@ func TestWhatALogWithoutALeaderGaveIsServedAndCanBeTakenBack(t *testing.T) {
 				t.Fatal("the checkpoint was given up")
 			}
 		})
+	}
+}
+
+func TestAGapWhoseResendsMayCountTwiceIsListedForGood(t *testing.T) {
+	g := newRig(t).start().ready(2 * time.Second)
+	id := cluster.RangeOf(stadium)
+	next := g.at[id][0]
+	next.Closed++
+	old := gaps.Union(gaps.Accepted(event.East, 10), gaps.Of(event.East, 20, 30))
+	(*sink)(g.host).Apply(feed.Frame{Through: next, Integrity: feed.Integrity{Gaps: old}, Parts: []feed.Part{{Range: id}}})
+	if got, err := g.read(); err != nil || len(got.Gaps) != 1 || !got.Gaps[0].MayCountTwice {
+		t.Errorf("the read lists %v, %v", got.Gaps, err)
 	}
 }
 

@@ -20,7 +20,7 @@ var errStrayed = refusal.New(refusal.Unsound,
 	"this region has lost entries that the cell's range had counted, so its counts may be wrong: ask the other region, and see 'twinsurge status'")
 
 // follow moves the range to the end of a frame.
-func (r *running) follow(frame *feed.Frame, astray bool) {
+func (r *running) follow(frame *feed.Frame, astray, skipped bool) {
 	was, at := r.at[frame.Shard], &r.at[frame.Shard]
 	// A copy that was stopped or behind had no part in the comparisons made meanwhile, so only a later one clears it.
 	strayed, away := was.Strayed, r.unheard != nil || frame.Head-was.Closed > timing.Partial
@@ -32,7 +32,7 @@ func (r *running) follow(frame *feed.Frame, astray bool) {
 	*at, r.integrity[frame.Shard] = was.Then(frame.Through), frame.Integrity
 	at.PastHole = frame.Integrity.MayLackPrices() || frame.Integrity.Unheard // an operator's word may be false
 	// A region that is rebuilt from this copy can't mend it, and would ask for rebuilds without end.
-	at.Missed = was.Missed && was.Incarnation == at.Incarnation || astray && was.PastHole && frame.Shard == r.leaseShard()
+	at.Missed = was.Missed && was.Incarnation == at.Incarnation || astray && (was.PastHole || skipped) && frame.Shard == r.leaseShard()
 	// Under slow clocks an override can open before the last saved step, and the Prices take its steps for a replay.
 	if at.Foreseen > frame.Head && at.Overridden > r.origin.At[frame.Shard].Overridden && !frame.Integrity.Unconfirmed && !frame.Dated {
 		at.Missed = true

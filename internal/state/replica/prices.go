@@ -76,6 +76,9 @@ func (l Locked) CountRead() { l.r.reads++ }
 // At returns how far the range has read each shard.
 func (l Locked) At() checkpoint.Positions { return l.r.at }
 
+// LeaseLogDormant reports whether the range last read the log of its lease in a life that is dormant or refused.
+func (l Locked) LeaseLogDormant() bool { return l.r.integrity[l.r.leaseShard()].Unconfirmed }
+
 // Watermark returns the older of the range's two.
 func (l Locked) Watermark() event.Millis {
 	if l.r.missed() {

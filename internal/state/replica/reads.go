@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -96,6 +97,9 @@ func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
 	r.reads++
 	into.Watermarks, into.Lacking = r.watermarks(h.region), r.lacksEvents()
 	into.Scope = r.scope(h.region, into.Watermarks.Least()-h.gapsMatterFor())
+	for i := range r.integrity {
+		into.Gaps = gaps.Union(into.Gaps, gaps.CountedTwice(r.integrity[i].Gaps))
+	}
 	finish := r.windows.Read(cell, end, &into.Reading)
 	r.mu.Unlock()
 	if finish == nil {
@@ -167,7 +171,7 @@ func (h *Host) LogTime() (head event.Millis, known bool) {
 }
 
 // Ready reports whether every range that the plan has this node serve is being served,
-// with both regions' events, which in a new cluster takes a moment more.
+// with both regions' events, which in a new cluster takes a moment more. An added log that has yet to merge any doesn't count.
 func (h *Host) Ready() bool {
 	h.mu.Lock()
 	plan := h.plan
@@ -181,7 +185,7 @@ func (h *Host) Ready() bool {
 			if r == nil {
 				return false
 			}
-			paired := r.leastMark() > 0
+			paired := !slices.ContainsFunc(r.at[:h.cfg.Cluster.Shards], unmerged)
 			if r.mu.Unlock(); !paired {
 				return false
 			}

@@ -116,7 +116,7 @@ func (r *running) apply(frame *feed.Frame, part *feed.Part) {
 		r.prices.Apply(step)
 	}
 	r.prices.Hear(part.Notices)
-	r.follow(frame, part.Astray)
+	r.follow(frame, part.Astray, part.Skipped)
 	r.notePrices(frame, part)
 	r.applied += uint64(part.Len())
 	if len(r.waiters) > 0 {

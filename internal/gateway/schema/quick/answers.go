@@ -127,6 +127,9 @@ func appendMultiplierJSON(b []byte, m *apiv1.Multiplier) []byte {
 	if m.SnapshotDone != nil {
 		b = strconv.AppendBool(append(b, `,"snapshot_done":`...), *m.SnapshotDone)
 	}
+	if m.Gap != nil {
+		b = appendGapJSON(append(b, `,"gap":`...), m.Gap)
+	}
 	return append(b, '}')
 }
 
@@ -195,13 +198,18 @@ func appendCellJSON(b []byte, c *apiv1.Cell) []byte {
 		if i > 0 {
 			b = append(b, ',')
 		}
-		b = append(append(b, `{"region":"`...), gap.Region...)
-		b = strconv.AppendInt(append(b, `","after_ms":"`...), gap.AfterMs, 10)
-		b = strconv.AppendInt(append(b, `","through_ms":"`...), gap.ThroughMs, 10)
-		b = strconv.AppendBool(append(b, `","open_ended":`...), gap.OpenEnded)
-		b = append(b, '}')
+		b = appendGapJSON(b, gap)
 	}
 	return append(appendMapJSON(append(b, `],"signal_totals":`...), c.SignalTotals, appendSignalTotalsJSON), '}')
+}
+
+func appendGapJSON(b []byte, gap *apiv1.Gap) []byte {
+	b = append(append(b, `{"region":"`...), gap.Region...)
+	b = strconv.AppendInt(append(b, `","after_ms":"`...), gap.AfterMs, 10)
+	b = strconv.AppendInt(append(b, `","through_ms":"`...), gap.ThroughMs, 10)
+	b = strconv.AppendBool(append(b, `","open_ended":`...), gap.OpenEnded)
+	b = strconv.AppendBool(append(b, `,"may_count_twice":`...), gap.MayCountTwice)
+	return append(b, '}')
 }
 
 func appendSignalWindowJSON(b []byte, w *apiv1.SignalWindow) []byte {

@@ -249,6 +249,8 @@ type PullResponse struct {
 	Integrity *Integrity `protobuf:"bytes,21,opt,name=integrity,proto3" json:"integrity,omitempty"`
 	// The ranges whose cursors are at an entry that the log doesn't have.
 	Astray []uint32 `protobuf:"varint,22,rep,packed,name=astray,proto3" json:"astray,omitempty"`
+	// Those of them that are also past entries which may have steps.
+	Skipped []uint32 `protobuf:"varint,24,rep,packed,name=skipped,proto3" json:"skipped,omitempty"`
 	// The replica has not heard a leader since it started: see feed.Frame.Dated.
 	Dated         bool `protobuf:"varint,23,opt,name=dated,proto3" json:"dated,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -400,6 +402,13 @@ func (x *PullResponse) GetIntegrity() *Integrity {
 func (x *PullResponse) GetAstray() []uint32 {
 	if x != nil {
 		return x.Astray
+	}
+	return nil
+}
+
+func (x *PullResponse) GetSkipped() []uint32 {
+	if x != nil {
+		return x.Skipped
 	}
 	return nil
 }
@@ -1044,7 +1053,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04Pull\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\acursors\x18\x02 \x03(\v2\x16.twinsurge.feed.CursorR\acursors\x124\n" +
-	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xc6\x04\n" +
+	"\bregister\x18\x14 \x01(\v2\x18.twinsurge.register.HaveR\bregister\"\xe0\x04\n" +
 	"\fPullResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\athrough\x18\x02 \x01(\v2\x18.twinsurge.feed.PositionR\athrough\x12\x12\n" +
@@ -1063,7 +1072,8 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\x04busy\x18\v \x01(\x02R\x04busy\x121\n" +
 	"\arepeats\x18\f \x03(\v2\x17.twinsurge.feed.RepeatsR\arepeats\x127\n" +
 	"\tintegrity\x18\x15 \x01(\v2\x19.twinsurge.feed.IntegrityR\tintegrity\x12\x16\n" +
-	"\x06astray\x18\x16 \x03(\rR\x06astray\x12\x14\n" +
+	"\x06astray\x18\x16 \x03(\rR\x06astray\x12\x18\n" +
+	"\askipped\x18\x18 \x03(\rR\askipped\x12\x14\n" +
 	"\x05dated\x18\x17 \x01(\bR\x05dated\"\xe8\x03\n" +
 	"\tIntegrity\x12%\n" +
 	"\x0eintact_through\x18\x01 \x01(\x03R\rintactThrough\x12 \n" +

@@ -8,6 +8,7 @@ package recoverypb
 
 import (
 	v1 "github.com/twinsurge/twinsurge/api/v1"
+	registerpb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -89,7 +90,7 @@ type State struct {
 	Minority   bool `protobuf:"varint,5,opt,name=minority,proto3" json:"minority,omitempty"`
 	// How many overrides of the second kind the log had had when this life began.
 	Minorities uint64 `protobuf:"varint,11,opt,name=minorities,proto3" json:"minorities,omitempty"`
-	// The commit time after which an operator first opened the log, since the last admitted life; or zero.
+	// The commit time after which an operator first opened the log, since the last admitted life; or zero. Every voter has it before the log opens.
 	ResumedMs int64 `protobuf:"varint,40,opt,name=resumed_ms,json=resumedMs,proto3" json:"resumed_ms,omitempty"`
 	// In STAGE_RESUMED: the operator has said that the disks are the latest.
 	LatestDisks bool `protobuf:"varint,6,opt,name=latest_disks,json=latestDisks,proto3" json:"latest_disks,omitempty"`
@@ -109,7 +110,10 @@ type State struct {
 	// Since the last admitted life, a mark or the twin has shown that the log lacks entries which it had saved.
 	RolledBack bool `protobuf:"varint,14,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	// How many times marks had shown that when this life began.
-	Rollbacks     uint64 `protobuf:"varint,15,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	Rollbacks uint64 `protobuf:"varint,15,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	// The names of the signals and products under which this log has taken events, and when the last was declared.
+	Numbers       *registerpb.Numbers `protobuf:"bytes,41,opt,name=numbers,proto3" json:"numbers,omitempty"`
+	DeclaredMs    int64               `protobuf:"varint,42,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +256,20 @@ func (x *State) GetRolledBack() bool {
 func (x *State) GetRollbacks() uint64 {
 	if x != nil {
 		return x.Rollbacks
+	}
+	return 0
+}
+
+func (x *State) GetNumbers() *registerpb.Numbers {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *State) GetDeclaredMs() int64 {
+	if x != nil {
+		return x.DeclaredMs
 	}
 	return 0
 }
@@ -633,7 +651,7 @@ var File_twinsurge_recovery_recovery_proto protoreflect.FileDescriptor
 
 const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\n" +
-	"!twinsurge/recovery/recovery.proto\x12\x12twinsurge.recovery\x1a\x18twinsurge/v1/surge.proto\"\xf8\x04\n" +
+	"!twinsurge/recovery/recovery.proto\x12\x12twinsurge.recovery\x1a!twinsurge/register/register.proto\x1a\x18twinsurge/v1/surge.proto\"\xd0\x05\n" +
 	"\x05State\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12/\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x19.twinsurge.recovery.StageR\x05stage\x12:\n" +
@@ -657,7 +675,10 @@ const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\x12drained_through_ms\x18\r \x01(\x03R\x10drainedThroughMs\x12\x1f\n" +
 	"\vrolled_back\x18\x0e \x01(\bR\n" +
 	"rolledBack\x12\x1c\n" +
-	"\trollbacks\x18\x0f \x01(\x04R\trollbacks\"5\n" +
+	"\trollbacks\x18\x0f \x01(\x04R\trollbacks\x125\n" +
+	"\anumbers\x18) \x01(\v2\x1b.twinsurge.register.NumbersR\anumbers\x12\x1f\n" +
+	"\vdeclared_ms\x18* \x01(\x03R\n" +
+	"declaredMs\"5\n" +
 	"\bAncestor\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"X\n" +
@@ -711,14 +732,15 @@ func file_twinsurge_recovery_recovery_proto_rawDescGZIP() []byte {
 var file_twinsurge_recovery_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_twinsurge_recovery_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_twinsurge_recovery_recovery_proto_goTypes = []any{
-	(Stage)(0),       // 0: twinsurge.recovery.Stage
-	(*State)(nil),    // 1: twinsurge.recovery.State
-	(*Ancestor)(nil), // 2: twinsurge.recovery.Ancestor
-	(*Refusal)(nil),  // 3: twinsurge.recovery.Refusal
-	(*Request)(nil),  // 4: twinsurge.recovery.Request
-	(*Record)(nil),   // 5: twinsurge.recovery.Record
-	(*Greeting)(nil), // 6: twinsurge.recovery.Greeting
-	(*v1.Gap)(nil),   // 7: twinsurge.v1.Gap
+	(Stage)(0),                 // 0: twinsurge.recovery.Stage
+	(*State)(nil),              // 1: twinsurge.recovery.State
+	(*Ancestor)(nil),           // 2: twinsurge.recovery.Ancestor
+	(*Refusal)(nil),            // 3: twinsurge.recovery.Refusal
+	(*Request)(nil),            // 4: twinsurge.recovery.Request
+	(*Record)(nil),             // 5: twinsurge.recovery.Record
+	(*Greeting)(nil),           // 6: twinsurge.recovery.Greeting
+	(*v1.Gap)(nil),             // 7: twinsurge.v1.Gap
+	(*registerpb.Numbers)(nil), // 8: twinsurge.register.Numbers
 }
 var file_twinsurge_recovery_recovery_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.recovery.State.stage:type_name -> twinsurge.recovery.Stage
@@ -727,16 +749,17 @@ var file_twinsurge_recovery_recovery_proto_depIdxs = []int32{
 	4,  // 3: twinsurge.recovery.State.request:type_name -> twinsurge.recovery.Request
 	5,  // 4: twinsurge.recovery.State.record:type_name -> twinsurge.recovery.Record
 	7,  // 5: twinsurge.recovery.State.gaps:type_name -> twinsurge.v1.Gap
-	0,  // 6: twinsurge.recovery.Greeting.stage:type_name -> twinsurge.recovery.Stage
-	3,  // 7: twinsurge.recovery.Greeting.refusal:type_name -> twinsurge.recovery.Refusal
-	4,  // 8: twinsurge.recovery.Greeting.request:type_name -> twinsurge.recovery.Request
-	5,  // 9: twinsurge.recovery.Greeting.record:type_name -> twinsurge.recovery.Record
-	7,  // 10: twinsurge.recovery.Greeting.gaps:type_name -> twinsurge.v1.Gap
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 6: twinsurge.recovery.State.numbers:type_name -> twinsurge.register.Numbers
+	0,  // 7: twinsurge.recovery.Greeting.stage:type_name -> twinsurge.recovery.Stage
+	3,  // 8: twinsurge.recovery.Greeting.refusal:type_name -> twinsurge.recovery.Refusal
+	4,  // 9: twinsurge.recovery.Greeting.request:type_name -> twinsurge.recovery.Request
+	5,  // 10: twinsurge.recovery.Greeting.record:type_name -> twinsurge.recovery.Record
+	7,  // 11: twinsurge.recovery.Greeting.gaps:type_name -> twinsurge.v1.Gap
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_recovery_recovery_proto_init() }

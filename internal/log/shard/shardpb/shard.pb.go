@@ -173,6 +173,8 @@ type Entry struct {
 	CellsSeen *CellsSeen `protobuf:"bytes,60,opt,name=cells_seen,json=cellsSeen,proto3" json:"cells_seen,omitempty"`
 	// Set for as long as it is in doubt.
 	Leap *leasepb.Leap `protobuf:"bytes,250,opt,name=leap,proto3" json:"leap,omitempty"`
+	// No uptime explains this entry's leap, which is trusted since the cluster has one clock.
+	LeapTrusted bool `protobuf:"varint,251,opt,name=leap_trusted,json=leapTrusted,proto3" json:"leap_trusted,omitempty"`
 	// Limits.identity_bytes of the twin. Set when it changes.
 	TwinIdentityBytes int64 `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
 	// Set now and then, while the room for cells is over half used.
@@ -362,6 +364,13 @@ func (x *Entry) GetLeap() *leasepb.Leap {
 		return x.Leap
 	}
 	return nil
+}
+
+func (x *Entry) GetLeapTrusted() bool {
+	if x != nil {
+		return x.LeapTrusted
+	}
+	return false
 }
 
 func (x *Entry) GetTwinIdentityBytes() int64 {
@@ -1015,7 +1024,7 @@ type Pairing struct {
 	HandedBack int64 `protobuf:"varint,71,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
 	// When forgot was last cleared by the twin's rebuild. The prices that it handed back are in entries before that.
 	MendedAt int64 `protobuf:"varint,72,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
-	// Commit times that overrides before the latest passed over. From cluster version 3.
+	// Commit times that overrides before the latest passed over, or for which an overridden log was dormant. From cluster version 3.
 	GivenUp []*Stretch `protobuf:"bytes,173,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// In log 0, unless zero: how many logs the ranges must read, and the twin's count as last heard. See recovery/growth.go.
 	Shards     uint32 `protobuf:"varint,180,opt,name=shards,proto3" json:"shards,omitempty"`
@@ -1503,7 +1512,9 @@ type Shipment struct {
 	// Some of what Receipt.wanted asked for.
 	Archived []*registerpb.Archived `protobuf:"bytes,23,rep,name=archived,proto3" json:"archived,omitempty"`
 	// Unless zero, one of the two logs is refused, and the number is for its receipt: see recovery/tail.go.
-	Salvage       uint64 `protobuf:"varint,21,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	Salvage uint64 `protobuf:"varint,21,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	// With salvage: the names that the sending log has for the numbers of signals and products.
+	Numbers       *registerpb.Numbers `protobuf:"bytes,24,opt,name=numbers,proto3" json:"numbers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1613,6 +1624,13 @@ func (x *Shipment) GetSalvage() uint64 {
 		return x.Salvage
 	}
 	return 0
+}
+
+func (x *Shipment) GetNumbers() *registerpb.Numbers {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
 }
 
 type Shipped struct {
@@ -2981,7 +2999,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xd4\b\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xf8\b\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -3007,7 +3025,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\tunvouched\x18( \x01(\x03R\tunvouched\x129\n" +
 	"\n" +
 	"cells_seen\x18< \x01(\v2\x1a.twinsurge.shard.CellsSeenR\tcellsSeen\x12*\n" +
-	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
+	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12\"\n" +
+	"\fleap_trusted\x18\xfb\x01 \x01(\bR\vleapTrusted\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12/\n" +
 	"\x06makers\x18> \x01(\v2\x17.twinsurge.shard.MakersR\x06makers\x126\n" +
 	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\x12\x1b\n" +
@@ -3111,7 +3130,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bsucceeds\x18\x15 \x01(\x04R\bsucceeds\x12\x19\n" +
 	"\bwhole_at\x182 \x01(\x03R\awholeAt\x12/\n" +
 	"\x06limits\x18< \x01(\v2\x17.twinsurge.shard.LimitsR\x06limits\x12,\n" +
-	"\x05terms\x18Z \x01(\v2\x16.twinsurge.lease.TermsR\x05termsJ\x04\bP\x10Q\"\xab\x03\n" +
+	"\x05terms\x18Z \x01(\v2\x16.twinsurge.lease.TermsR\x05termsJ\x04\bP\x10Q\"\xe2\x03\n" +
 	"\bShipment\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x18\n" +
@@ -3123,7 +3142,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\arewinds\x18\t \x01(\rR\arewinds\x127\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x128\n" +
 	"\barchived\x18\x17 \x03(\v2\x1c.twinsurge.register.ArchivedR\barchived\x12\x18\n" +
-	"\asalvage\x18\x15 \x01(\x04R\asalvageJ\x04\b\b\x10\tJ\x04\b\x16\x10\x17\"\x98\x01\n" +
+	"\asalvage\x18\x15 \x01(\x04R\asalvage\x125\n" +
+	"\anumbers\x18\x18 \x01(\v2\x1b.twinsurge.register.NumbersR\anumbersJ\x04\b\b\x10\tJ\x04\b\x16\x10\x17\"\x98\x01\n" +
 	"\aShipped\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x10\n" +
 	"\x03saw\x18\x02 \x01(\x03R\x03saw\x12\x14\n" +
@@ -3358,36 +3378,37 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	17, // 32: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
 	33, // 33: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
 	42, // 34: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
-	32, // 35: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	42, // 36: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
-	14, // 37: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	43, // 38: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
-	14, // 39: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	44, // 40: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	15, // 41: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	18, // 42: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	19, // 43: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	39, // 44: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	40, // 45: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	12, // 46: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	29, // 47: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
-	45, // 48: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	31, // 49: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	33, // 50: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	42, // 51: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
-	10, // 52: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 53: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	35, // 54: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
-	5,  // 55: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
-	6,  // 56: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
-	24, // 57: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	46, // 58: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	47, // 59: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	38, // 35: twinsurge.shard.Shipment.numbers:type_name -> twinsurge.register.Numbers
+	32, // 36: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	42, // 37: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
+	14, // 38: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	43, // 39: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
+	14, // 40: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	44, // 41: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	15, // 42: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	18, // 43: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	19, // 44: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	39, // 45: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	40, // 46: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	12, // 47: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	29, // 48: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	45, // 49: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	31, // 50: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	33, // 51: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	42, // 52: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
+	10, // 53: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 54: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	35, // 55: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	5,  // 56: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
+	6,  // 57: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
+	24, // 58: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	46, // 59: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	47, // 60: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }

@@ -329,6 +329,43 @@ func (x *Numbers) GetProducts() []string {
 	return nil
 }
 
+// NumbersQuery asks a node for its Numbers.
+type NumbersQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NumbersQuery) Reset() {
+	*x = NumbersQuery{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NumbersQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NumbersQuery) ProtoMessage() {}
+
+func (x *NumbersQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NumbersQuery.ProtoReflect.Descriptor instead.
+func (*NumbersQuery) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{4}
+}
+
 // Declaration is a change of the Catalog.
 type Declaration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -344,7 +381,7 @@ type Declaration struct {
 
 func (x *Declaration) Reset() {
 	*x = Declaration{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[4]
+	mi := &file_twinsurge_register_register_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +393,7 @@ func (x *Declaration) String() string {
 func (*Declaration) ProtoMessage() {}
 
 func (x *Declaration) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[4]
+	mi := &file_twinsurge_register_register_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +406,7 @@ func (x *Declaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declaration.ProtoReflect.Descriptor instead.
 func (*Declaration) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Declaration) GetWhat() isDeclaration_What {
@@ -442,7 +479,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[5]
+	mi := &file_twinsurge_register_register_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +491,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[5]
+	mi := &file_twinsurge_register_register_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +504,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Horizon) GetBefore() int64 {
@@ -510,7 +547,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[6]
+	mi := &file_twinsurge_register_register_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +559,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[6]
+	mi := &file_twinsurge_register_register_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +572,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Request) GetCall() isRequest_Call {
@@ -653,7 +690,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[7]
+	mi := &file_twinsurge_register_register_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +702,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[7]
+	mi := &file_twinsurge_register_register_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +715,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reply) GetReason() string {
@@ -734,7 +771,7 @@ type Have struct {
 
 func (x *Have) Reset() {
 	*x = Have{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[8]
+	mi := &file_twinsurge_register_register_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +783,7 @@ func (x *Have) String() string {
 func (*Have) ProtoMessage() {}
 
 func (x *Have) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[8]
+	mi := &file_twinsurge_register_register_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +796,7 @@ func (x *Have) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Have.ProtoReflect.Descriptor instead.
 func (*Have) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Have) GetDigest() uint64 {
@@ -784,14 +821,16 @@ type Update struct {
 	TwinClosed int64                  `protobuf:"varint,3,opt,name=twin_closed,json=twinClosed,proto3" json:"twin_closed,omitempty"`
 	Records    *Records               `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"`
 	// The records replace the copy's, instead of adding to them.
-	Whole         bool `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The log is dormant or refused. Another history may have acknowledged changes by `closed`.
+	Dormant       bool `protobuf:"varint,6,opt,name=dormant,proto3" json:"dormant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[9]
+	mi := &file_twinsurge_register_register_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +842,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[9]
+	mi := &file_twinsurge_register_register_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +855,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Update) GetDigest() uint64 {
@@ -854,6 +893,13 @@ func (x *Update) GetWhole() bool {
 	return false
 }
 
+func (x *Update) GetDormant() bool {
+	if x != nil {
+		return x.Dormant
+	}
+	return false
+}
+
 // Archived is a policy or a cap that has left the register, and that a price may still name.
 type Archived struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -876,7 +922,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[10]
+	mi := &file_twinsurge_register_register_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +934,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[10]
+	mi := &file_twinsurge_register_register_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +947,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Archived) GetHead() isArchived_Head {
@@ -977,7 +1023,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[11]
+	mi := &file_twinsurge_register_register_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1035,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[11]
+	mi := &file_twinsurge_register_register_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1048,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchiveChange) GetDropped() *Names {
@@ -1030,7 +1076,7 @@ type Names struct {
 
 func (x *Names) Reset() {
 	*x = Names{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[12]
+	mi := &file_twinsurge_register_register_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1088,7 @@ func (x *Names) String() string {
 func (*Names) ProtoMessage() {}
 
 func (x *Names) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[12]
+	mi := &file_twinsurge_register_register_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1101,7 @@ func (x *Names) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Names.ProtoReflect.Descriptor instead.
 func (*Names) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Names) GetPolicies() []uint64 {
@@ -1084,7 +1130,7 @@ type ArchiveQuery struct {
 
 func (x *ArchiveQuery) Reset() {
 	*x = ArchiveQuery{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[13]
+	mi := &file_twinsurge_register_register_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1142,7 @@ func (x *ArchiveQuery) String() string {
 func (*ArchiveQuery) ProtoMessage() {}
 
 func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[13]
+	mi := &file_twinsurge_register_register_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1155,7 @@ func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
 func (*ArchiveQuery) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchiveQuery) GetCaps() bool {
@@ -1137,7 +1183,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[14]
+	mi := &file_twinsurge_register_register_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1195,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[14]
+	mi := &file_twinsurge_register_register_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1208,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchivePage) GetRecords() []*Archived {
@@ -1189,7 +1235,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[15]
+	mi := &file_twinsurge_register_register_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1247,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[15]
+	mi := &file_twinsurge_register_register_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1260,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Census) GetId() uint64 {
@@ -1238,7 +1284,7 @@ type CensusReturn struct {
 
 func (x *CensusReturn) Reset() {
 	*x = CensusReturn{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[16]
+	mi := &file_twinsurge_register_register_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1296,7 @@ func (x *CensusReturn) String() string {
 func (*CensusReturn) ProtoMessage() {}
 
 func (x *CensusReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[16]
+	mi := &file_twinsurge_register_register_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1309,7 @@ func (x *CensusReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusReturn.ProtoReflect.Descriptor instead.
 func (*CensusReturn) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CensusReturn) GetId() uint64 {
@@ -1329,7 +1375,8 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"_\n" +
 	"\aNumbers\x128\n" +
 	"\asignals\x18\x01 \x03(\v2\x1e.twinsurge.v1.PutSignalRequestR\asignals\x12\x1a\n" +
-	"\bproducts\x18\x02 \x03(\tR\bproducts\"\xcf\x01\n" +
+	"\bproducts\x18\x02 \x03(\tR\bproducts\"\x0e\n" +
+	"\fNumbersQuery\"\xcf\x01\n" +
 	"\vDeclaration\x128\n" +
 	"\x06signal\x18\x01 \x01(\v2\x1e.twinsurge.v1.PutSignalRequestH\x00R\x06signal\x12;\n" +
 	"\aproduct\x18\x02 \x01(\v2\x1f.twinsurge.v1.AddProductRequestH\x00R\aproduct\x12A\n" +
@@ -1362,14 +1409,15 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\barchived\x18\x06 \x01(\v2\x1f.twinsurge.register.ArchivePageR\barchived\"6\n" +
 	"\x04Have\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x16\n" +
-	"\x06closed\x18\x02 \x01(\x03R\x06closed\"\xa6\x01\n" +
+	"\x06closed\x18\x02 \x01(\x03R\x06closed\"\xc0\x01\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x03 \x01(\x03R\n" +
 	"twinClosed\x125\n" +
 	"\arecords\x18\x04 \x01(\v2\x1b.twinsurge.register.RecordsR\arecords\x12\x14\n" +
-	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xc1\x01\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\x12\x18\n" +
+	"\adormant\x18\x06 \x01(\bR\adormant\"\xc1\x01\n" +
 	"\bArchived\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x14.twinsurge.v1.PolicyH\x00R\x06policy\x12%\n" +
 	"\x03cap\x18\x02 \x01(\v2\x11.twinsurge.v1.CapH\x00R\x03cap\x12\x12\n" +
@@ -1415,75 +1463,76 @@ func file_twinsurge_register_register_proto_rawDescGZIP() []byte {
 	return file_twinsurge_register_register_proto_rawDescData
 }
 
-var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_twinsurge_register_register_proto_goTypes = []any{
 	(*Records)(nil),                  // 0: twinsurge.register.Records
 	(*Agreement)(nil),                // 1: twinsurge.register.Agreement
 	(*Catalog)(nil),                  // 2: twinsurge.register.Catalog
 	(*Numbers)(nil),                  // 3: twinsurge.register.Numbers
-	(*Declaration)(nil),              // 4: twinsurge.register.Declaration
-	(*Horizon)(nil),                  // 5: twinsurge.register.Horizon
-	(*Request)(nil),                  // 6: twinsurge.register.Request
-	(*Reply)(nil),                    // 7: twinsurge.register.Reply
-	(*Have)(nil),                     // 8: twinsurge.register.Have
-	(*Update)(nil),                   // 9: twinsurge.register.Update
-	(*Archived)(nil),                 // 10: twinsurge.register.Archived
-	(*ArchiveChange)(nil),            // 11: twinsurge.register.ArchiveChange
-	(*Names)(nil),                    // 12: twinsurge.register.Names
-	(*ArchiveQuery)(nil),             // 13: twinsurge.register.ArchiveQuery
-	(*ArchivePage)(nil),              // 14: twinsurge.register.ArchivePage
-	(*Census)(nil),                   // 15: twinsurge.register.Census
-	(*CensusReturn)(nil),             // 16: twinsurge.register.CensusReturn
-	nil,                              // 17: twinsurge.register.Catalog.SettingsEntry
-	nil,                              // 18: twinsurge.register.Catalog.HomesMsEntry
-	nil,                              // 19: twinsurge.register.Horizon.KeptEntry
-	nil,                              // 20: twinsurge.register.CensusReturn.WatermarksEntry
-	(*v1.Cap)(nil),                   // 21: twinsurge.v1.Cap
-	(*v1.Policy)(nil),                // 22: twinsurge.v1.Policy
-	(*v1.Signal)(nil),                // 23: twinsurge.v1.Signal
-	(*v1.Product)(nil),               // 24: twinsurge.v1.Product
-	(*v1.PutSignalRequest)(nil),      // 25: twinsurge.v1.PutSignalRequest
-	(*v1.AddProductRequest)(nil),     // 26: twinsurge.v1.AddProductRequest
-	(*v1.UpdateSettingsRequest)(nil), // 27: twinsurge.v1.UpdateSettingsRequest
-	(*v1.SetCapRequest)(nil),         // 28: twinsurge.v1.SetCapRequest
-	(*v1.LiftCapRequest)(nil),        // 29: twinsurge.v1.LiftCapRequest
-	(*v1.PutPolicyRequest)(nil),      // 30: twinsurge.v1.PutPolicyRequest
+	(*NumbersQuery)(nil),             // 4: twinsurge.register.NumbersQuery
+	(*Declaration)(nil),              // 5: twinsurge.register.Declaration
+	(*Horizon)(nil),                  // 6: twinsurge.register.Horizon
+	(*Request)(nil),                  // 7: twinsurge.register.Request
+	(*Reply)(nil),                    // 8: twinsurge.register.Reply
+	(*Have)(nil),                     // 9: twinsurge.register.Have
+	(*Update)(nil),                   // 10: twinsurge.register.Update
+	(*Archived)(nil),                 // 11: twinsurge.register.Archived
+	(*ArchiveChange)(nil),            // 12: twinsurge.register.ArchiveChange
+	(*Names)(nil),                    // 13: twinsurge.register.Names
+	(*ArchiveQuery)(nil),             // 14: twinsurge.register.ArchiveQuery
+	(*ArchivePage)(nil),              // 15: twinsurge.register.ArchivePage
+	(*Census)(nil),                   // 16: twinsurge.register.Census
+	(*CensusReturn)(nil),             // 17: twinsurge.register.CensusReturn
+	nil,                              // 18: twinsurge.register.Catalog.SettingsEntry
+	nil,                              // 19: twinsurge.register.Catalog.HomesMsEntry
+	nil,                              // 20: twinsurge.register.Horizon.KeptEntry
+	nil,                              // 21: twinsurge.register.CensusReturn.WatermarksEntry
+	(*v1.Cap)(nil),                   // 22: twinsurge.v1.Cap
+	(*v1.Policy)(nil),                // 23: twinsurge.v1.Policy
+	(*v1.Signal)(nil),                // 24: twinsurge.v1.Signal
+	(*v1.Product)(nil),               // 25: twinsurge.v1.Product
+	(*v1.PutSignalRequest)(nil),      // 26: twinsurge.v1.PutSignalRequest
+	(*v1.AddProductRequest)(nil),     // 27: twinsurge.v1.AddProductRequest
+	(*v1.UpdateSettingsRequest)(nil), // 28: twinsurge.v1.UpdateSettingsRequest
+	(*v1.SetCapRequest)(nil),         // 29: twinsurge.v1.SetCapRequest
+	(*v1.LiftCapRequest)(nil),        // 30: twinsurge.v1.LiftCapRequest
+	(*v1.PutPolicyRequest)(nil),      // 31: twinsurge.v1.PutPolicyRequest
 }
 var file_twinsurge_register_register_proto_depIdxs = []int32{
-	21, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
-	22, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
-	5,  // 2: twinsurge.register.Records.horizon:type_name -> twinsurge.register.Horizon
+	22, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
+	23, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
+	6,  // 2: twinsurge.register.Records.horizon:type_name -> twinsurge.register.Horizon
 	1,  // 3: twinsurge.register.Records.agreement:type_name -> twinsurge.register.Agreement
 	2,  // 4: twinsurge.register.Agreement.agreed:type_name -> twinsurge.register.Catalog
 	2,  // 5: twinsurge.register.Agreement.proposed:type_name -> twinsurge.register.Catalog
-	23, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
-	24, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
-	17, // 8: twinsurge.register.Catalog.settings:type_name -> twinsurge.register.Catalog.SettingsEntry
-	18, // 9: twinsurge.register.Catalog.homes_ms:type_name -> twinsurge.register.Catalog.HomesMsEntry
-	25, // 10: twinsurge.register.Numbers.signals:type_name -> twinsurge.v1.PutSignalRequest
-	25, // 11: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
-	26, // 12: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
-	27, // 13: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
-	19, // 14: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
-	28, // 15: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
-	29, // 16: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
-	30, // 17: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
-	13, // 18: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
-	4,  // 19: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
-	8,  // 20: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
-	21, // 21: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
-	22, // 22: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
-	9,  // 23: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
-	14, // 24: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
+	24, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
+	25, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
+	18, // 8: twinsurge.register.Catalog.settings:type_name -> twinsurge.register.Catalog.SettingsEntry
+	19, // 9: twinsurge.register.Catalog.homes_ms:type_name -> twinsurge.register.Catalog.HomesMsEntry
+	26, // 10: twinsurge.register.Numbers.signals:type_name -> twinsurge.v1.PutSignalRequest
+	26, // 11: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
+	27, // 12: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
+	28, // 13: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
+	20, // 14: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
+	29, // 15: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
+	30, // 16: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
+	31, // 17: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
+	14, // 18: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
+	5,  // 19: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
+	9,  // 20: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
+	22, // 21: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
+	23, // 22: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
+	10, // 23: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
+	15, // 24: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
 	0,  // 25: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
-	22, // 26: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
-	21, // 27: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
-	12, // 28: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
-	10, // 29: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
-	10, // 30: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
-	20, // 31: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
-	12, // 32: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
-	12, // 33: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
+	23, // 26: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
+	22, // 27: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
+	13, // 28: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
+	11, // 29: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
+	11, // 30: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
+	21, // 31: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
+	13, // 32: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
+	13, // 33: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
 	34, // [34:34] is the sub-list for method output_type
 	34, // [34:34] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name
@@ -1496,19 +1545,19 @@ func file_twinsurge_register_register_proto_init() {
 	if File_twinsurge_register_register_proto != nil {
 		return
 	}
-	file_twinsurge_register_register_proto_msgTypes[4].OneofWrappers = []any{
+	file_twinsurge_register_register_proto_msgTypes[5].OneofWrappers = []any{
 		(*Declaration_Signal)(nil),
 		(*Declaration_Product)(nil),
 		(*Declaration_Settings)(nil),
 	}
-	file_twinsurge_register_register_proto_msgTypes[6].OneofWrappers = []any{
+	file_twinsurge_register_register_proto_msgTypes[7].OneofWrappers = []any{
 		(*Request_SetCap)(nil),
 		(*Request_LiftCap)(nil),
 		(*Request_PutPolicy)(nil),
 		(*Request_SearchArchive)(nil),
 		(*Request_Declare)(nil),
 	}
-	file_twinsurge_register_register_proto_msgTypes[10].OneofWrappers = []any{
+	file_twinsurge_register_register_proto_msgTypes[11].OneofWrappers = []any{
 		(*Archived_Policy)(nil),
 		(*Archived_Cap)(nil),
 	}
@@ -1518,7 +1567,7 @@ func file_twinsurge_register_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_register_register_proto_rawDesc), len(file_twinsurge_register_register_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

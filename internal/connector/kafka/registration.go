@@ -1,0 +1,184 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/connector/stored"
+)
+
+// Nothing shows that one topic mirrors another, or will. So every connector registers its scheme in the cluster, and a topic
+// is admitted only if each registered scheme agrees with its own, or the user has stated that the two share no records.
+// A newcomer registers, waits for the twin, and then lists the schemes, so of two newcomers at least one sees the other.
+// The later topic answers for the pair: an admitted topic stays admitted for as long as its connectors renew that.
+// See journal/mirrors.md.
+
+const (
+	// registrySource is the same under every --source-prefix.
+	registrySource = "kafka/identities"
+	// registerEvery is half the time for which a claim covers what is sent.
+	registerEvery = 10 * time.Second
+)
+
+var registeredSchemes = stored.Set{Source: registrySource}
+
+// registration is a session's state in the registry.
+type registration struct {
+	renewedAt   time.Time
+	provisional bool // the topic was checked in a cut, against one region's schemes
+	replaced    bool // at the last renewal, the scheme was marked as replaced
+}
+
+// namedScheme is a scheme with the name that its user knows it by: the mapping's identity.name, or "offsets".
+type namedScheme struct {
+	name string
+	scheme
+}
+
+func (n namedScheme) encode() string { return n.name + "#" + n.String() }
+
+func decodeNamedScheme(text string) namedScheme {
+	name, rest, _ := strings.Cut(text, "#")
+	return namedScheme{name, parseScheme(rest)}
+}
+
+// ownScheme is the same for all readers by offset, whatever their events: their records carry no identity that they could share.
+func (s *session) ownScheme() namedScheme {
+	if s.decoder.Identity == nil {
+		return namedScheme{byOffsets, scheme{By: byOffsets}}
+	}
+	return namedScheme{s.decoder.Identity.Name, schemeOf(s.decoder.Mapping)}
+}
+
+// admittedClaim says that the topic has been checked against the schemes of both regions.
+func (s *session) admittedClaim() stored.Claim {
+	return stored.Claim{Source: registrySource, Content: fmt.Sprintf("admitted %q %q %q", s.ownScheme().encode(), s.life.kafka, s.Topic)}
+}
+
+// replacedClaim has a scheme's topics checked again. Unrelated topics are read by offset, so there it is for this topic alone.
+func (s *session) replacedClaim(old namedScheme) stored.Claim {
+	content := fmt.Sprintf("replaced %q", old.encode())
+	if old.By == byOffsets {
+		content += fmt.Sprintf(" %q %q", s.life.kafka, s.Topic)
+	}
+	return stored.Claim{Source: registrySource, Content: content}
+}
+
+// register must succeed before any of a poll's records is sent. It is for empty polls too, so that a quiet topic stays admitted.
+func (s *session) register(ctx context.Context) error {
+	due := time.Since(s.registration.renewedAt) >= registerEvery
+	if s.registration.provisional {
+		cutOff, err := s.hearTwin(ctx)
+		if err != nil || cutOff && !due {
+			return err
+		} else if cutOff {
+			return s.renewRegistration(ctx, s.registration)
+		}
+	} else if !due {
+		return nil
+	}
+	made, err := stored.WhichMade(ctx, s.Cluster, s.admittedClaim(), s.replacedClaim(s.ownScheme()))
+	if client.ReasonOf(err) == client.Forbidden {
+		return fmt.Errorf("the connector needs a write token that also has --source-prefix %s: %w", registrySource, err)
+	} else if err != nil {
+		return err
+	}
+	admitted := made[0]
+	next := registration{replaced: made[1]}
+	if !admitted || next.replaced && !s.registration.replaced {
+		if next.provisional, err = s.admit(ctx); err != nil {
+			return err
+		}
+	}
+	return s.renewRegistration(ctx, next)
+}
+
+// renewRegistration begins again if the cluster takes long, since the admission that it would renew may lapse meanwhile.
+func (s *session) renewRegistration(ctx context.Context, next registration) error {
+	claims := registeredSchemes.Member(s.ownScheme().encode())
+	if !next.provisional {
+		claims = append(claims, s.admittedClaim())
+	}
+	next.renewedAt = time.Now()
+	brief, cancel := context.WithTimeout(ctx, 2*registerEvery)
+	defer cancel()
+	err := stored.Store(brief, s.Cluster, claims...)
+	if err == nil {
+		s.registration = next
+	} else if brief.Err() != nil && ctx.Err() == nil {
+		return s.register(ctx)
+	}
+	return err
+}
+
+// admit checks the topic before it registers as well as after, so that a refused connector normally leaves nothing that refuses others.
+func (s *session) admit(ctx context.Context) (cutOff bool, _ error) {
+	if _, _, err := s.checkSchemes(ctx); err != nil {
+		return false, err
+	}
+	if err := stored.Store(ctx, s.Cluster, registeredSchemes.Member(s.ownScheme().encode())...); err != nil {
+		return false, err
+	}
+	replaced, cutOff, err := s.checkSchemes(ctx)
+	if err != nil {
+		return false, err
+	}
+	return cutOff, stored.Store(ctx, s.Cluster, replaced...)
+}
+
+// checkSchemes fails if a registered scheme may give other identities to this topic's records.
+// It returns the claims that mark the schemes which this connector replaces.
+func (s *session) checkSchemes(ctx context.Context) (replaced []stored.Claim, cutOff bool, err error) {
+	if cutOff, err = s.hearTwin(ctx); err != nil {
+		return nil, false, err
+	}
+	registered, err := registeredSchemes.List(ctx, s.Cluster)
+	if err != nil {
+		return nil, false, err
+	}
+	own := s.ownScheme()
+	var rivals, flags []string
+	for _, text := range registered {
+		other := decodeNamedScheme(text)
+		label := other.name
+		if other.name == own.name {
+			label = other.String()
+		}
+		switch {
+		case own.includes(other.scheme), other.includes(own.scheme):
+		case parseScheme(s.ReplacesIdentity).includes(other.scheme):
+			replaced = append(replaced, s.replacedClaim(other))
+		case !slices.Contains(s.DistinctFrom, label):
+			rivals = append(rivals, other.describe())
+			flags = append(flags, fmt.Sprintf("--distinct-from %q", label))
+		}
+	}
+	if len(rivals) > 0 {
+		slices.Sort(flags)
+		return nil, false, fmt.Errorf("%w: this connector names records by %s, and others of this cluster have named theirs by %s. "+
+			"If this topic mirrors theirs, or the reverse, give it the same --mapping. If the topics share no records and never will, state that with %s. "+
+			"To change a topic's identities, see docs/guides/kafka.md",
+			errOtherScheme, own.describe(), strings.Join(rivals, " and by "), strings.Join(slices.Compact(flags), " "))
+	}
+	return replaced, cutOff, nil
+}
+
+func (n namedScheme) describe() string {
+	if n.By == byOffsets {
+		return byOffsets
+	}
+	return fmt.Sprintf("the identity %q (%s)", n.name, n.scheme)
+}
+
+// hearTwin waits for all that the other region has registered so far, unless that region is cut off.
+func (s *session) hearTwin(ctx context.Context) (cutOff bool, _ error) {
+	lister := stored.Lister{Client: s.Cluster}
+	if _, err := lister.Page(ctx, registrySource, 0); err != nil && client.ReasonOf(err) != client.Conflict {
+		return false, err
+	}
+	return lister.CutOff, nil
+}
