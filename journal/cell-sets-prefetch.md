@@ -1,5 +1,7 @@
 # Looking up each event's cell at the log's leader
 
+**What this entry calls kept is not in the product.** It is [a patch](patches/prefetch-and-fixed-headers.patch), since version 5 takes fixes only.
+
 **The problem.** At the full load with full windows, on 2 × 6 machines of two cores, `knownCells.sift` was the largest function of ours: 5.3% of 6.7 cores, or 177 ns an event.
 It is always on with 4 to 8 GiB a node, since two seconds of events through eight leaders could fill half of the room for cells. One load took 125 of those ns.
 

@@ -1,5 +1,7 @@
 # Plain clients: threads, beats and fixed headers
 
+**What this entry calls kept is not in the product.** It is [a patch](patches/prefetch-and-fixed-headers.patch), since version 5 takes fixes only.
+
 The full load takes 9.1 to 9.5 cores over HTTP or gRPC, against a target of 7. **That is still missed.** One change of about 1% was kept.
 The largest lever that was found is the number of threads. Nothing here ran at the full load.
 

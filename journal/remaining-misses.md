@@ -1,5 +1,7 @@
 # The cache misses that remain at the full load
 
+**What this entry calls kept is not in the product.** It is [a patch](patches/prefetch-and-fixed-headers.patch), since version 5 takes fixes only.
+
 **The problem.** With full windows we do 700,000 events per CPU-second against a target of 900,000, and the reads add 1.3 to 1.6 cores against 1.
 [One load](cell-sets-prefetch.md) had taken 4% of all CPU, so the same profile (`263c8dce`, 2 × 6 machines of two cores, 67 CPU-seconds) was read by line for more,
 with the runtime's time charged to its first caller of ours. **There is no second such load.** No other line of our Go has 1%, and both targets are still missed.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/platform/arena"
 	"github.com/twinsurge/twinsurge/internal/platform/memory"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 

@@ -25,18 +25,15 @@ func (s *CellSet) locate(c event.Cell) (home uint64, fingerprint uint32) {
 	return hash >> 32 * uint64(len(s.Slots)) >> 32, uint32(hash^hash>>32) | 1
 }
 
-// Home returns the first slot that a cell could be in, without reading the slot, so that the caller can prefetch it.
-// The slot has the fingerprint for most cells that were added, and for no more of the others than Has takes for its own.
-func (s *CellSet) Home(c event.Cell) (slot *uint32, fingerprint uint32) {
-	home, fingerprint := s.locate(c)
+// Glimpse returns zero for most cells that were added, and for no more of the others than Has takes for its own.
+// Nothing in it waits for memory, so the cache misses of many calls overlap.
+func (s *CellSet) Glimpse(c event.Cell) uint32 {
 	if len(s.Slots) == 0 {
-		return &emptySlot, fingerprint
+		return 1
 	}
-	return &s.Slots[home], fingerprint
+	home, fingerprint := s.locate(c)
+	return s.Slots[home] ^ fingerprint
 }
-
-// emptySlot is every cell's home in the zero CellSet.
-var emptySlot uint32
 
 // find returns the slot that has a cell's fingerprint, or else the empty one where it belongs.
 func (s CellSet) find(c event.Cell) (slot *uint32, fingerprint uint32) {

@@ -203,26 +203,11 @@ func (d decoder) rest(r *http.Request, path map[string]string, req proto.Message
 	for field, value := range path {
 		if notText(value) {
 			return schema.Invalid(field, "it is not UTF-8")
-		} else if err := setFromPath(req, field, value); err != nil {
+		} else if err := runtime.PopulateFieldFromPath(req, field, value); err != nil {
 			return schema.Invalid(field, "%v", err)
 		}
 	}
 	return nil
-}
-
-// setFromPath spares single reads the library's reflection.
-func setFromPath(req proto.Message, field, value string) error {
-	if field == "cell" {
-		switch req := req.(type) {
-		case *apiv1.GetCellRequest:
-			req.Cell = value
-			return nil
-		case *apiv1.GetMultiplierRequest:
-			req.Cell = value
-			return nil
-		}
-	}
-	return runtime.PopulateFieldFromPath(req, field, value)
 }
 
 // decodeQuery refuses the parameters that the library would pass over in silence.

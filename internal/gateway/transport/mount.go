@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -16,7 +17,6 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/express"
-	"github.com/twinsurge/twinsurge/internal/gateway/fastpath"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/log/ingest"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
@@ -178,8 +178,6 @@ func (p *Port) mount(method protoreflect.MethodDescriptor, restDoor *door, overC
 // answers holds buffers for JSON, of which a read of 300 cells fills 400 KB.
 var answers = sync.Pool{New: func() any { return new([]byte) }}
 
-var jsonHeader = fastpath.NewFixedHeader(http.Header{"Content-Type": {"application/json"}, "Cache-Control": {"no-store"}})
-
 func writeJSON(v *Visit, m proto.Message) error {
 	buffer := answers.Get().(*[]byte)
 	defer answers.Put(buffer)
@@ -188,6 +186,10 @@ func writeJSON(v *Visit, m proto.Message) error {
 	if v.ReleasePermit(); err != nil {
 		return err
 	}
-	jsonHeader.WriteWhole(v.writer, append(body, '\n'))
+	w := v.writer
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
+	w.Header().Set("Cache-Control", "no-store")
+	w.Write(append(body, '\n'))
 	return nil
 }

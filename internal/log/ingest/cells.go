@@ -3,13 +3,11 @@ package ingest
 import (
 	"slices"
 	"time"
-	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/platform/arena"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -34,9 +32,8 @@ type knownCells struct {
 	next        int // the range to look at first, so that all get their turn
 	neededAt    time.Duration
 	// These are scratch.
-	events       []event.Event
-	homes        []unsafe.Pointer
-	fingerprints []uint32
+	events   []event.Event
+	glimpses []uint32
 }
 
 type rangeCells struct {
@@ -154,16 +151,11 @@ func (t *quota) refuseCell(source string, seq uint64, cell event.Cell) {
 // sift passes store a span, or if some of its events are for cells that its client has no room for, each run of the others.
 func (k *knownCells) sift(t *quota, s *event.Span, store func(*event.Span)) {
 	k.events, _ = event.DecodeBlock(k.events[:0], s.Block)
-	homes, fingerprints := k.homes[:0], k.fingerprints[:0]
+	k.glimpses = k.glimpses[:0]
 	for i := range k.events {
 		r, key := k.locate(&k.events[i])
-		home, fingerprint := r.Home(key)
-		homes = append(homes, unsafe.Pointer(home))
-		fingerprints = append(fingerprints, fingerprint)
+		k.glimpses = append(k.glimpses, r.Glimpse(key))
 	}
-	k.homes = homes
-	k.fingerprints = fingerprints
-	defer clear(homes) // they would keep replaced sets alive
 	from := 0
 	storeUpTo := func(to int) {
 		if to > from {
@@ -172,8 +164,7 @@ func (k *knownCells) sift(t *quota, s *event.Span, store func(*event.Span)) {
 		}
 	}
 	for i := range k.events {
-		arena.Ahead(homes, i)
-		if cell := k.events[i].Cell; *(*uint32)(homes[i]) != fingerprints[i] && !k.admit(t, &k.events[i]) {
+		if cell := k.events[i].Cell; k.glimpses[i] != 0 && !k.admit(t, &k.events[i]) {
 			t.refuseCell(s.Source, s.FirstSeq+uint64(i), cell)
 			if t.cuts >= MaxCuts {
 				return

@@ -8,7 +8,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
-	"github.com/twinsurge/twinsurge/internal/platform/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
 )
 

@@ -6,7 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/platform/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/state/window/layer"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
 	"github.com/twinsurge/twinsurge/internal/state/window/roster"
@@ -208,7 +208,7 @@ func (l *live) step() {
 	// The sheets that are about to expire are three dependent misses away. In a quiet range those are most of the work, so they are taken together.
 	expiring := [...]event.Second{Lengths[0], Lengths[1], Lengths[2], kept}
 	for _, age := range expiring {
-		l.sheet(l.present - age).warm(4)
+		l.sheet(l.present - age).warm()
 	}
 	l.enter(l.present)
 	l.seal(l.present - sealAge)
@@ -305,7 +305,6 @@ func (l *live) windows(slot Slot, last event.Second) [len(Lengths)]sums {
 // shift does to one cell's windows what the step to a second does, or with a
 // sign of -1 undoes it.
 func (l *live) shift(slot Slot, windows *[len(Lengths)]sums, at event.Second, sign int64) {
-	l.prefetchShift(slot, at)
 	if at <= l.present+near {
 		entering := l.search(at, slot)
 		for w := range windows {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
-	"github.com/twinsurge/twinsurge/internal/platform/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 )
 
 // grace is how long a window can still be read after it has left the history,

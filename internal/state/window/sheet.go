@@ -4,7 +4,7 @@ import (
 	"sync"
 	"unsafe"
 
-	"github.com/twinsurge/twinsurge/internal/platform/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/state/window/layer"
 )
 
@@ -29,31 +29,14 @@ type chunk struct {
 	family      family
 }
 
-func (c *chunk) covers(slot Slot) bool {
-	shift := c.family.shift()
-	return Slot(c.first>>shift) <= slot && slot <= Slot(c.last>>shift)
-}
-
 func (s *sheet) bytes() int64 {
 	return s.loose.Bytes() + s.blocks.Bytes() + int64(cap(s.chunks))*int64(unsafe.Sizeof(chunk{}))
 }
 
-// usualChunks is more than a sheet has at the standard load.
-const usualChunks = 48
-
-// warm starts loading the way to the first so many chunks' bytes.
-func (s *sheet) warm(chunks int) {
-	arena.PrefetchAll(s.chunks[:min(len(s.chunks), chunks)])
+// warm starts loading the way to the first block.
+func (s *sheet) warm() {
+	arena.PrefetchAll(s.chunks[:min(len(s.chunks), 4)])
 	s.blocks.Warm()
-}
-
-// prefetch starts loading the bytes that find reads for a cell.
-func (s *sheet) prefetch(slot Slot) {
-	for i := range s.chunks {
-		if c := &s.chunks[i]; c.covers(slot) {
-			s.blocks.Prefetch(int(c.start / arena.BlockBytes))
-		}
-	}
 }
 
 func (s *sheet) free() {
@@ -157,10 +140,10 @@ func (s *sheet) find(slot Slot) (found sums) {
 	var seen [families]bool
 	for i := range s.chunks {
 		c := &s.chunks[i]
-		if !c.covers(slot) {
+		shift := c.family.shift()
+		if Slot(c.first>>shift) > slot || Slot(c.last>>shift) < slot {
 			continue
 		}
-		shift := c.family.shift()
 		s.searched += int(c.size) * oneIf[int](seen[c.family])
 		seen[c.family] = true
 		layer.Find(found[c.family.field(0):][:1<<shift], uint32(slot)<<shift, s.bytesOf(c), c.first)

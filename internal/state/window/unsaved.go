@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/platform/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/state/window/layer"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
 )

@@ -9,7 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/platform/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 )
 
 // Batch is the most keys that one Claim takes.

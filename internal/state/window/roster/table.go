@@ -8,7 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/platform/arena"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 )
 
 const (

@@ -151,9 +151,6 @@ func (s *Shelf) PrefetchFirst() {
 	}
 }
 
-// Prefetch starts loading block i, which is below Len.
-func (s *Shelf) Prefetch(i int) { s.blocks[i].prefetch() }
-
 // Read is At for one who goes through the blocks in order.
 func (s *Shelf) Read(i int) *Block {
 	lookAhead(s.blocks, i)
