@@ -154,9 +154,7 @@ func TestAReadOfTheRegisterWaitsForAnEntryOfALogThatServes(t *testing.T) {
 func TestARepeatThatCrossesADeclarationsRefusalIsNotCarriedOut(t *testing.T) {
 	log := ledgertest.Open(t, event.East)
 	r := NewRegistrar(log.View)
-	change := &apiv1.UpdateSettingsRequest{Settings: map[string]string{"history": "1h"}, RequestId: 1}
-	order := &shardpb.Order{Id: 3, What: &shardpb.Order_Register{Register: &registerpb.Request{
-		Call: &registerpb.Request_Declare{Declare: &registerpb.Declaration{What: &registerpb.Declaration_Settings{Settings: change}}}}}}
+	order := longerHistory()
 	came, before := log.World.Now(), r.Digest()
 	r.Submit(holder, order, came)
 	late := came + timing.Backlog
@@ -168,4 +166,23 @@ func TestARepeatThatCrossesADeclarationsRefusalIsNotCarriedOut(t *testing.T) {
 	if r.Digest() != before {
 		t.Fatal("the change was proposed after its refusal")
 	}
+}
+
+func TestADeclarationGetsNoNewWaitFromANewLeader(t *testing.T) {
+	log := ledgertest.Open(t, event.East)
+	r := NewRegistrar(log.View)
+	order := longerHistory()
+	order.AgeMs = int64(timing.Backlog) - 100
+	now, before := log.World.Now(), r.Digest()
+	r.Submit(holder, order, now)
+	answered := r.Amend(&shardpb.Entry{Closed: int64(now + 100)}, Standing{Linked: true, Acked: now})
+	if r.Digest() != before || len(answered) != 1 {
+		t.Fatalf("the change outlived its call; the entry answers %v", answered)
+	}
+}
+
+func longerHistory() *shardpb.Order {
+	change := &apiv1.UpdateSettingsRequest{Settings: map[string]string{"history": "1h"}, RequestId: 1}
+	return &shardpb.Order{Id: 3, What: &shardpb.Order_Register{Register: &registerpb.Request{
+		Call: &registerpb.Request_Declare{Declare: &registerpb.Declaration{What: &registerpb.Declaration_Settings{Settings: change}}}}}}
 }

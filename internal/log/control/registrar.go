@@ -50,7 +50,7 @@ type Registrar struct {
 type Request struct {
 	from  actor.Addr
 	order *shardpb.Order
-	came  event.Millis
+	came  event.Millis // to the node that gives it
 
 	reply *registerpb.Reply // once it has been carried out
 	due   time.Duration     // the Uptime from which it may be answered
@@ -97,7 +97,7 @@ func (r *Registrar) Submit(from actor.Addr, order *shardpb.Order, now event.Mill
 		reply := &registerpb.Reply{Reason: string(refusal.Invalid), Message: strings.ToValidUTF8(err.Error(), "?")}
 		return []ledger.Message{{To: from, Body: &shardpb.Outcome{Id: order.Id, Done: true, Reply: reply}}}
 	}
-	r.requests = append(r.requests, &Request{from: from, order: order, came: cmp.Or(r.timedOut[order.Id], now)})
+	r.requests = append(r.requests, &Request{from: from, order: order, came: cmp.Or(r.timedOut[order.Id], now-event.Millis(order.AgeMs))})
 	return nil
 }
 

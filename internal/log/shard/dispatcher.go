@@ -42,6 +42,7 @@ type Dispatcher struct {
 
 type dispatch struct {
 	*Command
+	began          time.Duration
 	answered, done []bool // by shard
 	// optional marks the logs that are being added, and may have no leader yet. Each is waited for only once it has answered.
 	optional []bool
@@ -71,8 +72,8 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 			optional[s] = adding && msg.Order.GetRegister() == nil && !msg.Order.GetAbandon().GetLostEntries()
 			done[s] = adding || msg.Order.GetRegister() != nil && event.Shard(s) != register.Shard
 		}
-		h.pending[msg.Order.Id] = &dispatch{Command: msg, answered: slices.Clone(done), done: done, optional: optional}
-		h.repeat(msg.Order.Id, h.env.Uptime()+msg.Timeout)
+		h.pending[msg.Order.Id] = &dispatch{Command: msg, began: h.env.Uptime(), answered: slices.Clone(done), done: done, optional: optional}
+		h.repeat(msg.Order.Id)
 	case *shardpb.Outcome:
 		e := h.pending[msg.Id]
 		if e == nil || int(from.Shard) >= len(e.done) {
@@ -93,12 +94,13 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 	}
 }
 
-func (h *Dispatcher) repeat(id uint64, deadline time.Duration) {
+func (h *Dispatcher) repeat(id uint64) {
 	e := h.pending[id]
 	if e == nil {
 		return
 	}
-	if h.env.Uptime() > deadline {
+	age := h.env.Uptime() - e.began
+	if age > e.Timeout {
 		h.finish(id, ErrUnfinished)
 		return
 	}
@@ -108,11 +110,12 @@ func (h *Dispatcher) repeat(id uint64, deadline time.Duration) {
 		}
 		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, LatestDisks: e.Order.LatestDisks, Planned: h.view.Local.LogNodes(event.Shard(s))}
 		order.Tentative = slices.Contains(e.answered, false)
+		order.AgeMs = age.Milliseconds()
 		for _, node := range order.Planned {
 			h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), order)
 		}
 	}
-	h.env.After(timing.Poll, func() { h.repeat(id, deadline) })
+	h.env.After(timing.Poll, func() { h.repeat(id) })
 }
 
 func (h *Dispatcher) finish(id uint64, err error) {

@@ -2469,7 +2469,9 @@ type Order struct {
 	// With resume_pricing: see recovery.State.latest_disks.
 	LatestDisks bool `protobuf:"varint,11,opt,name=latest_disks,json=latestDisks,proto3" json:"latest_disks,omitempty"`
 	// Some log has yet to answer this order, and may refuse it. Until then, it opens no dormant log.
-	Tentative     bool `protobuf:"varint,12,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	Tentative bool `protobuf:"varint,12,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	// For how long the sender has been giving this order, so that a new leader begins no new wait.
+	AgeMs         int64 `protobuf:"varint,13,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2625,6 +2627,13 @@ func (x *Order) GetTentative() bool {
 		return x.Tentative
 	}
 	return false
+}
+
+func (x *Order) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
 }
 
 type isOrder_What interface {
@@ -3228,7 +3237,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12/\n" +
 	"\x06makers\x18> \x01(\v2\x17.twinsurge.shard.MakersR\x06makers\x126\n" +
-	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\x90\x04\n" +
+	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\xa7\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -3246,7 +3255,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"after_term\x18\n" +
 	" \x01(\rH\x01R\tafterTerm\x88\x01\x01\x12!\n" +
 	"\flatest_disks\x18\v \x01(\bR\vlatestDisks\x12\x1c\n" +
-	"\ttentative\x18\f \x01(\bR\ttentativeB\x06\n" +
+	"\ttentative\x18\f \x01(\bR\ttentative\x12\x15\n" +
+	"\x06age_ms\x18\r \x01(\x03R\x05ageMsB\x06\n" +
 	"\x04whatB\r\n" +
 	"\v_after_term\"F\n" +
 	"\vAbandonment\x12\x14\n" +
