@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/connector/trace"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 )
 
 const sendHelp = `Sends the events in FILE, or on standard input if FILE is -. The file has one JSON
@@ -19,8 +20,9 @@ UTF-8 or UTF-16, and may be compressed with gzip. The fields are time_ms (or tim
 cell (or lat and lng), kind, actor, fare_cents, product, signal and value. Any other is an error. For records
 of your own shape, give a --mapping: see docs/guides/mapping.md.
 
-The whole file is checked first, so a malformed record stops it before anything is sent.
-With --dead-letters such records are written there, each with its reason, and the rest go.
+The whole file is checked first, so a record that is malformed, too old or too new stops it
+before anything is sent. With --dead-letters such records, and any that the cluster refuses, are
+written there, each with its reason, and the rest go. After a failure it prints the command that finishes the job.
 
 It is safe to run twice, or again after a failure: an event's identity is the file's
 content and its place in it, unless the mapping names one, so it counts once. A file that has changed is another
@@ -44,7 +46,7 @@ func newSendCommand() *cobra.Command {
 	region := regionFlag(cmd, "region", "send only to this region")
 	load := trace.Load{Mapping: mapping.Native()}
 	mappingFlag(cmd, &load.Mapping)
-	deadLetters := flags.String("dead-letters", "", "append the records that make no event to this `file` (default: stop at the first)")
+	deadLetters := flags.String("dead-letters", "", "append the records that make no event, or are refused, to this `file` (default: fail)")
 	flags.StringVar(&load.Source, "source", "", "the events' source (default: from the file's content)")
 	flags.Float64Var(&load.Speed, "speed", 1, "with --replay: how many times faster than it happened")
 	flags.TimeVar(&load.Start, "start", time.Time{}, []string{time.RFC3339}, "with --replay: when the trace begins, in RFC 3339 (default: now)")
@@ -65,6 +67,13 @@ func newSendCommand() *cobra.Command {
 		}
 		defer c.Close()
 		load.Grid = c.Grid()
+		if id := load.Mapping.Identity; id != nil && !load.Replay {
+			config, err := connection.config()
+			if err != nil {
+				return err
+			}
+			load.ClaimPrefix = security.PrefixFor(config.Token, id.Name+"/")
+		}
 		if *deadLetters != "" {
 			letters, err := os.OpenFile(*deadLetters, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 			if err != nil {
@@ -73,6 +82,7 @@ func newSendCommand() *cobra.Command {
 			defer letters.Close()
 			load.DeadLetters = letters
 		}
+		load = load.For(file)
 		survey, err := load.Check(cmd.Context(), file)
 		if _, misfit := errors.AsType[*trace.Misfit](err); misfit {
 			return fmt.Errorf("%s: %w; nothing was sent, but with --dead-letters FILE the records that fit would be", args[0], err)
@@ -94,11 +104,15 @@ func newSendCommand() *cobra.Command {
 		progress := progressTo(cmd)
 		load.Progress = func(acked int) { progress(fmt.Sprintf("%d of %d events stored", acked, survey.Events)) }
 		result, err := load.Send(cmd.Context(), c, survey)
+		again := sendAgain(os.Args, flags, load, result)
 		if err != nil {
-			return fmt.Errorf("%s: %w; %d of %d events are known to be stored", args[0], err, result.Events, survey.Events)
+			return fmt.Errorf("%s: %w; %s", args[0], err, adviseSender(err, survey, result, again))
 		}
-		if survey.Misfits > 0 {
-			fmt.Fprintf(cmd.ErrOrStderr(), "%d records made no event, and are in %s\n", survey.Misfits, *deadLetters)
+		if result.DeadLetters > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "%d records made no event, and are in %s. If you mend them, leave every line in its place, and run:\n  %s\n", result.DeadLetters, *deadLetters, again)
+		}
+		if result.Skipped+result.Copies > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The mapping skipped %d, and %d were copies of others.\n", result.Skipped, result.Copies)
 		}
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), result)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -84,17 +85,31 @@ func (r *Record) fingerprint() fingerprint {
 	return fingerprint{r.Key(), event.Summarize(0, []event.Event{r.Event}).Digest, uint32(r.Line)}
 }
 
-// checkReuse sorts the fingerprints.
-func checkReuse(all []fingerprint) error {
+// rival is an event whose identity an earlier line of its file gives to another.
+type rival struct {
+	key  Key
+	line int
+}
+
+// findRivals sorts the fingerprints. It fails at the first rival, unless there is a place for DeadLetters.
+func (l Load) findRivals(all []fingerprint) (map[rival]bool, error) {
 	slices.SortFunc(all, func(a, b fingerprint) int {
 		return cmp.Or(bytes.Compare(a.key[:], b.key[:]), cmp.Compare(a.line, b.line))
 	})
-	for i := 1; i < len(all); i++ {
-		if all[i-1].key == all[i].key && all[i-1].digest != all[i].digest {
-			return fmt.Errorf("lines %d and %d have one identity, and make different events", all[i-1].line, all[i].line)
+	rivals := map[rival]bool{}
+	var first fingerprint
+	for i, f := range all {
+		switch {
+		case i == 0 || f.key != first.key:
+			first = f
+		case f.digest == first.digest:
+		case l.DeadLetters == nil:
+			return nil, fmt.Errorf("lines %d and %d have one identity, and make different events", first.line, f.line)
+		default:
+			rivals[rival{f.key, int(f.line)}] = true
 		}
 	}
-	return nil
+	return rivals, nil
 }
 
 // Key is a digest of a record's own identity.
@@ -111,18 +126,20 @@ func (r *Record) follows(last *Record) bool {
 	return r.Place == last.Place+1 && r.Place != 0 && r.Source == last.Source
 }
 
-// read is Read, but for a replay it drops the later copies of a record itself, as the cluster won't see their identity.
+var errCopy = errors.New("the record is a copy of an earlier one")
+
+// read is readEach, but for a replay it yields errCopy for the later copies of a record, as the cluster won't see their identity.
 func (l Load) read(text io.Reader, m *mapping.Mapping) iter.Seq2[Record, error] {
 	if m.Identity == nil || !l.Replay {
-		return Read(text, m, l.Grid)
+		return readEach(text, m, l.Grid)
 	}
 	return func(yield func(Record, error) bool) {
 		seen := map[Key]event.Event{}
-		for record, err := range Read(text, l.Mapping, l.Grid) { // with the cells, which tell two events apart too
+		for record, err := range readEach(text, l.Mapping, l.Grid) { // with the cells, which tell two events apart too
 			if err == nil {
 				first, copied := seen[record.Key()]
 				if copied && first == record.Event {
-					continue
+					err = errCopy
 				} else if copied {
 					err = &Misfit{Line: record.Line, Message: fmt.Sprintf("an earlier record has the identity (%s, %d), and makes another event", record.Source, record.Seq)}
 				} else {
@@ -137,7 +154,7 @@ func (l Load) read(text io.Reader, m *mapping.Mapping) iter.Seq2[Record, error] 
 }
 
 // inIdentityOrder makes each record's Seq its Place, and sorts a stretch of the file at a time, so that a source's events share batches.
-func inIdentityOrder(records iter.Seq2[Record, error]) iter.Seq2[Record, error] {
+func inIdentityOrder(records iter.Seq2[Record, error], leftOut map[rival]bool) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		var stretch []Record
 		flush := func() bool {
@@ -146,7 +163,7 @@ func inIdentityOrder(records iter.Seq2[Record, error]) iter.Seq2[Record, error] 
 			})
 			for i, record := range stretch {
 				if last := stretch[max(i-1, 0)]; i > 0 && last.Source == record.Source && last.Seq == record.Seq {
-					continue // a copy, or Check would have failed
+					continue // a copy, as it is no rival
 				}
 				if record.Place = record.Seq; !yield(record, nil) {
 					return false
@@ -160,7 +177,7 @@ func inIdentityOrder(records iter.Seq2[Record, error]) iter.Seq2[Record, error] 
 				yield(record, err)
 				return
 			}
-			if !record.Doubted {
+			if !record.Doubted && (len(leftOut) == 0 || !leftOut[rival{record.Key(), record.Line}]) {
 				stretch = append(stretch, record)
 			}
 			if len(stretch) == runEntries && !flush() {

@@ -5,11 +5,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,12 +25,16 @@ const (
 	maxPendingBatches = 1 << 15
 	// A replay sends what falls due within this time together.
 	replayStep = 50 * time.Millisecond
+	// digestSource starts a source that is a digest of its file.
+	digestSource = "file-"
 )
 
 // Survey describes a file that has been checked. It must be closed.
 type Survey struct {
 	Events  int
 	Misfits int
+	Skipped int // by the mapping
+	Copies  int // that a replay drops
 	Digest  []byte
 	Places  uint64 // up to that of the last event
 	// Unfinished is the length of a last line that is left for a later run.
@@ -42,6 +46,8 @@ type Survey struct {
 	file     *io.SectionReader
 	origin   event.Millis // the time that a replay moves to its Start
 	unsorted bool
+	begun    bool // the cluster has batches of the file
+	rivals   map[rival]bool
 	firsts   []Record  // of each shape, if the records carry their identities
 	schedule *schedule // for the replay of a file that is unsorted
 }
@@ -78,9 +84,9 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 	if err := l.Mapping.CheckGrid(l.Grid); err != nil {
 		return s, err
 	}
-	s.file = file
+	s.file = pin(file)
 	digest := sha256.New()
-	text, err := l.text(file, digest)
+	text, err := l.text(s.file, digest)
 	if err != nil {
 		return s, err
 	}
@@ -90,6 +96,13 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 	}
 	var fingerprints []fingerprint
 	for record, err := range l.read(text, m) {
+		if err == mapping.ErrSkipped {
+			s.Skipped++
+			continue
+		} else if err == errCopy {
+			s.Copies++
+			continue
+		}
 		if err == nil && l.byFields() {
 			fingerprints = append(fingerprints, record.fingerprint())
 		}
@@ -104,7 +117,7 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 			return s, err
 		}
 	}
-	if err := checkReuse(fingerprints); err != nil {
+	if s.rivals, err = l.findRivals(fingerprints); err != nil {
 		return s, err
 	}
 	s.Digest = digest.Sum(nil)
@@ -115,6 +128,22 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 		s.schedule, err = newSchedule(ctx, l.inFile(s))
 	}
 	return s, err
+}
+
+// For returns l without a Source that is the file's own digest, which shows that the file is whole.
+func (l Load) For(file *io.SectionReader) Load {
+	if !strings.HasPrefix(l.Source, digestSource) {
+		return l
+	}
+	digest := sha256.New()
+	text, err := l.text(file, digest)
+	if err == nil { // Check reports any other
+		_, err = io.Copy(io.Discard, text)
+	}
+	if err == nil && l.Source == l.identity(Survey{Digest: digest.Sum(nil)}) {
+		l.Source = ""
+	}
+	return l
 }
 
 // text reads a file from its start. The content goes to digest as well, so a file has one identity with gzip and without.
@@ -136,6 +165,7 @@ func (l Load) text(file *io.SectionReader, digest io.Writer) (io.Reader, error) 
 // A file that an earlier release has begun keeps that one's numbering: see chooseNumbering.
 type Load struct {
 	Source      string // if empty, a digest of the file, the resolution, Start and Speed
+	ClaimPrefix string // starts that digest if the records carry their identities, so that a token admits the file's claims
 	Mapping     *mapping.Mapping
 	DeadLetters io.Writer // if set, it takes each Misfit as a line of JSON, and the rest are sent
 	Grid        event.Grid
@@ -151,20 +181,24 @@ type Result struct {
 	Source      string `json:"source"`
 	Events      int    `json:"events"`
 	DeadLetters int    `json:"dead_letters"`
+	Skipped     int    `json:"skipped"` // by the mapping
+	Copies      int    `json:"copies"`  // of other records of the file, which were not sent
 	// The length of a last line that was not sent, as it has no newline yet.
 	UnfinishedBytes int `json:"unfinished_bytes,omitempty"`
 	// Read with this as min_watermark_ms to see them all.
 	Commit event.Millis `json:"commit_ms,string"`
+	// Began is false if Send failed before it had sent any event.
+	Began bool `json:"-"`
 }
 
-// Send stores the events of a file that has been checked, and stops at the first refusal.
-// With a Source it goes on past mistimed events, and fails for them at the end: the start
-// of a growing file becomes too old, and must not keep its new records out.
+// Send stores the events of a file that has been checked. A record that the cluster refuses costs only itself: it is a dead letter,
+// or fails Send once the others are stored. Mending a file gives it another source, so a mistimed one is refused before it is begun.
 func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	u := &upload{client: c, fail: fail, room: make(chan struct{}, maxPendingBatches),
-		result: Result{Source: cmp.Or(l.Source, l.identity(survey)), DeadLetters: survey.Misfits, UnfinishedBytes: survey.Unfinished}}
+		result: Result{Source: cmp.Or(l.Source, l.ClaimPrefix+l.identity(survey)), DeadLetters: survey.Misfits, Skipped: survey.Skipped, Copies: survey.Copies,
+			UnfinishedBytes: survey.Unfinished}}
 	// A source that is a digest of the file can't be another file's. One that the user has named can.
 	u.digestEach = l.byFields() && l.Mapping.Identity.DigestsEach() || !l.byFields() && l.Source != ""
 	var numbering numbering
@@ -173,6 +207,9 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 		err = checkUnsent(ctx, c, u.result.Source, survey)
 	} else {
 		numbering, err = l.chooseNumbering(ctx, u, &survey)
+	}
+	if err == nil && !l.Replay && l.Source == "" && l.DeadLetters == nil && !survey.begun {
+		err = checkTimes(ctx, c, u.result.Source, survey)
 	}
 	if err == nil && !l.Replay { // by now the other region's earlier claims have crossed, unless it is cut off
 		err = l.claim(ctx, c, u.result.Source, survey)
@@ -183,32 +220,42 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	if err != nil {
 		return u.result, err
 	}
-	// Records from before an earlier run's origin fall before Start, perhaps by months.
-	u.goesOn = l.Source != "" || survey.origin != survey.Earliest.Time
+	u.result.Began = true
 	entries := l.inFile(survey)
 	if survey.schedule != nil {
 		entries = survey.schedule.entries(func() event.Millis { return l.dueBy(time.Now().Add(replayStep/2), survey.origin) })
+	}
+	for r := range survey.rivals {
+		u.refused = append(u.refused, refusal{r.line, client.IdentityReused})
 	}
 	var reports sync.WaitGroup
 	reports.Go(func() { u.report(ctx, l.Progress) })
 
 	records := l.records(entries, numbering, survey.origin)
 	if l.byFields() {
-		records = inIdentityOrder(records)
+		records = inIdentityOrder(records, survey.rivals)
 	}
 	if err := l.queueAll(ctx, u, records); err != nil {
 		fail(err)
 	}
 	u.pending.Wait()
-	err = cmp.Or(context.Cause(ctx), u.mistimed)
+	err = context.Cause(ctx)
 	fail(nil)
 	reports.Wait()
-	return u.result, err
+	if err != nil {
+		return u.result, err
+	}
+	if l.byFields() {
+		u.result.Copies = survey.Events - u.result.Events - len(u.refused)
+	}
+	letters, err := l.nameRefused(survey, u.refused)
+	u.result.DeadLetters += letters
+	return u.result, cmp.Or(u.clash, err)
 }
 
 func (l Load) identity(survey Survey) string {
 	digest := sha256.Sum256(fmt.Appendln(nil, survey.Digest, l.Grid.Resolution, l.Start.UnixMilli(), l.Speed))
-	return fmt.Sprintf("file-%x", digest[:12])
+	return fmt.Sprintf("%s%x", digestSource, digest[:12])
 }
 
 // entry is a record with its seq under either numbering.
@@ -227,6 +274,9 @@ func (l Load) inFile(survey Survey) iter.Seq2[entry, error] {
 		}
 		var ordinal uint64
 		for record, err := range l.read(text, l.Mapping) {
+			if err == mapping.ErrSkipped || err == errCopy {
+				continue
+			}
 			if _, misfit := err.(*Misfit); misfit && l.DeadLetters != nil {
 				if !record.Doubted {
 					continue
@@ -297,103 +347,4 @@ func (l Load) queueAll(ctx context.Context, u *upload, records iter.Seq2[Record,
 		batch = append(batch, record)
 	}
 	return u.queue(ctx, batch)
-}
-
-// upload is the batches of one Send that are on their way.
-type upload struct {
-	client  *client.Client
-	fail    context.CancelCauseFunc
-	goesOn  bool // past mistimed events
-	pending sync.WaitGroup
-	room    chan struct{} // holds one for each pending batch
-
-	digestEach bool
-	toReserve  uint64 // so many seqs from the first
-	reservedAt time.Time
-
-	mu       sync.Mutex
-	result   Result
-	mistimed error // the first to be refused
-}
-
-func (u *upload) queue(ctx context.Context, records []Record) error {
-	if len(records) == 0 {
-		return nil
-	}
-	if err := u.reserve(ctx); err != nil {
-		return err
-	}
-	// A run with another mapping may have left a reservation, even if this run makes none.
-	batch := client.Batch{Source: cmp.Or(records[0].Source, u.result.Source), FirstSeq: records[0].Place, Events: make([]event.Event, len(records)), Reserved: true,
-		DigestEach: u.digestEach && len(records) > 1}
-	for i, r := range records {
-		batch.Events[i] = r.Event
-	}
-	select {
-	case u.room <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	u.pending.Add(1)
-	send := u.client.SendAsync
-	if u.goesOn {
-		send = u.client.SendEachAsync
-	}
-	err := send(ctx, batch, func(ack client.Ack, err error) {
-		defer u.release()
-		u.settle(records, ack, err)
-	})
-	if err != nil {
-		u.release()
-		return blame(records, err)
-	}
-	return nil
-}
-
-func (u *upload) release() {
-	<-u.room
-	u.pending.Done()
-}
-
-func (u *upload) settle(records []Record, ack client.Ack, err error) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	stored := len(records)
-	if refused, ok := errors.AsType[*client.Refused](err); ok {
-		stored, u.mistimed = stored-len(refused.Events), cmp.Or(u.mistimed, blame(records, refused.Events[0]))
-	} else if err != nil {
-		u.fail(blame(records, err))
-		return
-	}
-	u.result.Events += stored
-	u.result.Commit = max(u.result.Commit, ack.Commit)
-}
-
-func (u *upload) report(ctx context.Context, progress func(int)) {
-	for ticks := time.Tick(time.Second); progress != nil; {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return
-		}
-		u.mu.Lock()
-		stored := u.result.Events
-		u.mu.Unlock()
-		progress(stored)
-	}
-}
-
-// blame names the line behind a refused batch, or failing that its lines.
-func blame(records []Record, err error) error {
-	if e, ok := errors.AsType[*client.Error](err); ok && e.BadEvent != nil {
-		switch line := records[e.BadEvent.Index].Line; e.Reason {
-		case client.TooOld:
-			return fmt.Errorf("line %d is too old, though it could be replayed (%w)", line, err)
-		case client.TooNew:
-			return fmt.Errorf("line %d is too far in the future (%w)", line, err)
-		default:
-			return fmt.Errorf("line %d: %w", line, err)
-		}
-	}
-	return fmt.Errorf("lines %d to %d: %w", records[0].Line, records[len(records)-1].Line, err)
 }

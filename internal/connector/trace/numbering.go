@@ -69,6 +69,7 @@ func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source st
 	if err != nil || len(found) == 0 {
 		return byRecord, true, err
 	}
+	survey.begun = true
 	if l.Replay {
 		if survey.origin, err = l.storedOrigin(found, l.inFile(*survey), survey.Earliest.Time); err != nil {
 			return 0, false, err

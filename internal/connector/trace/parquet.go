@@ -107,7 +107,7 @@ func (p *Parquet) Read(group int, grid event.Grid) iter.Seq2[Record, error] {
 			for row := range rows {
 				raw.place = uint64(raw.line)
 				raw.line++
-				if raw.values = values[row*width:][:width]; !raw.events(p.mapping, &grid, yield) {
+				if raw.values = values[row*width:][:width]; !raw.events(p.mapping, &grid, unlessSkipped(yield)) {
 					return
 				}
 			}

@@ -51,6 +51,17 @@ func (m *Misfit) Error() string { return fmt.Sprintf("line %d: %s", m.Line, m.Me
 // a *Misfit, and ends after any other error.
 func Read(text io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
+		readEach(text, m, grid)(unlessSkipped(yield))
+	}
+}
+
+func unlessSkipped(yield func(Record, error) bool) func(Record, error) bool {
+	return func(record Record, err error) bool { return err == mapping.ErrSkipped || yield(record, err) }
+}
+
+// readEach is Read, and also yields mapping.ErrSkipped.
+func readEach(text io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
 		for next := splitter(text, m); ; {
 			raw, err := next()
 			if err != nil {
@@ -89,7 +100,7 @@ func (raw *rawRecord) events(m *mapping.Mapping, grid *event.Grid, yield func(Re
 		if err != nil && err != mapping.ErrSkipped {
 			err = &Misfit{raw.line, err.Error(), raw.text()}
 		}
-		if err != mapping.ErrSkipped && !yield(record, err) {
+		if !yield(record, err) {
 			return false
 		}
 		record.Place++

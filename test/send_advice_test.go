@@ -1,0 +1,104 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+// followAdvice runs the command that send has printed, and returns the dead letters that it was advised to write.
+func followAdvice(t *testing.T, output string) (letters string) {
+	t.Helper()
+	advice := regexp.MustCompile(`run:\n  (.*)`).FindStringSubmatch(output)
+	must(t, unless(advice != nil, "send gave no command:\n%s", output))
+	cmd := exec.CommandContext(t.Context(), "sh", "-c", advice[1])
+	cmd.Dir = t.TempDir()
+	out, err := cmd.CombinedOutput()
+	must(t, unless(err == nil, "%s\n%s", advice[1], out))
+	written, _ := os.ReadFile(filepath.Join(cmd.Dir, "dead-letters.ndjson"))
+	return string(written)
+}
+
+func TestSendsAdviceFinishesAFileAndCountsNothingTwice(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	const heading = "time_ms,cell,kind,actor\n"
+	rows := func(cell string, n int, at time.Time) string {
+		return strings.Repeat(fmt.Sprintf("%d,%s,RIDE_REQUEST,7\n", at.UnixMilli(), cell), n)
+	}
+	counts := func(t *testing.T, cell string, want uint64) {
+		t.Helper()
+		got := c.totalsSoFar(cell).RideRequest
+		must(t, unless(uint64(got) == want, "%d records count, and %d should", got, want))
+	}
+	mistimed := func(cell string, by time.Duration) func(*testing.T) {
+		return func(t *testing.T) {
+			now := time.Now()
+			file := fileWith(t, "my rides.csv", heading+rows(cell, 9000, now)+rows(cell, 1, now.Add(by))+strings.TrimSpace(rows(cell, 1000, now)))
+			first := execute("", "send", file, "--dir", c.dir)
+			counts(t, cell, 0)
+			letters := followAdvice(t, first.stderr)
+			must(t, unless(strings.Count(letters, "\n") == 1 && strings.Contains(letters, `"line":9002`), "the dead letters are %q", letters))
+			counts(t, cell, 10000)
+		}
+	}
+	together(t, map[string]func(*testing.T){
+		"a row is too old": mistimed(cells[0], -2*time.Hour),
+		"a row is too new": mistimed(cells[1], time.Hour),
+		"a dead letter is mended": func(t *testing.T) {
+			cell, now := cells[2], time.Now()
+			file := fileWith(t, "rides.csv", heading+rows(cell, 1, now.Add(-2*time.Hour))+rows(cell, 9, now))
+			first := execute("", "send", file, "--dead-letters", os.DevNull, "--dir", c.dir)
+			counts(t, cell, 9)
+			must(t, os.WriteFile(file, []byte(heading+rows(cell, 10, now)), 0o600))
+			followAdvice(t, first.stderr)
+			counts(t, cell, 10)
+		},
+		"a replay began before the age limit": func(t *testing.T) {
+			cell, then := cells[3], time.UnixMilli(1700000000000)
+			file := fileWith(t, "rides.csv", heading+rows(cell, 5000, then)+rows(cell, 30, then.Add(119*time.Minute)))
+			again := execute("", "send", file, "--replay", "--start", time.Now().Add(-2*time.Hour).Format(time.RFC3339), "--dir", c.dir)
+			counts(t, cell, 30)
+			must(t, unless(strings.Count(followAdvice(t, again.stderr), "too_old") == 5000, "not every old row is a dead letter"))
+			counts(t, cell, 30)
+		},
+		"records have the identities of other events": func(t *testing.T) {
+			cell, now := cells[4], time.Now().UnixMilli()
+			m := fileWith(t, "m.yaml", "{time: {from: at, format: unix_ms}, cell: cell, kind: {always: RIDE_REQUEST}, actor: {from: who}, "+
+				"where: [{from: who, min: 1}], identity: {name: trips, source: cell, seq: n}}")
+			row := func(n, who int) string { return fmt.Sprintf("%d,%s,%d,%d\n", now, cell, n, who) }
+			c.run("send", fileWith(t, "first.csv", "at,cell,n,who\n"+row(3, 9)), "--mapping", m)
+			var second strings.Builder
+			for n := range 9000 {
+				second.WriteString(row(n, 1))
+			}
+			dead := fileWith(t, "dead", "")
+			out := c.run("send", fileWith(t, "second.csv", "at,cell,n,who\n"+second.String()+row(5, 1)+row(6, 2)+row(9000, 0)), "--mapping", m, "--dead-letters", dead, "--json")
+			var got map[string]any
+			must(t, json.Unmarshal([]byte(out), &got))
+			must(t, unless(fmt.Sprint(got["events"], got["dead_letters"], got["copies"], got["skipped"]) == "8999 2 1 1", "of 9003 records, send says %s", out))
+			letters, err := os.ReadFile(dead)
+			must(t, err)
+			contains(t, string(letters), `{"line":5,"message":"identity_reused`, `{"line":9003,"message":"identity_reused`, strings.TrimSpace(row(3, 1)))
+			counts(t, cell, 9000)
+		},
+	})
+}
+
+func TestATokenThatAdmitsAFilesIdentityCanSendIt(t *testing.T) {
+	long(t)
+	c := newSecuredCluster(t)
+	token := c.token("--scope", "write", "--source-prefix", "dispatch/")
+	file := fileWith(t, "rides.csv", fmt.Sprintf("at,cell,id\n%d,%s,1\n", time.Now().UnixMilli(), cells[0]))
+	under := func(name string) []string {
+		return c.as(token, "east-1", "send", file, "--mapping", fileWith(t, "m.yaml", copiedMapping+"identity: {id: id, name: "+name+"}"))
+	}
+	contains(t, run(t, under("dispatch/trips")...), "1 events are stored")
+	fails(t, "would count twice", under("dispatch/others")...)
+}
