@@ -101,7 +101,7 @@ func (r *Rule) Receipt(in *Inputs, own Tenths, neighbours Mean) Receipt {
 	if neighbours == Unheard {
 		has &^= 1 << neighboursTarget
 	}
-	if has == 0 {
+	if has == 0 && len(in.Signals) == 0 {
 		return ""
 	}
 	packed := binary.AppendUvarint(make([]byte, 0, 64), uint64(has))

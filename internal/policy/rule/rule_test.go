@@ -119,3 +119,11 @@ func TestAPriceRestsInTheDeadbandButObeysCapsAndReturnsToPar(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedTargetOfSignalsAloneKeepsItsInputs(t *testing.T) {
+	r := Rule{Formula: &Formula{Signals: []SignalVariable{{Name: "opens_last_60"}, {Name: "cars_last_60"}}}}
+	got := r.Receipt(&Inputs{Signals: []float64{7, 0}}, Failed, Unheard).Values()
+	if len(got) != 2 || got["opens_last_60"] != 7 {
+		t.Errorf("the inputs are %v", got)
+	}
+}

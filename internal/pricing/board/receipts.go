@@ -1,19 +1,28 @@
 package board
 
-import "github.com/twinsurge/twinsurge/internal/policy/rule"
+import (
+	"encoding/binary"
 
-// receipts holds a Board's in one block, which the collector needn't walk. Each is a byte for its room, one for its
-// length, and then that room. Its place is where its length lies, so that zero can stand for none.
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
+)
+
+// receipts holds a Board's in one block, which the collector needn't walk. Each is a varint for its room, and in that room a
+// varint for its length and its bytes, so none is too long. Its place is one more than its offset, so that zero can stand for none.
 type receipts []byte
 
-// maxReceiptBytes is far above the longest that a rule makes.
-const maxReceiptBytes = 240
+// counted returns the bytes that a leading varint counts.
+func counted(b []byte) []byte {
+	n, size := binary.Uvarint(b)
+	return b[size:][:n]
+}
 
 func (rs receipts) bytesAt(place uint32) []byte {
 	if place == 0 {
 		return nil
 	}
-	return rs[place+1:][:rs[place]]
+	return counted(counted(rs[place-1:]))
 }
 
 func (rs receipts) at(place uint32) rule.Receipt { return rule.Receipt(rs.bytesAt(place)) }
@@ -22,12 +31,13 @@ func (rs receipts) at(place uint32) rule.Receipt { return rule.Receipt(rs.bytesA
 func (rs *receipts) replace(place uint32, r rule.Receipt) uint32 {
 	if r == "" {
 		return 0
-	} else if place == 0 || int((*rs)[place-1]) < len(r) {
-		const spare = 2
-		place = uint32(len(*rs) + 1)
-		*rs = append(append(*rs, byte(len(r)+spare), 0), make([]byte, len(r)+spare)...)
 	}
-	(*rs)[place] = byte(copy((*rs)[place+1:], r))
+	if size := protowire.SizeBytes(len(r)); place == 0 || len(counted((*rs)[place-1:])) < size {
+		room := size + 2 + size/16 // the next one's numbers may be longer
+		place = uint32(len(*rs) + 1)
+		*rs = append(binary.AppendUvarint(*rs, uint64(room)), make([]byte, room)...)
+	}
+	appendReceipt(counted((*rs)[place-1:])[:0], r)
 	return place
 }
 

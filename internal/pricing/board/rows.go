@@ -89,8 +89,8 @@ func unpack(packed []*boardpb.Quotes, fn func(*Dated)) error {
 	return nil
 }
 
-// unpackList adds the quotes to a list.
-func unpackList(packed []*boardpb.Quotes, list *[]Dated) error {
+// unpackList fills an empty list.
+func unpackList(packed []*boardpb.Quotes, list *Quotes) error {
 	for _, g := range packed {
 		in, quotes := rowsOf(g), *list
 		for in.left() > 0 && !in.short {
@@ -102,6 +102,7 @@ func unpackList(packed []*boardpb.Quotes, list *[]Dated) error {
 		}
 		*list = quotes
 	}
+	list.Order()
 	return nil
 }
 
@@ -165,7 +166,7 @@ func (r *reader) unsigned() (v uint64) {
 // receipt reads one from rows, which is a copy of r's bytes.
 func (r *reader) receipt(rows rule.Receipt) rule.Receipt {
 	n := r.unsigned()
-	if n > min(uint64(r.left()), maxReceiptBytes) {
+	if n > uint64(r.left()) {
 		r.short = true
 		return ""
 	}

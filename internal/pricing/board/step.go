@@ -24,7 +24,7 @@ type Step struct {
 	Watermark event.Millis
 	// Whole says that those are all the zones that the region has claimed: none is changing hands.
 	Whole     bool
-	Published []Dated
+	Published Quotes
 	// PolicyWatermark, unless it is zero, is a later one for the quotes that name Policy.
 	// Watermark is then held back by cells that still go by an earlier policy.
 	PolicyWatermark event.Millis
@@ -34,12 +34,12 @@ type Step struct {
 	// of the zones whose terms it raises, or if Afresh of all Region's zones, less those in Published.
 	Claim    zone.Table
 	Afresh   bool
-	Restated []Dated
+	Restated Quotes
 	// Carried takes the place of Restated for a zone that is leaving, or that Claim covers only as one of a
 	// home's though it is the twin's. Watermark says nothing of those, so they are never given out.
-	Carried []Dated
+	Carried Quotes
 	// Reaffirmed has the quotes in force of cells that were Contradicted. They change no price, and are for the history alone.
-	Reaffirmed []Dated
+	Reaffirmed Quotes
 }
 
 // Dated is a quote with the term that its zone had, and its receipt.

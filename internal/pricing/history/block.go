@@ -18,11 +18,19 @@ type blockReader struct {
 	only    event.Cell
 	fn      func(*Record)
 	record  Record
+	emitted identity // of the last record
 
 	columns columns
 	offsets [len(columns{})]int
 	err     error
 	scratch huff0.Scratch
+}
+
+// identity tells a segment's records apart.
+type identity struct {
+	cell    event.Cell
+	origin  *origin
+	version uint64
 }
 
 func (in *blockReader) read(block []byte, first event.Cell) error {
@@ -107,9 +115,14 @@ func (in *blockReader) nextReceipt() []byte {
 	return rest[:n]
 }
 
-// emit completes the record, and passes it to fn.
+// emit completes the record, and passes it to fn. Before version 5 a step could hold a quote twice.
 func (in *blockReader) emit(o *origin, late event.Millis, receipt []byte) {
 	r := &in.record
+	id := identity{r.Cell, o, r.Version}
+	if id == in.emitted {
+		return
+	}
+	in.emitted = id
 	r.Basis, r.Epoch = o.Basis, o.epoch
 	r.Commit, r.Watermark, r.Published = o.commit, o.watermark, o.published+late
 	r.Region, r.Node = o.region, in.index.Nodes[o.node]

@@ -29,7 +29,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/serve"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
-	"github.com/twinsurge/twinsurge/internal/state/window"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -85,8 +84,6 @@ type Publisher struct {
 
 	// These are kept for their memory.
 	step    board.Step
-	spare   []board.Dated
-	keys    []window.CellKey
 	aims    []aim
 	notices []byte
 }

@@ -1,7 +1,6 @@
 package publisher
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -35,10 +34,10 @@ type schedule struct {
 
 // upcoming is what a committed step replaces once its date has come.
 type upcoming struct {
-	date     event.Millis  // the latest in the step
-	outgoing []board.Dated // in order of cell
-	checked  look          // the holder's last before the step
-	checkAt  event.Millis  // likewise: see priced.checkedAt
+	date     event.Millis // the latest in the step
+	outgoing board.Quotes
+	checked  look         // the holder's last before the step
+	checkAt  event.Millis // likewise: see priced.checkedAt
 }
 
 // inForceBy returns the time in the log from which it is a fault to give what the step replaces.
@@ -99,9 +98,8 @@ func (s *schedule) awaits(q *board.Quote) bool {
 func (s *schedule) before(q *board.Quote) (*board.Dated, *upcoming) {
 	for i := range s.upcoming {
 		step := &s.upcoming[i]
-		at, found := slices.BinarySearchFunc(step.outgoing, q.Cell, func(d board.Dated, cell event.Cell) int { return cmp.Compare(d.Cell, cell) })
-		if found && step.outgoing[at].Version+1 == q.Version {
-			return &step.outgoing[at], step
+		if earlier := step.outgoing.Find(q.Cell); earlier != nil && earlier.Version+1 == q.Version {
+			return earlier, step
 		}
 	}
 	return nil, nil

@@ -2,7 +2,6 @@ package publisher
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -139,7 +138,17 @@ func (r *priced) changes(windows *window.Range, fn func([]window.Change)) {
 		return slot != 0
 	})
 	r.stirred = nil
-	windows.Changed(fn)
+	reported := map[event.Cell]bool{} // a silent cell gets a slot here if a signal of its has changed
+	windows.Changed(func(changes []window.Change) {
+		for i := 0; i < len(changes) && len(silent) > 0; i++ {
+			if _, stirred := slices.BinarySearch(silent, changes[i].Cell); stirred {
+				reported[changes[i].Cell] = true
+				r.unsettle(changes[i].Slot)
+			}
+		}
+		fn(changes)
+	})
+	silent = slices.DeleteFunc(silent, func(cell event.Cell) bool { return reported[cell] })
 	const together = 128 // so that what is prefetched for them stays in the cache
 	batch := make([]window.Change, min(len(silent), together))
 	for cells := range slices.Chunk(silent, together) {
@@ -155,10 +164,15 @@ func (r *priced) repeat(windows *window.Range, c *window.Change) {
 	if c.Slot == 0 {
 		r.stirred = append(r.stirred, c.Cell)
 		return
-	} else if int(c.Slot) < len(r.settled) {
-		r.settled[c.Slot] = unsettled
 	}
+	r.unsettle(c.Slot)
 	windows.Repeat(c.Slot)
+}
+
+func (r *priced) unsettle(slot window.Slot) {
+	if int(slot) < len(r.settled) {
+		r.settled[slot] = unsettled
+	}
 }
 
 func (r *priced) settle(slot window.Slot, own rule.Tenths) {
@@ -198,21 +212,7 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 			}
 		}
 	})
-	p.sortPublished(s)
-}
-
-// sortPublished sorts keys, and then moves each quote once.
-func (p *Publisher) sortPublished(s *board.Step) {
-	p.keys = p.keys[:0]
-	for i := range s.Published {
-		p.keys = append(p.keys, window.CellKey{Cell: s.Published[i].Cell, Index: uint32(i)})
-	}
-	window.SortCells(p.keys)
-	sorted := p.spare[:0]
-	for _, key := range p.keys {
-		sorted = append(sorted, s.Published[key.Index])
-	}
-	s.Published, p.spare = sorted, s.Published
+	s.Published.Order()
 }
 
 // approach adds a cell's next publication to a step if one is due, and reports whether the price is off its goal.
@@ -339,8 +339,6 @@ func signalInputs(variables []rule.SignalVariable, windows *window.Range, cell e
 	return values
 }
 
-func byCell(a, b board.Dated) int { return cmp.Compare(a.Cell, b.Cell) }
-
 // owns returns a zone's term, and whether this region may publish under it.
 func (p *Publisher) owns(z event.Cell, tenure lease.Tenure) (zone.Term, bool) {
 	term, leaving := tenure.Zone(z, p.Cluster.Home(z))
@@ -351,7 +349,7 @@ func (p *Publisher) owns(z event.Cell, tenure lease.Tenure) (zone.Term, bool) {
 func (p *Publisher) restate(s *board.Step, r *priced, owned func(zone event.Cell) bool) {
 	for q := range r.All {
 		restated := board.Dated{Quote: q, ZoneTerm: s.Claim.Term(q.Cell.Zone(), p.Cluster.Home(q.Cell.Zone()))}
-		if _, moved := slices.BinarySearchFunc(s.Published, restated, byCell); moved || !r.Yields(q.Cell.Zone(), s) {
+		if s.Published.Find(q.Cell) != nil || !r.Yields(q.Cell.Zone(), s) {
 			continue
 		}
 		if restated.Receipt = r.Receipt(q.Cell); owned(q.Cell.Zone()) {
@@ -360,8 +358,8 @@ func (p *Publisher) restate(s *board.Step, r *priced, owned func(zone event.Cell
 			s.Carried = append(s.Carried, restated)
 		}
 	}
-	slices.SortFunc(s.Restated, byCell)
-	slices.SortFunc(s.Carried, byCell)
+	s.Restated.Order()
+	s.Carried.Order()
 }
 
 // reaffirm puts on record the prices of the cells whose history would otherwise end on a publication that was overruled.
@@ -369,7 +367,7 @@ func (p *Publisher) reaffirm(s *board.Step, r *priced, tenure lease.Tenure) {
 	for _, cell := range r.Contradicted() {
 		zoneTerm, owned := p.owns(cell.Zone(), tenure)
 		q := board.Dated{Quote: r.Quote(cell), ZoneTerm: zoneTerm, Receipt: r.Receipt(cell)}
-		if _, moved := slices.BinarySearchFunc(s.Published, q, byCell); owned && !moved && r.ZoneTerm(cell.Zone()) == zoneTerm {
+		if owned && s.Published.Find(cell) == nil && r.ZoneTerm(cell.Zone()) == zoneTerm {
 			s.Reaffirmed = append(s.Reaffirmed, q)
 		}
 	}
