@@ -125,6 +125,7 @@ func (c *Steady) Adjust() {
 		if c.inStep != 0 {
 			c.inStep = now
 		}
+	case allAgree(c.offsets(false, wall), steady): // nor does being heard first
 	case c.inStep == 0 || stood > patience:
 		c.inStep, steady = now, median
 	case step < 0 && c.unopposed(median, wall) && c.corrects(steady, median, now):
@@ -159,8 +160,7 @@ func (c *Steady) confirmed(offset, wall time.Duration) bool {
 
 // unopposed reports whether all remote peers tell that time, and most of the rest. The other region may be a majority by itself.
 func (c *Steady) unopposed(offset, wall time.Duration) bool {
-	differs := func(o time.Duration) bool { return !agree(o, offset) }
-	return !slices.ContainsFunc(c.offsets(true), differs) && mostAgree(c.offsets(false, wall), offset)
+	return allAgree(c.offsets(true), offset) && mostAgree(c.offsets(false, wall), offset)
 }
 
 // offsets returns those of the remote peers or of the others, with any more, in order.
@@ -199,6 +199,10 @@ func (c *Steady) regionsApart() (middles []time.Duration) {
 		}
 	}
 	return middles
+}
+
+func allAgree(offsets []time.Duration, with time.Duration) bool {
+	return !slices.ContainsFunc(offsets, func(o time.Duration) bool { return !agree(o, with) })
 }
 
 func mostAgree(offsets []time.Duration, with time.Duration) bool {

@@ -125,6 +125,26 @@ func TestALargerRegionDoesNotCarryTheOtherAhead(t *testing.T) {
 	b.expect(t, 2*patience, 0)
 }
 
+// CI-101.
+func TestARegionKeepsOneTimeWhomeverItsNodesHearFirst(t *testing.T) {
+	for _, twin := range []time.Duration{-8 * time.Hour, 8 * time.Hour} {
+		b := newBench([6]time.Duration{3: twin, twin, twin})
+		b.remotes = 3
+		b.uptime = time.Second
+		for i := 3; i < 6; i++ {
+			b.Observe(fmt.Sprint(i), b.machine(i), true)
+		}
+		b.Adjust()
+		b.expect(t, time.Minute, 0)
+	}
+}
+
+func TestOneRightClockAndTheOtherRegionOutvoteTwoThatStartedAhead(t *testing.T) {
+	b := newBench([6]time.Duration{time.Hour, time.Hour})
+	b.remotes = 3
+	b.expect(t, time.Second, 0)
+}
+
 func TestRivalsAreTheTimesOfTheMachineAndOfARegion(t *testing.T) {
 	for wrong, rivals := range map[[6]time.Duration]bool{
 		{}:                             false,
