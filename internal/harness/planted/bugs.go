@@ -16,6 +16,24 @@ type Bug struct {
 var unconfirmed = Bug{"a read isn't confirmed", "pricing/serve/confirmer.go",
 	"if c.view == nil {", "if c.view != nil {\nr.Resolve(n, lease.Unasked)\ncontinue\n} else {", "went back:"}
 
+// edits returns all that is planted for the bug.
+func (b Bug) edits() []Bug {
+	if removal, guarded := unguarded[b.Name]; guarded {
+		return []Bug{b, removal}
+	}
+	return []Bug{b}
+}
+
+// unguarded removes, by a bug's name, a second guard that would hide it, or an assertion that would stop the build or the node before a judge could see it.
+var unguarded = map[string]Bug{
+	"a region that was down publishes at once": {"a holder trusts a dormant log", "pricing/publisher/publisher.go",
+		" && !locked.LeaseLogDormant()", "", ""},
+	"a backlog that waits for room is called merged": {"the twin's offset may go back", "log/ledger/view.go",
+		"event.Millis(e.TwinClosed) < h.tip.twinClosed &&", "false &&", ""},
+	"five publications a second": {"a tick may come before a handover", "pricing/publisher/publisher.go",
+		"_ = uint(tickPhase - lease.HandoverPhase)", "", ""},
+}
+
 // Bugs starts with the seven that any such system should be asked about.
 var Bugs = []Bug{
 	{"ack before fsync", "log/wal/tail.go",

@@ -11,7 +11,10 @@ import (
 
 // Catching the bugs takes minutes, so this says at once when a change has moved the place of one.
 func TestEveryBugHasItsPlace(t *testing.T) {
-	bugs := slices.Concat(Bugs, LogBugs)
+	var bugs []Bug
+	for _, bug := range slices.Concat(Bugs, LogBugs) {
+		bugs = append(bugs, bug.edits()...)
+	}
 	for _, bug := range ChaosBugs {
 		bugs = append(bugs, bug.edits()...)
 	}

@@ -19,18 +19,7 @@ func (b ChaosBug) edits() []Bug {
 	if slices.Contains(masked, b.Name) {
 		return []Bug{b.Bug, unconfirmed}
 	}
-	if removal, asserted := unasserted[b.Name]; asserted {
-		return []Bug{b.Bug, removal}
-	}
-	return []Bug{b.Bug}
-}
-
-// unasserted removes, by a bug's name, the assertion that would stop the build or the node before a judge could see that bug.
-var unasserted = map[string]Bug{
-	"a backlog that waits for room is called merged": {"the twin's offset may go back", "log/ledger/view.go",
-		"event.Millis(e.TwinClosed) < h.tip.twinClosed &&", "false &&", ""},
-	"five publications a second": {"a tick may come before a handover", "pricing/publisher/publisher.go",
-		"_ = uint(tickPhase - lease.HandoverPhase)", "", ""},
+	return b.Bug.edits()
 }
 
 // brief names the bugs that a run's first seconds make certain, but that only its last reads show.

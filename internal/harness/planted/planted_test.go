@@ -90,13 +90,15 @@ func TestSimulatorCatches(t *testing.T) {
 			t.Parallel()
 			words := `\b` + bug.Symptom // or "checkpoint_lost:" in a status would pass for a loss
 			symptom := `seed \d+: .*?` + words + `.*`
-			cmd := exec.CommandContext(t.Context(), "nice", "-n", "19", "go", "test", "-overlay", overlay(t, bug), "-vet=off", "-count=1", "-timeout=20m",
+			cmd := exec.CommandContext(t.Context(), "nice", "-n", "19", "go", "test", "-overlay", overlay(t, bug.edits()...), "-vet=off", "-count=1", "-timeout=20m",
 				"../sim", "-run", "^Test"+cmp.Or(scenarios[bug.Name], "Seeds")+"$", "-seeds", maxSeeds, "-until", `^.*`+words) // in the first line, as symptom has it
 			cmd.Env = append(os.Environ(), "GOGC=800")
 			out, _ := cmd.CombinedOutput()
 			caught := regexp.MustCompile(symptom).Find(out)
-			if caught == nil {
-				t.Fatalf("not caught in %s seeds:\n%.4000s", maxSeeds, out)
+			if script, scripted := scenarios[bug.Name]; caught == nil && scripted {
+				t.Fatalf("not caught by Test%s, with the seeds that it names:\n%.4000s", script, out)
+			} else if caught == nil {
+				t.Fatalf("not caught in %s random seeds:\n%.4000s", maxSeeds, out)
 			}
 			t.Logf("%.200s", caught)
 		})
@@ -106,7 +108,7 @@ func TestSimulatorCatches(t *testing.T) {
 func TestTheLogsTestsCatch(t *testing.T) {
 	for _, bug := range LogBugs {
 		t.Run(bug.Name, func(t *testing.T) {
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay(t, bug), "-vet=off", "-count=1", "../../log/shard", "-run", "Cap[A-Zs]").CombinedOutput()
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay(t, bug.edits()...), "-vet=off", "-count=1", "../../log/shard", "-run", "Cap[A-Zs]").CombinedOutput()
 			caught := regexp.MustCompile(bug.Symptom).Find(out)
 			if caught == nil {
 				t.Fatalf("not caught:\n%.4000s", out)
