@@ -18,5 +18,4 @@ Each is a patch for `git apply`, on its base commit. All are trials, and many no
 | [branchless-extras](branchless-extras.patch) | fc34cdbf | A read skips over a layer's extras without a branch. It gains about 0.2% of all CPU | [remaining-misses](../remaining-misses.md) |
 | [short-refusal-queue](short-refusal-queue.patch) | 5cb5db7c | Refusals wait less for their budget while connections grow. All three runs were worse | [connection-triage](../connection-triage.md#not-taken) |
 | [fill-of-one-source](fill-of-one-source.patch) | c499f8b3 | The benchmark's fill sends four ticks at once, however large, so that it ends with `--shape one-source`. It came after the release's last checks had begun | [final-timings](../runs/final-timings.md#one-source) |
-| [fewer-logs-cover](fewer-logs-cover.patch) | 6dc3156d | A checkpoint can replace one with logs that a restore took back. It came after the release's last checks had begun | [LOG-52](../bugs/LOG-52-a-checkpoint-of-logs-that-a-restore-took-back.md) |
 | [prefetch-and-fixed-headers](prefetch-and-fixed-headers.patch) | 263c8dce | Prefetches the look-up of known cells and a read's sheets, and formats fixed headers once. No gain showed at the full load | [cell-sets-prefetch](../cell-sets-prefetch.md), [remaining-misses](../remaining-misses.md), [plain-clients-threads](../plain-clients-threads.md) |

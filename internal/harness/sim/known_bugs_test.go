@@ -18,7 +18,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
-	"github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -188,37 +187,6 @@ func TestARebuildBesideASecondHistoryLeavesTheRegionServing(t *testing.T) {
 		if r.converge(); !served {
 			_, _, lost := r.ledger.Check()
 			r.fail(errors.Join(lost, errors.New("the rebuild has left the east without a log")))
-		}
-	})
-}
-
-// The later disk's checkpoints have positions in the added logs, so none that is made without those logs replaces them.
-func TestARebuildEndsThoughALaterDiskHasCheckpointsOfAddedLogs(t *testing.T) {
-	showBug(t, "LOG-52", "is still being refilled", func(s *shape) {
-		growable(s)
-		trimmedLogs(3)(s)
-	}, func(r *run, east, west *region) {
-		r.pass(5 * time.Second)
-		r.After(time.Second, func() { r.growTo(3) })
-		later := east.restoreAfter(10 * time.Second)
-		west.spared = true
-		r.pass(5 * time.Second)
-		n := east.nodes[0]
-		east.bad = n
-		n.restore(later[n])
-		n.start()
-		r.pass(time.Second)
-		// At first the west hears of checkpoints only from nodes that have the later disk's.
-		r.Network.Lose = func(msg any) bool {
-			answer, offers := msg.(*checkpointpb.Offers)
-			return offers && !slices.ContainsFunc(answer.Offers, func(o *checkpointpb.Offers_Offer) bool { return len(o.Manifest.Positions) == 3 })
-		}
-		west.spared = false
-		r.pass(15 * time.Second)
-		r.Network.Lose = nil
-		r.pass(45 * time.Second)
-		if west.status().Shards[0].Pairing == "rebuilding" {
-			r.fail(errors.New("the west is still being refilled"))
 		}
 	})
 }

@@ -157,3 +157,36 @@ func (w *historyWatch) rescanGaps() {
 func byEpochAndVersion(a, b history.Record) int {
 	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Version, b.Version))
 }
+
+// JUDGE-14. A leader starts from its own clock, and takes the other voters' for a leap at first.
+func TestOldDisksAreNotResumedByOneSlowClock(t *testing.T) {
+	for slow := range 3 {
+		scenario(t, 2, slowClimbsUnwitnessed, func(r *run, east, west *region) {
+			cells, release := east.holdStill()
+			defer release()
+			putBack := east.snapshotInASurge(cells[0])
+			r.pass(15 * time.Second)
+			defer cutRegions(east, 0)()
+			given := west.status().Shards[0].TwinClosedMs
+			east.nodes[slow].ClockError -= 15 * time.Second // so to that node the disks are not old
+			putBack()
+			r.disorder()                                           // the west runs on
+			r.prices.Abandon(r.Elapsed(), r.Elapsed()+time.Minute) // the price can't but jump
+			r.pass(300 * ms)
+			east.insist(resumeOrder, func() {})
+			open := false
+			for range 1500 {
+				r.pass(10 * ms)
+				for _, s := range east.status().Shards {
+					if open = s.Role == "leader" && s.Refusing == "" && s.Dormant == ""; open && s.ClosedMs < given {
+						r.fail(fmt.Errorf("the log takes events %d ms behind a watermark that was given out", given-s.ClosedMs))
+					}
+				}
+			}
+			if !open {
+				r.fail(errors.New("the east doesn't resume"))
+			}
+			east.nodes[slow].ClockError += 15 * time.Second
+		})
+	}
+}

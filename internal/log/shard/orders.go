@@ -95,7 +95,12 @@ func (l *leader) prepareResume(order *shardpb.Order) bool {
 // it is past any that the twin can have taken, unheard, in the last moment before it died.
 // Beside a twin that objects, a takeover waits only for old answers to lapse, or it could be obeyed hours after it was given.
 // That wait outlasts an order, which the operator then gives again, so it counts from the start of the hold.
+//
+// Nor does a dormant log open while its time trails its voters' clocks: on old disks, only those put it past its earlier watermarks.
 func (l *leader) due(o *control.Order) bool {
+	if l.recovery.Dormant() && l.group.TimeHeldBack() {
+		return false
+	}
 	byClock := l.ownership.GoesByClock(o.Order, l.standing())
 	from := o.Came
 	if o.GetTakeOver() && l.heldFarBack() {

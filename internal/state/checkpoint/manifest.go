@@ -29,10 +29,11 @@ type Positions []feed.Position
 // covers reports whether p is at or past q in every shard. Commit times are
 // compared across incarnations too: a rebuilt log starts later than the lost one.
 func (p Positions) covers(q Positions) bool {
-	if len(p) < len(q) {
+	// Log 0 counts the logs. So if p is past q there and has fewer, q is of a history that was given up.
+	if len(p) < len(q) && p[0].Closed <= q[0].Closed {
 		return false
 	}
-	for s := range q {
+	for s := range min(len(p), len(q)) {
 		if p[s].Closed < q[s].Closed {
 			return false
 		}
