@@ -208,14 +208,18 @@ func (u *oldCluster) checkFinished() {
 	}
 	for _, region := range regions {
 		u.checkSteering(region)
-		u.waitForStatus(region, "the version has risen", func(s status) bool { return s.ClusterVersion == 4 })
+		u.waitForStatus(region, "the version has risen", func(s status) bool { return s.ClusterVersion == 5 })
 	}
 }
 
-// answerAsVersion3 stands in for a region's nodes, as they answer a node of this release.
-func (u *oldCluster) answerAsVersion3(region string) (stop func()) {
+// answerAsOld stands in for a region's nodes, as they answer a node of this release.
+func (u *oldCluster) answerAsOld(region string) (stop func()) {
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Twinsurge-Cluster", "1 0 1 1 old-node")
+		if u.Version < 4 {
+			w.Header().Set("Twinsurge-Cluster", "1 0 1 1 old-node")
+		} else {
+			w.Header().Set("Twinsurge-Protocol", fmt.Sprint(u.Version, " old-node"))
+		}
 		w.WriteHeader(http.StatusConflict)
 	})}
 	for _, name := range u.names(region) {
@@ -231,19 +235,19 @@ func (u *oldCluster) answerAsVersion3(region string) (stop func()) {
 // This guards every change to a stored format. internal/migrate/releases/write.py says what the directories hold.
 func TestAnEarlierReleaseIsUpgradedARegionAtATime(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"1-cut", "2-cut", "3-calm", "3-cut", "3-rebuilt"} {
+	for _, name := range []string{"1-cut", "2-cut", "3-calm", "3-cut", "3-rebuilt", "4-cut", "4-rebuilt"} {
 		t.Run(name, func(t *testing.T) {
-			if name != "3-cut" {
+			if name != "4-cut" {
 				long(t)
 			}
 			t.Parallel()
 			u := unpack(t, name)
 			u.setClocksBack()
-			stop := u.answerAsVersion3(east)
+			stop := u.answerAsOld(east)
 			u.start(u.names(west)...)
 			eventually(t, "status says why the east is not heard", func() error {
 				o := execute("", "status", "--region", west, "--dir", u.dir)
-				return unless(strings.Contains(o.stdout, "old-node runs cluster version 3 or earlier"), "it says %s", o)
+				return unless(strings.Contains(o.stdout, fmt.Sprint("old-node runs cluster version ", max(u.Version, 3))), "it says %s", o)
 			})
 			stopReading := u.watchPrices(west)
 			eventually(t, "the west resumes", func() error {
@@ -278,7 +282,7 @@ func TestThePricesOfVersion1OutlastALeapThatIsInDoubt(t *testing.T) {
 	u := unpack(t, "1-cut")
 	u.StoppedMs += 3000
 	u.setClocksBack()
-	u.answerAsVersion3(east)
+	u.answerAsOld(east)
 	u.start(u.names(west)...)
 	u.watchPrices(west)
 	eventually(t, "the west resumes", func() error {
@@ -294,7 +298,7 @@ func TestThePricesOfVersion1OutlastALeapThatIsInDoubt(t *testing.T) {
 func TestAnEarlierReleasesDataOpensMonthsLater(t *testing.T) {
 	long(t)
 	t.Parallel()
-	for _, name := range []string{"1-cut", "2-cut", "3-cut"} {
+	for _, name := range []string{"1-cut", "2-cut", "3-cut", "4-cut"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := unpack(t, name)

@@ -58,13 +58,13 @@ func hashes(t *testing.T, disk vfs.FS, dir string) map[string]uint64 {
 }
 
 func TestAConversionEndsTheSameAfterACrashAtAnyWrite(t *testing.T) {
-	for _, name := range []string{"1-cut", "2-cut", "3-cut"} {
+	for _, name := range []string{"1-cut", "2-cut", "3-cut", "4-cut"} {
 		t.Run(name, func(t *testing.T) {
 			disk := unpack(t, name)
 			old := hashes(t, disk, eastDir)
 			converted := maps.Clone(old)
 			delete(converted, eastDir+"/owner.version-"+name[:1])
-			converted[eastDir+"/owner.version-4"] = xxhash.Sum64(nil) // which every earlier release refuses
+			converted[eastDir+"/owner.version-5"] = xxhash.Sum64(nil) // which every earlier release refuses
 			mayDiffer := func(path string, _ uint64) bool {
 				_, existed := old[path]
 				return (!existed || strings.HasSuffix(path, ".catalog")) && strings.Contains(path, "/checkpoints/") // a commit deletes outdated catalogs

@@ -63,9 +63,12 @@ class Cluster:
         (self.dir / "faults").mkdir()
         for name in (f"{region}-{i}" for region in REGIONS for i in (1, 2, 3)):
             (self.dir / "faults" / f"{name}.json").write_text(json.dumps({"serial": 1, "clock_offset_ns": CLOCK_OFFSET_S * 10**9}))
-        (self.dir / "cluster.json").write_text(json.dumps({"founders": 3, "faults": True, "node_flags": FLAGS}))
+        layout: Json = {"founders": 3, "faults": True, "node_flags": FLAGS}
+        if self.version >= 4:
+            layout |= {"unfounded": True, "cluster": self.run("init", "--new-name").strip()}
+        (self.dir / "cluster.json").write_text(json.dumps(layout))
         self.run("cluster", "up", "--detach")
-        if self.version == 3:
+        if self.version >= 3:
             until("the cluster is named", lambda: len(list(self.dir.glob("data/*/cluster.*"))) == 6)
 
     def run(self, *args: str, stdin: str = "") -> str:
@@ -105,7 +108,8 @@ class Cluster:
             self.call("east", "/v1/events", {"batches": [{"source": source, "first_seq": first + i, "events": [event]} for i in range(2000)]})
         self.record["filler"] = {"source": source, "event": event, "count": count}
         until("the log is trimmed", lambda: len(list(self.dir.glob("data/*/log/*/snapshot"))) == 6)
-        until("its first segment is gone", lambda: len(list(self.dir.glob("data/*/log/*/*.wal"))) == 12)
+        if self.version < 4:  # later ones keep the file for reuse
+            until("its first segment is gone", lambda: len(list(self.dir.glob("data/*/log/*/*.wal"))) == 12)
 
     def price(self, region: str, cell: str) -> Json:
         return self.call(region, f"/v1/cells/{cell}/multiplier")
@@ -205,6 +209,8 @@ CASES: dict[str, tuple[str, int, Callable[[Cluster], None]]] = {
     "3-cut": ("49e901c7", 3, restarted_in_a_cut),
     "3-rebuilt": ("49e901c7", 3, rebuilt),
     "3-unfinished": ("49e901c7", 3, Cluster.override),
+    "4-cut": ("263c8dce", 4, restarted_in_a_cut),
+    "4-rebuilt": ("263c8dce", 4, rebuilt),
 }
 
 
