@@ -18,8 +18,8 @@ import (
 // How fast the ordinary sender is served is for scripts/flood to measure.
 func TestAFlooderIsRefusedAndNamed(t *testing.T) {
 	c := newSecuredCluster(t)
-	flooder := strings.TrimSpace(run(t, "token", "--certs", c.certs, "greedy", "--scope", "write"))
-	ordinary := c.token("--scope", "write", "--scope", "read")
+	flooder := strings.TrimSpace(run(t, "token", "--certs", c.certs, "greedy", "--scope", "write", "--any-source"))
+	ordinary := c.token("--scope", "write", "--any-source", "--scope", "read")
 	cell, err := events.ParseCell(cells[1])
 	must(t, err)
 	alike := slices.Repeat([]events.Event{{Time: events.Millis(time.Now().UnixMilli()), Cell: cell, Kind: events.RideRequest, Actor: 1}}, 50_000)

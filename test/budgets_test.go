@@ -20,7 +20,7 @@ type sender struct {
 }
 
 func (c *securedCluster) sender(name string) *sender {
-	return &sender{securedCluster: c, name: name, bearer: strings.TrimSpace(run(c.t, "token", "--certs", c.certs, name, "--scope", "write"))}
+	return &sender{securedCluster: c, name: name, bearer: strings.TrimSpace(run(c.t, "token", "--certs", c.certs, name, "--scope", "write", "--any-source"))}
 }
 
 // batch returns the sender's next batch, with one event for each of some cells.

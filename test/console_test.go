@@ -204,7 +204,7 @@ func (p *page) post(url string) {
 func TestConsoleOfASecuredCluster(t *testing.T) {
 	tool(t, "chromium")
 	c, p := newSecuredCluster(t), openBrowser(t)
-	writer := c.token("--scope", "write")
+	writer := c.token("--scope", "write", "--any-source")
 	for _, cell := range cells {
 		body := strings.Replace(oneEventFrom(cell), `"cell":"`+cells[0], `"cell":"`+cell, 1)
 		eventually(t, "an event is taken", func() error {

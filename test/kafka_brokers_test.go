@@ -203,7 +203,7 @@ func TestThreeBrokersAndASecuredClusterThroughFaults(t *testing.T) {
 	finish := func() { stop.Store(true); sending.Wait() }
 	defer finish()
 	byKafka, byPython := &feed{ledger: p.ledger}, &feed{ledger: p.ledger}
-	settings := fmt.Sprintf("streams=True, token=%q, ssl_context=ssl.create_default_context(cafile=%q)", c.token("--scope", "write"), filepath.Join(c.certs, "ca.pem"))
+	settings := fmt.Sprintf("streams=True, token=%q, ssl_context=ssl.create_default_context(cafile=%q)", c.token("--scope", "write", "--any-source"), filepath.Join(c.certs, "ca.pem"))
 	sending.Go(func() {
 		if _, err := p.sendByKafka(byKafka, &stop); err != nil {
 			t.Error(err)

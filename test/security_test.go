@@ -299,7 +299,7 @@ func TestSecuredCluster(t *testing.T) {
 
 	t.Run("a writer that leaves bodies unfinished is named, and stops no other", func(t *testing.T) {
 		const size = 16 << 20
-		slow := c.token("--scope", "write")
+		slow := c.token("--scope", "write", "--any-source")
 		for range 6 { // together they would take all of the node's memory for requests
 			conn, err := tls.Dial("tcp", strings.TrimPrefix(c.url("east-1"), "https://"), c.trust)
 			must(t, err)

@@ -22,7 +22,7 @@ import (
 
 func TestStrangersCannotUseUpANode(t *testing.T) {
 	c := newSecuredCluster(t)
-	writer := c.token("--scope", "write")
+	writer := c.token("--scope", "write", "--any-source")
 	sends := 0
 	send := func(t *testing.T, over *http.Client, node string) error {
 		sends++

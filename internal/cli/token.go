@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +15,7 @@ func newTokenCommand() *cobra.Command {
 	var dir string
 	var names, prefixes []string
 	var days int
+	var anySource bool
 	cmd := &cobra.Command{
 		Use:   "token --certs DIR --scope write|read|admin HOLDER",
 		Short: "Make a token for a client or an operator",
@@ -21,6 +24,9 @@ func newTokenCommand() *cobra.Command {
   write   send events
   read    read cells, multipliers, the status and the metrics
   admin   all that read does, and move zones, remove nodes, take over, and profile
+
+Whoever writes as a source uses up its identities. So a write token needs --source-prefix
+or --any-source, unless it is also an admin's.
 
 To revoke one, add its ID to the file "revoked" in each node's --certs directory.`,
 		Example: `  twinsurge token --certs certs --scope write --source-prefix dispatch/ dispatch-service
@@ -35,6 +41,10 @@ To revoke one, add its ID to the file "revoked" in each node's --certs directory
 			for _, name := range names {
 				scopes = append(scopes, security.Scope(name))
 			}
+			confined := len(prefixes) > 0 && !slices.Contains(prefixes, "")
+			if slices.Contains(scopes, security.Write) && !slices.Contains(scopes, security.Admin) && !confined && !anySource {
+				return errors.New("this token could use up every other sender's identities: give it a --source-prefix of its own that isn't empty, or say --any-source")
+			}
 			token, id, err := authority.IssueToken(holder[0], scopes, prefixes, time.Duration(days)*day)
 			if err != nil {
 				return err
@@ -47,6 +57,8 @@ To revoke one, add its ID to the file "revoked" in each node's --certs directory
 	cmd.Flags().StringVar(&dir, "certs", "", "the --out directory of 'twinsurge certs'")
 	cmd.Flags().StringSliceVar(&names, "scope", nil, "write, read or admin, or several")
 	cmd.Flags().StringArrayVar(&prefixes, "source-prefix", nil, "let it write only as sources that begin with this `prefix` (repeatable)")
+	cmd.Flags().BoolVar(&anySource, "any-source", false, "let it write as any source, including other senders'")
+	cmd.MarkFlagsMutuallyExclusive("source-prefix", "any-source")
 	cmd.Flags().IntVar(&days, "days", 90, "how long the token lasts")
 	cmd.MarkFlagRequired("certs")
 	cmd.MarkFlagRequired("scope")

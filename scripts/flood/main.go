@@ -150,7 +150,7 @@ func launch(dir string) (c *cluster, down func()) {
 	}
 	command("certs", "--out", certs, "nodes")
 	token := func(holder string) string {
-		return command("token", "--certs", certs, holder, "--scope", "write", "--scope", "read")
+		return command("token", "--certs", certs, holder, "--scope", "write", "--any-source", "--scope", "read")
 	}
 	c = &cluster{URLs: map[string][]string{}, Authority: must(os.ReadFile(filepath.Join(certs, "ca.pem"))), Flooder: token("flooder"), Ordinary: token("ordinary")}
 
