@@ -3,6 +3,8 @@
 **The problem.** A topic and its mirror count twice if their connectors name records differently. Two designs that sampled records, [below](#the-earlier-design-samples), left two wrong results under default flags:
 about 20 s of copies when a mirror began to feed a topic that was being read, and copies without limit when it lacked every sample. No sample can close either, since a topic that is no mirror today may be one tomorrow.
 
+[A later design](kafka-positions.md) changed what happens in a cut, and to a confined token.
+
 **The decision.** Refuse what can't be told from a mirror. Connectors register their scheme of identities, and a topic that meets another scheme needs `--distinct-from`.
 This is the option that was first rejected, for its way out. The wrong guess was that the way out had to be another prefix, which switched the check off for every topic. A statement about one topic and one name leaves the rest checked.
 

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -135,13 +136,35 @@ func TestOfTwoIdentitiesThatStartAtOnceOneSendsAtMost(t *testing.T) {
 	})
 }
 
-func TestIdentitiesThatStartInACutAreRefusedAtTheHeal(t *testing.T) {
+func TestIdentitiesThatStartInACutWaitAndCountOnce(t *testing.T) {
+	long(t)
+	k := newCopied(t, newCluster(t))
+	k.cluster.Cut()
+	k.add(7, time.Now(), true)
+	first, second := k.source(k.right...), k.mirror.source(k.wrong...)
+	for _, source := range []*rideSource{first, second} {
+		eventually(t, "the source has waited for some seconds", func() error {
+			must(t, unless(source.value(`records_total\{outcome="accepted"`) <= 0, "it has sent records in the cut"))
+			_, metrics, _ := knock(nil, "http://"+source.metrics+"/metrics", "", "")
+			return unless(regexp.MustCompile(`_waiting_seconds\S* ([6-9]|\d\d)`).MatchString(metrics), "it hasn't")
+		})
+	}
+	must(t, second.Process.Signal(syscall.SIGSTOP)) // so that it is the later to register, however busy the machine
+	k.cluster.Heal()
+	k.readBy(7, first)
+	must(t, second.Process.Signal(syscall.SIGCONT))
+	second.isRefused()
+	k.add(4, time.Now(), true)
+	k.readBy(11, first)
+}
+
+func TestIdentitiesThatAreForcedInACutAreRefusedAtTheHeal(t *testing.T) {
 	long(t)
 	k := newCopied(t, newCluster(t))
 	k.cluster.Cut()
 	k.add(7, time.Now().Add(-30*time.Second), true)
-	first := k.source(append(k.right, "--distinct-from", "offsets")...) // so that the mirror's connector is the one to stop
-	second := k.mirror.source(k.wrong...)
+	first := k.source(append(k.right, "--distinct-from", "offsets", "--without-other-region")...) // so that the mirror's connector is the one to stop
+	second := k.mirror.source(append(k.wrong, "--without-other-region")...)
 	first.reports(`records_total\{outcome="accepted"`, 7)
 	second.reports(`records_total\{outcome="accepted"`, 7)
 	fails(t, `--distinct-from "rides"`, k.mirror.sourceArgs(append(k.wrong, "--region", east)...)...)
@@ -209,7 +232,7 @@ func TestTheLaterTopicStatesThatItIsDistinct(t *testing.T) {
 	k.readBy(5, first)
 }
 
-func TestAKafkaSourceNeedsATokenThatLetsItRegister(t *testing.T) {
+func TestAKafkaSourceRegistersUnderAnyTokenThatAdmitsItsEvents(t *testing.T) {
 	long(t)
 	c := newSecuredCluster(t)
 	b, _ := fakeBroker(t)
@@ -220,8 +243,13 @@ func TestAKafkaSourceNeedsATokenThatLetsItRegister(t *testing.T) {
 		return c.as(c.token(append(prefixes, "--scope", "write")...), "east-1",
 			"kafka", "source", r.topic, "--brokers", b.address, "--source-prefix", "own/", "--metrics-listen", metrics)
 	}
-	fails(t, "--source-prefix kafka/identities", with("--source-prefix", "own/")...)
-	fails(t, `begin with "other/" or "kafka/identities"`, with("--source-prefix", "other/", "--source-prefix", "kafka/identities")...)
-	source := &rideSource{daemon(t, binary, with("--source-prefix", "own/", "--source-prefix", "kafka/identities")...), t, metrics}
+	fails(t, `begin with "other/" or "more/"`, with("--source-prefix", "other/", "--source-prefix", "more/")...)
+	source := &rideSource{daemon(t, binary, with("--source-prefix", "own/")...), t, metrics}
 	source.reports(`records_total\{outcome="accepted"`, 3)
+
+	token := c.token("--scope", "write", "--source-prefix", "rides")
+	k := newCopied(t, c.cluster)
+	fails(t, `--distinct-from "offsets"`, c.as(token, "east-1", append(k.right, "kafka", "source", k.topic, "--brokers", k.broker.address)...)...)
+	code, _, _ := c.ask("east-1", token, "/v1/events", oneEventFrom("kafka/identities"))
+	must(t, unless(code == 403, "an event under the source of the claims is answered with %d", code))
 }

@@ -253,6 +253,15 @@ func TestTheKafkaSourceCountsEachRecordOnceInNarrowCases(t *testing.T) {
 			}
 			b.allow(kadm.NewACLs().Groups("twinsurge-"), kadm.ACLPatternPrefixed, kadm.OpRead)
 			r.readBy(50, &rideSource{daemon(t, "env", args...), t, metrics})
+
+			// That source leads the group, and may not describe this topic.
+			hidden := newRides(t, c, b, 1)
+			hidden.produce(0, 10)
+			source := hidden.source()
+			hidden.readBy(10, source)
+			hidden.grow()
+			hidden.produce(1, 5)
+			hidden.readBy(15, source)
 		},
 	})
 }
@@ -270,8 +279,13 @@ func TestAnUpgradedClusterCountsNothingTwiceThatAnEarlierReleaseSentAcrossACut(t
 	r.write(records)
 	r.storeShort(west, 0, records)
 	r.produce(0, 20)
-	source := r.source()
+	source := r.source("--without-other-region")
 	source.reports(`records_total\{outcome="accepted"`, 50)
+
+	// A still earlier release numbered a file's events, and not its records.
+	gapped := newEarlierSending(cells[1])
+	c.send(new(ledger), west, gapped.batch)
+	contains(t, gapped.again(c, "--region="+east).stderr, "once the regions hear each other")
 
 	// That release could not read the actor 2.0, so its replay began with the first row.
 	start := time.Now().UTC().Truncate(time.Second).Add(-10 * time.Second)
@@ -285,6 +299,9 @@ func TestAnUpgradedClusterCountsNothingTwiceThatAnEarlierReleaseSentAcrossACut(t
 	c.Heal()
 	c.waitUntilHealthy()
 	r.readBy(50, source)
+	if again := gapped.again(c, "--region="+east); again.err != nil || c.totalsSoFar(cells[1]).RideRequest != 10 {
+		t.Errorf("the file's ten rides don't count once; send gave\n%s", again)
+	}
 	finished := execute(file, finish...)
 	if got := c.totalsSoFar(cells[0]).RideRequest; got != 2 || finished.err != nil {
 		t.Errorf("the cluster counts %d of 2; send gave\n%s", got, finished)

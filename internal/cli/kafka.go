@@ -47,7 +47,8 @@ Both topics must exist. See docs/guides/kafka.md.`,
 	flags.StringVar(&source.Message, "message", "", "the `name` of their message, if --schema has several")
 	flags.StringVar(&source.ReplacesIdentity, "replace-identity", "", "let the --mapping give records other identities than they had under this `scheme`, which the refusal names")
 	flags.StringArrayVar(&source.DistinctFrom, "distinct-from", nil, "state that this topic shares no records with those read under the identity of this `name`, or by \"offsets\"; any that it shares count twice (repeatable)")
-	flags.Func("from", "at the group's first start, begin at this `time`: a duration ago such as 15m, or RFC 3339 (default: the topic's start)", func(text string) (err error) {
+	flags.BoolVar(&source.WithoutTwin, "without-other-region", false, "start a new identity though the other region is cut off; any of the records that it reads under another count twice")
+	flags.Func("from", "if the cluster has not read the topic yet, begin at this `time`: a duration ago such as 15m, or RFC 3339 (default: the topic's start)", func(text string) (err error) {
 		source.From, err = parseFrom(text)
 		return err
 	})
@@ -151,7 +152,7 @@ func runConnector(cmd *cobra.Command, prepare func(connector) error, run func(co
 			defer c.cluster.Close()
 			err = run(cmd.Context(), c)
 		}
-		if cmd.Context().Err() != nil {
+		if cmd.Context().Err() != nil && !errors.Is(err, kafka.ErrUnfinished) {
 			return nil
 		}
 		return err

@@ -1,6 +1,6 @@
 # EDGE-14: A file that both 03d6772 and a later `twinsurge send` send counts some records twice
 
-**Closed**, in part by an assumption. It came with the fix of [EDGE-4](EDGE-4-send-counts-twice.md). It is fixed in either order, and ends in a refusal while a region is still of the old release. What is left has no fix, and takes a program that is no longer supported.
+**Closed.** The case in a cut was later ended by [a refusal](EDGE-14-two-numberings-in-a-cut.md), and the rest of this file is from before that. It came with the fix of [EDGE-4](EDGE-4-send-counts-twice.md). It is fixed in either order, and ends in a refusal while a region is still of the old release. What is left has no fix, and takes a program that is no longer supported.
 
 **How it showed.** A file with dead letters or skipped records was sent by the old program and by the new one, in either order, within `--max-age`. As many of its last events as it had such records counted twice.
 

@@ -42,6 +42,7 @@ type decoder struct {
 	key        *part          // nil unless the mapping reads it
 	headers    map[string]int // to slots
 	timestamps []int          // slots
+	numbers    map[string]int // where a --schema has each of the outermost fields
 }
 
 // part reads either the keys or the values of records.
@@ -52,7 +53,7 @@ type part struct {
 }
 
 func (e Encoding) decoder() (_ *decoder, err error) {
-	d := &decoder{Mapping: e.Mapping, format: e.Format, headers: map[string]int{}}
+	d := &decoder{Mapping: e.Mapping, format: e.Format, headers: map[string]int{}, numbers: map[string]int{}}
 	if e.Mapping == nil {
 		d.Mapping = mapping.Native()
 	}
@@ -80,6 +81,7 @@ func (e Encoding) decoder() (_ *decoder, err error) {
 		values.JSON = d.JSON()
 	}
 	d.value = part{registry: e.registryFor(values), idHeader: "__value_schema_id"}
+	values.Found = func(name string, number int) { d.numbers[name] = number }
 	if d.value.plain, err = e.plainValues(values); err != nil {
 		return nil, err
 	}

@@ -50,22 +50,15 @@ func (e earlier) boundary(partition, epoch int32, was boundary, known bool) boun
 // own is the group of this connector's predecessor, and store that of the boundaries.
 func findEarlier(ctx context.Context, admin *kadm.Client, topic, own, store string) (earlier, error) {
 	found := earlier{epochs: map[int32]int32{}, offsets: map[int32]int64{}, shared: map[int32]*sharedEnd{}}
-	listed, err := admin.ListGroups(ctx)
-	if err != nil || len(listed) == 0 {
+	fetched, err := visibleOffsets(ctx, admin)
+	if err != nil || len(fetched) == 0 {
 		return found, err
-	}
-	fetched := admin.FetchManyOffsets(ctx, listed.Groups()...)
-	maps.DeleteFunc(fetched, func(_ string, offsets kadm.FetchOffsetsResponse) bool {
-		return errors.Is(offsets.Err, kerr.GroupAuthorizationFailed)
-	})
-	if len(fetched) == 0 {
-		return found, nil
 	}
 	groups, err := admin.DescribeGroups(ctx, slices.Collect(maps.Keys(fetched))...)
 	if err != nil {
 		return found, err
 	}
-	_, upgraded := listed[store]
+	_, upgraded := fetched[store]
 	for name, offsets := range fetched {
 		group := groups[name]
 		if err := cmp.Or(group.Err, offsets.Err); errors.Is(err, kerr.GroupIDNotFound) { // gone, or of another type
@@ -78,13 +71,14 @@ func findEarlier(ctx context.Context, admin *kadm.Client, topic, own, store stri
 			found.began = true
 			found.running = true
 		}
-		ours := name == own || name == groupPrefix+"east" || name == groupPrefix+"west"
-		if ours && !upgraded && len(group.Members) == 0 && len(offsets.Fetched) == 0 { // it died before its first commit
+		byDefault := name == groupPrefix+"east" || name == groupPrefix+"west"
+		if byDefault && !upgraded && len(group.Members) == 0 && len(offsets.Fetched) == 0 { // it died before its first commit
 			found.began = true
 		}
 		for partition, offset := range offsets.Fetched[topic] {
-			if strings.HasPrefix(offset.Metadata, earlierClientID+"-") || ours && offset.Metadata == "" { // a rewind clears the metadata
-				found.began = true
+			signed := strings.HasPrefix(offset.Metadata, earlierClientID+"-")
+			if signed || (byDefault || name == own) && offset.Metadata == "" { // a rewind clears the metadata
+				found.began = found.began || signed || byDefault // anyone may have set a --group's offsets, so the cluster is asked
 				found.epochs[partition] = max(found.epochs[partition], offset.LeaderEpoch)
 				found.offsets[partition] = max(found.offsets[partition], offset.At)
 			}
@@ -98,7 +92,7 @@ func isEarlier(member kadm.DescribedGroupMember) bool { return member.ClientID =
 // fedThisCluster reports whether the records before an offset of an earlier release's default group went to this cluster.
 // That group was named for no cluster, so only the cluster can tell: it is sent the last few again.
 func (s *session) fedThisCluster(ctx context.Context, partition int32, offset int64) (bool, error) {
-	if schemeOf(s.decoder.Mapping).String() != byOffsets { // the operator has said so, with --replace-identity
+	if s.scheme.String() != byOffsets { // the operator has said so, with --replace-identity
 		return true, nil
 	}
 	const lookBack, enough = 1000, 8 // one new event might be a record that only this release can read

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -32,6 +33,10 @@ func (l life) stamp() lifeStamp { return lifeStamp{l.kafka, l.topic.String()} }
 type offsetStamp struct {
 	lifeStamp
 	Cluster string `json:"twinsurge"`
+	// Version 4 wrote none of these.
+	Prefix  string `json:"prefix,omitempty"`
+	Scheme  string `json:"scheme,omitempty"`
+	Stopped bool   `json:"stopped,omitempty"` // the group has sent no record beyond the offset
 }
 
 // stampOf returns false for an offset that a tool or an earlier release has committed.
@@ -40,14 +45,10 @@ func stampOf(offset kadm.OffsetResponse) (stamp offsetStamp, ok bool) {
 	return stamp, ok
 }
 
-// clusterBalancer names the group's protocol for a cluster. A broker admits only members that share a protocol,
-// so the connectors of two clusters can't divide a topic between them, even if they start at once.
-type clusterBalancer struct {
-	kgo.GroupBalancer
-	cluster string
+// isOwn reports whether an offset was reached by sending this life of the topic to this cluster, under this prefix.
+func (s *session) isOwn(stamp offsetStamp) bool {
+	return stamp.Cluster == s.cluster && stamp.lifeStamp == s.life.stamp() && (stamp.Scheme == "" || stamp.Prefix == s.Prefix)
 }
-
-func (b clusterBalancer) ProtocolName() string { return groupPrefix + b.cluster }
 
 // committed returns a group's offsets in a topic.
 func committed(ctx context.Context, admin *kadm.Client, group, topic string) (map[int32]kadm.OffsetResponse, error) {
@@ -91,30 +92,48 @@ func (s *session) othersGroup(cluster string) error {
 // It goes by the session's context and not the rebalance's, so that what it learns from the cluster is kept.
 func (s *session) resume(ctx context.Context, assigned map[int32]kgo.Offset) error {
 	var starts map[int32]kgo.EpochOffset
-	err := whenReady(ctx, s.Logger, func() (err error) {
-		starts, err = s.startsOf(ctx, assigned)
+	var offsets map[int32]kadm.OffsetResponse
+	var ends map[int32]int64
+	var metadata kadm.Metadata
+	if err := whenReady(ctx, s.Logger, func() (err error) {
+		if offsets, err = s.checkOffsets(ctx); err != nil {
+			return err
+		}
+		if starts, err = s.startsOf(ctx, offsets, assigned); err != nil {
+			return err
+		}
+		ends = listOffsets(ctx, s.admin.ListCommittedOffsets, s.Topic)
+		metadata, err = s.admin.Metadata(ctx, s.Topic)
 		return err
-	})
+	}); err != nil {
+		return err
+	}
 	for partition, start := range starts {
-		s.positions.take(partition, start)
+		end, known := ends[partition]
+		if detail, listed := metadata.Topics[s.Topic].Partitions[partition]; listed && start.Epoch == noEpoch && 0 < start.Offset && start.Offset <= end {
+			start.Epoch = detail.LeaderEpoch // whose log has the offset
+		}
+		offset, read := offsets[partition]
+		if stamp, _ := stampOf(offset); !read || stamp.Stopped {
+			end = 0
+		} else if !known {
+			end = math.MaxInt64
+		}
+		s.positions.take(partition, start, end)
 		// The client asks the leader where that epoch ends, and so finds a truncation that came while nobody read.
 		assigned[partition] = kgo.NewOffset().At(start.Offset).WithEpoch(start.Epoch)
 	}
-	return err
+	return nil
 }
 
-func (s *session) startsOf(ctx context.Context, assigned map[int32]kgo.Offset) (map[int32]kgo.EpochOffset, error) {
-	offsets, err := s.checkOffsets(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (s *session) startsOf(ctx context.Context, offsets map[int32]kadm.OffsetResponse, assigned map[int32]kgo.Offset) (map[int32]kgo.EpochOffset, error) {
 	starts := map[int32]kgo.EpochOffset{}
 	var unread []int32
 	for partition := range assigned {
 		offset, found := offsets[partition]
 		if !found || offset.At < 0 {
 			unread = append(unread, partition)
-			starts[partition] = s.beginning(partition)
+			starts[partition] = kgo.EpochOffset{Epoch: noEpoch, Offset: s.beginnings[partition]}
 			continue
 		}
 		starts[partition] = kgo.EpochOffset{Epoch: offset.LeaderEpoch, Offset: offset.At}
@@ -128,36 +147,6 @@ func (s *session) startsOf(ctx context.Context, assigned map[int32]kgo.Offset) (
 		}
 	}
 	return starts, s.inherit(ctx, unread, starts)
-}
-
-// beginning is where a partition without an offset is read from. Records that expired before
-// the group first read the topic were never its to read, but any others are reported.
-func (s *session) beginning(partition int32) kgo.EpochOffset {
-	if s.newGroup {
-		return kgo.EpochOffset{Epoch: noEpoch, Offset: max(s.starts[partition], s.from[partition])}
-	}
-	return kgo.EpochOffset{Epoch: noEpoch}
-}
-
-// findFrom finds the offsets of Source.From, if the group is new.
-func (s *session) findFrom(ctx context.Context) error {
-	if s.From.IsZero() {
-		return nil
-	} else if !s.newGroup {
-		s.Logger.Info("the group has read this topic before, and goes on from there: --from is only for its first start", "group", s.group)
-		return nil
-	}
-	// Where no record is late enough the library asks for the end afterwards, which would pass over what came meanwhile.
-	ends, endsErr := s.admin.ListCommittedOffsets(ctx, s.Topic)
-	after, afterErr := s.admin.ListOffsetsAfterMilli(ctx, max(0, s.From.UnixMilli()), s.Topic)
-	if err := cmp.Or(endsErr, afterErr, ends.Error(), after.Error()); err != nil {
-		return fmt.Errorf("finding the offsets of --from: %w", err)
-	}
-	s.from = map[int32]int64{}
-	for partition, first := range after[s.Topic] {
-		s.from[partition] = min(first.Offset, ends[s.Topic][partition].Offset)
-	}
-	return nil
 }
 
 // inherit moves the starts of unread partitions up to where an earlier release's default group had got.
@@ -198,18 +187,22 @@ func (s *session) commit(ctx context.Context, consumer *kgo.Client) {
 	if len(moved) == 0 {
 		return
 	}
-	stamp, _ := json.Marshal(offsetStamp{s.life.stamp(), s.cluster})
+	offsets := map[int32]kgo.EpochOffset{}
+	for partition, at := range moved {
+		offsets[partition] = at.EpochOffset
+	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	ctx = kgo.PreCommitFnContext(ctx, func(req *kmsg.OffsetCommitRequest) error {
 		for _, topic := range req.Topics {
-			for i := range topic.Partitions {
+			for i, p := range topic.Partitions {
+				stamp, _ := json.Marshal(offsetStamp{s.life.stamp(), s.cluster, s.Prefix, s.scheme.String(), moved[p.Partition].stopped})
 				topic.Partitions[i].Metadata = new(string(stamp))
 			}
 		}
 		return nil
 	})
-	consumer.CommitOffsetsSync(ctx, map[string]map[int32]kgo.EpochOffset{s.Topic: moved}, func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, res *kmsg.OffsetCommitResponse, err error) {
+	consumer.CommitOffsetsSync(ctx, map[string]map[int32]kgo.EpochOffset{s.Topic: offsets}, func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, res *kmsg.OffsetCommitResponse, err error) {
 		if err == nil {
 			for _, topic := range res.Topics {
 				for _, answer := range topic.Partitions {

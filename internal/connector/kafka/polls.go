@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -28,21 +29,23 @@ type poll struct {
 	surveyed survey
 
 	stored chan struct{} // closed once the fields below are set
+	sent   bool          // or else it is the last, and nothing of it went to the cluster
 	dead   []letter
 	err    error
 }
 
-// fetchPolls passes on one poll after another, and has the records of each stored meanwhile. It returns once ctx has ended.
-func (s *session) fetchPolls(ctx context.Context, consumer *kgo.Client, surveys <-chan survey, polls chan<- *poll) {
+// fetchPolls passes on one poll after another, and has the records of each stored meanwhile. It returns once fetching has ended.
+func (s *session) fetchPolls(ctx, fetching context.Context, consumer *kgo.Client, surveys <-chan survey, polls chan<- *poll) {
 	var storing sync.WaitGroup
 	defer storing.Wait()
+	defer close(polls)
 	for {
 		p := &poll{stored: make(chan struct{})}
 		select {
 		case p.surveyed = <-surveys:
 		default:
 		}
-		brief, cancel := context.WithTimeout(ctx, pollTimeout)
+		brief, cancel := context.WithTimeout(fetching, pollTimeout)
 		p.fetches = consumer.PollRecords(brief, maxPollRecords)
 		cancel()
 		p.fetchedAt = time.Now()
@@ -52,13 +55,17 @@ func (s *session) fetchPolls(ctx context.Context, consumer *kgo.Client, surveys 
 			return
 		}
 		var runs []run
-		if p.err = s.checkFetches(ctx, p.fetches); p.err == nil {
-			runs, p.dead, p.err = s.runsOf(ctx, p.fetches.Records())
+		if p.err = s.checkFetches(fetching, p.fetches); p.err == nil && p.fetches.NumRecords() > 0 {
+			p.err = s.announce(fetching, consumer)
+		}
+		if p.err == nil {
+			runs, p.dead, p.err = s.runsOf(fetching, p.fetches.Records())
 		}
 		if p.err != nil {
 			close(p.stored)
 			return
 		}
+		p.sent = true
 		storing.Go(func() {
 			defer close(p.stored)
 			var refused []letter
@@ -69,6 +76,20 @@ func (s *session) fetchPolls(ctx context.Context, consumer *kgo.Client, surveys 
 			<-p.stored
 		}
 	}
+}
+
+// announce waits until the group's offsets show that a connector is sending from them.
+func (s *session) announce(ctx context.Context, consumer *kgo.Client) error {
+	var anew error // Kafka may take no offset of the old topic
+	err := s.commitUntil(ctx, consumer, func() bool {
+		if s.positions.announced() {
+			return true
+		} else if madeAnew(ctx, s.kafka, s.Topic, s.life) {
+			anew = errMadeAnew
+		}
+		return anew != nil
+	})
+	return cmp.Or(err, anew)
 }
 
 // checkFetches fails if the records are not for this session to store.

@@ -39,7 +39,7 @@ func newReader(t *testing.T, records int) reader {
 	source := &Source{Topic: "rides", Logger: slog.New(slog.DiscardHandler)}
 	source.Register(prometheus.NewRegistry())
 	r := reader{&session{Source: source, kafka: kafka, positions: newPositions()}, t, fake}
-	r.positions.take(0, kgo.EpochOffset{Epoch: noEpoch})
+	r.positions.take(0, kgo.EpochOffset{Epoch: noEpoch}, 0)
 	return r
 }
 
@@ -75,6 +75,6 @@ func TestAPollFromBeforeARebalanceMovesNoPosition(t *testing.T) {
 	r := newReader(t, 14)
 	p := r.poll()
 	r.positions.release([]int32{0})
-	r.positions.take(0, kgo.EpochOffset{Offset: 20}) // another connector has read on meanwhile
+	r.positions.take(0, kgo.EpochOffset{Offset: 20}, 0) // another connector has read on meanwhile
 	r.finishesAt(p, 20)
 }

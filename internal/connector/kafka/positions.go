@@ -15,17 +15,27 @@ import (
 type positions struct {
 	mu     sync.Mutex
 	next   map[int32]kgo.EpochOffset
-	stored map[int32]kgo.EpochOffset // what this connector has committed
+	stored map[int32]mark // what this connector has committed
 	taken  map[int32]time.Time
+	// sentBefore bounds what the connectors that had a partition earlier may have sent of it.
+	sentBefore map[int32]int64
+	stopped    bool
+}
+
+// mark is a position as it is committed.
+type mark struct {
+	kgo.EpochOffset
+	stopped bool // the group has sent no record beyond it
 }
 
 func newPositions() *positions {
-	return &positions{next: map[int32]kgo.EpochOffset{}, stored: map[int32]kgo.EpochOffset{}, taken: map[int32]time.Time{}}
+	return &positions{next: map[int32]kgo.EpochOffset{}, stored: map[int32]mark{}, taken: map[int32]time.Time{}, sentBefore: map[int32]int64{}}
 }
 
-func (p *positions) take(partition int32, at kgo.EpochOffset) {
+func (p *positions) take(partition int32, at kgo.EpochOffset, sentBefore int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.sentBefore[partition] = sentBefore
 	p.next[partition] = at
 	p.taken[partition] = time.Now()
 	delete(p.stored, partition)
@@ -54,18 +64,38 @@ func (p *positions) all() map[int32]kgo.EpochOffset {
 	return maps.Clone(p.next)
 }
 
-func (p *positions) uncommitted() map[int32]kgo.EpochOffset {
+func (p *positions) stop() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	moved := maps.Clone(p.next)
-	maps.DeleteFunc(moved, func(partition int32, at kgo.EpochOffset) bool {
-		stored, ok := p.stored[partition]
-		return ok && stored == at
-	})
+	p.stopped = true
+}
+
+// announced reports whether this connector has committed in each of its partitions, so that none is still marked as stopped.
+func (p *positions) announced() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for partition := range p.next {
+		if _, ok := p.stored[partition]; !ok {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *positions) uncommitted() map[int32]mark {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	moved := map[int32]mark{}
+	for partition, at := range p.next {
+		now := mark{at, p.stopped && at.Offset >= p.sentBefore[partition]}
+		if stored, ok := p.stored[partition]; !ok || stored != now {
+			moved[partition] = now
+		}
+	}
 	return moved
 }
 
-func (p *positions) committed(partition int32, at kgo.EpochOffset) {
+func (p *positions) committed(partition int32, at mark) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.stored[partition] = at

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 )
 
 // Nothing shows that one topic mirrors another, or will. So every connector registers its scheme in the cluster, and a topic
@@ -19,9 +20,12 @@ import (
 
 const (
 	// registrySource is the same under every --source-prefix.
-	registrySource = "kafka/identities"
+	registrySource = security.SharedClaims
 	// registerEvery is half the time for which a claim covers what is sent.
 	registerEvery = 10 * time.Second
+	// Connectors that have waited out a cut would all register at once, and refuse each other. One that reads by offset goes so much later:
+	// beside another identity it is the likelier mistake.
+	giveWayFor = 10 * time.Second
 )
 
 var registeredSchemes = stored.Set{Source: registrySource}
@@ -31,6 +35,31 @@ type registration struct {
 	renewedAt   time.Time
 	provisional bool // the topic was checked in a cut, against one region's schemes
 	replaced    bool // at the last renewal, the scheme was marked as replaced
+}
+
+// standing says how far a topic has been read under its connector's scheme.
+type standing int
+
+const (
+	unread    standing = iota
+	inherited          // last by version 4, which checked it in another way and registered nothing
+	resumed            // by an earlier connector of the group
+	running            // by this one
+)
+
+// findStanding is for a topic whose stored scheme is this connector's. Version 4 stored that before its check, so only offsets show that it passed.
+func (s *session) findStanding(ctx context.Context) error {
+	offsets, err := s.checkOffsets(ctx)
+	for partition, offset := range offsets {
+		switch stamp, _ := stampOf(offset); {
+		case !s.isOwn(stamp):
+		case stamp.Scheme != "":
+			s.standing = resumed
+		case offset.At > s.starts[partition]:
+			s.standing = max(s.standing, inherited)
+		}
+	}
+	return err
 }
 
 // namedScheme is a scheme with the name that its user knows it by: the mapping's identity.name, or "offsets".
@@ -51,12 +80,17 @@ func (s *session) ownScheme() namedScheme {
 	if s.decoder.Identity == nil {
 		return namedScheme{byOffsets, scheme{By: byOffsets}}
 	}
-	return namedScheme{s.decoder.Identity.Name, schemeOf(s.decoder.Mapping)}
+	return namedScheme{s.decoder.Identity.Name, s.scheme}
 }
 
 // admittedClaim says that the topic has been checked against the schemes of both regions.
 func (s *session) admittedClaim() stored.Claim {
 	return stored.Claim{Source: registrySource, Content: fmt.Sprintf("admitted %q %q %q", s.ownScheme().encode(), s.life.kafka, s.Topic)}
+}
+
+// sharedClaim says that both regions have had the scheme, so that either refuses its rivals in a cut.
+func (s *session) sharedClaim() stored.Claim {
+	return stored.Claim{Source: registrySource, Content: fmt.Sprintf("shared %q", s.ownScheme().encode())}
 }
 
 // replacedClaim has a scheme's topics checked again. Unrelated topics are read by offset, so there it is for this topic alone.
@@ -82,12 +116,10 @@ func (s *session) register(ctx context.Context) error {
 		return nil
 	}
 	made, err := stored.WhichMade(ctx, s.Cluster, s.admittedClaim(), s.replacedClaim(s.ownScheme()))
-	if client.ReasonOf(err) == client.Forbidden {
-		return fmt.Errorf("the connector needs a write token that also has --source-prefix %s: %w", registrySource, err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
-	admitted := made[0]
+	admitted := made[0] || s.standing == inherited
 	next := registration{replaced: made[1]}
 	if !admitted || next.replaced && !s.registration.replaced {
 		if next.provisional, err = s.admit(ctx); err != nil {
@@ -101,7 +133,10 @@ func (s *session) register(ctx context.Context) error {
 func (s *session) renewRegistration(ctx context.Context, next registration) error {
 	claims := registeredSchemes.Member(s.ownScheme().encode())
 	if !next.provisional {
-		claims = append(claims, s.admittedClaim())
+		claims = append(claims, s.admittedClaim(), s.sharedClaim())
+	}
+	if s.standing == running {
+		claims = append(claims, s.readClaims()...)
 	}
 	next.renewedAt = time.Now()
 	brief, cancel := context.WithTimeout(ctx, 2*registerEvery)
@@ -116,18 +151,36 @@ func (s *session) renewRegistration(ctx context.Context, next registration) erro
 }
 
 // admit checks the topic before it registers as well as after, so that a refused connector normally leaves nothing that refuses others.
+// A new scheme waits out a cut, in which the other region might take up a rival.
 func (s *session) admit(ctx context.Context) (cutOff bool, _ error) {
-	if _, _, err := s.checkSchemes(ctx); err != nil {
-		return false, err
+	for waited := false; ; waited = true {
+		shared, err := s.sharedClaim().Made(ctx, s.Cluster)
+		if err != nil {
+			return false, err
+		}
+		alone := shared || s.standing != unread || s.WithoutTwin
+		replaced, cutOff, err := s.checkSchemes(ctx)
+		if err == nil && !cutOff && waited && s.scheme.By == byOffsets {
+			if err = pause(ctx, giveWayFor); err == nil {
+				_, cutOff, err = s.checkSchemes(ctx)
+			}
+		}
+		if err == nil && (!cutOff || alone) {
+			if err = stored.Store(ctx, s.Cluster, registeredSchemes.Member(s.ownScheme().encode())...); err == nil {
+				replaced, cutOff, err = s.checkSchemes(ctx)
+			}
+		}
+		if err != nil {
+			return false, err
+		} else if !cutOff || alone {
+			return cutOff, stored.Store(ctx, s.Cluster, replaced...)
+		}
+		s.Logger.Warn("waiting for the other region, which must know a new identity before it is used; " +
+			"if that region reads none of these records under another, start this connector with --without-other-region")
+		if err := pause(ctx, startRetryEvery); err != nil {
+			return false, err
+		}
 	}
-	if err := stored.Store(ctx, s.Cluster, registeredSchemes.Member(s.ownScheme().encode())...); err != nil {
-		return false, err
-	}
-	replaced, cutOff, err := s.checkSchemes(ctx)
-	if err != nil {
-		return false, err
-	}
-	return cutOff, stored.Store(ctx, s.Cluster, replaced...)
 }
 
 // checkSchemes fails if a registered scheme may give other identities to this topic's records.
@@ -176,7 +229,7 @@ func (n namedScheme) describe() string {
 
 // hearTwin waits for all that the other region has registered so far, unless that region is cut off.
 func (s *session) hearTwin(ctx context.Context) (cutOff bool, _ error) {
-	lister := stored.Lister{Client: s.Cluster}
+	lister := stored.Lister{Client: s.Cluster, Reserved: true}
 	if _, err := lister.Page(ctx, registrySource, 0); err != nil && client.ReasonOf(err) != client.Conflict {
 		return false, err
 	}

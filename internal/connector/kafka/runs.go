@@ -38,6 +38,9 @@ func (r run) singles() (runs []run) {
 
 // runsOf returns the events of a poll's records under their identities, and the dead letters of those that make none.
 func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run, dead []letter, _ error) {
+	fetched := len(records)
+	records = slices.DeleteFunc(records, func(r *kgo.Record) bool { return !r.Attrs.IsControl() && s.changeover.precedes(r) })
+	s.meters.count(skipped, fetched-len(records))
 	d, err := s.decode(ctx, records, true)
 	if err != nil {
 		return nil, nil, err

@@ -1,15 +1,12 @@
 package kafka
 
 import (
-	"context"
-	"encoding/json"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 )
@@ -19,94 +16,84 @@ import (
 type scheme struct {
 	By     string   `json:"by"`               // offsets, or a digest of the mapping's identity
 	Events []string `json:"events,omitempty"` // the names under the mapping's events, in order
+	// Details is what else decides a record's name. Two schemes differ only in a detail that both have,
+	// so a place may gain an alternative, and version 4's schemes have none.
+	Details map[string]string `json:"details,omitempty"`
 }
 
 const byOffsets = "offsets"
 
 var errOtherScheme = errors.New("records that are read both ways would count twice")
 
-func schemeOf(m *mapping.Mapping) scheme {
+func (d *decoder) scheme() scheme {
 	s := scheme{By: byOffsets}
-	if m.Identity != nil {
-		s.By = "fields-" + m.Identity.Digest()
-	}
-	for _, shape := range m.Shapes {
+	for _, shape := range d.Shapes {
 		if shape.Name() != "" {
 			s.Events = append(s.Events, shape.Name())
+		}
+	}
+	if d.Identity == nil {
+		return s
+	}
+	s.By, s.Details = "fields-"+d.Identity.Digest(), map[string]string{}
+	for place, paths := range d.Identity.Alternatives() {
+		for i, path := range paths {
+			at := fmt.Sprintf("%d.%d", place, i)
+			if i > 0 {
+				s.Details["or"+at] = fmt.Sprintf("%.3x", sha256.Sum256([]byte(path)))
+			}
+			if path == keyPlace { // a key's field reads the same in any format
+				s.Details["key"] = d.KeyFormat
+			} else if column := slices.IndexFunc(d.Columns, func(name string) bool { return strings.EqualFold(name, path) }); column >= 0 {
+				s.Details["csv"+at] = fmt.Sprint(column)
+			} else if steps := mapping.Steps(path); len(steps) > 0 {
+				if number, found := d.numbers[steps[0]]; found {
+					s.Details[string(d.format)+at] = fmt.Sprint(number)
+				}
+			}
 		}
 	}
 	return s
 }
 
-func (s scheme) String() string { return strings.Join(append([]string{s.By}, s.Events...), "+") }
+func (s scheme) String() string {
+	by := s.By
+	for _, name := range slices.Sorted(maps.Keys(s.Details)) {
+		by += ":" + name + "=" + s.Details[name]
+	}
+	return strings.Join(append([]string{by}, s.Events...), "+")
+}
 
 func parseScheme(text string) scheme {
 	by, events, found := strings.Cut(text, "+")
-	if !found {
-		return scheme{By: by}
+	parts := strings.Split(by, ":")
+	s := scheme{By: parts[0], Details: map[string]string{}}
+	for _, detail := range parts[1:] {
+		name, value, _ := strings.Cut(detail, "=")
+		s.Details[name] = value
 	}
-	return scheme{by, strings.Split(events, "+")}
+	if found {
+		s.Events = strings.Split(events, "+")
+	}
+	return s
 }
 
 // includes reports whether s makes all the events that another scheme does, under the same identities.
 func (s scheme) includes(other scheme) bool {
+	for name, value := range s.Details {
+		if theirs, given := other.Details[name]; given && theirs != value {
+			return false
+		}
+	}
 	return s.By == other.By && (s.Events == nil) == (other.Events == nil) &&
 		!slices.ContainsFunc(other.Events, func(name string) bool { return !slices.Contains(s.Events, name) })
 }
 
-// storedSchemes is the metadata of the topic's partition 0, in a group that no connector reads with.
-type storedSchemes struct {
-	lifeStamp
-	ByPrefix map[string]scheme `json:"by_prefix"` // a reading under another --source-prefix is meant to count again
-}
-
-func (s *session) schemeGroup() string { return s.names.store + "-identities" }
-
-// claimScheme must come after the names are settled, and before any record is sent.
-// Kafka is asked first and written last, so that a refusal by either Kafka or the cluster leaves nothing in the other.
-func (s *session) claimScheme(ctx context.Context) error {
-	_, changed, err := s.withOwnScheme(ctx)
-	if err != nil {
-		return err
-	}
-	defer s.reportWait(time.Now(), 0)()
-	if err := s.register(ctx); err != nil || !changed {
-		return err
-	}
-	return s.storeScheme(ctx)
-}
-
-// storeScheme also renews what is stored, since Kafka expires the offsets of a group without members.
-func (s *session) storeScheme(ctx context.Context) error {
-	return updateGroup(ctx, s.kafka, s.schemeGroup(), func() (kmsg.OffsetCommitRequestTopic, error) {
-		stored, _, err := s.withOwnScheme(ctx)
-		text, _ := json.Marshal(stored)
-		return kmsg.OffsetCommitRequestTopic{Topic: s.Topic, TopicID: s.life.topic,
-			Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: -1, LeaderEpoch: noEpoch, Metadata: new(string(text))}}}, err
-	})
-}
-
-// withOwnScheme returns the stored schemes with this connector's among them, unless it is at odds with the one that is there.
-func (s *session) withOwnScheme(ctx context.Context) (stored storedSchemes, changed bool, _ error) {
-	offsets, err := committed(ctx, s.admin, s.schemeGroup(), s.Topic)
-	if err != nil {
-		return stored, false, err
-	}
-	if json.Unmarshal([]byte(offsets[0].Metadata), &stored) != nil || stored.lifeStamp != s.life.stamp() || stored.ByPrefix == nil {
-		stored = storedSchemes{s.life.stamp(), map[string]scheme{}}
-	}
-	own := schemeOf(s.decoder.Mapping)
-	was, claimed := stored.ByPrefix[s.Prefix]
-	if !claimed && s.names.anyShort() {
-		was.By = byOffsets
-	}
-	switch {
-	case claimed && was.includes(own):
-		return stored, false, nil
-	case was.By != "" && !own.includes(was) && was.String() != s.ReplacesIdentity:
-		return stored, false, fmt.Errorf("%w: the topic's records have had the identities %q, and this --mapping's identity and events give them %q. "+
-			"To change over, see 'Changing identities' in docs/guides/kafka.md, and give --replace-identity %[2]s", errOtherScheme, was, own)
-	}
-	stored.ByPrefix[s.Prefix] = own
-	return stored, true, nil
+// with returns s with the details of a scheme that it includes.
+func (s scheme) with(other scheme) scheme {
+	details := map[string]string{}
+	maps.Copy(details, other.Details)
+	maps.Copy(details, s.Details)
+	s.Details = details
+	return s
 }

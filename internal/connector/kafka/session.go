@@ -31,8 +31,13 @@ type session struct {
 	life     life
 	starts   map[int32]int64 // where the partitions began when the session did
 	epochs   map[int32]int32 // and their leader epochs
-	from     map[int32]int64 // where a new group begins them, if not there
 	newGroup bool            // it had read nothing of the topic, in this life or the last
+
+	// beginnings is where partitions without an offset are read from. Records that have expired from there on are reported.
+	beginnings  map[int32]int64
+	firstFromMs int64 // Source.From, if this is the cluster's first reading of the topic
+	changeover  changeover
+	partitions  atomic.Int32 // how many the topic has
 
 	kafka      *kgo.Client // for all but the group and its fetches
 	admin      *kadm.Client
@@ -44,6 +49,7 @@ type session struct {
 	surveyed   map[int32]kgo.EpochOffset // the positions at the last survey, whose goroutine owns this
 
 	registration registration // owned by the goroutine that fetches, once there is one
+	standing     standing
 }
 
 func (source *Source) runSession(ctx context.Context) error {
@@ -60,14 +66,13 @@ func (source *Source) runSession(ctx context.Context) error {
 	}
 	if last := source.current.Swap(s); last != nil && last.life != s.life {
 		s.newGroup = false
-		s.meters.truncations.Inc()
-		s.Logger.Warn("the topic was deleted and made anew; any records of the old one that were unread are lost", "topic", s.Topic)
+		s.reportMadeAnew()
 	}
 	// These can wait for long, and the lag is given meanwhile.
 	if err := whenReady(ctx, s.Logger, func() error { return s.names.settle(ctx, s.epochs) }); err != nil {
 		return err
 	}
-	for _, step := range []func(context.Context) error{s.checkMembers, s.claimScheme, s.findFrom} {
+	for _, step := range []func(context.Context) error{s.checkMembers, s.findBeginning, s.claimScheme} {
 		if err := whenReady(ctx, s.Logger, func() error { return step(ctx) }); err != nil {
 			return err
 		}
@@ -90,6 +95,7 @@ func (s *session) prepare(ctx context.Context) error {
 	}
 	s.newGroup = len(offsets) == 0
 	s.starts = listOffsets(ctx, s.admin.ListStartOffsets, s.Topic)
+	s.partitions.Store(int32(len(metadata.Topics[s.Topic].Partitions)))
 	s.epochs = map[int32]int32{}
 	for partition, detail := range metadata.Topics[s.Topic].Partitions {
 		s.epochs[partition] = detail.LeaderEpoch
@@ -97,16 +103,20 @@ func (s *session) prepare(ctx context.Context) error {
 	return nil
 }
 
-func (s *session) consume(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
+// consume fetches until it is told to stop, and then finishes the polls in hand.
+func (s *session) consume(untilStop context.Context) error {
+	ctx, cancel := outliving(untilStop)
 	defer cancel()
-	consumer, err := s.join(ctx)
+	fetching, stopFetching := context.WithCancel(untilStop)
+	defer stopFetching()
+	consumer, err := s.join(fetching)
 	if err != nil {
 		return err
 	}
 	s.consumer.Store(consumer)
 	var background sync.WaitGroup
 	defer func() {
+		stopFetching()
 		cancel()
 		background.Wait()
 		consumer.Close() // which gives up the partitions, and so commits
@@ -121,22 +131,22 @@ func (s *session) consume(ctx context.Context) error {
 	})
 	s.Logger.Info("reading", "topic", s.Topic, "group", s.group, "region", s.Cluster.Region())
 	polls := make(chan *poll, maxPollsInHand-2) // and one at each end
-	background.Go(func() { s.fetchPolls(ctx, consumer, surveys, polls) })
-	for {
-		select {
-		case p := <-polls:
-			if err := s.finish(ctx, p); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
+	background.Go(func() { s.fetchPolls(ctx, fetching, consumer, surveys, polls) })
+	for p := range polls {
+		switch err := s.finish(ctx, p); {
+		case err == nil:
+		case untilStop.Err() == nil:
+			return err
+		case p.sent:
+			return fmt.Errorf("%w: %w", ErrUnfinished, err)
 		}
 	}
+	return cmp.Or(s.commitStop(ctx, consumer), untilStop.Err())
 }
 
 func (s *session) join(ctx context.Context) (*kgo.Client, error) {
 	return newClient(s.Kafka, kgo.ConsumeTopics(s.Topic), kgo.ConsumerGroup(s.group), kgo.SessionTimeout(sessionTimeout),
-		kgo.Balancers(clusterBalancer{kgo.CooperativeStickyBalancer(), s.cluster}), kgo.DisableAutoCommit(),
+		kgo.Balancers(clusterBalancer{kgo.CooperativeStickyBalancer(), s.cluster, &s.partitions}), kgo.DisableAutoCommit(),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.KeepControlRecords(),                          // a transaction's marker moves the position past what was aborted
 		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), // where no broker can say where a log was cut: reading again is safe
@@ -153,7 +163,7 @@ func (s *session) join(ctx context.Context) (*kgo.Client, error) {
 func (s *session) renewNames(ctx context.Context) {
 	brief, cancel := context.WithTimeout(ctx, 2*(sessionTimeout+askTimeout))
 	defer cancel()
-	if err := cmp.Or(s.names.renew(brief), s.storeScheme(brief)); err != nil && !errors.Is(err, errLocked) && ctx.Err() == nil {
+	if err := cmp.Or(s.names.renew(brief), s.renewScheme(brief)); err != nil && !errors.Is(err, errLocked) && ctx.Err() == nil {
 		s.Logger.Warn("renewing the names of the sources", "error", err)
 	}
 }
@@ -170,7 +180,7 @@ func (s *session) heedFailure(failure kgo.FetchError, fetchedAt time.Time) error
 		return fmt.Errorf("the group %s has members that don't feed this cluster: %w", s.group, errStartOver)
 	case errors.Is(failure.Err, errOthersGroup), errors.Is(failure.Err, errStartOver), client.ReasonOf(failure.Err) != "": // from resume
 		return failure.Err
-	case !errors.Is(failure.Err, context.DeadlineExceeded):
+	case !errors.Is(failure.Err, context.DeadlineExceeded) && !errors.Is(failure.Err, context.Canceled):
 		s.Logger.Warn("fetching", "partition", failure.Partition, "error", failure.Err)
 	}
 	return nil

@@ -31,14 +31,17 @@ type Source struct {
 	Prefix      string // of the events' sources
 	Logger      *slog.Logger
 	Encoding
-	// From is where a group that has no offsets begins, by the records' timestamps. Zero is the topic's start.
+	// From is where the cluster's first reading of the topic begins, by the records' timestamps. Zero is the topic's start.
 	From time.Time
 	// ReplacesIdentity names a scheme of identities that the topic has had, and that the mapping's is to replace.
 	ReplacesIdentity string
 	// DistinctFrom names identities under which, on the user's word, none of the topic's records is ever read.
 	DistinctFrom []string
+	// WithoutTwin is the user's word that the other region, while it is cut off, reads none of the topic's records under other identities.
+	WithoutTwin bool
 
 	decoder *decoder
+	scheme  scheme
 	meters  *sourceMeters
 	current atomic.Pointer[session] // nil until the first knows its topic
 }
@@ -53,6 +56,7 @@ func (s *Source) Check() (err error) {
 	if s.decoder, err = s.Encoding.decoder(); err != nil {
 		return err
 	}
+	s.scheme = s.decoder.scheme()
 	for _, shape := range s.decoder.Shapes {
 		if most := maxPrefixBytes - len(shape.Suffix()); len(s.Prefix) > most {
 			return fmt.Errorf("--source-prefix has %d bytes, and the most is %d", len(s.Prefix), most)

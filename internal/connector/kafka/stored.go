@@ -98,6 +98,9 @@ func (s *session) askCluster(ctx context.Context, found *earlier, epochs map[int
 	for _, partition := range partitions {
 		if !found.began {
 			if found.began, err = q.mayHaveBeenSent(ctx, partition); err != nil {
+				if s.decoder.Identity != nil && client.ReasonOf(err) == client.Forbidden { // the token is for the identity's name alone
+					return nil
+				}
 				return err
 			}
 		}

@@ -39,6 +39,10 @@ func (s *session) survey(ctx context.Context) survey {
 	if lifeOf(metadata, s.Topic) != s.life {
 		return survey{madeAnew: true}
 	}
+	if n := int32(len(metadata.Topics[s.Topic].Partitions)); n > s.partitions.Load() {
+		s.partitions.Store(n)
+		s.consumer.Load().ForceRebalance()
+	}
 	gaps := map[int32]gap{}
 	starts := listOffsets(brief, s.admin.ListStartOffsets, s.Topic)
 	ends := listOffsets(brief, s.admin.ListCommittedOffsets, s.Topic)

@@ -123,3 +123,11 @@ func (id *Identity) Digest() string {
 	}
 	return fmt.Sprintf("%.4x", sha256.Sum256(text))
 }
+
+// Alternatives returns the paths of each of the identity's places.
+func (id *Identity) Alternatives() (paths [][]string) {
+	for _, place := range id.places() {
+		paths = append(paths, place.paths)
+	}
+	return paths
+}

@@ -35,8 +35,8 @@ func newAvroReader(texts []string, want Selection) (_ Reader, err error) {
 		root = schema.Root()
 		types.add(root)
 	}
-	for _, field := range root.Fields {
-		if err := want.CheckName(field.Name); err != nil {
+	for i, field := range root.Fields {
+		if err := want.meet(field.Name, i); err != nil {
 			return nil, err
 		}
 	}

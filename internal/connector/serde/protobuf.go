@@ -60,7 +60,7 @@ func newFileReader(file protoreflect.FileDescriptor, want Selection) Reader {
 // newMessageReader picks the wanted fields out of the wire format. To build a dynamic message first costs several times as much.
 func newMessageReader(message protoreflect.MessageDescriptor, want Selection) (Reader, error) {
 	for i := range message.Fields().Len() {
-		if err := want.CheckName(string(message.Fields().Get(i).Name())); err != nil {
+		if err := want.meet(string(message.Fields().Get(i).Name()), int(message.Fields().Get(i).Number())); err != nil {
 			return nil, err
 		}
 	}

@@ -24,6 +24,15 @@ type Selection struct {
 	JSON *mapping.JSONReader
 	// CheckName may refuse a schema for a field of its outermost record.
 	CheckName func(string) error
+	// Found, if set, is told the number or position of each field of the outermost record.
+	Found func(name string, number int)
+}
+
+func (s Selection) meet(name string, number int) error {
+	if s.Found != nil {
+		s.Found(name, number)
+	}
+	return s.CheckName(name)
 }
 
 // ReadJSON is the Reader of JSON. The whole value, if that is wanted, may also be a string or a number, as keys are.

@@ -58,6 +58,9 @@ func (l Load) chooseNumbering(ctx context.Context, u *upload, survey *Survey) (n
 var errMayHaveBegunElsewhere = errors.New("the other region is cut off, and an earlier release may have begun this replay there with other times: " +
 	"finish it in the region where it began, or once the regions hear each other; if it is a new replay, leave --start out")
 
+var errMayBeNumberedOtherwise = errors.New("the file has dead letters or skipped records, and the other region is cut off, " +
+	"where an earlier release may number its events otherwise: run this again once the regions hear each other")
+
 func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source string, survey *Survey) (_ numbering, adds bool, _ error) {
 	found, err := storedBatches(ctx, lister, source, survey.Places)
 	if err == nil && len(found) == 0 { // a mapping with more shapes spreads the same records over more seqs
@@ -65,6 +68,9 @@ func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source st
 	}
 	if err == nil && len(found) == 0 && l.StartGiven && lister.CutOff && stored.Upgraded(lister.Client) {
 		err = errMayHaveBegunElsewhere
+	}
+	if err == nil && len(found) == 0 && survey.Places > uint64(survey.Events) && !l.Replay && lister.CutOff && stored.Upgraded(lister.Client) {
+		err = errMayBeNumberedOtherwise
 	}
 	if err != nil || len(found) == 0 {
 		return byRecord, true, err

@@ -6,6 +6,10 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 )
 
+// SharedClaims is the source in whose reservations Kafka sources tell each other how they name records.
+// Any writer may make and list those, whatever its prefixes. They hold no events.
+const SharedClaims = "kafka/identities"
+
 // PrefixFor returns the prefix by which a token admits a source, or "". It is for the holder, and checks no signature.
 func PrefixFor(token, source string) string {
 	var grant Grant

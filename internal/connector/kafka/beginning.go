@@ -1,0 +1,130 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/twinsurge/twinsurge/internal/connector/stored"
+)
+
+// readClaims say that the cluster has read the topic, and this life of it. Kafka deletes all that it has of a topic along with it.
+func (s *session) readClaims() []stored.Claim {
+	topic := fmt.Sprintf("read %q %q %q", s.Prefix, s.life.kafka, s.Topic)
+	return []stored.Claim{{Source: registrySource, Content: topic}, {Source: registrySource, Content: fmt.Sprint(topic, s.life.topic)}}
+}
+
+// visibleOffsets returns those of every group that this user may see.
+func visibleOffsets(ctx context.Context, admin *kadm.Client) (kadm.FetchOffsetsResponses, error) {
+	listed, err := admin.ListGroups(ctx)
+	if err != nil || len(listed) == 0 {
+		return nil, err
+	}
+	fetched := admin.FetchManyOffsets(ctx, listed.Groups()...)
+	maps.DeleteFunc(fetched, func(_ string, offsets kadm.FetchOffsetsResponse) bool {
+		return errors.Is(offsets.Err, kerr.GroupAuthorizationFailed)
+	})
+	return fetched, nil
+}
+
+// reading is how far one group has got in one partition.
+type reading struct {
+	kadm.Offset
+	group string
+	stamp offsetStamp // zero if a tool has set the offset
+}
+
+// readings returns those of this connector's group, and of any other that has sent the topic to this cluster under the same prefix.
+func (s *session) readings(ctx context.Context) (found []reading, _ error) {
+	groups, err := visibleOffsets(ctx, s.admin)
+	for name, group := range groups {
+		if !errors.Is(group.Err, kerr.GroupIDNotFound) {
+			err = cmp.Or(err, group.Err)
+		}
+		for _, offset := range group.Fetched[s.Topic] {
+			stamp, stamped := stampOf(offset)
+			if offset.At >= 0 && (!stamped && name == s.group || s.isOwn(stamp)) {
+				found = append(found, reading{offset.Offset, name, stamp})
+			}
+		}
+	}
+	return found, err
+}
+
+// findBeginning decides where a group without offsets begins. Only the cluster's first reading of a topic may pass over records:
+// a later group begins no further on than another has got, or failing that, than the first began.
+// It must come before this connector leaves any trace of its own.
+func (s *session) findBeginning(ctx context.Context) error {
+	if !s.newGroup {
+		return nil
+	}
+	defer s.reportWait(time.Now(), 0)()
+	read, err := stored.WhichMade(ctx, s.Cluster, s.readClaims()...) // first, as they are made last
+	if err != nil {
+		return err
+	}
+	kept, _, err := s.loadSchemes(ctx)
+	if err != nil {
+		return err
+	}
+	first, readBefore := kept.ByPrefix[s.Prefix]
+	switch {
+	case readBefore:
+	case read[1]:
+		s.Logger.Warn("the cluster has read this topic, and Kafka has lost the offsets; reading it from its start")
+		return nil
+	case read[0]:
+		s.reportMadeAnew()
+		return nil
+	default:
+		s.firstFromMs = s.fromMs()
+		s.beginnings, err = s.offsetsAt(ctx, s.firstFromMs)
+		return err
+	}
+	asked, askedErr := s.offsetsAt(ctx, s.fromMs())
+	reached, reachedErr := s.offsetsAt(ctx, first.FromMs)
+	others, err := s.readings(ctx)
+	if err := cmp.Or(askedErr, reachedErr, err); err != nil {
+		return err
+	}
+	for partition, offset := range furthest(others) {
+		reached[partition] = offset.Offset
+	}
+	for partition := range asked {
+		asked[partition] = min(asked[partition], reached[partition])
+	}
+	s.beginnings = asked
+	return nil
+}
+
+// fromMs is zero for the topic's start.
+func (s *Source) fromMs() int64 { return max(0, s.From.UnixMilli()) }
+
+// offsetsAt returns the offset of each partition's first record whose timestamp is no earlier.
+func (s *session) offsetsAt(ctx context.Context, ms int64) (map[int32]int64, error) {
+	if ms == 0 {
+		return maps.Clone(s.starts), nil
+	}
+	// Where no record is late enough the library asks for the end afterwards, which would pass over what came meanwhile.
+	ends, endsErr := s.admin.ListCommittedOffsets(ctx, s.Topic)
+	after, afterErr := s.admin.ListOffsetsAfterMilli(ctx, ms, s.Topic)
+	if err := cmp.Or(endsErr, afterErr, ends.Error(), after.Error()); err != nil {
+		return nil, fmt.Errorf("finding the offsets of --from: %w", err)
+	}
+	offsets := map[int32]int64{}
+	for partition, first := range after[s.Topic] {
+		offsets[partition] = max(s.starts[partition], min(first.Offset, ends[s.Topic][partition].Offset))
+	}
+	return offsets, nil
+}
+
+func (s *session) reportMadeAnew() {
+	s.meters.truncations.Inc()
+	s.Logger.Warn("the topic was deleted and made anew; any records of the old one that were unread are lost", "topic", s.Topic)
+}

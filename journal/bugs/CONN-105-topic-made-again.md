@@ -1,0 +1,13 @@
+# A topic that was made again wasn't read from its start
+
+**Found** by the check of the connectors on a real broker.
+
+**How it showed.** Its first 20 records were passed over in silence.
+
+**Cause.** Kafka deletes offsets with their topic.
+
+**Fix.** The cluster keeps a claim that the topic has been read. **Partly open:** a claim lapses once no source has run for --max-age. A lasting one needs a replicated record; see [the design](../kafka-positions.md).
+
+**Cost.** Two reserved pages for each topic.
+
+**Test.** `TestMissingOffsetsAreNoFirstStart`.
