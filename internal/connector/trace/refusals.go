@@ -27,7 +27,7 @@ func (r refusal) problem() string {
 	case client.TooNew:
 		return "is too far in the future for the cluster's --max-ahead"
 	case client.IdentityReused:
-		return "has the identity of another event"
+		return "has an identity under which its source already sent other events"
 	}
 	return "is refused by the cluster as " + string(r.reason)
 }

@@ -104,7 +104,7 @@ func (u *upload) settle(records []Record, ack client.Ack, err error) {
 		return
 	case client.ReasonOf(err) == client.IdentityReused:
 		u.clash = &client.Error{Reason: client.IdentityReused,
-			Message: fmt.Sprintf("the cluster keeps other events for some of lines %d to %d, as from another mapping or an earlier version of the file", first, last)}
+			Message: fmt.Sprintf("the source already sent other events, which stay, for some of lines %d to %d, as from another mapping or an earlier version of the file", first, last)}
 		return
 	case err != nil:
 		u.fail(fmt.Errorf("lines %d to %d: %w", first, last, err))
