@@ -16,7 +16,7 @@ const (
 	UnsavedLife event.Millis = 15_000
 	// unsavedBytes is an event's entry in memory until then.
 	unsavedBytes = 16
-	// pingBytes is what a driver takes where free drivers are counted.
+	// pingBytes is what a driver takes in each cell, where free drivers are counted.
 	pingBytes = 80
 )
 
@@ -28,7 +28,7 @@ const (
 	_          // whose id needs over 32 bits
 	runItem    // the same, in one checkpoint and one minute
 	_          // likewise
-	driverItem // where free drivers are counted
+	driverItem // a driver in a cell, where free drivers are counted
 	valueItem  // a signal's sum and last value in a cell in one second
 	itemKinds  = 8
 )
@@ -105,7 +105,7 @@ func (s *Survey) Take(events []event.Event, now event.Millis, found *Findings) A
 			note(tally, tallyItem)
 		}
 		if s.pingLife > 0 && (e.Kind == event.DriverAvailable || e.Kind == event.DriverBusy) {
-			if driver := mix(e.Actor ^ s.salt); unsaved.takes(driver) {
+			if driver := mix(mix(^cell) ^ e.Actor); unsaved.takes(driver) {
 				note(driver, driverItem)
 			}
 		}

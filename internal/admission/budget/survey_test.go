@@ -3,6 +3,7 @@ package budget
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -74,4 +75,14 @@ func TestASignalIsChargedAsACellAndForWhatItKeeps(t *testing.T) {
 	if plain, sum, distinct := charged[0], charged[1], charged[2]; sum[Cells] < plain[Cells]/2 || distinct[Windows] < sum[Windows]+6*n {
 		t.Errorf("requests cost %v, a sum %v, and distinct actors %v", plain, sum, distinct)
 	}
+}
+
+// STATE-101.
+func TestADriverIsChargedForEachCellThatItPingsIn(t *testing.T) {
+	const n = 200_000
+	events := riders(0, n, 0)
+	for i := range events {
+		events[i].Kind, events[i].Actor = event.DriverBusy, uint64(i/1000)
+	}
+	wantNear(t, "windows", NewSurvey(1, 15*time.Minute).Take(events, 0, new(Findings))[Windows], pingBytes*n)
 }

@@ -60,7 +60,7 @@ type cellTable struct {
 	free    []Slot
 	used    slotSet
 	touched slotSet // with events since a Cut last made a base
-	changed slotSet // whose distinct counts moved since Changed last ran
+	changed slotSet // which are new, or whose distinct counts moved, since Changed last ran
 }
 
 // scatter decides only where things lie in hash tables, never a result or a
@@ -149,6 +149,7 @@ func (t *cellTable) add(cell event.Cell) Slot {
 	s := t.free[len(t.free)-1]
 	t.free, t.ids[s] = t.free[:len(t.free)-1], cell
 	t.used.add(s)
+	t.changed.add(s) // a watcher releases no slot that it has never seen
 	t.state(s).cell = cell
 	if 2*t.count() > t.index.Len() {
 		t.reindex(t.count() + t.count()/4)

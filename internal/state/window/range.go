@@ -94,7 +94,7 @@ type Change struct {
 	Distinct
 }
 
-// Changed passes fn, a few at a time and in order of slot, each cell whose
+// Changed passes fn, a few at a time and in order of slot, each cell that is new or whose
 // Distinct may differ from what the last call reported. After Load that is
 // every cell with any. The work follows the cells that changed.
 func (r *Range) Changed(fn func([]Change)) {

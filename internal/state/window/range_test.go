@@ -360,3 +360,28 @@ func TestAScanIsNotCutShortByCellsThatWereOnlyAdmitted(t *testing.T) {
 		t.Errorf("a page of 200 has %d of %d rows: %v", len(rows), counted, err)
 	}
 }
+
+// STATE-102. The publisher lets a slot go only once it has looked at the cell.
+func TestCellsWithNoRiderOrDriverLeaveAWatchedRange(t *testing.T) {
+	disk := newMemoryDisk()
+	r, seen := mustLoad(t, nil, disk), map[Slot]bool{}
+	r.Advance(testStart, testStart)
+	r.Watch(func(slot Slot) bool { return seen[slot] })
+	events := crowdAt(rand.New(rand.NewPCG(3, 4)), testStart, 2000, 500, 1e9)
+	for i := range events {
+		events[i].Kind = []event.Kind{event.DriverBusy, event.TripCompleted}[i%2]
+	}
+	r.Apply(events)
+	for now := testStart; now < testStart+3600; now += 15 {
+		r.Advance(now, now)
+		r.Changed(func(changes []Change) {
+			for _, c := range changes {
+				seen[c.Slot] = true
+			}
+		})
+		mustSave(t, r, disk)
+	}
+	if left := r.live.cells.count(); left != 0 {
+		t.Errorf("after an idle hour %d cells remain", left)
+	}
+}
