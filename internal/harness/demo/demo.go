@@ -99,6 +99,8 @@ func (d *Demo) Concert(length time.Duration) {
 
 // Cap has the west hold the prices around the stadium down to capTo.
 func (d *Demo) Cap(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, capPatience)
+	defer cancel()
 	var around []string
 	for _, cell := range h3.Cell(d.Stadium()).GridDisk(capRings) {
 		around = append(around, cell.String())
@@ -110,19 +112,21 @@ func (d *Demo) Cap(ctx context.Context) error {
 
 const capTo, capRings = 1.5, 3
 
-// Lift ends every cap that either region knows.
+const capPatience = 30 * time.Second
+
+// Lift has the west, which sets the demo's cap, end every cap that it knows.
 func (d *Demo) Lift(ctx context.Context) error {
-	for _, c := range d.traffic.clients {
-		caps, err := c.Caps(ctx)
-		for i := 0; i < len(caps) && err == nil; i++ {
-			_, err = c.LiftCap(ctx, caps[i].Id)
-		}
-		if err != nil {
-			return err
-		}
+	ctx, cancel := context.WithTimeout(ctx, capPatience)
+	defer cancel()
+	west := d.traffic.clients[event.West]
+	caps, err := west.Caps(ctx)
+	for i := 0; i < len(caps) && err == nil; i++ {
+		_, err = west.LiftCap(ctx, caps[i].Id)
 	}
-	d.capped.Store(false)
-	return nil
+	if err == nil {
+		d.capped.Store(false)
+	}
+	return err
 }
 
 // Audit holds the traffic still for a moment, and fails unless both regions

@@ -2,7 +2,7 @@
 
 export const regionNames = ["east", "west"];
 const maxCells = 1000;
-const patienceMs = 2500;
+export const patienceMs = 2500;
 const urls = { east: [], west: [] }; // the node that last answered comes first
 
 // The page shows one product, which its address names.
@@ -12,6 +12,7 @@ export class Refusal extends Error {
   constructor(status, message) {
     super(message);
     this.needsToken = status === 401 || status === 403;
+    this.final = status === 400; // every node would say the same
   }
 }
 
@@ -34,7 +35,7 @@ async function firstAnswer(nodes, path, body) {
     try {
       return await call(url + path, body);
     } catch (error) {
-      if (error.needsToken) throw error;
+      if (error.needsToken || error.final) throw error;
       if (nodes[0] === url) nodes.push(nodes.shift());
       failure = error;
     }

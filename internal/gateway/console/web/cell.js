@@ -14,6 +14,7 @@ export function cellPanel(cell, sights) {
     el("h2", cell, product && ` ${product}`),
     table(["", ...regionNames], [
       el("tr.price", el("td"), sights.map(({ price }) => el("td", headline(price)))),
+      priced("its inputs", (p) => el(p.partial ? "span.bad" : "span", p.partial ? "partial" : "whole")),
       priced("previous", (p) => `×${p.previous.toFixed(1)}`),
       priced("demand / supply", (p) => `${count(+p.demand)} / ${count(+p.supply)}`),
       ...(sights.some(({ reading }) => reading?.free_drivers) ? [read("free drivers", (r) => count(+r.free_drivers))] : []),
@@ -56,6 +57,7 @@ function figureOf(signal, figure) {
 function headline(price) {
   if (!price || price.reason) return el("span.bad", price ? "refused" : "–");
   const text = el("span", `×${price.multiplier.toFixed(1)}`);
+  if (price.partial) text.style.opacity = 0.5;
   text.style.color = `color-mix(in srgb, rgb(${colourOf(price.multiplier)}) 65%, white)`;
   return text;
 }

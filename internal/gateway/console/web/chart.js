@@ -11,16 +11,20 @@ const leastSpanMs = 60_000;
 const since = (p) => +(p.reaffirmed_ms ?? p.published_ms);
 
 // readSeries returns times in seconds, multipliers, demands and supplies. The last two are known only at publications.
+// A partial history may lack later ones, so its lines end at the last that it has.
 export async function readSeries(region, status, cell) {
   const now = +status.now_ms;
   const from = Math.min(Math.max(now - spanMs, +status.history_from_ms + 5000), now);
-  const [first, { publications }] = await Promise.all([
+  const [first, { publications, partial }] = await Promise.all([
     ask(region, `/v1/cells/${cell}/multiplier?${new URLSearchParams({ at_ms: from, product })}`),
     ask(region, `/v1/cells/${cell}/multipliers?${new URLSearchParams({ from_ms: from + 1, product })}`)]);
   // Until there is more to show, it begins a little before the cell's first publication.
   const start = +first.published_ms ? from : Math.max(from, Math.min((publications.length ? since(publications[0]) : now) - 5000, now - leastSpanMs));
   const last = publications.at(-1) ?? first;
-  const points = [[start, first], ...publications.map((p) => [since(p), p]), [Math.max(Date.now(), since(last) + 1), last]];
+  const points = [[start, first], ...publications.map((p) => [since(p), p])];
+  const [lastMs] = points.at(-1);
+  const end = Math.max(now, lastMs + 2);
+  points.push(...(partial ? [[lastMs + 1, last], [end, { multiplier: null }]] : [[end, last]]));
   const input = (name) => points.map(([, p]) => (+p.published_ms ? +p[name] : null));
   return [points.map(([ms]) => ms / 1000), points.map(([, p]) => p.multiplier), input("demand"), input("supply")];
 }
@@ -41,12 +45,14 @@ export class Chart {
         { ...axis, scale: "price", size: 32, values: (_, ticks) => ticks.map((n) => `×${n}`) },
         { ...axis, scale: "people", size: 40, side: 1, grid: { show: false } }],
     }, [[], [], [], []], parent);
+    this.note = parent.appendChild(el("p.bad"));
     new ResizeObserver(() => this.plot.setSize({ width: parent.clientWidth, height: 150 })).observe(parent);
   }
 
   show(series = [[], [], [], []]) {
     this.plot.setData(series);
-    const prices = series[1];
+    const prices = series[1].filter((price) => price !== null);
+    this.note.textContent = series[1].at(-1) === null ? "The history is partial: later prices may be missing." : "";
     this.plot.root.ariaLabel = prices.length ? `The multiplier has been from ${Math.min(...prices)} to ${Math.max(...prices)}.` : "";
   }
 }

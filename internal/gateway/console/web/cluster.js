@@ -12,8 +12,8 @@ const twinLag = (status) => Math.max(0, ...status.shards.filter((s) => +s.twin_c
 
 // linkState returns a class, a headline and an explanation.
 export function linkState(regions) {
-  const silent = regions.find((region) => !region.status);
-  if (silent) return ["cut", `No answer from ${silent.name}`, "It is down, or this browser can't reach its nodes or doesn't trust their certificate."];
+  const silent = regions.filter((region) => !region.status).map((region) => region.name);
+  if (silent.length) return ["cut", `No answer from ${silent.join(" or ")}`, "The nodes are down, or this browser can't reach them or doesn't trust their certificate."];
   const worst = least(regions, (region) => -twinLag(region.status));
   const lag = twinLag(worst.status);
   if (lag < partialMs) return ["connected", "● The regions are connected", "Each has the other's events, and answers for every cell."];

@@ -1,6 +1,6 @@
 // The console: two regions side by side, looking at the same place.
 import { cellToParent, compactCells, getResolution, gridDisk, latLngToCell } from "h3-js";
-import { ask, eventsIn, learnRoutes, product, readCells, readPrices, readSurges, regionNames } from "./api.js";
+import { ask, eventsIn, learnRoutes, patienceMs, product, readCells, readPrices, readSurges, regionNames } from "./api.js";
 import { cellPanel } from "./cell.js";
 import { Chart, readSeries } from "./chart.js";
 import { clusterPanel, linkState, titleBar } from "./cluster.js";
@@ -8,7 +8,7 @@ import { showDemo } from "./demo.js";
 import { colourings, HexMap, legend, viewOf } from "./map.js";
 import { busiestPlaces, nameOf, parsePlace } from "./places.js";
 import { capList, capOutlines, surgeList } from "./steering.js";
-import { $, button, count, el, every } from "./view.js";
+import { $, button, count, el, every, partialMark } from "./view.js";
 
 // The map reads 1,951 cells around its centre, however far out it is zoomed. That bounds what an open console costs.
 const rings = 25;
@@ -23,6 +23,8 @@ class Region {
   outlines = []; // of the caps
   sight = {}; // of the selected cell
   #readings = new Map(); // of the cells that have had events lately
+  #quiet = new Map(); // the readings of the others
+  #noPrices = true;
   prices = new Map();
   priced = null; // the centre of the cells whose prices those are, if the answer was whole
   #caps = [];
@@ -33,11 +35,11 @@ class Region {
   }
 
   start() {
-    every(1000, () => this.#readStatus(), failed(() => this.#showStatus(null)));
-    this.reprice = every(700, () => this.#readPrices(), failed(() => this.#showPrices(new Map())));
-    this.survey = every(5000, () => this.#findActive(), failed(() => this.#noteActive([])));
-    every(2000, async () => this.#showCaps((await ask(this.name, "/v1/caps")).caps), failed(() => this.#showCaps([])));
-    this.inspect = every(700, () => this.#readSelected(), failed(() => this.showSight({})));
+    poll(1000, () => this.#readStatus(), () => this.#showStatus(null));
+    this.reprice = poll(700, () => this.#readPrices(), (error) => this.#showPrices(new Map(), null, error));
+    this.survey = poll(5000, () => this.#findActive(), () => this.#noteActive([]));
+    poll(2000, async () => this.#showCaps((await ask(this.name, "/v1/caps")).caps), () => this.#showCaps([]));
+    this.inspect = poll(700, () => this.#readSelected(), () => this.showSight({}));
   }
 
   #part(selector) {
@@ -64,7 +66,8 @@ class Region {
   }
 
   #noteActive(readings) {
-    this.#readings = new Map(readings.filter((reading) => eventsIn(reading.windows.at(-1).counts)).map((reading) => [reading.cell, reading]));
+    const those = (active) => new Map(readings.filter((r) => eventsIn(r.windows.at(-1).counts) > 0 === active).map((r) => [r.cell, r]));
+    [this.#readings, this.#quiet] = [those(true), those(false)];
     this.reprice();
   }
 
@@ -77,16 +80,20 @@ class Region {
       const coarser = Math.min(getResolution(zone.cell), place.resolution);
       return cellToParent(cell, coarser) === cellToParent(zone.cell, coarser);
     });
-    const unlisted = [...this.#readings.keys()].map((cell) => ({ ...(refusalOf(cell) ?? { multiplier: 1 }), cell }));
+    const unlisted = [...this.#readings.keys()].map((cell) => ({ ...(refusalOf(cell) ?? { multiplier: 1, partial }), cell }));
     this.#showPrices(new Map([...unlisted, ...multipliers].map((price) => [price.cell, price])), partial ? null : centre);
   }
 
-  #showPrices(prices, centre = null) {
+  #showPrices(prices, centre, failure) {
+    this.#noPrices = !!failure;
     this.prices = prices;
     this.priced = centre;
     const refused = [...prices.values()].filter((price) => price.reason === "not_owner");
-    this.#part(".notice").textContent = refused.length
-      ? `${count(refused.length)} cells belong to ${refused[0].owner_region}, which is out of reach: their prices are refused.` : "";
+    this.#part(".notice").textContent = [
+      failure?.final && failure.message,
+      refused.length && `${count(refused.length)} cells belong to ${refused[0].owner_region}, which is out of reach: their prices are refused.`,
+      [...prices.values()].some((price) => price.partial) && "Some prices here are partial: they may lack recent events.",
+    ].filter(Boolean).join(" ");
     showSurges();
     this.draw();
   }
@@ -103,7 +110,10 @@ class Region {
   }
 
   draw() {
-    this.map.draw(place, this.prices, this.#readings, this.outlines);
+    this.map.draw(place, this.prices, this.#readings, this.outlines, (cell) => {
+      const reading = this.#quiet.get(cell);
+      return reading && !this.#noPrices ? `no events lately${partialMark(reading)}` : "no answer";
+    });
   }
 
   async #readSelected() {
@@ -174,7 +184,7 @@ function select(cell) {
 async function drawChart() {
   const [cell, up] = [place.selected, regions.filter(({ status }) => status)];
   const region = up.find(({ name, sight }) => sight.price?.owner_region === name) ?? up[0];
-  if (!cell || !region) return;
+  if (!cell || !region) return chart.show();
   const series = await readSeries(region.name, region.status, cell);
   if (cell === place.selected) chart.show(series);
 }
@@ -207,11 +217,30 @@ function offerProducts(products) {
 // failed returns a handler for a poll that came to nothing.
 function failed(showNothing = () => {}) {
   return (error) => {
-    showNothing();
+    showNothing(error);
     if (!error.needsToken || $("#login").open) return;
     $("#refusal").textContent = sessionStorage.getItem("token") ? error.message : "";
     $("#login").showModal();
   };
+}
+
+// poll repeats a task that shows something. What it showed is taken down once the next answer fails or is overdue, or the tab is hidden.
+function poll(ms, task, showNothing) {
+  const lapse = () => showNothing(new Error("no answer"));
+  document.addEventListener("visibilitychange", lapse);
+  return every(ms, () => {
+    const overdue = setTimeout(lapse, patienceMs);
+    return task().finally(() => clearTimeout(overdue));
+  }, failed(showNothing));
+}
+
+function search(text) {
+  try {
+    goTo(parsePlace(text, place.resolution));
+    $("#mistake").textContent = "";
+  } catch (error) {
+    $("#mistake").textContent = error.message;
+  }
 }
 
 $("#login form").onsubmit = (event) => {
@@ -222,14 +251,12 @@ $("#login form").onsubmit = (event) => {
 
 $("#search").onsubmit = (event) => {
   event.preventDefault();
-  const cell = parsePlace(event.target.place.value, place.resolution);
-  event.target.place.classList.toggle("bad", !cell);
-  if (cell) goTo(cell);
+  search(event.target.place.value);
 };
 
 const regions = regionNames.map((name) => new Region(name));
 const chart = new Chart($("#chart"));
-const rechart = every(1500, drawChart, failed(() => chart.show()));
+const rechart = poll(1500, drawChart, () => chart.show());
 colourBy(place.colouring);
 $("#cell").replaceChildren(el("p.dim", "Send some events, or enter a place above, and click a cell."));
 if (config.demo) showDemo();
@@ -244,5 +271,6 @@ await learn().catch(failed());
 every(3000, learn, failed());
 for (const region of regions) region.start();
 every(1000, offerPlaces, failed());
-const first = parsePlace(location.hash.slice(1), place.resolution) ?? config.places?.[0].cell;
-if (first) goTo(first);
+const first = location.hash.slice(1) || config.places?.[0].cell;
+if (first) search(first);
+window.onhashchange = () => search(location.hash.slice(1));

@@ -2,7 +2,7 @@
 import { Deck, WebMercatorViewport } from "@deck.gl/core";
 import { PathLayer, SolidPolygonLayer } from "@deck.gl/layers";
 import { cellToBoundary, cellToLatLng, getHexagonEdgeLengthAvg, getResolution } from "h3-js";
-import { button, el } from "./view.js";
+import { button, el, partialMark } from "./view.js";
 
 const ramp = [[1, [30, 58, 110]], [1.5, [98, 62, 168]], [2, [178, 54, 150]], [3, [240, 86, 84]], [4, [252, 160, 48]], [5, [253, 240, 138]]];
 const silentColour = [15, 21, 34];
@@ -19,14 +19,14 @@ export function colourOf(multiplier) {
 const byCount = (title, words, countOf) => ({
   title, words, ticks: ["1", "4", "16", "64", "256"],
   colour: ({ reading }) => (reading && countOf(reading) ? colourOf(1 + Math.log2(countOf(reading)) / 2) : silentColour),
-  caption: ({ reading }) => (reading ? `${countOf(reading)} ${words}` : "no events lately"),
+  caption: ({ reading }) => reading && `${countOf(reading)} ${words}${partialMark(reading)}`,
 });
 
 export const colourings = [
   {
     title: "price", words: "the multiplier", ticks: ["×1", "×2", "×3", "×4", "×5"],
     colour: ({ price }) => (!price ? silentColour : price.reason ? refusedColour : colourOf(price.multiplier)),
-    caption: ({ price }) => (price ? (price.reason ?? `×${price.multiplier.toFixed(1)}`) : "no events lately"),
+    caption: ({ price }) => price && (price.reason ?? `×${price.multiplier.toFixed(1)}${partialMark(price)}`),
   },
   byCount("demand", "riders in the last minute", (reading) => +reading.windows[0].riders),
   byCount("supply", "available drivers in the last minute", (reading) => +reading.windows[0].drivers),
@@ -79,10 +79,10 @@ export class HexMap {
     return x >= 0 && x <= width && y >= 0 && y <= height;
   }
 
-  // A silent cell has no reading, and mostly no price.
-  draw({ cells, selected, colouring }, prices, readings, capOutlines) {
+  // A silent cell has no reading, and mostly no price. whySilent gives its caption.
+  draw({ cells, selected, colouring }, prices, readings, capOutlines, whySilent) {
     const known = (cell) => ({ price: prices.get(cell), reading: readings.get(cell) });
-    this.#caption = (cell) => colouring.caption(known(cell));
+    this.#caption = (cell) => colouring.caption(known(cell)) ?? whySilent(cell);
     this.deck.setProps({
       layers: [
         new SolidPolygonLayer({

@@ -29,9 +29,23 @@ export function nameOf(cell) {
   return `${Math.abs(lat).toFixed(1)}°${lat < 0 ? "S" : "N"} ${Math.abs(lng).toFixed(1)}°${lng < 0 ? "W" : "E"}`;
 }
 
-// parsePlace reads a cell or "lat,lng", and returns null for anything else.
+// degrees reads "-73.99" or "73.99° W". It returns NaN for anything else.
+function degrees(text, positive, negative) {
+  const [, sign, size, side] = text.toUpperCase().match(/^\s*([-+−]?)(\d+\.?\d*|\.\d+)\s*°?\s*([NSEW]?)\s*$/) ?? [];
+  if (side && (sign || ![positive, negative].includes(side))) return NaN;
+  return side === negative || ["-", "−"].includes(sign) ? -size : +size;
+}
+
+// parsePlace reads a cell or "lat,lng", and throws the reason for anything else.
 export function parsePlace(text, resolution) {
-  if (isValidCell(text.trim())) return text.trim().toLowerCase();
-  const [lat, lng] = text.split(",").map(parseFloat);
-  return Math.abs(lat) <= 90 && Math.abs(lng) <= 180 ? latLngToCell(lat, lng, resolution) : null;
+  const cell = text.trim().toLowerCase();
+  if (/^[0-9a-f]{15}$/.test(cell) && isValidCell(cell)) {
+    if (getResolution(cell) === resolution) return cell;
+    throw new Error(`That cell has resolution ${getResolution(cell)}, and this cluster's have ${resolution}.`);
+  }
+  const parts = text.split(",");
+  const [lat, lng] = parts.length === 2 ? [degrees(parts[0], "N", "S"), degrees(parts[1], "E", "W")] : [];
+  if (isNaN(lat + lng)) throw new Error("Give an H3 cell, or a latitude and a longitude, such as 40.75,-73.99.");
+  if (Math.abs(lat) > 90 || Math.abs(lng) > 180) throw new Error("A latitude is from -90 to 90, and a longitude from -180 to 180.");
+  return latLngToCell(lat, lng, resolution);
 }

@@ -1,6 +1,6 @@
 // The caps in force, and the cells that surge most.
 import { cellToParent, cellsToMultiPolygon, getResolution } from "h3-js";
-import { button, count, duration, el, row } from "./view.js";
+import { button, count, duration, el, partialMark, row } from "./view.js";
 
 const listed = 5;
 
@@ -33,5 +33,5 @@ export function surgeList(prices, cellsKnown, pick) {
   // The list is drawn anew about once a second, which a click may outlast.
   const link = (cell) => Object.assign(button(cell), { onpointerdown: () => pick(cell), onclick: () => pick(cell) });
   return [el("h3", "Surging most on the map"), !top.length ? el("p.dim", none) : el("table", el("tbody", top.map((price) =>
-    row(link(price.cell), `${count(+price.demand)} / ${count(+price.supply)}`, el("b", `×${price.multiplier.toFixed(1)}`)))))];
+    row(link(price.cell), `${count(+price.demand)} / ${count(+price.supply)}`, el("b", `×${price.multiplier.toFixed(1)}${partialMark(price)}`)))))];
 }

@@ -20,6 +20,8 @@ export function button(text, onclick, disabled = false) {
 
 export const count = (n) => Math.round(n).toLocaleString("en");
 
+export const partialMark = (answer) => (answer.partial ? " (partial)" : "");
+
 export function bytes(n) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(n, 1)) / 10));
   return `${(n / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
