@@ -173,6 +173,10 @@ func TestConsoleOfTheDemo(t *testing.T) {
 	p.shows("#west .cluster", `(?is)witness\s+ready`)
 	p.press("#kill-east")
 	p.shows("#west .cluster", "pricing for the twin")
+	p.press("#cap")
+	p.shows("#west .caps", "storm")
+	p.press("#lift")
+	p.shows("#cap", "Cap the stadium")
 	p.press("#revive")
 	p.shows("#east", `(?is)healthy.*witness\s+ready`)
 
