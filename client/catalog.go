@@ -20,7 +20,7 @@ func (c *Client) Grid() Grid { return *c.grid.Load() }
 // It fails with Conflict if, since a restore, the cluster has other numbers for those that the Client knows.
 func (c *Client) FreshGrid(ctx context.Context) (Grid, error) {
 	routes, err := ask(ctx, c, anyRoute, 0, func(ctx context.Context, n *node) (*apiv1.Routes, error) {
-		return message(n.api().GetRoutes(ctx, connect.NewRequest(&apiv1.GetRoutesRequest{Fresh: true})))
+		return c.routesOf(ctx, n, &apiv1.GetRoutesRequest{Fresh: true})
 	})
 	if err == nil {
 		err = c.extendGrid(routes)

@@ -16,7 +16,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -25,6 +24,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/caller"
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/route"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -35,12 +36,15 @@ type Config struct {
 	// URLs names a few nodes, of one region or both. The rest are learned.
 	// A port forward or a load balancer will do, and is used for as long as the nodes' own addresses can't be reached.
 	URLs []string
+	// Cluster is the cluster's name, as status shows it. By default it is that of URLs, which must agree.
+	// The Client keeps it for life, and no node of another cluster acts on its calls.
+	Cluster string
 	// Region is the region to prefer, "east" or "west". By default it is that
 	// of the first of URLs that answers.
 	Region string
 	// Pinned keeps every request in that region, even while it is unreachable.
 	Pinned bool
-	// Token is sent as a bearer token.
+	// Token is sent as a bearer token, without the white space around it.
 	Token string
 	// TLS is used for https URLs. Nil means the system's roots.
 	TLS *tls.Config
@@ -86,6 +90,11 @@ func (cfg Config) check() error {
 	if cfg.Patience < 0 || cfg.GatherWrites < 0 || cfg.GatherReads < 0 || cfg.MaxBufferedEvents < 0 || cfg.RememberedCells < 0 {
 		return errors.New("client: no duration or bound may be negative")
 	}
+	if cfg.Cluster != "" {
+		if _, err := identity.ParseName(cfg.Cluster); err != nil {
+			return fmt.Errorf("client: %w", err)
+		}
+	}
 	if cfg.Region == "" {
 		return nil
 	}
@@ -97,9 +106,10 @@ func (cfg Config) check() error {
 // is cheaper than having many, since their batches share requests.
 type Client struct {
 	cfg     Config
-	calls   *http.Client
-	streams *http.Client
-	proxied *http.Client // for the calls to an entrance
+	caller  *caller.Caller
+	calls   transport
+	streams transport
+	proxied transport // for the calls to an entrance
 	life    context.Context
 	end     context.CancelFunc
 	// closings end with life. Waiting on a channel takes its lock, and after a stall tens of thousands of reads back off at once.
@@ -124,7 +134,7 @@ type Client struct {
 	zoneOwners sync.Map // the region that last answered for each zone, of which there are 41,162
 
 	mu    sync.Mutex
-	nodes map[string]*node // by URL
+	nodes map[address]*node
 }
 
 // Dial returns a Client once a node has told it the routes. It keeps trying
@@ -134,23 +144,28 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		return nil, err
 	}
 	cfg = cfg.withDefaults()
+	who, err := caller.New(cfg.Token, cfg.Cluster)
+	if err != nil {
+		return nil, &Error{Reason: Unauthenticated, Message: err.Error()}
+	}
 	c := &Client{
+		caller:      who,
 		cfg:         cfg,
-		calls:       newCallClient(cfg),
+		calls:       newCallTransport(cfg),
 		stuckRounds: make(chan struct{}, maxStuckRounds),
-		streams:     newStreamClient(cfg),
-		proxied:     newProxiedClient(cfg),
+		streams:     newStreamTransport(cfg),
+		proxied:     newProxiedTransport(cfg),
 		stale:       make(chan struct{}, 1),
 		room:        semaphore.NewWeighted(int64(cfg.MaxBufferedEvents)),
 		seen:        newVersions(cfg.RememberedCells),
-		nodes:       map[string]*node{},
+		nodes:       map[address]*node{},
 	}
 	c.life, c.end = context.WithCancel(context.Background())
 	for i := range c.closings {
 		c.closings[i] = make(chan struct{})
 		context.AfterFunc(c.life, func() { close(c.closings[i]) })
 	}
-	if err := c.retry(ctx, func(time.Duration) error { return c.learnRoutes(ctx) }); err != nil {
+	if err := c.retry(ctx, func(time.Duration) error { return c.meet(ctx) }); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -162,7 +177,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 func (c *Client) Region() string { return c.table.Load().own.name }
 
 // ClusterName returns the cluster's name, as status shows it.
-func (c *Client) ClusterName() string { return c.table.Load().name }
+func (c *Client) ClusterName() string { return c.caller.Cluster() }
 
 // Shards returns how many logs each region was founded with.
 func (c *Client) Shards() int { return c.table.Load().own.founding }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,17 +24,19 @@ import (
 // addresses can't be reached. It may be a port forward, or a load balancer before the
 // nodes of either region, so its path names the region and it needs only HTTP/1.1.
 
-// openEntrance gives r the entrance at seed. onlyWay says that no advertised address has answered lately.
-func (c *Client) openEntrance(r *region, routes *apiv1.Routes, seed string, onlyWay bool) {
-	switch advertisedIn(routes, seed) {
-	case r.name:
-		r.entrance = c.nodeAt(seed)
-	case "":
-		r.entrance = c.nodeAt(apiv1.RegionURL(seed, r.name))
-		r.entranceFirst = onlyWay
-	default: // a Client that isn't pinned does better to use the seed's own region
-		if c.cfg.Pinned {
-			r.entrance = c.nodeAt(apiv1.RegionURL(seed, r.name))
+// openEntrances gives r its entrances, first the one at seed. In a cut, each URL may lead to only one region, so none is left out but for
+// those that the routes name anyway. onlyWay says that no advertised address has answered lately.
+func (c *Client) openEntrances(r *region, routes *apiv1.Routes, seed string, onlyWay bool) {
+	r.entrancesFirst = onlyWay && advertisedIn(routes, seed) == ""
+	direct := false
+	for _, given := range slices.Concat([]string{seed}, c.cfg.URLs) {
+		given = strings.TrimSuffix(given, "/")
+		switch in := advertisedIn(routes, given); {
+		case in == r.name && !direct:
+			direct = true
+			r.entrances = append(r.entrances, c.nodeAt(given, r.name))
+		case in == "", in != r.name && c.cfg.Pinned && given == seed: // a Client that isn't pinned does better to use the seed's own region
+			r.entrances = append(r.entrances, c.nodeAt(apiv1.RegionURL(given, r.name), r.name))
 		}
 	}
 }
@@ -60,7 +63,7 @@ func (c *Client) streamLines(ctx context.Context, n *node, req *apiv1.WatchMulti
 		return false, err
 	}
 	request.Header.Set("Twinsurge-Keep-Alive", "true")
-	response, err := c.calls.Do(request)
+	response, err := n.pool.HTTP.Do(request)
 	if err != nil {
 		return false, err
 	}

@@ -65,3 +65,26 @@ func TestAnAddressThatLacksTheRegionsPathRefusesNoEvent(t *testing.T) {
 		t.Error(f.stored(), err)
 	}
 }
+
+func TestInACutEachRegionIsReachedThroughItsOwnAddress(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	f := newFakeCluster()
+	f.onlyHTTP.Store(true)
+	var urls []string
+	for r, region := range []string{"east", "west"} {
+		node, mux := f.regions[r][0].server.Config.Handler, http.NewServeMux()
+		mux.Handle("/", node)
+		mux.Handle("/regions/"+region+"/", http.StripPrefix("/regions/"+region, node))
+		mux.HandleFunc("/regions/", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
+		balancer := httptest.NewServer(mux)
+		defer balancer.Close()
+		urls = append(urls, balancer.URL)
+		f.each(r, (*fakeNode).kill)
+	}
+	c := must(client.Dial(ctx, client.Config{URLs: urls, Region: "west", Pinned: true}))
+	defer c.Close()
+	if ack, err := c.Send(ctx, client.Batch{Source: "s", Events: someEvents(1)}); err != nil || ack.Region != "west" {
+		t.Error(ack, err)
+	}
+}

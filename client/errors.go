@@ -30,6 +30,8 @@ const (
 	DiskFull        = refusal.DiskFull
 	Unavailable     = refusal.Unavailable
 	NotOwner        = refusal.NotOwner
+	// Misdirected comes only from Dial: the URLs are of two clusters, or none is of the one that was stated.
+	Misdirected = refusal.Misdirected
 )
 
 // ErrClosed means that the Client or Producer was closed. A write that ends
@@ -141,7 +143,9 @@ func errorFrom(n *node, err error) *Error {
 	if seconds, err := strconv.ParseFloat(answer.Meta().Get("Retry-After"), 64); err == nil && seconds > 0 {
 		e.RetryAfter = time.Duration(min(seconds, longestRetryAfter.Seconds()) * float64(time.Second))
 	}
-	if reason := answer.Meta().Get("Twinsurge-Reason"); reason != "" {
+	if reason := answer.Meta().Get("Twinsurge-Reason"); Reason(reason) == Misdirected { // the node that was meant is silent
+		return e
+	} else if reason != "" {
 		e.Reason, e.Message, e.silent = Reason(reason), answer.Message(), false
 	} else if reason, ok := reasonsByCode[answer.Code()]; ok {
 		e.Reason, e.silent = reason, false

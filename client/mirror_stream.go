@@ -116,11 +116,7 @@ func (s *mirrorStream) follow(ctx context.Context, n *node) (served bool, _ erro
 	defer cancel()
 	silence := time.AfterFunc(timing.Stuck, cancel)
 	defer silence.Stop()
-	transport := s.client.streams
-	if n.proxied {
-		transport = s.client.proxied
-	}
-	stream, err := apiv1connect.NewSurgeClient(transport, n.url, uncompressed).MirrorMultipliers(ctx, connect.NewRequest(s.request))
+	stream, err := apiv1connect.NewSurgeClient(n.streams, n.url, uncompressed).MirrorMultipliers(ctx, connect.NewRequest(s.request))
 	if err != nil {
 		return false, err
 	}

@@ -13,9 +13,16 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/caller"
 	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/route"
 )
+
+// address is where a node should be. The same URL may be in both regions' routes, if a new node has that of a dead one.
+type address struct {
+	url    string
+	region string // empty if either will do
+}
 
 // node is what the Client knows of one server.
 type node struct {
@@ -26,6 +33,7 @@ type node struct {
 	proxied bool
 	pool    *express.Pool
 	calls   *http.Client
+	streams *http.Client
 	api     func() expressClient // made on first use: most nodes of a large cluster are never asked
 
 	lane   lane
@@ -38,25 +46,29 @@ type node struct {
 // uncompressed keeps nodes from spending CPU on compressing small answers.
 var uncompressed = connect.WithAcceptCompression("gzip", nil, nil)
 
-func (c *Client) nodeAt(url string) *node {
+func (c *Client) nodeAt(url, region string) *node {
 	url = strings.TrimSuffix(url, "/")
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.nodes[url] == nil {
-		pool := &express.Pool{URL: url, HTTP: c.calls, Life: c.life}
-		n := &node{url: url, proxied: strings.Count(url, "/") > 2, pool: pool, calls: c.calls, lane: lane{window: firstWindow}}
-		if n.proxied {
-			n.calls = c.proxied
-		}
-		n.api = sync.OnceValue(func() expressClient {
-			return expressClient{apiv1connect.NewSurgeClient(n.calls, url, uncompressed), pool, n}
-		})
-		n.Health = route.Health{Life: c.life, Ping: func(ctx context.Context) error { return c.ping(ctx, url) },
-			Overdue: c.cfg.Patience*2/3 + 1, Limit: max(time.Second, c.cfg.Patience)}
-		c.prepareSharing(n)
-		c.nodes[url] = n
+	if n := c.nodes[address{url, region}]; n != nil {
+		return n
 	}
-	return c.nodes[url]
+	over := func(t transport) *http.Client { return caller.InRegion(c.caller.Client(t), region) }
+	calls := over(c.calls)
+	pool := &express.Pool{URL: url, HTTP: calls, Life: c.life}
+	n := &node{url: url, proxied: strings.Count(url, "/") > 2, pool: pool, calls: calls, streams: over(c.streams), lane: lane{window: firstWindow}}
+	if n.proxied {
+		n.calls = over(c.proxied)
+		n.streams = n.calls
+	}
+	n.api = sync.OnceValue(func() expressClient {
+		return expressClient{apiv1connect.NewSurgeClient(n.calls, url, uncompressed), pool, n}
+	})
+	n.Health = route.Health{Life: c.life, Ping: func(ctx context.Context) error { return ping(ctx, calls, url) },
+		Overdue: c.cfg.Patience*2/3 + 1, Limit: max(time.Second, c.cfg.Patience)}
+	c.prepareSharing(n)
+	c.nodes[address{url, region}] = n
+	return n
 }
 
 // failed takes note of an attempt's error.
@@ -81,12 +93,12 @@ func (n *node) resting() *Error {
 }
 
 // ping fails on any status but 200, which is how a proxy reports a node's silence.
-func (c *Client) ping(ctx context.Context, url string) error {
+func ping(ctx context.Context, via *http.Client, url string) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/healthz", nil)
 	if err != nil {
 		return err
 	}
-	resp, err := c.calls.Do(req)
+	resp, err := via.Do(req)
 	if err != nil {
 		return err
 	}

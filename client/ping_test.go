@@ -15,9 +15,9 @@ func TestPingsKeepTheirConnection(t *testing.T) {
 		io.WriteString(w, "ok\n")
 	}))
 	defer server.Close()
-	c, connections := &Client{calls: newCallClient(Config{})}, map[string]bool{}
+	c, connections := &http.Client{Transport: newCallTransport(Config{})}, map[string]bool{}
 	for range pings {
-		if err := c.ping(t.Context(), server.URL); err != nil {
+		if err := ping(t.Context(), c, server.URL); err != nil {
 			t.Fatal(err)
 		}
 		connections[<-from] = true

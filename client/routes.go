@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -13,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/caller"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
@@ -32,7 +35,6 @@ type table struct {
 	own  *region
 	twin *region // nil if it is unknown, or the Client is pinned
 
-	name string // the cluster's
 	seed string // the last of Config.URLs to have answered
 }
 
@@ -44,25 +46,23 @@ type region struct {
 	spares         []*node   // any node forwards
 	partitioner    event.Partitioner
 
-	entrance      *node // see entrance.go; it may be nil
-	entranceFirst bool
+	entrances      []*node // see entrance.go
+	entrancesFirst bool
 }
 
 // candidates yields the nodes that can answer a request, best first. Some may come twice.
 func (r *region) candidates(via choice) iter.Seq[*node] {
 	return func(yield func(*node) bool) {
-		if r.entranceFirst && !yield(r.entrance) {
-			return
+		var first []*node
+		if r.entrancesFirst {
+			first = r.entrances
 		}
-		for _, nodes := range [...][]*node{via(r), r.spares} {
+		for _, nodes := range [...][]*node{first, via(r), r.spares, r.entrances} {
 			for _, n := range nodes {
 				if !yield(n) {
 					return
 				}
 			}
-		}
-		if r.entrance != nil {
-			yield(r.entrance)
 		}
 	}
 }
@@ -142,10 +142,34 @@ func (c *Client) keepRoutes() {
 	}
 }
 
+// meet is one attempt to learn the cluster and its routes from the configured URLs.
+func (c *Client) meet(ctx context.Context) error {
+	limited, cancel := context.WithTimeout(ctx, raceLimit)
+	defer cancel()
+	switch err := c.caller.Identify(limited, c.calls, c.cfg.URLs, max(slowHedge, c.cfg.Patience)); {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case errors.Is(err, caller.ErrSilent):
+		return &Error{Reason: Unavailable, Message: err.Error(), silent: true}
+	case err != nil:
+		return &Error{Reason: Misdirected, Message: err.Error()}
+	}
+	return c.learnRoutes(ctx)
+}
+
+// routesOf never returns another cluster's, even if a proxy has dropped the headers that would have said so.
+func (c *Client) routesOf(ctx context.Context, n *node, req *apiv1.GetRoutesRequest) (*apiv1.Routes, error) {
+	routes, err := message(n.api().GetRoutes(ctx, connect.NewRequest(req)))
+	if err == nil && !c.caller.Join(routes.Cluster) {
+		return nil, fmt.Errorf("the node at %s is of cluster %s, not %s", n.url, routes.Cluster, c.ClusterName())
+	}
+	return routes, err
+}
+
 func (c *Client) learnRoutes(ctx context.Context) error {
 	_, _, err := race(ctx, c, c.informants(), 0, func(ctx context.Context, n *node) (struct{}, error) {
-		resp, err := n.api().GetRoutes(ctx, connect.NewRequest(&apiv1.GetRoutesRequest{}))
-		if err == nil && !c.adopt(resp.Msg, n) {
+		routes, err := c.routesOf(ctx, n, &apiv1.GetRoutesRequest{})
+		if err == nil && !c.adopt(routes, n) {
 			err = &Error{Reason: Unavailable, Node: n.url, Message: "the node knows no routes for the region yet"}
 		}
 		return struct{}{}, err
@@ -161,14 +185,14 @@ func (c *Client) informants() []target {
 		list = slices.DeleteFunc(c.targets(anyRoute, t.own, t.twin), func(t target) bool { return t.proxied })
 	}
 	for _, url := range c.cfg.URLs {
-		list = append(list, target{node: c.nodeAt(url)})
+		list = append(list, target{node: c.nodeAt(url, "")})
 	}
 	return list
 }
 
 // adopt replaces the table, and reports false if routes lacks the own region.
 func (c *Client) adopt(routes *apiv1.Routes, informant *node) bool {
-	next := table{name: routes.Cluster}
+	var next table
 	preferred := c.cfg.Region
 	if old := c.table.Load(); old != nil {
 		preferred, next.twin = old.own.name, old.twin
@@ -184,10 +208,10 @@ func (c *Client) adopt(routes *apiv1.Routes, informant *node) bool {
 		case len(described.Nodes) == 0 || len(described.Shards) == 0 || len(described.Ranges) == 0:
 		case described.Name == preferred:
 			next.own = c.newRegion(described, routes.RangeResolution)
-			c.openEntrance(next.own, routes, next.seed, fromSeed)
+			c.openEntrances(next.own, routes, next.seed, fromSeed)
 		case !c.cfg.Pinned:
 			next.twin = c.newRegion(described, routes.RangeResolution)
-			c.openEntrance(next.twin, routes, next.seed, fromSeed)
+			c.openEntrances(next.twin, routes, next.seed, fromSeed)
 		}
 	}
 	if next.own == nil {
@@ -206,7 +230,7 @@ func (c *Client) isSeed(url string) bool {
 func (c *Client) newRegion(described *apiv1.Routes_Region, rangeResolution uint32) *region {
 	r := &region{name: described.Name, partitioner: event.Partitioner{Ranges: len(described.Ranges), Resolution: int(rangeResolution)}}
 	for _, n := range described.Nodes {
-		r.nodes = append(r.nodes, c.nodeAt(n.Url))
+		r.nodes = append(r.nodes, c.nodeAt(n.Url, r.name))
 	}
 	r.founding = len(described.Shards)
 	r.shards = r.resolve(slices.Concat(described.Shards, described.AddedShards))
@@ -238,15 +262,14 @@ func (c *Client) forgetNodesOutside(regions ...*region) {
 	current := map[*node]bool{}
 	for _, r := range regions {
 		if r != nil {
-			current[r.entrance] = true
-			for _, n := range r.nodes {
+			for _, n := range slices.Concat(r.nodes, r.entrances) {
 				current[n] = true
 			}
 		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.nodes, func(_ string, n *node) bool { return !current[n] && !c.isSeed(n.url) })
+	maps.DeleteFunc(c.nodes, func(_ address, n *node) bool { return !current[n] && !c.isSeed(n.url) })
 }
 
 func (c *Client) partitioner() event.Partitioner { return c.table.Load().own.partitioner }

@@ -11,16 +11,16 @@ import (
 // maxPlainCalls is how many calls to one node may each have a connection.
 const maxPlainCalls = 12
 
-// newCallClient makes the calls that find no express connection free, and opens those.
+// newCallTransport makes the calls that find no express connection free, and opens those.
 // It speaks HTTP/1.1 while it can. Calls are gathered into a few, for
 // which a node spends less than under HTTP/2, and no read waits behind a large
 // write. But a slow node makes calls pile up, and a connection for each would
 // finish off both sides, so those spill over to HTTP/2.
-func newCallClient(cfg Config) *http.Client {
+func newCallTransport(cfg Config) transport {
 	t := &spillway{plain: newTransport(cfg), shared: newSharedTransport(cfg, 30*time.Second)}
 	t.plain.Protocols.SetHTTP1(true)
 	t.plain.MaxIdleConnsPerHost, t.plain.WriteBufferSize = maxPlainCalls, 32<<10
-	return withToken(t, cfg.Token)
+	return t
 }
 
 type spillway struct {
@@ -45,19 +45,19 @@ func (s *spillway) CloseIdleConnections() {
 	s.shared.CloseIdleConnections()
 }
 
-// newProxiedClient speaks only HTTP/1.1, which every load balancer does.
-func newProxiedClient(cfg Config) *http.Client {
+// newProxiedTransport speaks only HTTP/1.1, which every load balancer does.
+func newProxiedTransport(cfg Config) transport {
 	const maxConnections = 128
 	t := newTransport(cfg)
 	t.Protocols.SetHTTP1(true)
 	t.MaxConnsPerHost = maxConnections
 	t.MaxIdleConnsPerHost = maxConnections
-	return withToken(t, cfg.Token)
+	return t
 }
 
-// newStreamClient pings often, because a quiet stream and a frozen node look alike.
-func newStreamClient(cfg Config) *http.Client {
-	return withToken(newSharedTransport(cfg, time.Second), cfg.Token)
+// newStreamTransport pings often, because a quiet stream and a frozen node look alike.
+func newStreamTransport(cfg Config) transport {
+	return newSharedTransport(cfg, time.Second)
 }
 
 // newSharedTransport speaks HTTP/2 only, with TLS or without.
@@ -83,22 +83,4 @@ func newTransport(cfg Config) *http.Transport {
 type transport interface {
 	http.RoundTripper
 	CloseIdleConnections()
-}
-
-func withToken(transport transport, token string) *http.Client {
-	if token == "" {
-		return &http.Client{Transport: transport}
-	}
-	return &http.Client{Transport: bearer{transport, "Bearer " + token}}
-}
-
-type bearer struct {
-	transport
-	header string
-}
-
-func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	r.Header.Set("Authorization", b.header)
-	return b.transport.RoundTrip(r)
 }

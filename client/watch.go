@@ -154,7 +154,7 @@ func (c *Client) stream(ctx context.Context, n *node, req *apiv1.WatchMultiplier
 	if n.proxied {
 		return c.streamLines(ctx, n, req, into)
 	}
-	stream, err := apiv1connect.NewSurgeClient(c.streams, n.url, uncompressed).WatchMultipliers(ctx, connect.NewRequest(req))
+	stream, err := apiv1connect.NewSurgeClient(n.streams, n.url, uncompressed).WatchMultipliers(ctx, connect.NewRequest(req))
 	if err != nil {
 		return false, err
 	}

@@ -6,3 +6,10 @@ func RegionURL(base, region string) string { return base + "/regions/" + region 
 
 // UnreachedHeader names the region in the answer of a node that could not pass a call on to it.
 const UnreachedHeader = "Twinsurge-Unreached"
+
+// In a request, ClusterHeader and RegionHeader name who may act on it: any other node refuses it as misdirected.
+// In an answer, they name who gave it.
+const (
+	ClusterHeader = "Twinsurge-Cluster-Name"
+	RegionHeader  = "Twinsurge-Region"
+)

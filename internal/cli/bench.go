@@ -144,7 +144,11 @@ func (f *benchFlags) complete(cmd *cobra.Command) error {
 		f.Rules = policy.Rules
 	}
 	credentials, err := (&connection{addresses: []string{"any"}, caFile: f.caFile}).config()
-	f.Token, f.TLS, f.HTTP, f.Progress = credentials.Token, credentials.TLS, httpClient(credentials), cmd.ErrOrStderr()
+	if err != nil {
+		return err
+	}
+	web, err := httpClient(credentials)
+	f.Token, f.TLS, f.HTTP, f.Progress = credentials.Token, credentials.TLS, web.Client, cmd.ErrOrStderr()
 	return err
 }
 

@@ -12,12 +12,15 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/caller"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 	"github.com/twinsurge/twinsurge/internal/operator"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const dialTimeout = 10 * time.Second
@@ -26,6 +29,7 @@ const dialTimeout = 10 * time.Second
 type connection struct {
 	addresses []string
 	dir       string
+	name      string // the cluster's
 	token     string
 	caFile    string
 }
@@ -34,6 +38,7 @@ func connectionFlags(cmd *cobra.Command) *connection {
 	c, flags := new(connection), cmd.Flags()
 	flags.StringSliceVar(&c.addresses, "addr", nil, "the URL of a node, a port forward or a load balancer, or several; the rest are found (or $TWINSURGE_ADDR)")
 	flags.StringVar(&c.dir, "dir", "", "the directory of a cluster on this machine, in place of --addr (or $TWINSURGE_DIR)")
+	flags.StringVar(&c.name, "cluster", "", "talk only to the cluster of this `name`; by default, to that of --addr or --dir")
 	flags.StringVar(&c.token, "token", "", "a bearer token (better: $TWINSURGE_TOKEN, which other users can't see)")
 	flags.StringVar(&c.caFile, "ca", "", "the certificate that signed the nodes' own, in PEM (or $TWINSURGE_CA)")
 	cmd.MarkFlagsMutuallyExclusive("addr", "dir")
@@ -49,6 +54,11 @@ func (c *connection) config() (config client.Config, err error) {
 			c.dir = os.Getenv("TWINSURGE_DIR")
 		}
 	}
+	if config.Cluster = strings.TrimSpace(c.name); config.Cluster != "" {
+		if _, err := clusterName(config.Cluster); err != nil {
+			return config, err
+		}
+	}
 	config.Token = cmp.Or(c.token, os.Getenv("TWINSURGE_TOKEN"))
 	if caFile := cmp.Or(c.caFile, os.Getenv("TWINSURGE_CA")); caFile != "" {
 		if config.TLS, err = trusting(caFile); err != nil {
@@ -58,6 +68,7 @@ func (c *connection) config() (config client.Config, err error) {
 	if c.dir != "" {
 		status, err := local.Remote(c.dir).Status()
 		config.URLs = status.Operator().URLs()
+		config.Cluster = cmp.Or(config.Cluster, local.Remote(c.dir).Name())
 		return config, err
 	}
 	for _, address := range c.addresses {
@@ -102,35 +113,46 @@ func (c *connection) cluster(ctx context.Context) (operator.Cluster, error) {
 	if err != nil {
 		return operator.Cluster{}, err
 	}
+	web, err := httpClient(config)
+	if err != nil {
+		return operator.Cluster{}, err
+	}
 	if c.dir != "" {
 		status, err := local.Remote(c.dir).Status()
-		cluster := status.Operator()
-		for r := range cluster {
-			cluster[r].HTTP = httpClient(config)
-		}
-		return cluster, err
+		return status.Operator().Over(web.Client), err
 	}
-	return operator.Discover(ctx, config.URLs, httpClient(config))
+	if err := web.identify(ctx, config.URLs); err != nil {
+		return operator.Cluster{}, err
+	}
+	return operator.Discover(ctx, config.URLs, web.Client)
 }
 
-func httpClient(config client.Config) *http.Client {
+// webClient makes the calls of a command that doesn't use the Go client.
+type webClient struct {
+	*http.Client
+	caller    *caller.Caller
+	transport http.RoundTripper
+}
+
+func httpClient(config client.Config) (webClient, error) {
+	who, err := caller.New(config.Token, config.Cluster)
+	if err != nil {
+		return webClient{}, err
+	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = config.TLS, 32
-	return &http.Client{Transport: bearer{config.Token, transport}}
+	return webClient{who.Client(transport), who, transport}, nil
 }
 
-// bearer adds a token, if there is one, to each request.
-type bearer struct {
-	token string
-	next  http.RoundTripper
-}
-
-func (b bearer) RoundTrip(request *http.Request) (*http.Response, error) {
-	if b.token != "" {
-		request = request.Clone(request.Context())
-		request.Header.Set("Authorization", "Bearer "+b.token)
+// identify learns the cluster from the given addresses. If none answers, it fails as a call would.
+func (w webClient) identify(ctx context.Context, urls []string) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.Stuck)
+	defer cancel()
+	err := w.caller.Identify(ctx, w.transport, urls, timing.Silence)
+	if errors.Is(err, caller.ErrSilent) {
+		return connect.NewError(connect.CodeUnavailable, err)
 	}
-	return b.next.RoundTrip(request)
+	return err
 }
 
 // regionValue is a flag that is "east", "west", or empty if it wasn't given.

@@ -33,24 +33,38 @@ new ones, and only you can tell the difference.`,
 	}
 	flags := cmd.Flags()
 	newName := flags.Bool("new-name", false, "print a fresh name, and do nothing else")
-	cluster := flags.String("cluster", "", "the `name` that the nodes were given (or $"+node.ClusterVariable+")")
 	withConnection(cmd, 30*time.Second, func(ctx context.Context, connection *connection, _ []string) error {
 		if *newName {
 			_, err := fmt.Fprintln(cmd.OutOrStdout(), identity.NewName())
 			return err
 		}
-		name, err := clusterName(*cluster)
+		name, err := clusterName(connection.name)
 		if err != nil {
 			return err
 		}
 		if name == 0 {
 			return errors.New("say which cluster to found, with --cluster NAME; 'twinsurge init --new-name' draws a name")
 		}
+		connection.name = name.String()
 		config, err := connection.config()
 		if err != nil {
 			return err
 		}
-		region, progress := operator.Region{URLs: config.URLs, HTTP: httpClient(config)}, progressTo(cmd)
+		web, err := httpClient(config)
+		if err != nil {
+			return err
+		}
+		region, progress := operator.Region{URLs: config.URLs, HTTP: web.Client}, progressTo(cmd)
+		err = operator.Poll(ctx, progress, func() (string, error) {
+			err := web.identify(ctx, config.URLs)
+			if operator.Passing(err) {
+				return err.Error(), nil
+			}
+			return "", err
+		})
+		if err != nil {
+			return err
+		}
 		if err := region.Init(ctx, name.String(), progress); err != nil {
 			return err
 		}
@@ -60,6 +74,7 @@ new ones, and only you can tell the difference.`,
 		fmt.Fprintf(cmd.OutOrStdout(), "Cluster %s is founded.\n", name)
 		return nil
 	})
+	flags.Lookup("cluster").Usage = "the `name` that the nodes were given (or $" + node.ClusterVariable + ")"
 	cmd.MarkFlagsMutuallyExclusive("new-name", "cluster")
 	cmd.MarkFlagsMutuallyExclusive("new-name", "addr")
 	return cmd

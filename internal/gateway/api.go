@@ -23,7 +23,7 @@ var (
 
 // openPort mounts each method of the schema, with the scope that it needs and its priority in an overload.
 func (g *Gateway) openPort() {
-	p := transport.New(transport.Config{Region: g.Region, Node: g.Node, Grid: g.grid, Life: g.life, Logger: g.Logger, Metrics: g.Metrics,
+	p := transport.New(transport.Config{Cluster: g.ClusterName, Region: g.Region, Node: g.Node, Grid: g.grid, Life: g.life, Logger: g.Logger, Metrics: g.Metrics,
 		Admission: g.Admission, Memory: g.Memory, Credentials: g.Credentials, Advertise: g.Advertise, Exposed: g.Exposed,
 		Ready: g.Ready, Placed: g.placed, Starting: g.Starting, IsNode: g.peers.IsNode, Subscribers: g.watches.Subscribers})
 

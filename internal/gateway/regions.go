@@ -28,7 +28,8 @@ import (
 const clientHeader = "Twinsurge-Client"
 
 // proxiedHeaders leaves out Upgrade, since nothing would bound what an upgraded connection holds.
-var proxiedHeaders = []string{"Authorization", "Content-Type", "Content-Encoding", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Twinsurge-Keep-Alive", apiv1.GatheredHeader}
+var proxiedHeaders = []string{"Authorization", "Content-Type", "Content-Encoding", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Twinsurge-Keep-Alive", apiv1.GatheredHeader,
+	apiv1.ClusterHeader, apiv1.RegionHeader}
 
 func regionPath(region event.Region) string { return apiv1.RegionURL("", region.String()) }
 
@@ -39,7 +40,7 @@ func (g *Gateway) byRegion(api http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", api)
 	mux.Handle(own+"/", http.StripPrefix(own, api))
-	mux.Handle(twin+"/", http.StripPrefix(twin, g.port.ForBrowsers(g.newTwinProxy())))
+	mux.Handle(twin+"/", http.StripPrefix(twin, g.port.Addressed(g.Region.Twin(), g.port.ForBrowsers(g.newTwinProxy()))))
 	return mux
 }
 
@@ -102,12 +103,15 @@ func (p *twinProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		ErrorLog:     slog.NewLogLogger(p.g.Logger.Handler(), slog.LevelDebug),
 		Rewrite: func(call *httputil.ProxyRequest) {
 			call.SetURL(base)
+			call.Out.URL.RawQuery = r.URL.RawQuery // ReverseProxy drops what it can't parse, which the twin must refuse
 			call.Out.Header = http.Header{clientHeader: {r.RemoteAddr}}
 			for _, name := range proxiedHeaders {
 				call.Out.Header[name] = r.Header[name]
 			}
 		},
 		ModifyResponse: func(answer *http.Response) error {
+			w.Header().Del(apiv1.ClusterHeader) // the twin has signed its answer
+			w.Header().Del(apiv1.RegionHeader)
 			answer.Body = renewingBody{answer.Body, http.NewResponseController(w)}
 			return nil
 		},

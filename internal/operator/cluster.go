@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/caller"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
@@ -15,9 +16,18 @@ import (
 // with no URLs is one that none of the nodes asked has heard of.
 type Cluster [2]Region
 
+// Over returns c with a client whose calls name each region, so that no node of the other one, or of another cluster, acts in its place.
+func (c Cluster) Over(client *http.Client) Cluster {
+	for r := range c {
+		c[r].HTTP = caller.InRegion(client, event.Region(r).String())
+	}
+	return c
+}
+
 // Discover finds the nodes of both regions, given some of either.
 func Discover(ctx context.Context, seeds []string, client *http.Client) (Cluster, error) {
-	c := Cluster{{HTTP: client}, {HTTP: client}}
+	client = caller.InRegion(client, "")
+	c := Cluster{}.Over(client)
 	given := Region{URLs: seeds, HTTP: client}
 	for len(seeds) > 0 {
 		routes, err := ask(ctx, Region{URLs: seeds, HTTP: client}, node.GetRoutes, &apiv1.GetRoutesRequest{})

@@ -26,6 +26,7 @@ const (
 	DiskFull        Reason = "disk_full"
 	Unavailable     Reason = "unavailable"
 	NotOwner        Reason = "not_owner"
+	Misdirected     Reason = "misdirected"
 )
 
 // Elsewhere means that this node did nothing, and another node of the region

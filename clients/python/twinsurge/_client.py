@@ -11,7 +11,7 @@ from typing import Any, Optional
 from urllib.parse import quote, urlencode
 
 from ._mirror import _FRESH_MS, Mirror
-from ._nodes import Call, Error, Node, by_standing, worth_retrying
+from ._nodes import Call, Caller, Error, Node, by_standing, worth_retrying
 from ._process import PerProcess
 
 _MAX_CELLS, _MAX_EVENTS = 1000, 20_000  # of one request
@@ -52,6 +52,7 @@ class Client:
     urls names a few nodes; the rest are learned. A port forward or a load balancer will do,
     and is used for as long as the nodes' own addresses can't be reached. region is the one to prefer, by
     default that of the first node to answer, and pinned keeps every request there.
+    cluster is the cluster's name, by default that of urls, which must agree. No node of another cluster acts on the client's calls.
     A call is retried for timeout seconds, and a node is passed over once it has
     been silent for patience seconds. Answers are the API's JSON, with ints for its
     64-bit strings. A call that fails raises Error.
@@ -63,21 +64,31 @@ class Client:
     gRPC streams, which needs the packages grpcio and protobuf.
     """
 
-    def __init__(self, urls, *, region=None, pinned=False, token=None, ssl_context=None, timeout=60.0, patience=4.0, streams=False):
+    def __init__(self, urls, *, cluster=None, region=None, pinned=False, token=None, ssl_context=None, timeout=60.0, patience=4.0, streams=False):
         if not urls or region not in (None, *_TWINS):
             raise ValueError('give the URL of at least one node, and "east", "west" or None as the region')
+        if cluster and not re.fullmatch("[0-9a-f]{16}", cluster):
+            raise ValueError(f"a cluster's name is 16 hex digits in lower case, as 'twinsurge status' shows it, and not {cluster!r}")
         self.region, self._pinned, self._timeout, self._patience = region, pinned, timeout, patience
         if streams:
             from ._streams import StreamingNode
-        self._new_node = lambda url: (StreamingNode if streams else Node)(url.rstrip("/"), token, ssl_context)
+        self._caller = caller = Caller(token, ssl_context, cluster)
+        self._new_node = lambda url, region=None: (StreamingNode if streams else Node)(url.rstrip("/"), caller, region)
         self._seeds = [self._new_node(url) for url in ([urls] if isinstance(urls, str) else urls)]
-        self._new_entrance = lambda url: Node(url, token, ssl_context)
+        self._new_entrance = lambda url, region=None: Node(url, caller, region)
         self._nodes = {"east": [], "west": []}
         self._routes_due = 0.0
         self._spread = ""
         self._seen, self._lock = {}, PerProcess(threading.Lock)
         self._mirrors = set()
-        self._retry(lambda _: self._learn_routes())
+        began = time.monotonic()
+        self._retry(lambda _: caller.identify(self._seeds, patience), began)
+        self._retry(lambda _: self._learn_routes(), began)
+
+    @property
+    def cluster(self) -> str:
+        """The cluster's name, as status shows it."""
+        return self._caller.cluster
 
     def close(self):
         for mirror in self._mirrors.copy():
@@ -435,31 +446,34 @@ class Client:
                 pass  # routes are only hints, and the old ones may still do
 
     def _learn_routes(self):
-        routes = self._first_answer(self._known(), Call("/v1/routes"))
+        informants = {node.url: node for node in self._known()}  # a seed gives way to the node at its address, whose silences are known
+        routes = self._first_answer(list(informants.values()), Call("/v1/routes", either_region=True))
+        if not self._caller.join(routes.get("cluster")):  # a proxy may drop the header that would have said so
+            raise Error("unavailable", f"a node gave the routes of cluster {routes['cluster']}, not {self.cluster}")
         regions, self.resolution = routes["regions"], routes["resolution"]
-        known = {node.url: node for node in self._known()}
+        known = {(node.url, node.region): node for node in self._known()}
         advertised = {n["url"] for region in regions for n in region["nodes"]}
         self.region = self.region or regions[0]["name"]
         for region in regions:
             if region["name"] == self.region:
                 self._spread = region.get("spread_tag", "")
             if region["nodes"]:
-                nodes = [known.get(n["url"]) or self._new_node(n["url"]) for n in region["nodes"]]
+                nodes = [known.get((n["url"], region["name"])) or self._new_node(n["url"], region["name"]) for n in region["nodes"]]
                 entrances = self._entrances(region["name"], nodes, advertised, known)
                 self._nodes[region["name"]] = nodes + [entrance for entrance in entrances if entrance not in nodes]
                 for entrance in entrances + self._seeds:
                     entrance.given = True
         self._routes_due = time.monotonic() + _ROUTES_LAST
 
-    def _entrances(self, region: str, nodes: list[Node], advertised: set[str], known: dict[str, Node]) -> list[Node]:
+    def _entrances(self, region: str, nodes: list[Node], advertised: set[str], known: dict[tuple, Node]) -> list[Node]:
         """Returns the ways into a region through the given URLs. A load balancer may lead to either region, so the path names one."""
         entrances = []
         for seed in self._seeds:
             url = f"{seed.url}/regions/{region}"
-            if seed in nodes:
-                entrances.append(seed)
+            if direct := [node for node in nodes if node.url == seed.url]:
+                entrances += direct
             elif seed.url not in advertised or (self._pinned and region == self.region):
-                entrances.append(known.get(url) or self._new_entrance(url))
+                entrances.append(known.get((url, region)) or self._new_entrance(url, region))
         return entrances
 
 

@@ -1,19 +1,22 @@
 """Calls to single nodes, and which of them to ask."""
 
+import contextlib
 import http.client
 import json
+import queue
 import random
 import threading
 import time
-from typing import Any
+from typing import Any, Optional
 from urllib.parse import urlsplit
 
 from ._process import PerProcess, this_process
 
 _SUSPECT_FOR = 10  # seconds that a silent node stays at the back of the queue
+_STRAGGLERS = 1.0  # seconds for which the other given addresses are awaited, once one has said its cluster
 _MAX_IDLE = 8  # connections kept to each node
 _REASONS = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}  # for a proxy's refusals
-_TEXT_FIELDS = {"product", "cell", "name", "url", "owner_node", "id", "cap", "reason", "next", "rows", "products"}  # which may be all digits
+_TEXT_FIELDS = {"product", "cell", "name", "url", "owner_node", "id", "cap", "reason", "next", "rows", "products", "cluster"}  # which may be all digits
 
 
 class Error(Exception):
@@ -68,7 +71,8 @@ def _refusal(response):
 class Call:
     """One request. streamed names the stream that can carry it, the field there, and what to put in that."""
 
-    def __init__(self, path, request=None, method=None, streamed=None):
+    def __init__(self, path, request=None, method=None, streamed=None, *, either_region=False):
+        self.either_region = either_region
         self.path, self._request, self.streamed = path, request, streamed
         self.method = method or ("GET" if request is None else "POST")
         self._body, self.attempts = None, 0
@@ -100,16 +104,67 @@ class _Pool:
                 connection.close()
 
 
-class Node:
-    """One node. Silence, like any broken answer, is raised as "unavailable"."""
+class Caller:
+    """A client's credentials, and the one cluster that it talks to: the one that was stated, or else the first to answer."""
 
-    def __init__(self, url, token, ssl_context):
-        self.url = url
+    def __init__(self, token: Optional[str], ssl_context: Any, cluster: Optional[str]) -> None:
+        token = (token or "").lstrip("\ufeff").strip()  # as a file has it
+        if not all(" " < character <= "~" for character in token):
+            raise Error("unauthenticated", "the token has a space, a line break or a character that no token has: give just what 'twinsurge token' printed")
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self.ssl_context = ssl_context
+        self.join(cluster)
+
+    @property
+    def cluster(self) -> str:
+        return self._headers.get("Twinsurge-Cluster-Name", "")
+
+    def join(self, cluster: Optional[str]) -> bool:
+        """Takes a cluster for the caller's own, if it has none yet. It returns False if it has another."""
+        return not cluster or self._headers.setdefault("Twinsurge-Cluster-Name", cluster) == cluster
+
+    def headers(self, region: Optional[str]) -> dict[str, str]:
+        return {**self._headers, **({"Twinsurge-Region": region} if region else {})}
+
+    def identify(self, given: list["Node"], timeout: float) -> None:
+        """Learns the cluster from the addresses that the user gave, and fails if they disagree. If it was stated, it fails only if all are another's."""
+        stated, answers = self.cluster, queue.SimpleQueue()
+        if not stated and len(given) == 1:
+            return  # its first answer will tell
+        for node in given:
+            threading.Thread(target=lambda node=node: answers.put((node.url, node.look_up(timeout))), daemon=True).start()
+        named: list[tuple[str, str]] = []
+        deadline, silence = None, None
+        for _ in given:
+            try:
+                url, cluster = answers.get(timeout=deadline and max(deadline - time.monotonic(), 0))
+            except queue.Empty:
+                break
+            if isinstance(cluster, Error):
+                silence = cluster
+                continue
+            if stated and cluster in (stated, None):
+                return
+            deadline = deadline or time.monotonic() + _STRAGGLERS
+            named += [(cluster, url)] if cluster else []
+        if silence and not deadline:
+            raise silence
+        found = ", and ".join(f"{url} is of cluster {cluster}" for cluster, url in dict(named).items())
+        if stated and len(named) == len(given):
+            raise Error("misdirected", f"no address is of cluster {stated}: {found}")
+        if not stated and len(dict(named)) > 1:
+            raise Error("misdirected", f"the addresses are of two clusters: {found}; leave one out, or state the cluster")
+        self.join(named[0][0] if named else None)
+
+
+class Node:
+    """One node, in one region if that is given. Silence is raised as "unavailable", like a broken answer or one from another cluster or region."""
+
+    def __init__(self, url, caller, region=None):
+        self.url, self.region, self._caller = url, region, caller
         self._address = urlsplit(url)
         if self._address.scheme not in ("http", "https") or not self._address.hostname:
             raise ValueError(f"{url!r} is not a node's URL, such as http://127.0.0.1:7600")
-        self._headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {token}"} if token else {})}
-        self._ssl_context = ssl_context
         self._pool = PerProcess(_Pool)
         self._suspect_until = 0.0
         self.given = False  # the user gave its address, which works even where the advertised ones don't
@@ -135,6 +190,15 @@ class Node:
         except (OSError, ValueError, http.client.HTTPException) as cause:
             raise self._silence(cause) from cause
 
+    def look_up(self, timeout: float) -> Any:
+        """Returns the cluster at this address, None if the answer names none, or the Error of its silence. It sends no token."""
+        try:
+            with contextlib.closing(self._connect(timeout)) as connection:
+                connection.request("GET", self._address.path + "/healthz")
+                return connection.getresponse().getheader("Twinsurge-Cluster-Name")
+        except (OSError, ValueError, http.client.HTTPException) as cause:
+            return self._silence(cause)
+
     def stream(self, path, timeout):
         """Yields objects, and None for a mere sign of life, until the stream ends or has given none for timeout."""
         connection, process = self._connect(timeout), this_process()
@@ -158,12 +222,17 @@ class Node:
 
     def _connect(self, timeout):
         if self._address.scheme == "https":
-            return http.client.HTTPSConnection(self._address.netloc, timeout=timeout, context=self._ssl_context)
+            return http.client.HTTPSConnection(self._address.netloc, timeout=timeout, context=self._caller.ssl_context)
         return http.client.HTTPConnection(self._address.netloc, timeout=timeout)
 
     def _request(self, connection, call, headers=None):
-        connection.request(call.method, self._address.path + call.path, call.body(), {**self._headers, **(headers or {})})
+        addressed = self._caller.headers(None if call.either_region else self.region)
+        connection.request(call.method, self._address.path + call.path, call.body(), {"Content-Type": "application/json", **addressed, **(headers or {})})
         response = connection.getresponse()
+        if not self._caller.join(cluster := response.getheader("Twinsurge-Cluster-Name")):
+            raise self._silence(f"the node at this address is of cluster {cluster}, not {self._caller.cluster}")
+        if response.status == 421:
+            raise self._silence(_refusal(response).message)
         if response.status == 404 and self._address.path:  # a path that leads nowhere says nothing of the request
             raise self._silence(_refusal(response))
         if response.status != 200:

@@ -25,9 +25,8 @@ class StreamingNode(Node):
     In a process that was forked after this module was loaded, all calls go over HTTP.
     """
 
-    def __init__(self, url, token, ssl_context):
-        super().__init__(url, token, ssl_context)
-        self._metadata = [("authorization", f"Bearer {token}")] if token else []
+    def __init__(self, url, caller, region=None):
+        super().__init__(url, caller, region)
         self._link, self._linking = None, threading.Lock()
 
     def call(self, call, timeout):
@@ -55,7 +54,7 @@ class StreamingNode(Node):
         """It dials without the lock, or threads would wait for a frozen node one after another."""
         if (link := self._link) and not link.ended():
             return link
-        link = _Link(self._dial(), self._metadata, timeout)
+        link = _Link(self._dial(), [(name.lower(), value) for name, value in self._caller.headers(self.region).items()], timeout)
         with self._linking:
             if self._link and not self._link.ended():
                 link.close()
@@ -72,7 +71,8 @@ class StreamingNode(Node):
     def _dial(self):
         if self._address.scheme == "http":
             return grpc.insecure_channel(self._address.netloc, _OPTIONS)
-        roots = self._ssl_context.get_ca_certs(binary_form=True) if self._ssl_context else []
+        context = self._caller.ssl_context
+        roots = context.get_ca_certs(binary_form=True) if context else []
         pem = "".join(map(ssl.DER_cert_to_PEM_cert, roots)).encode()
         return grpc.secure_channel(self._address.netloc, grpc.ssl_channel_credentials(pem or None), _OPTIONS)
 
@@ -142,11 +142,11 @@ class _Stream:
 
 
 def _refusal(error):
-    """Returns the Error that a node ended a stream with, or None if it gave no reason."""
+    """Returns the Error that a node ended a stream with, or None if it gave no reason, or is not the node that was meant."""
     if not isinstance(error, grpc.Call):
         return None
     said = dict(error.trailing_metadata() or ())
-    if "twinsurge-reason" in said:
+    if said.get("twinsurge-reason", "misdirected") != "misdirected":
         return Error(said["twinsurge-reason"], error.details(), int(said.get("retry-after", 0)))
     reason = {grpc.StatusCode.UNAUTHENTICATED: "unauthenticated", grpc.StatusCode.PERMISSION_DENIED: "forbidden"}.get(error.code())
     return reason and Error(reason, error.details())

@@ -3,7 +3,6 @@ package kafka
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -100,9 +99,6 @@ func (s *session) checkFetches(ctx context.Context, fetches kgo.Fetches) error {
 				return errMadeAnew
 			}
 		}
-	}
-	if name := s.Cluster.ClusterName(); name != s.cluster {
-		return fmt.Errorf("the nodes are now those of the cluster %s: %w", name, errStartOver)
 	}
 	return ctx.Err()
 }

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strings"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -13,6 +14,7 @@ import (
 // sites' pages from acting. Without tokens, any page that an operator has open
 // could otherwise post a takeover to a node on loopback or in their network.
 func (p *Port) ForBrowsers(next http.Handler) http.Handler {
+	const addressee = apiv1.ClusterHeader + ", " + apiv1.RegionHeader
 	protection := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		origin := r.Header.Get("Origin")
@@ -23,9 +25,10 @@ func (p *Port) ForBrowsers(next http.Handler) http.Handler {
 		case origin == "":
 		case onlyReads(r) && p.mayRead(origin):
 			w.Header().Set("Access-Control-Allow-Origin", origin)
+			w.Header().Set("Access-Control-Expose-Headers", addressee)
 			w.Header().Add("Vary", "Origin")
 			if r.Method == http.MethodOptions {
-				w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+				w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, "+addressee)
 				w.Header().Set("Access-Control-Max-Age", "600")
 				return
 			}

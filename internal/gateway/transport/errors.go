@@ -42,6 +42,7 @@ var outcomes = map[refusal.Reason]struct {
 	refusal.Overloaded:      {http.StatusTooManyRequests, connect.CodeResourceExhausted},
 	refusal.DiskFull:        {http.StatusTooManyRequests, connect.CodeResourceExhausted},
 	refusal.Unavailable:     {http.StatusServiceUnavailable, connect.CodeUnavailable},
+	refusal.Misdirected:     {http.StatusMisdirectedRequest, connect.CodeUnavailable},
 	refusal.NotOwner:        {http.StatusServiceUnavailable, connect.CodeUnavailable},
 }
 

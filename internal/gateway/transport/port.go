@@ -19,6 +19,7 @@ import (
 
 // Config is what a Port needs from its gateway.
 type Config struct {
+	Cluster string // its name
 	Region  event.Region
 	Node    string
 	Grid    func() event.Grid
@@ -82,7 +83,9 @@ func New(c Config) *Port {
 }
 
 // screened makes the checks that every request must pass, whatever its path.
-func (p *Port) screened(next http.Handler) http.Handler { return p.ForBrowsers(uncompressedOnly(next)) }
+func (p *Port) screened(next http.Handler) http.Handler {
+	return p.Addressed(p.Region, p.ForBrowsers(uncompressedOnly(next)))
+}
 
 // Handler serves the methods, but doesn't account for connections: see Server.
 func (p *Port) Handler() http.Handler { return p.handler }

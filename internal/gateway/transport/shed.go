@@ -22,6 +22,7 @@ func (p *Port) newShedder() *shedder {
 	s := &shedder{Port: p, counts: map[string]func(){"": p.meters.shed("GetCell"), "/multiplier": p.meters.shed("GetMultiplier")}}
 	for _, refused := range admission.Backoffs {
 		header := http.Header{}
+		p.sign(header)
 		body := describeError(header, Public(refused))
 		var response bytes.Buffer
 		(&http.Response{StatusCode: http.StatusTooManyRequests, ProtoMajor: 1, ProtoMinor: 1, Header: header,

@@ -66,3 +66,18 @@ func (l *layout) checkData() error {
 
 // environment names the cluster. Config.Binary may be an earlier release, which has no such flag.
 func (l *layout) environment() []string { return []string{node.ClusterVariable + "=" + l.Cluster} }
+
+// Name returns the cluster's name, or "" if its directories don't tell. The nodes' flags may give another than the layout does.
+func (r Remote) Name() string {
+	l, err := loadLayout(string(r))
+	if err != nil {
+		return ""
+	}
+	switch names, _ := l.namesHeld(); {
+	case slices.Contains(names, l.Cluster):
+		return l.Cluster
+	case len(names) == 1:
+		return names[0]
+	}
+	return ""
+}

@@ -1,0 +1,82 @@
+package caller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
+// ErrSilent is wrapped by the error of an Identify that no address answered.
+var ErrSilent = errors.New("no node answers")
+
+// Identify learns the cluster from the addresses that a user gave, and fails if they disagree. After the first answer it waits
+// for the others no longer than patience. If the cluster was stated, it fails only if every address is another cluster's.
+func (c *Caller) Identify(ctx context.Context, via http.RoundTripper, urls []string, patience time.Duration) error {
+	stated := c.Cluster()
+	if stated == "" && len(urls) == 1 {
+		return nil // its first answer will tell
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan address, len(urls))
+	for _, url := range urls {
+		go func() { answers <- lookUp(ctx, via, url) }()
+	}
+	var first, silent address
+	var answered bool
+	for range urls {
+		a := <-answers
+		switch {
+		case a.err != nil:
+			silent = a
+			continue
+		case stated != "" && (a.cluster == stated || a.cluster == ""):
+			return nil
+		case first.cluster == "":
+			first = a
+		case stated == "" && a.cluster != "" && a.cluster != first.cluster:
+			return fmt.Errorf("the addresses are of two clusters: %v, and %v; leave one out, or state the cluster", first, a)
+		}
+		if !answered {
+			answered = true
+			defer time.AfterFunc(patience, cancel).Stop()
+		}
+	}
+	switch {
+	case !answered:
+		return fmt.Errorf("%w: %s: %w", ErrSilent, silent.url, silent.err)
+	case stated != "" && silent.err == nil:
+		return fmt.Errorf("no address is of cluster %s: %v", stated, first)
+	}
+	c.Join(first.cluster)
+	return nil
+}
+
+// address is what one has said of itself. A proxy's own answer names no cluster.
+type address struct {
+	url, cluster string
+	err          error
+}
+
+func (a address) String() string { return fmt.Sprintf("%s is of cluster %s", a.url, a.cluster) }
+
+// lookUp sends no token.
+func lookUp(ctx context.Context, via http.RoundTripper, url string) address {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(url, "/")+"/healthz", nil)
+	if err != nil {
+		return address{url: url, err: err}
+	}
+	answer, err := via.RoundTrip(request)
+	if err != nil {
+		return address{url: url, err: err}
+	}
+	defer answer.Body.Close()
+	io.CopyN(io.Discard, answer.Body, 1<<10) // so that a call can have the connection
+	return address{url: url, cluster: answer.Header.Get(apiv1.ClusterHeader)}
+}
