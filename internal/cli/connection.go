@@ -20,6 +20,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 	"github.com/twinsurge/twinsurge/internal/operator"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -84,7 +85,7 @@ func (c *connection) config() (config client.Config, err error) {
 }
 
 func trusting(caFile string) (*tls.Config, error) {
-	pem, err := os.ReadFile(caFile)
+	pem, err := security.ReadFile(caFile)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/connector/kafka"
 	"github.com/twinsurge/twinsurge/internal/connector/serde"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
 )
 
 // loginClient uses no proxy, like every other client of the program.
@@ -69,7 +70,7 @@ func (l *login) tlsConfig() (config *tls.Config, err error) {
 		return config, err
 	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		pair, err := tls.LoadX509KeyPair(l.certFile, l.keyFile)
+		pair, err := security.ReadKeyPair(l.certFile, l.keyFile)
 		if err != nil {
 			return nil, fmt.Errorf("--%s-cert and --%[1]s-key: %w", l.prefix, err)
 		}
@@ -86,7 +87,7 @@ func (l *login) tokens(refused error) (func() (string, error), error) {
 		return nil, fmt.Errorf("OAuth needs both --%s-oauth-url and --%[1]s-user", l.prefix)
 	case l.tokenFile != "":
 		read := func() (string, error) {
-			token, err := os.ReadFile(l.tokenFile)
+			token, err := security.ReadFile(l.tokenFile)
 			return strings.TrimSpace(string(token)), err
 		}
 		_, err := read()

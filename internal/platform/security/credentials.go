@@ -9,11 +9,9 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -47,6 +45,7 @@ type Credentials struct {
 	cert    atomic.Pointer[tls.Certificate]
 	signers atomic.Pointer[signers]
 	revoked atomic.Pointer[map[string]bool]
+	unread  atomic.Value // a string
 }
 
 // signers is the keys whose tokens are good. There are several while one is being replaced.
@@ -63,7 +62,7 @@ func Load(dir string) (*Credentials, error) {
 		return nil, nil
 	}
 	c := &Credentials{dir: dir, roots: x509.NewCertPool()}
-	roots, err := os.ReadFile(filepath.Join(dir, caFile))
+	roots, err := readPlain(filepath.Join(dir, caFile))
 	if err == nil && !c.roots.AppendCertsFromPEM(roots) {
 		err = fmt.Errorf("%s holds no certificate", caFile)
 	}
@@ -79,12 +78,18 @@ func Load(dir string) (*Credentials, error) {
 // reload takes up each file that it can read, so that a renewal that is half
 // copied doesn't hold up a revocation.
 func (c *Credentials) reload() error {
-	return errors.Join(c.reloadCertificate(), c.reloadSigners(), c.reloadRevoked())
+	err := errors.Join(c.reloadRevoked(), c.reloadCertificate(), c.reloadSigners())
+	why := ""
+	if err != nil {
+		why = refusal.Printable(strings.ReplaceAll(err.Error(), "\n", "; "))
+	}
+	c.unread.Store(why)
+	return err
 }
 
 func (c *Credentials) reloadCertificate() error {
 	certPath, keyPath, _ := c.Files()
-	cert, err := tls.LoadX509KeyPair(certPath, keyPath)
+	cert, err := readKeyPair(readPlain, certPath, keyPath)
 	if err == nil {
 		c.cert.Store(&cert)
 	}
@@ -100,17 +105,13 @@ func (c *Credentials) reloadSigners() error {
 	return err
 }
 
-func (c *Credentials) reloadRevoked() error {
-	ids, err := os.ReadFile(filepath.Join(c.dir, revokedFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+// Unread says why some of the node's directory was not taken up at the last look, or returns "".
+func (c *Credentials) Unread() string {
+	if c == nil {
+		return ""
 	}
-	revoked := map[string]bool{}
-	for id := range strings.FieldsSeq(string(ids)) {
-		revoked[id] = true
-	}
-	c.revoked.Store(&revoked)
-	return nil
+	why, _ := c.unread.Load().(string)
+	return why
 }
 
 // Refresh reads the directory again and again, until ctx ends.
@@ -122,7 +123,7 @@ func (c *Credentials) Refresh(ctx context.Context, logger *slog.Logger) {
 			return
 		}
 		if err := c.reload(); err != nil {
-			logger.Error("keeping the old contents of a file that can't be read", "dir", c.dir, "error", err)
+			logger.Error("a file can't be read in full, so its old contents stay in force", "dir", c.dir, "error", err)
 		}
 	}
 }

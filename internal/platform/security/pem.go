@@ -1,13 +1,47 @@
 package security
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/twinsurge/twinsurge/internal/platform/textfile"
 )
+
+// ReadFile returns the text of a file of credentials. One that was made by joining several may have a byte order mark before each part.
+func ReadFile(path string) ([]byte, error) {
+	text, err := textfile.ReadFile(path)
+	return bytes.ReplaceAll(text, []byte("\ufeff"), nil), err
+}
+
+// readPlain is ReadFile for the files that the embedded etcd opens too, which would pass over a marked part in silence.
+func readPlain(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if bytes.ContainsAny(text, "\ufeff\x00") {
+		return nil, fmt.Errorf("%s has a byte order mark, or is UTF-16: save it as UTF-8 without a mark", path)
+	}
+	return text, err
+}
+
+// ReadKeyPair is tls.LoadX509KeyPair by ReadFile.
+func ReadKeyPair(certPath, keyPath string) (tls.Certificate, error) {
+	return readKeyPair(ReadFile, certPath, keyPath)
+}
+
+func readKeyPair(read func(string) ([]byte, error), certPath, keyPath string) (tls.Certificate, error) {
+	cert, certErr := read(certPath)
+	key, keyErr := read(keyPath)
+	if err := cmp.Or(certErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(cert, key)
+}
 
 func parseCertificate(der []byte) (any, error) { return x509.ParseCertificate(der) }
 
@@ -22,7 +56,7 @@ func readPEM[T any](path string, parse func(der []byte) (any, error)) (value T, 
 
 // readAllPEM returns the values in a file, of which there must be at least one.
 func readAllPEM[T any](path string, parse func(der []byte) (any, error)) (values []T, _ error) {
-	data, err := os.ReadFile(path)
+	data, err := ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func TestOnlyALiveTokenOfThisClusterAndScopeIsLetIn(t *testing.T) {
 	foreign, _ := bearer(theirs, time.Hour, Read)
 	revoked, id := bearer(ours, time.Hour, Read)
 	must(node.Authorize(revoked, Read))
-	must(0, os.WriteFile(filepath.Join(node.dir, revokedFile), []byte("other\n"+id+"\n"), 0o600))
+	must(0, os.WriteFile(filepath.Join(node.dir, revokedFile), []byte(strings.Repeat("A", 26)+"\n"+id+"\n"), 0o600))
 	must(0, node.reload())
 
 	claims := Grant{Scopes: []Scope{Admin}, RegisteredClaims: jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(time.Now().Add(time.Hour))}}
