@@ -180,11 +180,11 @@ func TestSendGetAndWatch(t *testing.T) {
 	contains(t, c.run("get", cell), "15 min", "multiplier now ×")
 }
 
-// The two clusters stand in for regions that have drifted apart.
+// Two clusters of one name stand in for regions that have drifted apart.
 func TestCompareNamesTheCellThatDiffers(t *testing.T) {
 	long(t)
 	c := newCluster(t)
-	other, b := startCluster(t), randomBatch(2000, cells...)
+	other, b := startCluster(t, "--cluster", c.name(), "--run-dir", ""), randomBatch(2000, cells...)
 	c.verify(c.sent(b))
 	other.verify(other.sent(b.slice(0, 1999)))
 
