@@ -1051,7 +1051,9 @@ type FetchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Delta *Delta                 `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
 	// False if the node has lost touch with its planner.
-	Current       bool `protobuf:"varint,2,opt,name=current,proto3" json:"current,omitempty"`
+	Current bool `protobuf:"varint,2,opt,name=current,proto3" json:"current,omitempty"`
+	// The plan of the other region that the node holds.
+	Twin          *Stamp `protobuf:"bytes,3,opt,name=twin,proto3" json:"twin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1098,6 +1100,13 @@ func (x *FetchResponse) GetCurrent() bool {
 		return x.Current
 	}
 	return false
+}
+
+func (x *FetchResponse) GetTwin() *Stamp {
+	if x != nil {
+		return x.Twin
+	}
+	return nil
 }
 
 type InspectRequest struct {
@@ -2031,10 +2040,11 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\fFetchRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12,\n" +
 	"\x04have\x18\x02 \x01(\v2\x18.twinsurge.cluster.StampR\x04have\x12\x12\n" +
-	"\x04twin\x18\x03 \x01(\bR\x04twin\"Y\n" +
+	"\x04twin\x18\x03 \x01(\bR\x04twin\"\x87\x01\n" +
 	"\rFetchResponse\x12.\n" +
 	"\x05delta\x18\x01 \x01(\v2\x18.twinsurge.cluster.DeltaR\x05delta\x12\x18\n" +
-	"\acurrent\x18\x02 \x01(\bR\acurrent\"Q\n" +
+	"\acurrent\x18\x02 \x01(\bR\acurrent\x12,\n" +
+	"\x04twin\x18\x03 \x01(\v2\x18.twinsurge.cluster.StampR\x04twin\"Q\n" +
 	"\x0eInspectRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\"\xe7\x03\n" +
@@ -2205,40 +2215,41 @@ var file_twinsurge_cluster_cluster_proto_depIdxs = []int32{
 	5,  // 21: twinsurge.cluster.FetchRequest.from:type_name -> twinsurge.cluster.Sender
 	19, // 22: twinsurge.cluster.FetchRequest.have:type_name -> twinsurge.cluster.Stamp
 	20, // 23: twinsurge.cluster.FetchResponse.delta:type_name -> twinsurge.cluster.Delta
-	5,  // 24: twinsurge.cluster.InspectRequest.from:type_name -> twinsurge.cluster.Sender
-	10, // 25: twinsurge.cluster.InspectResponse.reports:type_name -> twinsurge.cluster.Report
-	31, // 26: twinsurge.cluster.InspectResponse.problems:type_name -> twinsurge.v1.Problem
-	27, // 27: twinsurge.cluster.InspectResponse.disputes:type_name -> twinsurge.cluster.InspectResponse.DisputesEntry
-	5,  // 28: twinsurge.cluster.RemoveRequest.from:type_name -> twinsurge.cluster.Sender
-	19, // 29: twinsurge.cluster.RemoveRequest.have:type_name -> twinsurge.cluster.Stamp
-	20, // 30: twinsurge.cluster.RemoveResponse.delta:type_name -> twinsurge.cluster.Delta
-	19, // 31: twinsurge.cluster.Delta.base:type_name -> twinsurge.cluster.Stamp
-	19, // 32: twinsurge.cluster.Delta.result:type_name -> twinsurge.cluster.Stamp
-	21, // 33: twinsurge.cluster.Delta.members:type_name -> twinsurge.cluster.Member
-	22, // 34: twinsurge.cluster.Delta.shards:type_name -> twinsurge.cluster.Shard
-	23, // 35: twinsurge.cluster.Delta.ranges:type_name -> twinsurge.cluster.Range
-	5,  // 36: twinsurge.cluster.CachedView.owner:type_name -> twinsurge.cluster.Sender
-	20, // 37: twinsurge.cluster.CachedView.local:type_name -> twinsurge.cluster.Delta
-	20, // 38: twinsurge.cluster.CachedView.twin:type_name -> twinsurge.cluster.Delta
-	8,  // 39: twinsurge.cluster.Coordinator.Hello:input_type -> twinsurge.cluster.HelloRequest
-	11, // 40: twinsurge.cluster.Coordinator.Sync:input_type -> twinsurge.cluster.SyncRequest
-	13, // 41: twinsurge.cluster.Coordinator.Fetch:input_type -> twinsurge.cluster.FetchRequest
-	15, // 42: twinsurge.cluster.Coordinator.Inspect:input_type -> twinsurge.cluster.InspectRequest
-	17, // 43: twinsurge.cluster.Coordinator.Remove:input_type -> twinsurge.cluster.RemoveRequest
-	4,  // 44: twinsurge.cluster.Coordinator.Compare:input_type -> twinsurge.cluster.Declaration
-	2,  // 45: twinsurge.cluster.Coordinator.Found:input_type -> twinsurge.cluster.FoundRequest
-	9,  // 46: twinsurge.cluster.Coordinator.Hello:output_type -> twinsurge.cluster.HelloResponse
-	12, // 47: twinsurge.cluster.Coordinator.Sync:output_type -> twinsurge.cluster.SyncResponse
-	14, // 48: twinsurge.cluster.Coordinator.Fetch:output_type -> twinsurge.cluster.FetchResponse
-	16, // 49: twinsurge.cluster.Coordinator.Inspect:output_type -> twinsurge.cluster.InspectResponse
-	18, // 50: twinsurge.cluster.Coordinator.Remove:output_type -> twinsurge.cluster.RemoveResponse
-	4,  // 51: twinsurge.cluster.Coordinator.Compare:output_type -> twinsurge.cluster.Declaration
-	3,  // 52: twinsurge.cluster.Coordinator.Found:output_type -> twinsurge.cluster.FoundResponse
-	46, // [46:53] is the sub-list for method output_type
-	39, // [39:46] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	19, // 24: twinsurge.cluster.FetchResponse.twin:type_name -> twinsurge.cluster.Stamp
+	5,  // 25: twinsurge.cluster.InspectRequest.from:type_name -> twinsurge.cluster.Sender
+	10, // 26: twinsurge.cluster.InspectResponse.reports:type_name -> twinsurge.cluster.Report
+	31, // 27: twinsurge.cluster.InspectResponse.problems:type_name -> twinsurge.v1.Problem
+	27, // 28: twinsurge.cluster.InspectResponse.disputes:type_name -> twinsurge.cluster.InspectResponse.DisputesEntry
+	5,  // 29: twinsurge.cluster.RemoveRequest.from:type_name -> twinsurge.cluster.Sender
+	19, // 30: twinsurge.cluster.RemoveRequest.have:type_name -> twinsurge.cluster.Stamp
+	20, // 31: twinsurge.cluster.RemoveResponse.delta:type_name -> twinsurge.cluster.Delta
+	19, // 32: twinsurge.cluster.Delta.base:type_name -> twinsurge.cluster.Stamp
+	19, // 33: twinsurge.cluster.Delta.result:type_name -> twinsurge.cluster.Stamp
+	21, // 34: twinsurge.cluster.Delta.members:type_name -> twinsurge.cluster.Member
+	22, // 35: twinsurge.cluster.Delta.shards:type_name -> twinsurge.cluster.Shard
+	23, // 36: twinsurge.cluster.Delta.ranges:type_name -> twinsurge.cluster.Range
+	5,  // 37: twinsurge.cluster.CachedView.owner:type_name -> twinsurge.cluster.Sender
+	20, // 38: twinsurge.cluster.CachedView.local:type_name -> twinsurge.cluster.Delta
+	20, // 39: twinsurge.cluster.CachedView.twin:type_name -> twinsurge.cluster.Delta
+	8,  // 40: twinsurge.cluster.Coordinator.Hello:input_type -> twinsurge.cluster.HelloRequest
+	11, // 41: twinsurge.cluster.Coordinator.Sync:input_type -> twinsurge.cluster.SyncRequest
+	13, // 42: twinsurge.cluster.Coordinator.Fetch:input_type -> twinsurge.cluster.FetchRequest
+	15, // 43: twinsurge.cluster.Coordinator.Inspect:input_type -> twinsurge.cluster.InspectRequest
+	17, // 44: twinsurge.cluster.Coordinator.Remove:input_type -> twinsurge.cluster.RemoveRequest
+	4,  // 45: twinsurge.cluster.Coordinator.Compare:input_type -> twinsurge.cluster.Declaration
+	2,  // 46: twinsurge.cluster.Coordinator.Found:input_type -> twinsurge.cluster.FoundRequest
+	9,  // 47: twinsurge.cluster.Coordinator.Hello:output_type -> twinsurge.cluster.HelloResponse
+	12, // 48: twinsurge.cluster.Coordinator.Sync:output_type -> twinsurge.cluster.SyncResponse
+	14, // 49: twinsurge.cluster.Coordinator.Fetch:output_type -> twinsurge.cluster.FetchResponse
+	16, // 50: twinsurge.cluster.Coordinator.Inspect:output_type -> twinsurge.cluster.InspectResponse
+	18, // 51: twinsurge.cluster.Coordinator.Remove:output_type -> twinsurge.cluster.RemoveResponse
+	4,  // 52: twinsurge.cluster.Coordinator.Compare:output_type -> twinsurge.cluster.Declaration
+	3,  // 53: twinsurge.cluster.Coordinator.Found:output_type -> twinsurge.cluster.FoundResponse
+	47, // [47:54] is the sub-list for method output_type
+	40, // [40:47] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_cluster_cluster_proto_init() }

@@ -55,8 +55,10 @@ type Coordinator struct {
 	following   atomic.Uint64 // the version last given to OnView
 	marked      atomic.Uint32 // the format.Version last given to MarkVersion
 
-	fixed  atomic.Bool // see settings.go
-	ending chan error
+	fixed atomic.Bool // see settings.go
+
+	hasReported atomic.Bool // to any planner, since the start
+	ending      chan error
 
 	statuses sharing.Queue[struct{}, *apiv1.Status]
 

@@ -125,7 +125,7 @@ func (s service) Fetch(_ context.Context, r *connect.Request[pb.FetchRequest]) (
 		}
 	}
 	_, inTouch := s.c.knownPlanner()
-	return connect.NewResponse(&pb.FetchResponse{Delta: s.c.local.deltaFor(have), Current: inTouch && local.plan != nil}), nil
+	return connect.NewResponse(&pb.FetchResponse{Delta: s.c.local.deltaFor(have), Current: inTouch && local.plan != nil, Twin: s.c.twin.latest().stamp}), nil
 }
 
 func (s service) Inspect(_ context.Context, r *connect.Request[pb.InspectRequest]) (*connect.Response[pb.InspectResponse], error) {

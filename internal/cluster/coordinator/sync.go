@@ -131,6 +131,7 @@ func (c *Coordinator) confirmPlanner(asked, answered *pb.Planner) {
 	if !c.inTouch {
 		c.log.Info("reporting to the planner", "planner", answered.Name)
 	}
+	c.hasReported.Store(true)
 	c.planner, c.inTouch, c.waitingFor = answered, true, ""
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,8 @@ type term struct {
 	etcd    *registry.Embedded // nil with the user's etcd
 	census  *census
 	empty   emptyRegion
+	began   time.Time
+	atTwin  atomic.Pointer[pb.Stamp] // the plan of this region that the other holds
 
 	publishing sync.Mutex // held from reading the current plan to shelving the next
 	store      *registry.Term
@@ -37,7 +40,7 @@ type term struct {
 }
 
 func (c *Coordinator) newTerm(generation *pb.Generation, store *registry.Term, embedded *registry.Embedded) *term {
-	return &term{c: c, store: store, etcd: embedded, problems: map[string]*apiv1.Problem{},
+	return &term{c: c, store: store, etcd: embedded, began: time.Now(), problems: map[string]*apiv1.Problem{},
 		planner: &pb.Planner{Name: c.self.Name, Addr: c.self.Addr, Generation: generation},
 		census: newCensus(planner.Config{Region: c.cfg.Region, Shards: c.cfg.Cluster.Shards, Ranges: c.cfg.Cluster.Ranges,
 			Expect: c.cfg.Expect, ReplaceAfter: c.cfg.ReplaceAfter, LogReplicas: c.cfg.LogReplicas, Self: c.self.Name}, c.cfg.DiskReserve)}
@@ -63,13 +66,20 @@ func (t *term) run(ctx context.Context) error {
 
 // claim takes up a plan that the last planner stored but had not sent here. One
 // of another lineage was left in the user's etcd by a region that is gone.
+//
+// The user's etcd also outlasts a restore. So a node that has had no planner since its start puts its own plan in place
+// of that etcd's. If the later one is still the region's, a node that holds it reports it.
 func (t *term) claim(ctx context.Context) error {
 	stored, err := t.store.Claim(ctx, t.planner.Name)
 	if err != nil {
 		return err
 	}
+	own := t.c.local.latest()
+	if t.etcd == nil && own.plan != nil && !t.c.hasReported.Load() {
+		return t.save(ctx, own)
+	}
 	view, err := decodeView(stored)
-	if own := t.c.local.latest(); err == nil && own.plan != nil && view.GetLocal().GetResult().GetLineage() == own.plan.Lineage {
+	if err == nil && own.plan != nil && view.GetLocal().GetResult().GetLineage() == own.plan.Lineage {
 		_ = t.c.local.apply(view.GetLocal()) // the node's own plan will do instead
 	}
 	return nil
@@ -100,6 +110,9 @@ func (t *term) round(ctx context.Context) error {
 	if current.plan == nil {
 		return nil
 	}
+	if theirs := t.atTwin.Load(); t.wentBackFrom(theirs, current) {
+		return t.publishAbove(ctx, current.plan, theirs)
+	}
 	next, settled := t.census.next(current.plan)
 	next = t.endFounding(current.plan, next)
 	next = t.c.raiseVersion(current.plan, next)
@@ -127,8 +140,18 @@ func (t *term) overtake(ctx context.Context, current edition, ahead *pb.SyncRequ
 	if best == nil {
 		return nil
 	}
-	next := best.Successor()
-	next.Version = max(next.Version, theirs.GetVersion()+1)
+	return t.publishAbove(ctx, best, theirs)
+}
+
+// wentBackFrom reports whether the twin holds a plan that would keep it from taking this planner's, and that no node here has brought.
+func (t *term) wentBackFrom(theirs *pb.Stamp, current edition) bool {
+	return theirs.GetLineage() == current.plan.Lineage && theirs.GetVersion() >= current.version() && !sameStamp(theirs, current.stamp) &&
+		time.Since(t.began) > 2*planner.Interval(len(current.members()))
+}
+
+func (t *term) publishAbove(ctx context.Context, p *plan.Plan, other *pb.Stamp) error {
+	next := p.Successor()
+	next.Version = max(next.Version, other.GetVersion()+1)
 	return t.publish(ctx, next)
 }
 
@@ -164,16 +187,20 @@ func (t *term) publish(ctx context.Context, p *plan.Plan) error {
 		return err
 	}
 	e := newEdition(p)
-	data, err := encodeView(t.c.self, e, edition{})
-	if err != nil {
-		return err
-	}
-	if err := t.store.Save(ctx, data); err != nil {
+	if err := t.save(ctx, e); err != nil {
 		return err
 	}
 	t.logSlowness(t.c.local.latest(), p)
 	t.c.local.put(e)
 	return nil
+}
+
+func (t *term) save(ctx context.Context, e edition) error {
+	data, err := encodeView(t.c.self, e, edition{})
+	if err != nil {
+		return err
+	}
+	return t.store.Save(ctx, data)
 }
 
 func (t *term) logSlowness(before edition, p *plan.Plan) {

@@ -66,6 +66,7 @@ func (t *term) fetchTwin(ctx context.Context, addrs []string, have edition) (sou
 		usable := r.GetCurrent() || have.plan == nil || r.GetDelta().GetResult().GetLineage() == have.plan.Lineage
 		if r.err == nil && usable && t.c.twin.apply(r.Delta) == nil && r.Current {
 			t.note("twin", "", "")
+			t.atTwin.Store(r.Twin)
 			source = r.addr
 		}
 	}

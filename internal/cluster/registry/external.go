@@ -39,7 +39,7 @@ func Connect(endpoints []string, files TLSFiles, prefix string) (*External, erro
 
 // Lead implements Registry, with an election on a lease.
 func (e *External) Lead(ctx context.Context, lead func(context.Context, *Term)) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx)) // or a watch at a member that is cut off never ends
 	defer cancel()
 	asking, done := context.WithTimeout(ctx, timing.Failover)
 	lease, err := e.client.Grant(asking, sessionSeconds)

@@ -28,9 +28,11 @@ func Measure(root fs.FS) (limit, available int64) {
 		// In a container the group's own directory may be the mount, which the walk ends with.
 		for group = path.Join("/", group); ok; group, ok = path.Dir(group), group != "/" {
 			dir := path.Join(files.mount, group)
-			if most := figures(root, path.Join(dir, files.limit))[""]; most > 0 && most < Unknown/2 {
-				stat := figures(root, path.Join(dir, "memory.stat"))
-				limit, available = min(limit, most), min(available, most-stat[files.anonymous]-stat[files.shared])
+			for _, name := range files.limits {
+				if most := figures(root, path.Join(dir, name))[""]; most > 0 && most < Unknown/2 {
+					stat := figures(root, path.Join(dir, "memory.stat"))
+					limit, available = min(limit, most), min(available, most-stat[files.anonymous]-stat[files.shared])
+				}
 			}
 		}
 	}
@@ -38,9 +40,13 @@ func Measure(root fs.FS) (limit, available int64) {
 }
 
 // versions has the names that each version of control groups uses, by how /proc/self/cgroup lists it.
-var versions = map[string]struct{ mount, limit, anonymous, shared string }{
-	"memory": {"sys/fs/cgroup/memory", "memory.limit_in_bytes", "total_rss", "total_shmem"},
-	"":       {"sys/fs/cgroup", "memory.max", "anon", "shmem"},
+var versions = map[string]struct {
+	mount             string
+	limits            []string
+	anonymous, shared string
+}{
+	"memory": {"sys/fs/cgroup/memory", []string{"memory.limit_in_bytes"}, "total_rss", "total_shmem"},
+	"":       {"sys/fs/cgroup", []string{"memory.max", "memory.high"}, "anon", "shmem"},
 }
 
 // figures reads lines of a name and a number. A number that stands alone has the empty name.

@@ -17,6 +17,8 @@ func TestTheTightestOfMachineAndControlGroupsCounts(t *testing.T) {
 		"version 2, limited by a parent": {map[string]string{"proc/meminfo": machine, "proc/self/cgroup": "0::/a/b\n",
 			"sys/fs/cgroup/a/b/memory.max": "max\n", "sys/fs/cgroup/a/memory.max": "5000\n",
 			"sys/fs/cgroup/a/memory.stat": "anon 1000\nfile 3000\nshmem 500\n"}, 5000, 3500},
+		"version 2, throttled before its limit": {map[string]string{"proc/meminfo": machine, "proc/self/cgroup": "0::/a\n",
+			"sys/fs/cgroup/a/memory.max": "5000\n", "sys/fs/cgroup/a/memory.high": "4000\n", "sys/fs/cgroup/a/memory.stat": "anon 1000\n"}, 4000, 3000},
 		"version 1, in a container": {map[string]string{"proc/meminfo": machine, "proc/self/cgroup": "5:cpu:/docker/x\n4:memory:/docker/x\n",
 			"sys/fs/cgroup/memory/memory.limit_in_bytes": "8000\n", "sys/fs/cgroup/memory/memory.stat": "rss 1\ntotal_rss 3000\n"}, 8000, 5000},
 	} {
