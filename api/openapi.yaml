@@ -398,6 +398,11 @@ paths:
                   description: Begins with every cell above 1.0 and snapshot_done, skips no publication after that, and tells its watermark at least twice a second.
                   schema:
                     type: boolean
+                - name: notices
+                  in: query
+                  description: Without snapshot, also sends a message with unconfirmed_region in each second of a cut. It has no cell.
+                  schema:
+                    type: boolean
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'
@@ -1252,6 +1257,9 @@ components:
                     type: string
                     description: See docs/formats/mirror.md.
                     format: bytes
+                void_ms:
+                    type: string
+                    description: As in Multiplier.
             description: Publications of one owner.
         MoveZoneRequest:
             type: object
@@ -1332,6 +1340,12 @@ components:
                     allOf:
                         - $ref: '#/components/schemas/Gap'
                     description: Only for an at_ms that lies in a gap. A later publication may have been in force then, and been lost.
+                void_ms:
+                    type: string
+                    description: 'Only in a stream. From this time on, a cap that the price doesn''t obey may be due: read the cell instead.'
+                unconfirmed_region:
+                    type: string
+                    description: Only in a stream, in a message with no cell. The stream can give no price of some cells that this region owns.
         NodeStatus:
             type: object
             properties:

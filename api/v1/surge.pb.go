@@ -2282,9 +2282,13 @@ type Multiplier struct {
 	// Nor have those that give only watermark_ms and partial: when that watermark rises, it holds for every price given before.
 	SnapshotDone *bool `protobuf:"varint,19,opt,name=snapshot_done,json=snapshotDone,proto3,oneof" json:"snapshot_done,omitempty"`
 	// Only for an at_ms that lies in a gap. A later publication may have been in force then, and been lost.
-	Gap           *Gap `protobuf:"bytes,20,opt,name=gap,proto3,oneof" json:"gap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gap *Gap `protobuf:"bytes,20,opt,name=gap,proto3,oneof" json:"gap,omitempty"`
+	// Only in a stream. From this time on, a cap that the price doesn't obey may be due: read the cell instead.
+	VoidMs *int64 `protobuf:"varint,21,opt,name=void_ms,json=voidMs,proto3,oneof" json:"void_ms,omitempty"`
+	// Only in a stream, in a message with no cell. The stream can give no price of some cells that this region owns.
+	UnconfirmedRegion *string `protobuf:"bytes,22,opt,name=unconfirmed_region,json=unconfirmedRegion,proto3,oneof" json:"unconfirmed_region,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Multiplier) Reset() {
@@ -2455,6 +2459,20 @@ func (x *Multiplier) GetGap() *Gap {
 		return x.Gap
 	}
 	return nil
+}
+
+func (x *Multiplier) GetVoidMs() int64 {
+	if x != nil && x.VoidMs != nil {
+		return *x.VoidMs
+	}
+	return 0
+}
+
+func (x *Multiplier) GetUnconfirmedRegion() string {
+	if x != nil && x.UnconfirmedRegion != nil {
+		return *x.UnconfirmedRegion
+	}
+	return ""
 }
 
 type SendStreamRequest struct {
@@ -2932,7 +2950,9 @@ type WatchMultipliersRequest struct {
 	// In place of zone: as in ReadAreaRequest.
 	Area []string `protobuf:"bytes,3,rep,name=area,proto3" json:"area,omitempty"`
 	// Begins with every cell above 1.0 and snapshot_done, skips no publication after that, and tells its watermark at least twice a second.
-	Snapshot      bool `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot bool `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Without snapshot, also sends a message with unconfirmed_region in each second of a cut. It has no cell.
+	Notices       bool `protobuf:"varint,5,opt,name=notices,proto3" json:"notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2991,6 +3011,13 @@ func (x *WatchMultipliersRequest) GetArea() []string {
 func (x *WatchMultipliersRequest) GetSnapshot() bool {
 	if x != nil {
 		return x.Snapshot
+	}
+	return false
+}
+
+func (x *WatchMultipliersRequest) GetNotices() bool {
+	if x != nil {
+		return x.Notices
 	}
 	return false
 }
@@ -3468,7 +3495,9 @@ type MirrorUpdate_Step struct {
 	// The latest published_ms.
 	DateMs int64 `protobuf:"varint,5,opt,name=date_ms,json=dateMs,proto3" json:"date_ms,omitempty"`
 	// See docs/formats/mirror.md.
-	Rows          []byte `protobuf:"bytes,6,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows []byte `protobuf:"bytes,6,opt,name=rows,proto3" json:"rows,omitempty"`
+	// As in Multiplier.
+	VoidMs        int64 `protobuf:"varint,7,opt,name=void_ms,json=voidMs,proto3" json:"void_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3543,6 +3572,13 @@ func (x *MirrorUpdate_Step) GetRows() []byte {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *MirrorUpdate_Step) GetVoidMs() int64 {
+	if x != nil {
+		return x.VoidMs
+	}
+	return 0
 }
 
 type Routes_Node struct {
@@ -3960,7 +3996,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
 	"\fowner_region\x18\x03 \x01(\tR\vownerRegion\x12\x18\n" +
-	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xee\x05\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xe3\x06\n" +
 	"\n" +
 	"Multiplier\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1e\n" +
@@ -3986,13 +4022,18 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\rreaffirmed_ms\x18\x11 \x01(\x03H\x00R\freaffirmedMs\x88\x01\x01\x12\x18\n" +
 	"\bas_of_ms\x18\x12 \x01(\x03R\x06asOfMs\x12(\n" +
 	"\rsnapshot_done\x18\x13 \x01(\bH\x01R\fsnapshotDone\x88\x01\x01\x12(\n" +
-	"\x03gap\x18\x14 \x01(\v2\x11.twinsurge.v1.GapH\x02R\x03gap\x88\x01\x01\x1a9\n" +
+	"\x03gap\x18\x14 \x01(\v2\x11.twinsurge.v1.GapH\x02R\x03gap\x88\x01\x01\x12\x1c\n" +
+	"\avoid_ms\x18\x15 \x01(\x03H\x03R\x06voidMs\x88\x01\x01\x122\n" +
+	"\x12unconfirmed_region\x18\x16 \x01(\tH\x04R\x11unconfirmedRegion\x88\x01\x01\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x10\n" +
 	"\x0e_reaffirmed_msB\x10\n" +
 	"\x0e_snapshot_doneB\x06\n" +
-	"\x04_gap\"R\n" +
+	"\x04_gapB\n" +
+	"\n" +
+	"\b_void_msB\x15\n" +
+	"\x13_unconfirmed_region\"R\n" +
 	"\x11SendStreamRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x04send\x18\x02 \x01(\v2\x19.twinsurge.v1.SendRequestR\x04send\"\x91\x01\n" +
@@ -4023,21 +4064,22 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12.\n" +
-	"\x13retry_after_seconds\x18\x03 \x01(\rR\x11retryAfterSeconds\"w\n" +
+	"\x13retry_after_seconds\x18\x03 \x01(\rR\x11retryAfterSeconds\"\x91\x01\n" +
 	"\x17WatchMultipliersRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x18\n" +
 	"\aproduct\x18\x02 \x01(\tR\aproduct\x12\x12\n" +
 	"\x04area\x18\x03 \x03(\tR\x04area\x12\x1a\n" +
-	"\bsnapshot\x18\x04 \x01(\bR\bsnapshot\"H\n" +
+	"\bsnapshot\x18\x04 \x01(\bR\bsnapshot\x12\x18\n" +
+	"\anotices\x18\x05 \x01(\bR\anotices\"H\n" +
 	"\x18MirrorMultipliersRequest\x12\x12\n" +
 	"\x04area\x18\x01 \x03(\tR\x04area\x12\x18\n" +
-	"\aproduct\x18\x02 \x01(\tR\aproduct\"\xf2\x02\n" +
+	"\aproduct\x18\x02 \x01(\tR\aproduct\"\x8b\x03\n" +
 	"\fMirrorUpdate\x12\x12\n" +
 	"\x04area\x18\x01 \x03(\x06R\x04area\x125\n" +
 	"\x05steps\x18\x02 \x03(\v2\x1f.twinsurge.v1.MirrorUpdate.StepR\x05steps\x12#\n" +
 	"\rsnapshot_done\x18\x03 \x01(\bR\fsnapshotDone\x12!\n" +
 	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\x03R\x05ageMs\x1a\xb7\x01\n" +
+	"\x06age_ms\x18\x05 \x01(\x03R\x05ageMs\x1a\xd0\x01\n" +
 	"\x04Step\x12!\n" +
 	"\fowner_region\x18\x01 \x01(\tR\vownerRegion\x12\x1d\n" +
 	"\n" +
@@ -4046,7 +4088,8 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"range_term\x18\x03 \x01(\rR\trangeTerm\x12!\n" +
 	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\x12\x17\n" +
 	"\adate_ms\x18\x05 \x01(\x03R\x06dateMs\x12\x12\n" +
-	"\x04rows\x18\x06 \x01(\fR\x04rows\"(\n" +
+	"\x04rows\x18\x06 \x01(\fR\x04rows\x12\x17\n" +
+	"\avoid_ms\x18\a \x01(\x03R\x06voidMs\"(\n" +
 	"\x10GetRoutesRequest\x12\x14\n" +
 	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xd9\x05\n" +
 	"\x06Routes\x125\n" +

@@ -31,6 +31,8 @@ type Areas interface {
 	Survey(event.Range, *board.Query) (board.Survey, error)
 	// Progress refuses with Elsewhere unless this node holds the range's lease.
 	Progress(event.Range) (board.Progress, error)
+	// Warrant refuses likewise, and unless this node has lately heard of the caps.
+	Warrant(event.Range) (board.Warrant, error)
 	// Excerpt refuses with Elsewhere unless this node's replica has read the range's log up to a position, in the same history.
 	Excerpt(r event.Range, area *event.Area, product event.Product, from feed.Position) (*board.Excerpt, error)
 }

@@ -38,6 +38,7 @@ type areaWorld struct {
 	stuck     map[event.Range]bool // nobody holds their leases
 	checkedAt event.Millis
 	inFlight  uint64 // the step that every survey depends on
+	amend     func(*board.Warrant)
 }
 
 func newAreaWorld(t *testing.T, options ...func(*Config)) (*world, *areaWorld) {
@@ -89,6 +90,19 @@ func (a fakeAreas) Progress(id event.Range) (p board.Progress, err error) {
 		}
 	})
 	return p, err
+}
+
+// Warrant is for every step, unless the test has amended it.
+func (a fakeAreas) Warrant(id event.Range) (w board.Warrant, err error) {
+	a.world.set(func() {
+		w = board.Warrant{Node: a.Node, Until: testNow + 1000}
+		if a.index != a.world.publisher[a.Region] || a.stuck[id] {
+			err = errElsewhere
+		} else if a.amend != nil {
+			a.amend(&w)
+		}
+	})
+	return w, err
 }
 
 func (a fakeAreas) Excerpt(id event.Range, area *event.Area, product event.Product, _ feed.Position) (x *board.Excerpt, _ error) {

@@ -145,7 +145,7 @@ func (w *world) each(fn func(*node)) {
 func (w *world) startNode(t testing.TB, region event.Region, i int, options []func(*Config)) *node {
 	n := &node{world: w, index: i, watermarks: replica.Watermarks{testNow - 100, testNow - 100}}
 	c := Config{Region: region, Node: fmt.Sprintf("%v-%d", region, i), Cluster: &w.cluster, Clock: stillClock{},
-		Log: n, State: n, Prices: n, Confirm: eachLog(func(c *logQuestion) { c.Done(lease.Unasked) }), PeerDial: w.dial, Logger: slog.New(slog.DiscardHandler)}
+		Log: n, State: n, Prices: n, Areas: fakeAreas{n, new(areaWorld)}, Confirm: eachLog(func(c *logQuestion) { c.Done(lease.Unasked) }), PeerDial: w.dial, Logger: slog.New(slog.DiscardHandler)}
 	for _, option := range options {
 		option(&c)
 	}

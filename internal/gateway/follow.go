@@ -28,7 +28,9 @@ type update struct {
 	steps        []watch.Step
 	snapshotDone bool
 	watermark    event.Millis
-	tells        bool // the watermark
+	tells        bool    // the watermark
+	unconfirmed  *string // goes with that: see unconfirmedRegion
+	lacking      bool    // the snapshot that is done lacks surges
 }
 
 // follow streams an area's snapshot and then its steps through send.
@@ -47,11 +49,12 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 	silence := time.NewTimer(longestUntold)
 	defer silence.Stop()
 	var told event.Millis
-	for u := (update{snapshotDone: true, tells: true}); ; {
+	for u := (update{snapshotDone: true, tells: true, lacking: f.Withholds(event.East) || f.Withholds(event.West)}); ; {
 		if watermark := f.Watermark(millis(timing.Poll)); u.tells || watermark > told {
 			told = watermark
 			u.tells = true
 			u.watermark = g.presentWatermark(watermark)
+			u.unconfirmed = g.unconfirmedRegion(f, area, u.watermark)
 			silence.Reset(longestUntold)
 			if err := transport.VisitOf(ctx).Authorize(); err != nil { // the token may have run out, or been revoked
 				return err
@@ -92,20 +95,76 @@ func awaitReports(ctx context.Context, f *watch.Follower) {
 	}
 }
 
+// sendSnapshot sends each range's once its holders have confirmed it. It waits out a failover, but not a cut.
 func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *event.Area, product event.Product, send func(update) error) error {
-	snapshots, heldBytes, err := g.snapshot(ctx, f, area, product)
-	defer g.Admission.Memory.Give(transport.ClientIn(ctx), heldBytes)
-	if err != nil {
-		return err
+	var held int
+	var waited time.Duration // since the last was sent
+	var givenUp [2]bool
+	defer func() { g.Admission.Memory.Give(transport.ClientIn(ctx), held) }()
+	var unconfirmed []event.Range
+	for outdated := f.Ranges(); ; {
+		if len(outdated) > 0 {
+			snapshots, size, err := g.snapshot(ctx, f, outdated, area, product)
+			g.Admission.Memory.Give(transport.ClientIn(ctx), min(size, held)) // they replace some that are charged
+			held = max(held, size)
+			for i := 0; i < len(outdated) && err == nil; i++ {
+				err = f.Begin(outdated[i], snapshots[i].Steps, decodeZones(snapshots[i].Zones))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		twin := g.Region.Twin()
+		givenUp[twin] = givenUp[twin] || waited >= timing.Failover || g.cutOffFrom(area, f.Ranges())
+		givenUp[g.Region] = waited >= timing.Failover+wanHedge
+		open := append(unconfirmed, outdated...)
+		unconfirmed, outdated = nil, nil
+		for _, id := range open {
+			switch steps, standing := f.Snapshot(id, givenUp); {
+			case standing == watch.Unconfirmed:
+				unconfirmed = append(unconfirmed, id)
+			case standing == watch.Outdated:
+				outdated = append(outdated, id)
+			case len(steps) > 0:
+				if err := send(update{steps: steps}); err != nil {
+					return err
+				}
+				waited = 0
+			}
+		}
+		if len(unconfirmed)+len(outdated) == 0 {
+			return nil
+		}
+		start := time.Now()
+		select {
+		case <-f.Ready():
+		case <-time.After(timing.Beat):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		waited += time.Since(start)
 	}
-	for i, id := range f.Ranges() {
-		steps, err := f.Begin(id, snapshots[i].Steps, decodeZones(snapshots[i].Zones))
-		if err == nil && len(steps) > 0 {
-			err = send(update{steps: steps})
+}
+
+// cutOffFrom reports whether the twin prices part of an area, and its replicas of some ranges are all known to be out of reach.
+func (g *Gateway) cutOffFrom(area *event.Area, ranges []event.Range) bool {
+	twin := g.peers.Placement(g.Region.Twin())
+	for _, id := range ranges {
+		if twin.Plan != nil && slices.ContainsFunc(twin.Ranges[id].Planned, (*forward.Peer).Reachable) {
+			return false
 		}
-		if err != nil {
-			return err
-		}
+	}
+	return g.zonesHint().Shares(area, g.Cluster.Home, g.Region.Twin())
+}
+
+// unconfirmedRegion names one whose prices a follower can't give, or returns nil.
+func (g *Gateway) unconfirmedRegion(f *watch.Follower, area *event.Area, watermark event.Millis) *string {
+	switch twin := g.Region.Twin(); {
+	case !partial(watermark, g.Latest()):
+	case f.Withholds(g.Region):
+		return new(g.Region.String())
+	case f.Withholds(twin) || g.cutOffFrom(area, f.Ranges()):
+		return new(twin.String())
 	}
 	return nil
 }
@@ -125,7 +184,7 @@ func (g *Gateway) lines(u update) iter.Seq[*apiv1.Multiplier] {
 	return func(yield func(*apiv1.Multiplier) bool) {
 		for _, step := range u.steps {
 			for p := range step.Publications {
-				if !yield(g.present(new(apiv1.Multiplier), &forward.Quote{Publication: p.Publication, Region: p.Region, Node: p.Node}, g.Latest())) {
+				if !yield(g.streamed(&p)) {
 					return
 				}
 			}
@@ -134,7 +193,7 @@ func (g *Gateway) lines(u update) iter.Seq[*apiv1.Multiplier] {
 			return
 		}
 		if u.tells {
-			yield(&apiv1.Multiplier{WatermarkMs: int64(u.watermark), Partial: partial(u.watermark, g.Latest())})
+			yield(&apiv1.Multiplier{WatermarkMs: int64(u.watermark), Partial: partial(u.watermark, g.Latest()), UnconfirmedRegion: u.unconfirmed})
 		}
 	}
 }
@@ -150,6 +209,9 @@ func (g *Gateway) mirror(ctx context.Context, req *apiv1.MirrorMultipliersReques
 	}
 	parts := convert[uint64](area.Parts())
 	return g.follow(ctx, area, product, func(u update) error {
+		if u.lacking { // a mirror would take those cells to be at par
+			return errUnconfirmedSnapshot
+		}
 		updates, size := []*apiv1.MirrorUpdate{{Area: parts}}, 0 // of all their rows
 		last := updates[0]
 		for _, step := range u.steps {

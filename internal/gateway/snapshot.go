@@ -16,7 +16,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
-	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -32,14 +31,16 @@ const (
 
 var errNoSnapshot = refusal.New(refusal.Unavailable, "a log or a range of this area didn't answer in time for its snapshot: try again, or at another node")
 
+var errUnconfirmedSnapshot = refusal.New(refusal.Unavailable, "the owner of some of this area's prices can't confirm them: try again, or in the other region")
+
 type rangeSnapshot = relaypb.Snapshots_Snapshot
 
-// snapshot returns one for each of a follower's ranges, from this region's replicas, once all of its prices are in force.
+// snapshot returns one for each of some of a follower's ranges, from this region's replicas, once all of its prices are in force.
 // It charges them to the client, and returns how much that is.
-func (g *Gateway) snapshot(ctx context.Context, f *watch.Follower, area *event.Area, product event.Product) (_ []*rangeSnapshot, heldBytes int, _ error) {
+func (g *Gateway) snapshot(ctx context.Context, f *watch.Follower, ranges []event.Range, area *event.Area, product event.Product) (_ []*rangeSnapshot, heldBytes int, _ error) {
 	start, now, client := time.Now(), g.Clock.Now(), transport.ClientIn(ctx)
 	// A stream passes its door unasked, but its snapshot is a large read.
-	if refused := g.Admission.Admit(ctx, admission.Flow{Client: client, Priority: admission.Read}, transport.CostOf(len(f.Ranges())*rangeWorthBytes)); refused != nil {
+	if refused := g.Admission.Admit(ctx, admission.Flow{Client: client, Priority: admission.Read}, transport.CostOf(len(ranges)*rangeWorthBytes)); refused != nil {
 		return nil, 0, refused
 	}
 	from, err := g.awaitTails(ctx, f)
@@ -48,7 +49,7 @@ func (g *Gateway) snapshot(ctx context.Context, f *watch.Follower, area *event.A
 	}
 	var snapshots []*rangeSnapshot
 	var inForce time.Time
-	for ids := range slices.Chunk(f.Ranges(), (g.Cluster.Ranges+snapshotRounds-1)/snapshotRounds) {
+	for ids := range slices.Chunk(ranges, (g.Cluster.Ranges+snapshotRounds-1)/snapshotRounds) {
 		got := make([]*rangeSnapshot, len(ids))
 		var overloaded *refusal.Error
 		s := search[event.Range, *rangeSnapshot]{Questions: ids, Hedge: wanHedge, Restraint: snapshotWait + wanHedge, Patience: timing.Failover,
@@ -166,67 +167,4 @@ func (g *Gateway) snapshotHere(client admission.Client, id event.Range, area *ev
 		out.Steps = append(out.Steps, &leasepb.Step{Range: uint32(id), Term: s.Term, Region: uint32(s.Region), CommitMs: int64(s.Commit), Body: s.Body()})
 	}
 	return out
-}
-
-// holders implements watch.Holders.
-type holders struct{ *Gateway }
-
-func (g holders) HasLog(s event.Shard) bool {
-	return slices.Contains(g.peers.Placement(g.Region).Shards[s].Planned, g.peers.Self)
-}
-
-func (g holders) Progress(ctx context.Context, region event.Region, ids []event.Range, note func(event.Range, board.Progress)) {
-	if !g.peers.HasView() { // other nodes' tails may ask for reports before this node has a plan
-		return
-	}
-	there := g.peers.Placement(region)
-	if there.Plan == nil {
-		return
-	}
-	type report = relaypb.ProgressResponse_Progress
-	s := search[event.Range, *report]{Questions: ids, Hedge: wanHedge, Patience: timing.Silence, Once: true,
-		Nodes: func(id event.Range) []*forward.Peer { // the next round comes soon, so none waits for a node that is silent
-			return slices.DeleteFunc(slices.Clone(there.Ranges[id].LeaderFirst()), func(p *forward.Peer) bool { return !p.Reachable() })
-		},
-		Ask: func(to *forward.Peer, ids []event.Range, done func([]*report, error)) {
-			go func() { done(g.askProgress(ctx, to, &relaypb.ProgressRequest{Ranges: convert[uint32](ids)})) }()
-		},
-		Settle: func(i int, from *forward.Peer, answer **report) bool {
-			m := *answer
-			if m.Refusal == nil {
-				there.Learn(&there.Ranges[ids[i]], from, nil)
-				note(ids[i], board.Progress{Zones: decodeZones(m.Zones), Commit: event.Millis(m.CommitMs), Watermark: event.Millis(m.WatermarkMs)})
-			}
-			return m.Refusal == nil
-		}}
-	s.Enough = func(int) bool { return !s.Expecting() }
-	run(ctx, g.Gateway, &s)
-}
-
-func (g *Gateway) askProgress(ctx context.Context, to *forward.Peer, req *relaypb.ProgressRequest) ([]*relaypb.ProgressResponse_Progress, error) {
-	var res *relaypb.ProgressResponse
-	var err error
-	if to == g.peers.Self {
-		res, err = plain(relay{g}.Progress)(ctx, req)
-	} else {
-		res, err = forward.Call(to, timing.Silence, req, to.Relay.Progress)
-	}
-	if err != nil || len(res.Ranges) != len(req.Ranges) {
-		return nil, cmp.Or(err, forward.ErrBadAnswer)
-	}
-	return res.Ranges, nil
-}
-
-func (r relay) Progress(_ context.Context, req *connect.Request[relaypb.ProgressRequest]) (*connect.Response[relaypb.ProgressResponse], error) {
-	ids := r.checkRanges(req.Msg.Ranges)
-	if ids == nil {
-		return nil, errMalformed
-	}
-	res := new(relaypb.ProgressResponse)
-	for _, id := range ids {
-		p, err := r.g.Areas.Progress(id)
-		res.Ranges = append(res.Ranges, &relaypb.ProgressResponse_Progress{Refusal: forward.EncodeRefusal(transport.RefusalOf(err)),
-			Zones: encodeZones(p.Zones), CommitMs: int64(p.Commit), WatermarkMs: int64(p.Watermark)})
-	}
-	return connect.NewResponse(res), nil
 }

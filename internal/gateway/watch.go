@@ -19,6 +19,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -40,14 +41,16 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 		return g.watchWithSnapshot(ctx, area, product, send)
 	}
 	transport.LimitUnsent(ctx)
-	s := g.watches.Join(area, product, transport.VisitOf(ctx).Client)
+	s := g.watches.Join(area, product, transport.VisitOf(ctx).Client, g.Clock.Now())
 	defer g.watches.Leave(s)
 	quiet := time.NewTimer(timing.Silence) // the headers are held back until the hub wakes s, so that a client that has them misses nothing
 	defer quiet.Stop()
-	for {
+	var noticed time.Time
+	for due := true; ; {
 		select {
 		case <-s.Ready():
 		case <-quiet.C:
+			due = true
 		case <-g.life.Done():
 			return transport.ErrStopping
 		case <-ctx.Done():
@@ -56,6 +59,8 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 		published, err := g.watches.Take(s)
 		if err != nil {
 			return err
+		} else if len(published) == 0 && !due {
+			continue
 		}
 		if err := transport.VisitOf(ctx).Authorize(); err != nil { // the token may have run out, or been revoked
 			return err
@@ -63,6 +68,13 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 		if err := transport.VisitOf(ctx).HoldWhile(cap(published)*bytesPerTaken, func() error { return send(g.messages(published)) }); err != nil {
 			return err
 		}
+		if req.Notices && time.Since(noticed) >= timing.Report {
+			noticed = time.Now()
+			if err := send(g.noticeOfCut(area)); err != nil {
+				return err
+			}
+		}
+		due = false
 		quiet.Reset(timing.Report)
 	}
 }
@@ -71,9 +83,26 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 func (g *Gateway) messages(published []watch.Publication) iter.Seq[*apiv1.Multiplier] {
 	return func(yield func(*apiv1.Multiplier) bool) {
 		for _, p := range published {
-			if !yield(g.present(new(apiv1.Multiplier), &forward.Quote{Publication: p.Publication, Region: p.Region, Node: p.Node}, g.Latest())) {
+			if !yield(g.streamed(&p)) {
 				return
 			}
+		}
+	}
+}
+
+func (g *Gateway) streamed(p *watch.Publication) *apiv1.Multiplier {
+	m := g.present(new(apiv1.Multiplier), &forward.Quote{Publication: p.Publication, Region: p.Region, Node: p.Node}, g.Latest())
+	m.VoidMs = new(int64(p.Void))
+	return m
+}
+
+// noticeOfCut yields one if a stream's area is cut off from its owner. Only a call that fails shows that, so it makes one for the next time.
+func (g *Gateway) noticeOfCut(area *event.Area) iter.Seq[*apiv1.Multiplier] {
+	twin, sample := g.Region.Twin(), []event.Range{0}
+	go holders{g}.Progress(g.life, twin, sample, func(event.Range, board.Progress) {})
+	return func(yield func(*apiv1.Multiplier) bool) {
+		if g.cutOffFrom(area, sample) {
+			yield(&apiv1.Multiplier{Partial: true, UnconfirmedRegion: new(twin.String())})
 		}
 	}
 }

@@ -107,7 +107,7 @@ func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
 func (n *node) withoutLogs() *node {
 	p := *n.world.view[n.Region]
 	p.Shards = slices.Repeat([]plan.Shard{{Nodes: p.Shards[0].Nodes[:2]}}, len(p.Shards))
-	n.SetView(&plan.View{Local: &p})
+	n.SetView(&plan.View{Local: &p, Twin: n.world.view[n.Region.Twin()]})
 	return n
 }
 
@@ -230,7 +230,7 @@ func TestLittleOfAStreamWaitsInTheKernel(t *testing.T) {
 	cells := cellsAround(20_000)
 	n.publish(publications(cells, 1)...)
 	time.Sleep(time.Second) // for the buffers to fill
-	prompt := n.watches.Join(event.NewArea(nil, 9), 0, "prompt")
+	prompt := n.watches.Join(event.NewArea(nil, 9), 0, "prompt", 0)
 	defer n.watches.Leave(prompt)
 	<-prompt.Ready()
 	n.publish(publications(cells, 2)...)

@@ -989,8 +989,10 @@ func (x *Snapshots) GetSnapshots() []*Snapshots_Snapshot {
 }
 
 type ProgressRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ranges        []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ranges []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	// Asks for warrants in place of watermarks.
+	Warrants      bool `protobuf:"varint,2,opt,name=warrants,proto3" json:"warrants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1032,13 @@ func (x *ProgressRequest) GetRanges() []uint32 {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *ProgressRequest) GetWarrants() bool {
+	if x != nil {
+		return x.Warrants
+	}
+	return false
 }
 
 // See board.Progress.
@@ -1976,11 +1985,12 @@ func (x *Snapshots_Snapshot) GetLeadMs() int64 {
 }
 
 type ProgressResponse_Progress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Zones         *leasepb.Zones         `protobuf:"bytes,2,opt,name=zones,proto3" json:"zones,omitempty"`
-	CommitMs      int64                  `protobuf:"varint,3,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
-	WatermarkMs   int64                  `protobuf:"varint,4,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Refusal       *Refusal                  `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Zones         *leasepb.Zones            `protobuf:"bytes,2,opt,name=zones,proto3" json:"zones,omitempty"`
+	CommitMs      int64                     `protobuf:"varint,3,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	WatermarkMs   int64                     `protobuf:"varint,4,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
+	Warrant       *ProgressResponse_Warrant `protobuf:"bytes,5,opt,name=warrant,proto3" json:"warrant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2043,6 +2053,98 @@ func (x *ProgressResponse_Progress) GetWatermarkMs() int64 {
 	return 0
 }
 
+func (x *ProgressResponse_Progress) GetWarrant() *ProgressResponse_Warrant {
+	if x != nil {
+		return x.Warrant
+	}
+	return nil
+}
+
+// The rest of a board.Warrant.
+type ProgressResponse_Warrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	InheritedMs   int64                  `protobuf:"varint,3,opt,name=inherited_ms,json=inheritedMs,proto3" json:"inherited_ms,omitempty"`
+	CappedMs      int64                  `protobuf:"varint,4,opt,name=capped_ms,json=cappedMs,proto3" json:"capped_ms,omitempty"`
+	NowMs         int64                  `protobuf:"varint,5,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,6,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgressResponse_Warrant) Reset() {
+	*x = ProgressResponse_Warrant{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressResponse_Warrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressResponse_Warrant) ProtoMessage() {}
+
+func (x *ProgressResponse_Warrant) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressResponse_Warrant.ProtoReflect.Descriptor instead.
+func (*ProgressResponse_Warrant) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{16, 1}
+}
+
+func (x *ProgressResponse_Warrant) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ProgressResponse_Warrant) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ProgressResponse_Warrant) GetInheritedMs() int64 {
+	if x != nil {
+		return x.InheritedMs
+	}
+	return 0
+}
+
+func (x *ProgressResponse_Warrant) GetCappedMs() int64 {
+	if x != nil {
+		return x.CappedMs
+	}
+	return 0
+}
+
+func (x *ProgressResponse_Warrant) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
+}
+
+func (x *ProgressResponse_Warrant) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 type TailResponse_Report struct {
 	state         protoimpl.MessageState     `protogen:"open.v1"`
 	Range         uint32                     `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -2054,7 +2156,7 @@ type TailResponse_Report struct {
 
 func (x *TailResponse_Report) Reset() {
 	*x = TailResponse_Report{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[33]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2168,7 @@ func (x *TailResponse_Report) String() string {
 func (*TailResponse_Report) ProtoMessage() {}
 
 func (x *TailResponse_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[33]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,16 +2326,25 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12+\n" +
 	"\x05steps\x18\x02 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12,\n" +
 	"\x05zones\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x17\n" +
-	"\alead_ms\x18\x04 \x01(\x03R\x06leadMs\")\n" +
+	"\alead_ms\x18\x04 \x01(\x03R\x06leadMs\"E\n" +
 	"\x0fProgressRequest\x12\x16\n" +
-	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"\x85\x02\n" +
+	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x1a\n" +
+	"\bwarrants\x18\x02 \x01(\bR\bwarrants\"\xf0\x03\n" +
 	"\x10ProgressResponse\x12B\n" +
-	"\x06ranges\x18\x01 \x03(\v2*.twinsurge.relay.ProgressResponse.ProgressR\x06ranges\x1a\xac\x01\n" +
+	"\x06ranges\x18\x01 \x03(\v2*.twinsurge.relay.ProgressResponse.ProgressR\x06ranges\x1a\xf1\x01\n" +
 	"\bProgress\x122\n" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12,\n" +
 	"\x05zones\x18\x02 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x1b\n" +
 	"\tcommit_ms\x18\x03 \x01(\x03R\bcommitMs\x12!\n" +
-	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\"\xc2\x01\n" +
+	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\x12C\n" +
+	"\awarrant\x18\x05 \x01(\v2).twinsurge.relay.ProgressResponse.WarrantR\awarrant\x1a\xa3\x01\n" +
+	"\aWarrant\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12!\n" +
+	"\finherited_ms\x18\x03 \x01(\x03R\vinheritedMs\x12\x1b\n" +
+	"\tcapped_ms\x18\x04 \x01(\x03R\bcappedMs\x12\x15\n" +
+	"\x06now_ms\x18\x05 \x01(\x03R\x05nowMs\x12\x19\n" +
+	"\buntil_ms\x18\x06 \x01(\x03R\auntilMs\"\xc2\x01\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
@@ -2301,7 +2412,7 @@ func file_twinsurge_relay_relay_proto_rawDescGZIP() []byte {
 	return file_twinsurge_relay_relay_proto_rawDescData
 }
 
-var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*Refusal)(nil),                    // 0: twinsurge.relay.Refusal
 	(*PingRequest)(nil),                // 1: twinsurge.relay.PingRequest
@@ -2336,20 +2447,21 @@ var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*Surveys_Survey)(nil),             // 30: twinsurge.relay.Surveys.Survey
 	(*Snapshots_Snapshot)(nil),         // 31: twinsurge.relay.Snapshots.Snapshot
 	(*ProgressResponse_Progress)(nil),  // 32: twinsurge.relay.ProgressResponse.Progress
-	(*TailResponse_Report)(nil),        // 33: twinsurge.relay.TailResponse.Report
-	(*v1.Gap)(nil),                     // 34: twinsurge.v1.Gap
-	(*leasepb.Step)(nil),               // 35: twinsurge.lease.Step
-	(*v1.GetMultiplierRequest)(nil),    // 36: twinsurge.v1.GetMultiplierRequest
-	(*v1.ListMultipliersRequest)(nil),  // 37: twinsurge.v1.ListMultipliersRequest
-	(*v1.ScanHistoryRequest)(nil),      // 38: twinsurge.v1.ScanHistoryRequest
-	(*v1.Multiplier)(nil),              // 39: twinsurge.v1.Multiplier
-	(*v1.ListMultipliersResponse)(nil), // 40: twinsurge.v1.ListMultipliersResponse
-	(*v1.ScanHistoryResponse)(nil),     // 41: twinsurge.v1.ScanHistoryResponse
-	(*v1.ListBatchesRequest)(nil),      // 42: twinsurge.v1.ListBatchesRequest
-	(*v1.ListBatchesResponse)(nil),     // 43: twinsurge.v1.ListBatchesResponse
-	(*leasepb.Zones)(nil),              // 44: twinsurge.lease.Zones
-	(*v1.ScanRangeRequest)(nil),        // 45: twinsurge.v1.ScanRangeRequest
-	(*v1.ScanRangeResponse)(nil),       // 46: twinsurge.v1.ScanRangeResponse
+	(*ProgressResponse_Warrant)(nil),   // 33: twinsurge.relay.ProgressResponse.Warrant
+	(*TailResponse_Report)(nil),        // 34: twinsurge.relay.TailResponse.Report
+	(*v1.Gap)(nil),                     // 35: twinsurge.v1.Gap
+	(*leasepb.Step)(nil),               // 36: twinsurge.lease.Step
+	(*v1.GetMultiplierRequest)(nil),    // 37: twinsurge.v1.GetMultiplierRequest
+	(*v1.ListMultipliersRequest)(nil),  // 38: twinsurge.v1.ListMultipliersRequest
+	(*v1.ScanHistoryRequest)(nil),      // 39: twinsurge.v1.ScanHistoryRequest
+	(*v1.Multiplier)(nil),              // 40: twinsurge.v1.Multiplier
+	(*v1.ListMultipliersResponse)(nil), // 41: twinsurge.v1.ListMultipliersResponse
+	(*v1.ScanHistoryResponse)(nil),     // 42: twinsurge.v1.ScanHistoryResponse
+	(*v1.ListBatchesRequest)(nil),      // 43: twinsurge.v1.ListBatchesRequest
+	(*v1.ListBatchesResponse)(nil),     // 44: twinsurge.v1.ListBatchesResponse
+	(*leasepb.Zones)(nil),              // 45: twinsurge.lease.Zones
+	(*v1.ScanRangeRequest)(nil),        // 46: twinsurge.v1.ScanRangeRequest
+	(*v1.ScanRangeResponse)(nil),       // 47: twinsurge.v1.ScanRangeResponse
 }
 var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	5,  // 0: twinsurge.relay.Appends.requests:type_name -> twinsurge.relay.AppendRequest
@@ -2357,7 +2469,7 @@ var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	25, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
 	26, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
 	27, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
-	34, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
+	35, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
 	28, // 6: twinsurge.relay.ReadResponse.signals:type_name -> twinsurge.relay.ReadResponse.SignalsEntry
 	29, // 7: twinsurge.relay.Quotes.refusals:type_name -> twinsurge.relay.Quotes.RefusalsEntry
 	30, // 8: twinsurge.relay.Surveys.surveys:type_name -> twinsurge.relay.Surveys.Survey
@@ -2365,59 +2477,60 @@ var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	31, // 10: twinsurge.relay.Snapshots.snapshots:type_name -> twinsurge.relay.Snapshots.Snapshot
 	32, // 11: twinsurge.relay.ProgressResponse.ranges:type_name -> twinsurge.relay.ProgressResponse.Progress
 	18, // 12: twinsurge.relay.TailRequest.branch:type_name -> twinsurge.relay.Branch
-	35, // 13: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
-	33, // 14: twinsurge.relay.TailResponse.reports:type_name -> twinsurge.relay.TailResponse.Report
+	36, // 13: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
+	34, // 14: twinsurge.relay.TailResponse.reports:type_name -> twinsurge.relay.TailResponse.Report
 	18, // 15: twinsurge.relay.TailResponse.branch:type_name -> twinsurge.relay.Branch
-	36, // 16: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
-	37, // 17: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
-	38, // 18: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
+	37, // 16: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
+	38, // 17: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
+	39, // 18: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
 	0,  // 19: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
-	39, // 20: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
-	40, // 21: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
-	41, // 22: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
-	42, // 23: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
+	40, // 20: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
+	41, // 21: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
+	42, // 22: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
+	43, // 23: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
 	0,  // 24: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
-	43, // 25: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
+	44, // 25: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
 	24, // 26: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
 	0,  // 27: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
 	0,  // 28: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
 	0,  // 29: twinsurge.relay.Quotes.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
 	0,  // 30: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
-	44, // 31: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
+	45, // 31: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
 	10, // 32: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
 	0,  // 33: twinsurge.relay.Snapshots.Snapshot.refusal:type_name -> twinsurge.relay.Refusal
-	35, // 34: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
-	44, // 35: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
+	36, // 34: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
+	45, // 35: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
 	0,  // 36: twinsurge.relay.ProgressResponse.Progress.refusal:type_name -> twinsurge.relay.Refusal
-	44, // 37: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
-	32, // 38: twinsurge.relay.TailResponse.Report.progress:type_name -> twinsurge.relay.ProgressResponse.Progress
-	1,  // 39: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
-	3,  // 40: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
-	7,  // 41: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
-	9,  // 42: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	11, // 43: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
-	13, // 44: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
-	15, // 45: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
-	17, // 46: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
-	45, // 47: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	20, // 48: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
-	22, // 49: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
-	2,  // 50: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 51: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
-	8,  // 52: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	10, // 53: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	12, // 54: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
-	14, // 55: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
-	16, // 56: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
-	19, // 57: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
-	46, // 58: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	21, // 59: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
-	23, // 60: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
-	50, // [50:61] is the sub-list for method output_type
-	39, // [39:50] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	45, // 37: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
+	33, // 38: twinsurge.relay.ProgressResponse.Progress.warrant:type_name -> twinsurge.relay.ProgressResponse.Warrant
+	32, // 39: twinsurge.relay.TailResponse.Report.progress:type_name -> twinsurge.relay.ProgressResponse.Progress
+	1,  // 40: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
+	3,  // 41: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
+	7,  // 42: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
+	9,  // 43: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
+	11, // 44: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
+	13, // 45: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
+	15, // 46: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
+	17, // 47: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
+	46, // 48: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	20, // 49: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
+	22, // 50: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
+	2,  // 51: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 52: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
+	8,  // 53: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	10, // 54: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	12, // 55: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
+	14, // 56: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
+	16, // 57: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
+	19, // 58: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
+	47, // 59: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	21, // 60: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
+	23, // 61: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
+	51, // [51:62] is the sub-list for method output_type
+	40, // [40:51] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_relay_relay_proto_init() }
@@ -2436,7 +2549,7 @@ func file_twinsurge_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_relay_relay_proto_rawDesc), len(file_twinsurge_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -108,7 +108,11 @@ func appendWatchLine(line []byte, m *apiv1.Multiplier) ([]byte, error) {
 		return append(line, `{"snapshot_done":true}`...), nil
 	}
 	line = strconv.AppendInt(append(line, `{"watermark_ms":"`...), m.WatermarkMs, 10)
-	return append(strconv.AppendBool(append(line, `","partial":`...), m.Partial), '}'), nil
+	line = strconv.AppendBool(append(line, `","partial":`...), m.Partial)
+	if m.UnconfirmedRegion != nil {
+		line = strconv.AppendQuote(append(line, `,"unconfirmed_region":`...), *m.UnconfirmedRegion)
+	}
+	return append(line, '}'), nil
 }
 
 // ServeMirror mounts the method that streams a mirror's updates.

@@ -54,6 +54,7 @@ func (f *Follower) Close() {
 // addToBacklog is called within atOnce.
 func (h *Hub) addToBacklog(logged *leasepb.Step, parsed *board.Step) {
 	s := pack(logged, parsed)
+	s.since = h.warrants.next()
 	h.backlog.steps = append(h.backlog.steps, s)
 	if h.backlog.bytes += s.memoryBytes(); parsed.Whole {
 		h.progress.stepped[logged.Range][parsed.Region] = time.Now()

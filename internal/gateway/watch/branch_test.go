@@ -64,13 +64,13 @@ func TestAStreamEndsIfItHasPassedAStepInAnotherHistory(t *testing.T) {
 
 				logs := new(oneReplica)
 				logs.Store(first)
-				hub := NewHub(first.Cluster, logs, 1<<20)
-				s := hub.Join(everywhere, 0, "reader")
+				hub := trustingHub(t, first.Cluster, logs, 1<<20)
+				s := hub.Join(everywhere, 0, "reader", 0)
 				defer hub.Leave(s)
 				synctest.Wait()
 				logs.Store(prevailing)
 				time.Sleep(time.Second)
-				got, err := hub.Take(s)
+				got, err := takeConfirmed(hub, s)
 				if pairing == nil && (len(got) != 1 || err != nil) || pairing != nil && !errors.Is(err, errLogTrimmed) {
 					t.Errorf("the stream got %d publications, and %v", len(got), err)
 				}

@@ -57,21 +57,26 @@ func (h *Hub) endSurges(r event.Range, claim *board.Step, overruled zone.Table) 
 	for _, q := range slices.Concat(claim.Carried, claim.Restated, claim.Published) {
 		named[q.Cell] = true
 	}
-	for z, ranges := range h.surges.cells {
+	for z, ranges := range h.epochs {
+		if _, heard := ranges[r]; !heard {
+			continue
+		}
 		epoch, replaced := h.replaces(claim, z, r, overruled)
 		if !replaced || !h.inOrder(z, r, epoch) {
 			continue
 		}
-		for cell := range ranges[r] {
+		for cell := range h.surges.cells[z][r] {
 			if !named[cell] {
-				q := Publication{Region: claim.Region, Node: claim.Node}
-				q.Cell, q.Value, q.Previous, q.Epoch, q.Watermark = cell, rule.Par, rule.Par, epoch, claim.Watermark
-				q.AsOf = claim.Commit
-				h.mark(cell, h.latest.keep(&q))
-				h.surges.note(z, r, &q.Quote)
+				h.announce(r, new(surgeEnded(cell, epoch, claim)))
 			}
 		}
 	}
+}
+
+// surgeEnded returns what streams are told of a cell that a claim doesn't name.
+func surgeEnded(cell event.Cell, epoch lease.Epoch, claim *board.Step) Publication {
+	return Publication{Region: claim.Region, Node: claim.Node,
+		Publication: board.Publication{Quote: board.Unpublished(cell), Epoch: epoch, Watermark: claim.Watermark, AsOf: claim.Commit}}
 }
 
 // replaces reports whether a claim replaces the quotes that were heard of a zone, as in board.Board.Yields, and under what epoch.

@@ -3,14 +3,22 @@ package watch
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
-	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
-	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
+
+// rowsPerTake is about how many a follower is given at once. What it has taken is sent however long that takes.
+const rowsPerTake = 4096
+
+var errOutdated = refusal.New(refusal.Unavailable, "a new owner or a cap has outdated publications that this stream has yet to give: watch again, for a new snapshot")
+
+var errWithheld = refusal.New(refusal.Unavailable, "the prices that this stream's snapshot lacked can now be given: watch again, for a new snapshot")
 
 var errOverruled = refusal.New(refusal.Unavailable, "a takeover or a recovery may have ended surges without a publication: watch again, for a new snapshot")
 
@@ -29,12 +37,14 @@ type Follower struct {
 	wake     chan struct{}
 
 	// These are guarded by the hub's lock.
-	from []feed.Position // by shard: the tail misses nothing of the area after this; zero until it has asked
-	next int             // in the backlog
-	err  error
+	from    []feed.Position // by shard: the tail misses nothing of the area after this; zero until it has asked
+	next    int             // in the backlog
+	err     error
+	waiting bool // for a warrant
 
-	positions []position // by range
-	watermark event.Millis
+	positions    []position // by range
+	watermark    event.Millis
+	pendingBytes int64
 }
 
 // position is how far a follower has come in one range.
@@ -43,6 +53,10 @@ type position struct {
 	zones   zone.Table      // the terms that have been claimed
 	vouched [2]event.Millis // see board.Step.Vouch
 	given   bool            // it has had a quote
+
+	snapshot [2]Step   // by region, from Begin until it is given
+	pending  [2][]Step // by region: the first waits for a warrant, and the rest for their turn
+	withheld [2]bool   // the snapshot lacks the region's surges
 }
 
 func newFollower(h *Hub, area *event.Area, product event.Product) *Follower {
@@ -75,47 +89,131 @@ func (f *Follower) fail(err error) {
 	signal(f.wake)
 }
 
-// Begin takes a range's snapshot, which is the steps and zones of a board.Excerpt, and returns what to send of it.
-func (f *Follower) Begin(r event.Range, excerpt []*leasepb.Step, zones zone.Table) (steps []Step, err error) {
-	f.positions[r].zones = zones
-	parsed := spareSteps.Get().(*board.Step)
-	defer spareSteps.Put(parsed)
-	for _, logged := range excerpt {
-		if err := parsed.Parse(logged); err != nil {
-			return nil, err
-		}
-		f.positions[r].commit[parsed.Region] = parsed.Commit
-		parsed.Vouch(&f.positions[r].vouched)
-		if step := f.pick(r, pack(logged, parsed)); len(step.picked) > 0 {
-			step.watermark = f.vouched(r, parsed.Region)
-			steps = append(steps, step)
+// Take returns the follower's next steps.
+func (f *Follower) Take() (steps []Step, _ error) {
+	steps, full, err := f.release()
+	if err != nil || full {
+		return steps, err
+	}
+	packed, err := f.hub.take(f)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range packed {
+		if at, region := &f.positions[s.Range], s.head.Region; f.touches[s.Range] && s.head.Commit > at.commit[region] && !at.withheld[region] {
+			at.pending[region] = append(at.pending[region], f.pick(s))
+			f.pendingBytes += s.memoryBytes()
 		}
 	}
-	return steps, nil
+	more, _, err := f.release()
+	if err == nil && f.pendingBytes > f.hub.backlog.maxBytes {
+		err = errFollowerBehind
+	}
+	return append(steps, more...), err
 }
 
-// Take returns the follower's next steps.
-func (f *Follower) Take() (steps []Step, err error) {
-	packed, err := f.hub.take(f)
-	for _, s := range packed {
-		r, region := event.Range(s.Range), s.head.Region
+// release returns the pending steps that have their warrants, and whether it has left some for the next call.
+func (f *Follower) release() (steps []Step, full bool, _ error) {
+	f.hub.mu.Lock()
+	defer f.hub.mu.Unlock()
+	f.waiting = false
+	now, rows := time.Now(), 0
+	for _, r := range f.ranges {
 		at := &f.positions[r]
-		if !f.touches[r] || s.head.Commit <= at.commit[region] {
-			continue
-		}
-		at.commit[region] = s.head.Commit
-		s.head.Vouch(&at.vouched)
-		if s.head.Claims() {
-			if at.given && f.overruled(at.zones, s) {
-				return nil, errOverruled
+		for _, region := range at.turns() {
+			if at.withheld[region] && f.hub.warrant(r, region, 1, now) != nil {
+				return nil, false, errWithheld
 			}
-			at.zones = at.zones.Merge(s.head.Claim.OwnedBy(region))
-		}
-		if step := f.pick(r, s); len(step.picked) > 0 {
-			steps = append(steps, step)
+			for queue := &at.pending[region]; len(*queue) > 0; *queue = (*queue)[1:] {
+				if rows >= rowsPerTake {
+					signal(f.wake)
+					return steps, true, f.err
+				}
+				v, step := f.judge(r, *queue, now), &(*queue)[0]
+				if v == omit {
+					return nil, false, errOutdated
+				} else if v == wait {
+					f.waiting = true
+					break
+				} else if !f.pass(at, step) {
+					return nil, false, errOverruled
+				}
+				if rows += len(step.picked); len(step.picked) > 0 {
+					steps = append(steps, *step)
+				}
+				f.pendingBytes -= step.memoryBytes()
+				*step = Step{}
+			}
 		}
 	}
-	return steps, err
+	return steps, false, f.err
+}
+
+// turns puts the region first whose pending step came first, so that a zone's last prices go before its new owner's.
+func (at *position) turns() [2]event.Region {
+	if east, west := at.pending[event.East], at.pending[event.West]; len(east) > 0 && len(west) > 0 && west[0].head.Commit < east[0].head.Commit {
+		return [...]event.Region{event.West, event.East}
+	}
+	return [...]event.Region{event.East, event.West}
+}
+
+// judge decides on the first of a region's steps, which it may give a later holder. It is called with the hub's lock held.
+func (f *Follower) judge(r event.Range, queue []Step, now time.Time) verdict {
+	s := &queue[0]
+	if len(s.picked) == 0 {
+		return give
+	}
+	w := f.hub.warrant(r, s.head.Region, s.since, now)
+	if w == nil {
+		return wait
+	}
+	if s.void = w.Until; s.head.Commit < w.Capped {
+		s.void = s.head.Commit + timing.Overloaded // its publications obeyed every cap when they were drafted, under a second before that commit
+		if s.restates || w.Now+event.Millis(age(w.asked, now).Milliseconds()) >= s.void {
+			return omit
+		}
+	}
+	if f.changedHands(s, w.Zones) || f.changedHands(s, f.positions[r].zones) {
+		return omit
+	} else if s.Term >= w.Term {
+		return give
+	} else if lease.Overridden(s.Term, w.Term) || slices.ContainsFunc(queue[1:], func(later Step) bool { return later.Term < w.Term && later.meets(s) }) {
+		return omit // the new holder has gone on from another publication
+	} else if queue[len(queue)-1].head.Commit < w.Inherited {
+		return wait
+	}
+	s.holder = reign{term: w.Term, node: w.Node}
+	return give
+}
+
+// changedHands reports whether a table has a later term for the zone of any of a step's rows.
+func (f *Follower) changedHands(s *Step, zones zone.Table) bool {
+	var last event.Cell
+	for i := 0; i < len(s.picked) && len(zones) > 0; i++ {
+		if z := s.picked[i].cell.Zone(); z != last {
+			if last = z; f.hub.outdated(zones, z, s.zoneTerm(s.picked[i])) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// pass moves a position past a step, unless that would leave a gap.
+func (f *Follower) pass(at *position, s *Step) bool {
+	at.commit[s.head.Region] = s.head.Commit
+	s.head.Vouch(&at.vouched)
+	if s.head.Claims() {
+		if at.given && f.overruled(at.zones, s.packedStep) {
+			return false
+		}
+		at.zones = at.zones.Merge(s.head.Claim.OwnedBy(s.head.Region))
+		if slices.ContainsFunc(at.pending[s.head.Region.Twin()], func(unsent Step) bool { return f.changedHands(&unsent, at.zones) }) {
+			return false
+		}
+	}
+	at.given = at.given || len(s.picked) > 0
+	return true
 }
 
 // overruled reports whether a claim may leave out quotes of the area. Only a handover, which raises a zone's term by one, restates them all.
@@ -131,8 +229,8 @@ func (f *Follower) overruled(claimed zone.Table, s *packedStep) bool {
 }
 
 // pick finds a step's rows that are for the follower. Those that a takeover has overruled are not in it: see sift.
-func (f *Follower) pick(r event.Range, s *packedStep) Step {
-	step := Step{packedStep: s, watermark: s.head.Watermark}
+func (f *Follower) pick(s *packedStep) Step {
+	step := Step{packedStep: s, watermark: s.head.Watermark, holder: reign{term: s.Term, node: s.head.Node}}
 	if s.products == 1<<f.product && f.area.ContainsAll(s.index[0].cell, s.index[len(s.index)-1].cell) {
 		step.picked = s.index
 	} else {
@@ -142,7 +240,6 @@ func (f *Follower) pick(r event.Range, s *packedStep) Step {
 			}
 		}
 	}
-	f.positions[r].given = f.positions[r].given || len(step.picked) > 0
 	return step
 }
 
@@ -162,6 +259,9 @@ func (f *Follower) Watermark(minRise event.Millis) event.Millis {
 // vouched returns the watermark of the area's cells in a range that a region prices.
 func (f *Follower) vouched(r event.Range, region event.Region) event.Millis {
 	at, home := &f.positions[r], f.hub.cluster.Home
+	if at.withheld[region] {
+		return 0
+	}
 	report, watermark := f.progress.within(r, region, at.commit[region]), event.Millis(math.MaxInt64)
 	for z := range zone.Samples(f.area, home, at.zones, report.Zones) {
 		if term := at.zones.Term(z, home(z)); term.Owner() != region {

@@ -18,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -35,7 +36,7 @@ const maxWaitingCells = 1 << 22
 // Hub shares the reading of the logs among a node's streams. It has one tail
 // for each shard, which asks for the zones that any of them watches, and none if there are no streams.
 type Hub struct {
-	// Holders and Life must be set before Follow or Reports is called.
+	// Holders and Life must be set before it is used.
 	Holders Holders
 	Life    context.Context
 
@@ -49,6 +50,7 @@ type Hub struct {
 	byZone      map[event.Cell][]*Subscriber
 	backlog     backlog
 	progress    *progress
+	warrants    warrants
 	stop        context.CancelFunc // ends the tails; nil if there are none
 	latest      *latest
 	// epochs has the highest seen for each zone and range. Within an epoch the log is in order,
@@ -59,10 +61,11 @@ type Hub struct {
 	moved  map[event.Shard]time.Time // when each tail last got further
 }
 
-// reign is a range's term, and the node that holds it.
+// reign is a range's term, the node that holds it, and the commit time of its last step.
 type reign struct {
-	term uint64
-	node string
+	term   uint64
+	node   string
+	commit event.Millis
 }
 
 // Logs reaches the replicas of this region's log shards.
@@ -77,17 +80,22 @@ type Publication struct {
 	board.Publication
 	Region event.Region
 	Node   string
+	Void   event.Millis // when a cap that it doesn't obey may be due
+
+	since round // the first whose warrants speak for it
 }
 
 // NewHub returns a hub whose slow subscribers may hold maxBytes in all.
 func NewHub(cluster *settings.Cluster, logs Logs, maxBytes int64) *Hub {
 	return &Hub{cluster: cluster, logs: logs, budget: admission.NewBudget(streamMemory, maxBytes), maxCells: maxWaitingCells,
+		warrants: warrants{byRange: make([][2]warrant, cluster.Ranges), heard: make(chan struct{}, 1)},
 		progress: newProgress(cluster), backlog: backlog{maxBytes: maxBytes / 4}, byZone: map[event.Cell][]*Subscriber{}, moved: map[event.Shard]time.Time{}}
 }
 
-// Join opens a stream of one product in an area.
-func (h *Hub) Join(area *event.Area, product event.Product, client admission.Client) *Subscriber {
-	s := &Subscriber{area: area, zones: zonesOf(area), product: product, client: client, budget: h.budget, wake: make(chan struct{}, 1), unsent: map[int]uint64{}}
+// Join opens a stream of one product in an area, of what is published from now on.
+func (h *Hub) Join(area *event.Area, product event.Product, client admission.Client, now event.Millis) *Subscriber {
+	s := &Subscriber{area: area, zones: zonesOf(area), product: product, client: client, budget: h.budget, wake: make(chan struct{}, 1), unsent: map[int]uint64{},
+		parked: map[int][2]bool{}, opened: now, openedAt: time.Now()}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.start()
@@ -229,6 +237,18 @@ func (h *Hub) Following() bool {
 	return true
 }
 
+// deaf reports whether no log has been heard from for timing.Stuck.
+func (h *Hub) deaf() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, at := range h.moved {
+		if time.Since(at) < timing.Stuck {
+			return false
+		}
+	}
+	return true
+}
+
 // atOnce runs deliveries, unless the tail that read their steps has been stopped. No subscriber takes
 // anything meanwhile, since it might be what a later step has replaced.
 func (h *Hub) atOnce(life context.Context, deliveries func()) {
@@ -242,9 +262,11 @@ func (h *Hub) atOnce(life context.Context, deliveries func()) {
 
 // deliver passes a step on to the subscribers. It is called within atOnce.
 func (h *Hub) deliver(r event.Range, step *board.Step) {
-	if h.reigns[step.Region][r].term != step.Term {
-		h.reigns[step.Region][r] = reign{step.Term, strings.Clone(step.Node)} // or it would keep its whole step
+	last := h.reigns[step.Region][r]
+	if last.commit = step.Commit; last.term != step.Term {
+		last.term, last.node = step.Term, strings.Clone(step.Node) // or it would keep its whole step
 	}
+	h.reigns[step.Region][r] = last
 	for _, list := range [][]board.Dated{step.Restated, step.Published} {
 		for i := 0; i < len(list) && len(h.subscribers) > 0; i++ {
 			zone := list[i].Cell.Zone()
@@ -252,14 +274,26 @@ func (h *Hub) deliver(r event.Range, step *board.Step) {
 				continue
 			}
 			if q := publicationOf(step, &list[i]); h.inOrder(zone, r, q.Epoch) {
-				h.mark(q.Cell, h.latest.keep(&q))
-				h.surges.note(zone, r, &q.Quote)
+				h.announce(r, &q)
 			}
 		}
 	}
 	if len(h.latest.slots) > h.maxCells {
 		h.makeRoom()
 	}
+}
+
+// announce makes a publication its cell's latest. It takes the turn of one that still waits for
+// a warrant, or a cell that publishes faster than those come would never be sent.
+func (h *Hub) announce(r event.Range, q *Publication) {
+	q.since = h.warrants.next()
+	if slot, known := h.latest.slots[q.Cell]; known {
+		if old := h.latest.word(slot); old.epoch == q.Epoch && old.since > h.warrants.byRange[r][q.Region].round {
+			q.since = old.since
+		}
+	}
+	h.mark(q.Cell, h.latest.keep(q))
+	h.surges.note(q.Cell.Zone(), r, &q.Quote)
 }
 
 func publicationOf(step *board.Step, q *board.Dated) Publication {
@@ -279,13 +313,8 @@ func (h *Hub) makeRoom() {
 		if len(h.latest.slots)+behind[s] > h.maxCells/2 {
 			s.close(errFellBehind)
 		}
-		var waiting []Publication
-		for len(s.queue) > 0 {
-			some, _ := s.take(full)
-			waiting = append(waiting, some...)
-		}
-		for i := range waiting {
-			s.mark(h.latest.keep(&waiting[i]))
+		for slot := range s.forget() {
+			s.mark(h.latest.keep(new(full.at(slot))))
 		}
 	}
 }
@@ -298,12 +327,35 @@ func (h *Hub) inOrder(zone event.Cell, r event.Range, epoch lease.Epoch) bool {
 	return epoch == h.epochs[zone][r]
 }
 
+// judge decides on a cell's newest publication, which it may give a later epoch.
+func (h *Hub) judge(s *Subscriber, q *Publication, now time.Time) verdict {
+	r := h.cluster.RangeOf(q.Cell)
+	if heard := h.epochs[q.Cell.Zone()][r]; q.Value == rule.Par && heard > q.Epoch && !heard.Succeeds(q.Epoch) {
+		owner := heard.ZoneTerm().Owner() // its claim doesn't name the cell, and the stream has yet to hear that the surge is over
+		claimant := h.reigns[owner][r]
+		*q = surgeEnded(q.Cell, heard, &board.Step{Region: owner, Node: claimant.node, Commit: claimant.commit, Watermark: q.Watermark})
+	}
+	w, last := h.warrant(r, q.Region, max(q.since, 1), now), h.reigns[q.Region][r]
+	if w == nil || last.commit < max(w.Inherited, w.Capped, w.Commit-timing.Partial) { // a backlog belongs in the history
+		return wait
+	}
+	q.inherit(last.term, last.node)
+	q.inherit(w.Term, w.Node)
+	switch term := q.Epoch.ZoneTerm(); {
+	case q.AsOf < min(s.opened, w.Now-event.Millis(w.answered.Sub(s.openedAt).Milliseconds())): // one wrong clock loses no publication
+		return omit
+	case q.Epoch < lease.EpochOf(term, w.Term) || h.outdated(w.Zones, q.Cell, term):
+		return wait
+	}
+	q.Void = w.Until
+	return give
+}
+
 // inherit gives a cell's newest publication the epoch of a later holder that has gone on from it, as a read does.
 // To skip it would leave the stream with an older price for good.
-func (h *Hub) inherit(q *Publication) {
-	now := h.reigns[q.Region][h.cluster.RangeOf(q.Cell)]
-	if epoch := lease.EpochOf(q.Epoch.ZoneTerm(), now.term); epoch.Succeeds(q.Epoch) {
-		q.Epoch, q.Node = epoch, now.node
+func (q *Publication) inherit(term uint64, node string) {
+	if epoch := lease.EpochOf(q.Epoch.ZoneTerm(), term); epoch.Succeeds(q.Epoch) {
+		q.Epoch, q.Node = epoch, node
 	}
 }
 
@@ -323,10 +375,9 @@ func (h *Hub) Take(s *Subscriber) ([]Publication, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s.unheard = nil // it has stopped waiting for a shard that is out of reach
-	quotes, err := s.take(h.latest)
-	for i := range quotes {
-		h.inherit(&quotes[i])
-	}
+	s.unpark(h.warrants.news)
+	now := time.Now()
+	quotes, err := s.take(h.latest, func(q *Publication) verdict { return h.judge(s, q, now) })
 	if len(h.latest.slots) > 0 && h.budget.Used() == 0 {
 		h.latest = newLatest()
 	}

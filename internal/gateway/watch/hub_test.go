@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/uber/h3-go/v4"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 var everywhere = event.NewArea(nil, 9)
@@ -36,7 +38,7 @@ func TestTheStreamThatIsFurthestBehindIsEnded(t *testing.T) {
 		t.Errorf("got %v and %v", slow.err, other.err)
 	}
 	slow.mark(10 * cellsPerPage)
-	if _, err := slow.take(nil); !errors.Is(err, errFellBehind) || budget.Used() != bytesPerPage {
+	if _, err := slow.take(nil, nil); !errors.Is(err, errFellBehind) || budget.Used() != bytesPerPage {
 		t.Errorf("got %v, with %d bytes held", err, budget.Used())
 	}
 }
@@ -44,13 +46,13 @@ func TestTheStreamThatIsFurthestBehindIsEnded(t *testing.T) {
 // Slots are freed only when nobody waits, so one stream that is always behind keeps every cell that has published.
 func TestAStreamThatFillsTheHubIsEndedAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		hub := NewHub(new(settings.Default()), silentLogs{}, 1<<20)
+		hub := trustingHub(t, new(settings.Default()), silentLogs{}, 1<<20)
 		var cells []event.Cell
 		for _, c := range h3.Cell(event.Cell(0x892a100d2c3ffff).Zone()).Children(9)[:1200] {
 			cells = append(cells, event.Cell(c))
 		}
 		hub.maxCells = 1000
-		slow, prompt := hub.Join(everywhere, 0, "slow"), hub.Join(everywhere, 0, "prompt")
+		slow, prompt := hub.Join(everywhere, 0, "slow", 0), hub.Join(everywhere, 0, "prompt", 0)
 		defer hub.Leave(slow)
 		defer hub.Leave(prompt)
 		for some := range slices.Chunk(cells, 100) {
@@ -61,12 +63,13 @@ func TestAStreamThatFillsTheHubIsEndedAlone(t *testing.T) {
 				step.Published = append(step.Published, q)
 			}
 			hub.atOnce(t.Context(), func() { hub.deliver(0, step) })
-			got, err := hub.Take(prompt)
+			time.Sleep(timing.Heartbeat)
+			got, err := takeConfirmed(hub, prompt)
 			if err != nil || !slices.EqualFunc(got, some, func(q Publication, cell event.Cell) bool { return q.Cell == cell }) {
 				t.Fatalf("the prompt stream got %d cells: %v", len(got), err)
 			}
 		}
-		if _, err := hub.Take(slow); !errors.Is(err, errFellBehind) {
+		if _, err := takeConfirmed(hub, slow); !errors.Is(err, errFellBehind) {
 			t.Errorf("the slow stream got %v", err)
 		}
 	})

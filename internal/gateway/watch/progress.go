@@ -27,6 +27,8 @@ const (
 type Holders interface {
 	// Progress passes note the reports that come before ctx ends.
 	Progress(ctx context.Context, region event.Region, ranges []event.Range, note func(event.Range, board.Progress))
+	// Warrants does likewise, with warrants that the holders' logs have confirmed since the call began.
+	Warrants(ctx context.Context, region event.Region, ranges []event.Range, note func(event.Range, board.Warrant))
 	// HasLog reports whether this node is to have a replica of a log.
 	HasLog(event.Shard) bool
 }

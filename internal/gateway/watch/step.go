@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 )
 
@@ -17,6 +18,8 @@ import (
 type packedStep struct {
 	*leasepb.Step            // as the log has it
 	head          board.Step // without its quotes
+	restates      bool       // it has earlier steps' publications
+	since         round      // the first whose warrants speak for it
 
 	date     event.Millis // the latest of the rows, from which they count back
 	products uint64       // a bit for each that has a row
@@ -33,7 +36,7 @@ type row struct {
 var spareRows = sync.Pool{New: func() any { return new([]byte) }}
 
 func pack(logged *leasepb.Step, parsed *board.Step) *packedStep {
-	s := &packedStep{Step: logged, date: parsed.Date(),
+	s := &packedStep{Step: logged, restates: len(parsed.Restated) > 0, date: parsed.Date(),
 		head:  board.Step{Region: parsed.Region, Node: parsed.Node, Commit: parsed.Commit, Watermark: parsed.Watermark, Whole: parsed.Whole, Claim: parsed.Claim, Afresh: parsed.Afresh},
 		index: make([]row, 0, len(parsed.Restated)+len(parsed.Published))}
 	for i := range parsed.Restated {
@@ -59,6 +62,12 @@ func pack(logged *leasepb.Step, parsed *board.Step) *packedStep {
 	return s
 }
 
+func (s *packedStep) zoneTerm(r row) zone.Term {
+	_, cellBytes := binary.Uvarint(s.rows[r.start:])
+	term, _ := binary.Uvarint(s.rows[int(r.start)+cellBytes:])
+	return zone.Term(term)
+}
+
 func compareRow(r row, cell event.Cell) int { return cmp.Compare(r.cell, cell) }
 
 func (s *packedStep) memoryBytes() int64 {
@@ -71,6 +80,16 @@ type Step struct {
 	*packedStep
 	picked    []row
 	watermark event.Millis
+	holder    reign // under whom it is given, who may have inherited it
+	void      event.Millis
+}
+
+// meets reports whether two steps have a cell in common.
+func (s Step) meets(other *Step) bool {
+	return slices.ContainsFunc(s.picked, func(r row) bool {
+		_, found := slices.BinarySearchFunc(other.picked, r.cell, compareRow)
+		return found
+	})
 }
 
 // Packed returns the step as mirrors read it.
@@ -82,8 +101,8 @@ func (s Step) Packed() *apiv1.MirrorUpdate_Step {
 			rows = append(rows, s.rows[row.start:row.end]...)
 		}
 	}
-	return &apiv1.MirrorUpdate_Step{OwnerRegion: event.Region(s.Region).String(), OwnerNode: s.head.Node, RangeTerm: uint32(s.Term),
-		WatermarkMs: int64(s.watermark), DateMs: int64(s.date), Rows: rows}
+	return &apiv1.MirrorUpdate_Step{OwnerRegion: event.Region(s.Region).String(), OwnerNode: s.holder.node, RangeTerm: uint32(s.holder.term),
+		WatermarkMs: int64(s.watermark), DateMs: int64(s.date), Rows: rows, VoidMs: int64(s.void)}
 }
 
 // spareSteps keeps the memory of parsed steps, so that no stream holds on to that of its largest.
@@ -101,10 +120,14 @@ func (s Step) Publications(yield func(Publication) bool) {
 	if err := parsed.Parse(s.Step); err != nil {
 		panic("watch: a step that was packed can't be parsed")
 	}
-	parsed.Watermark = s.watermark
+	parsed.Watermark, parsed.Term, parsed.Node = s.watermark, s.holder.term, s.holder.node
 	for _, list := range [...][]board.Dated{parsed.Restated, parsed.Published} {
 		for i := range list {
-			if _, picked := slices.BinarySearchFunc(s.picked, list[i].Cell, compareRow); picked && !yield(publicationOf(parsed, &list[i])) {
+			if _, picked := slices.BinarySearchFunc(s.picked, list[i].Cell, compareRow); !picked {
+				continue
+			}
+			p := publicationOf(parsed, &list[i])
+			if p.Void = s.void; !yield(p) {
 				return
 			}
 		}

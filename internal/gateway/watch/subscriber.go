@@ -1,8 +1,12 @@
 package watch
 
 import (
+	"iter"
+	"maps"
 	"math/bits"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -40,6 +44,7 @@ type lastWord struct {
 	watermark event.Millis
 	asOf      event.Millis
 	publisher int
+	since     round
 }
 
 type publisher struct {
@@ -60,7 +65,7 @@ func (l *latest) keep(q *Publication) (slot int) {
 		}
 		l.slots[q.Cell] = slot
 	}
-	l.pages[slot/cellsPerPage][slot%cellsPerPage] = lastWord{q.Quote, q.Epoch, q.Watermark, q.AsOf, l.number(publisher{q.Region, q.Node})}
+	*l.word(slot) = lastWord{q.Quote, q.Epoch, q.Watermark, q.AsOf, l.number(publisher{q.Region, q.Node}), q.since}
 	if delete(l.receipts, slot); q.Receipt != "" {
 		l.receipts[slot] = rule.Receipt(strings.Clone(string(q.Receipt))) // or it would keep its whole step
 	}
@@ -76,11 +81,13 @@ func (l *latest) number(p publisher) int {
 	return n
 }
 
+func (l *latest) word(slot int) *lastWord { return &l.pages[slot/cellsPerPage][slot%cellsPerPage] }
+
 func (l *latest) at(slot int) Publication {
-	word := &l.pages[slot/cellsPerPage][slot%cellsPerPage]
+	word := l.word(slot)
 	from := l.publishers[word.publisher]
 	return Publication{Publication: board.Publication{Quote: word.Quote, Epoch: word.epoch, Watermark: word.watermark, AsOf: word.asOf, Receipt: l.receipts[slot]},
-		Region: from.region, Node: from.node}
+		Region: from.region, Node: from.node, since: word.since}
 }
 
 // Subscriber is one stream's place in a hub, and is guarded by the hub's lock.
@@ -97,8 +104,14 @@ type Subscriber struct {
 	wake    chan struct{}
 
 	unsent map[int]uint64 // by page
-	queue  []int          // those pages, the longest waiting first
+	queue  []int          // those pages, the longest waiting first, but for the parked
 	err    error
+
+	parked map[int][2]bool // by page, the regions whose warrants its cells wait for
+	news   [2]uint64       // see warrants; as of the last take
+
+	openedAt time.Time
+	opened   event.Millis // the same, by the node's clock
 
 	// unheard has the shards whose tails have yet to ask for its zone. Until they all have, it is not woken.
 	unheard map[event.Shard]bool
@@ -113,11 +126,12 @@ func (s *Subscriber) mark(slot int) {
 		return
 	}
 	page := slot / cellsPerPage
-	if s.unsent[page] == 0 {
-		if s.budget.Take(s.client, bytesPerPage) != nil {
-			s.close(errFellBehind)
-			return
-		}
+	if s.unsent[page] == 0 && s.budget.Take(s.client, bytesPerPage) != nil {
+		s.close(errFellBehind)
+		return
+	}
+	if _, parked := s.parked[page]; parked || s.unsent[page] == 0 {
+		delete(s.parked, page)
 		s.queue = append(s.queue, page)
 		s.rouse()
 	}
@@ -138,27 +152,83 @@ func (s *Subscriber) rouse() {
 	}
 }
 
-// take returns the next few cells' values, and wakes again if more are waiting.
-func (s *Subscriber) take(from *latest) (quotes []Publication, err error) {
+// unpark queues the pages that wait for a region of which there is news.
+func (s *Subscriber) unpark(news [2]uint64) {
+	if news == s.news {
+		return
+	}
+	from := len(s.queue)
+	for page, awaits := range s.parked {
+		if awaits[0] && news[0] != s.news[0] || awaits[1] && news[1] != s.news[1] {
+			delete(s.parked, page)
+			s.queue = append(s.queue, page)
+		}
+	}
+	slices.Sort(s.queue[from:])
+	s.news = news
+}
+
+// verdict is what becomes of a publication that is due to be sent.
+type verdict int
+
+const (
+	give verdict = iota
+	wait         // for a warrant, or for what replaces it
+	omit
+)
+
+// take returns the next few cells' values, and wakes again if more are due.
+func (s *Subscriber) take(from *latest, judge func(*Publication) verdict) (quotes []Publication, err error) {
 	for ; len(s.queue) > 0 && len(quotes) < quotesPerTake; s.queue = s.queue[1:] {
 		page := s.queue[0]
+		var waiting uint64
+		var awaits [2]bool
 		for rest := s.unsent[page]; rest != 0; rest &= rest - 1 {
 			quotes = append(quotes, from.at(page*cellsPerPage+bits.TrailingZeros64(rest)))
+			q := &quotes[len(quotes)-1]
+			v := judge(q)
+			if v == wait {
+				waiting |= rest & -rest
+				awaits[q.Region] = true
+			}
+			if v != give {
+				quotes = quotes[:len(quotes)-1]
+			}
+		}
+		if waiting != 0 {
+			s.unsent[page], s.parked[page] = waiting, awaits
+			continue
 		}
 		delete(s.unsent, page)
 		s.budget.Give(s.client, bytesPerPage)
 	}
 	if len(s.queue) > 0 {
 		signal(s.wake)
-	} else if len(quotes) > 0 {
-		s.unsent, s.queue = map[int]uint64{}, nil // neither shrinks by itself
+	} else if len(quotes) > 0 && len(s.unsent) == 0 {
+		s.unsent, s.queue, s.parked = map[int]uint64{}, nil, map[int][2]bool{} // none shrinks by itself
 	}
 	return quotes, s.err
 }
 
-// close frees the subscriber's share of the budget, and makes take return err.
+// forget frees the subscriber's share of the budget, and returns the slots that it had yet to be sent.
+func (s *Subscriber) forget() (unsent iter.Seq[int]) {
+	pages, order := s.unsent, slices.AppendSeq(s.queue, maps.Keys(s.parked))
+	s.budget.Give(s.client, len(pages)*bytesPerPage)
+	s.unsent, s.queue, s.parked = map[int]uint64{}, nil, map[int][2]bool{}
+	return func(yield func(int) bool) {
+		for _, page := range order {
+			for rest := pages[page]; rest != 0; rest &= rest - 1 {
+				if !yield(page*cellsPerPage + bits.TrailingZeros64(rest)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// close makes take return err.
 func (s *Subscriber) close(err error) {
-	s.budget.Give(s.client, len(s.queue)*bytesPerPage)
-	s.unsent, s.queue, s.err = nil, nil, err
+	s.forget()
+	s.err = err
 	signal(s.wake)
 }

@@ -24,7 +24,11 @@ const (
 	maxTailBytes = 1 << 20
 	// maxHeld bounds the answers that are held back while a tail catches up, and so the wait for a log whose time is slow.
 	maxHeld = 16
+	// triesOfReplicas is how many polls it takes to have asked each of a log's.
+	triesOfReplicas = 5
 )
+
+var errDeaf = refusal.New(refusal.Unavailable, "this node can't follow its region's logs: watch at another")
 
 var errLogTrimmed = refusal.New(refusal.Unavailable, "this stream has missed publications that the log no longer holds: watch again")
 
@@ -38,6 +42,7 @@ type tail struct {
 	after   event.Millis
 	branch  *relaypb.Branch // of the entry at after
 	movedAt time.Time       // when after last did
+	failed  int             // polls since then
 	// seen has the commit time of each range's last step from each region. After an override the twin's may come twice.
 	seen map[event.Range][2]event.Millis
 	step board.Step // for its memory
@@ -84,6 +89,9 @@ func (t *tail) poll(life context.Context) (more bool) {
 		if through == 0 || time.Since(t.movedAt) > timing.Silence/2 { // a log closes time far more often than that
 			t.attempt++
 		}
+		if t.failed++; t.failed > triesOfReplicas && time.Since(t.movedAt) > timing.Stuck && t.deaf() {
+			t.dismiss(life, errDeaf)
+		}
 		return false
 	}
 	if res.Trimmed {
@@ -94,7 +102,7 @@ func (t *tail) poll(life context.Context) (more bool) {
 	}
 	from := PositionOn(res.Branch, cmp.Or(t.after, through))
 	t.branch = res.Branch
-	t.after, t.movedAt = through, time.Now()
+	t.after, t.movedAt, t.failed = through, time.Now(), 0
 	if t.held = append(t.held, res); !t.catchingUp() {
 		for _, held := range t.held {
 			for _, step := range held.Steps {

@@ -25,8 +25,8 @@ func TestANodeThatWakesCatchesUpBeforeItStreams(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, logs := settings.Default(), make(scriptedLogs)
 		cluster.Shards, cluster.Ranges = 1, 1
-		hub := NewHub(&cluster, logs, 1<<20)
-		s := hub.Join(everywhere, 0, "reader")
+		hub := trustingHub(t, &cluster, logs, 1<<20)
+		s := hub.Join(everywhere, 0, "reader", 0)
 		defer close(logs)
 		defer hub.Leave(s)
 		answer := func(through int64, term uint64) []Publication {
@@ -35,7 +35,7 @@ func TestANodeThatWakesCatchesUpBeforeItStreams(t *testing.T) {
 			step := board.Step{Published: []board.Dated{q}}
 			logs <- &relaypb.TailResponse{Head: through, Through: through, Steps: []*leasepb.Step{{Term: term, CommitMs: through, Body: step.Body()}}}
 			synctest.Wait()
-			got, _ := hub.Take(s)
+			got, _ := takeConfirmed(hub, s)
 			return got
 		}
 		if got := answer(1000, 1); len(got) != 1 {
@@ -94,8 +94,8 @@ func TestAStreamLearnsOfANewHolderFromItsStepsInAnyZone(t *testing.T) {
 		const watched, elsewhere event.Cell = 0x892a100d2c3ffff, 0x892c100d2c3ffff
 		cluster, logs := settings.Default(), make(scriptedLogs)
 		cluster.Shards, cluster.Ranges = 1, 1
-		hub := NewHub(&cluster, logs, 1<<20)
-		s := hub.Join(event.NewArea([]event.Cell{watched.Zone()}, 9), 0, "reader")
+		hub := trustingHub(t, &cluster, logs, 1<<20)
+		s := hub.Join(event.NewArea([]event.Cell{watched.Zone()}, 9), 0, "reader", 0)
 		defer close(logs)
 		defer hub.Leave(s)
 		var log stepsLog
@@ -110,7 +110,7 @@ func TestAStreamLearnsOfANewHolderFromItsStepsInAnyZone(t *testing.T) {
 		publish(event.West, "the twin's", 3, elsewhere)
 		logs <- Answer(log, &cluster, &relaypb.TailRequest{After: 1, Zones: []uint64{uint64(watched.Zone())}})
 		synctest.Wait()
-		if got, _ := hub.Take(s); len(got) != 1 || got[0].Epoch != lease.EpochOf(1, 2) || got[0].Node != "new" {
+		if got, _ := takeConfirmed(hub, s); len(got) != 1 || got[0].Epoch != lease.EpochOf(1, 2) || got[0].Node != "new" {
 			t.Errorf("the stream got %+v", got)
 		}
 	})
@@ -120,8 +120,8 @@ func TestAStreamGivesNoPublicationBeforeItsDate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, logs := settings.Default(), make(scriptedLogs)
 		cluster.Shards, cluster.Ranges = 1, 1
-		hub := NewHub(&cluster, logs, 1<<20)
-		s := hub.Join(everywhere, 0, "reader")
+		hub := trustingHub(t, &cluster, logs, 1<<20)
+		s := hub.Join(everywhere, 0, "reader", 0)
 		defer hub.Leave(s)
 		q := board.Dated{ZoneTerm: 1}
 		q.Cell, q.Published = 0x892a100d2c3ffff, 1000
@@ -129,11 +129,11 @@ func TestAStreamGivesNoPublicationBeforeItsDate(t *testing.T) {
 		logs <- &relaypb.TailResponse{Head: 1010, Through: 1010, Steps: []*leasepb.Step{{CommitMs: 1010, Body: board.DateAfter(step.Body(), 1010)}}}
 		close(logs) // the log falls silent
 		time.Sleep(239 * time.Millisecond)
-		if got, _ := hub.Take(s); len(got) != 0 {
+		if got, _ := takeConfirmed(hub, s); len(got) != 0 {
 			t.Errorf("at 1249 the stream got %+v", got)
 		}
 		time.Sleep(100 * time.Millisecond)
-		if got, _ := hub.Take(s); len(got) != 1 || got[0].Published != 1250 || got[0].AsOf != 1250 {
+		if got, _ := takeConfirmed(hub, s); len(got) != 1 || got[0].Published != 1250 || got[0].AsOf != 1250 {
 			t.Errorf("at 1349 the stream got %+v", got)
 		}
 	})

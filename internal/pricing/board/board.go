@@ -53,6 +53,8 @@ type last struct {
 	commit event.Millis
 	term   uint64
 	node   string
+	// inherited is the commit time of the last step under an earlier term. It is not saved, as no term outlives a load.
+	inherited event.Millis
 }
 
 // New returns a Board on which no cell has published.
@@ -102,12 +104,20 @@ func (b *Board) Term(r event.Region) uint64 { return b.last[r].term }
 // Commit returns the commit time of a region's last step.
 func (b *Board) Commit(r event.Region) event.Millis { return b.last[r].commit }
 
+// Inherited returns the commit time of a region's last step before a term, which must be the latest.
+func (b *Board) Inherited(r event.Region, term uint64) event.Millis {
+	if b.last[r].term == term {
+		return b.last[r].inherited
+	}
+	return b.last[r].commit
+}
+
 // Has reports whether a region's steps have been applied up to a commit time.
 func (b *Board) Has(r event.Region, commit event.Millis) bool { return commit <= b.last[r].commit }
 
 // Apply takes a committed step that the Board doesn't have. Each region's must come in their own order.
 func (b *Board) Apply(s *Step) {
-	b.last[s.Region] = last{s.Commit, s.Term, s.Node}
+	b.last[s.Region] = last{s.Commit, s.Term, s.Node, b.Inherited(s.Region, s.Term)}
 	s.Vouch(&b.vouched)
 	if s.Claims() || len(s.Carried) > 0 {
 		b.edition++

@@ -49,7 +49,7 @@ func (b *Board) Restore(saved []byte) error {
 	}
 	b.zones, b.floor = lease.DecodeZones(pb.Zones), pb.VersionFloor
 	for r, l := range pb.Last {
-		b.last[r], b.Kept[r] = last{event.Millis(l.CommitMs), l.Term, l.Node}, convert[event.Millis](l.KeptMs)
+		b.last[r], b.Kept[r] = last{commit: event.Millis(l.CommitMs), term: l.Term, node: l.Node}, convert[event.Millis](l.KeptMs)
 	}
 	clear(b.overruled)
 	b.reserve(min(int(pb.QuoteCount), len(saved)))

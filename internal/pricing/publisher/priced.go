@@ -50,6 +50,8 @@ type holding struct {
 	drafted  look // the first that was made into the step in flight
 	declared bool // it has proposed a feed.Complete since the rings last aged
 
+	obeyed []obeyed // the oldest first
+
 	summarized  uint64 // the policy of its last summary
 	summaryAged bool   // the rings have aged since
 	// resuming is set for a range's first step after version 1, which stored no prices. They
@@ -139,7 +141,8 @@ func (r *priced) Apply(step *leasepb.Step) {
 			}
 		}
 		if r.checkedAt = parsed.Watermark; step.Term == r.term {
-			r.applied, r.checked = step.Seq, r.drafted
+			r.applied = step.Seq
+			r.noteChecked(r.drafted)
 			r.noteSummary(step.Summary)
 		}
 	}

@@ -68,7 +68,8 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	s.Whole = forgotten == nil && latestZones(r, tenure).Above(r.Zones()) == nil
 	summary := r.summary(id, p.now()-locked.Watermark())
 	if len(s.Published)+len(s.Reaffirmed)+len(p.notices)+len(summary) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil && !r.resuming {
-		r.checked, r.checkedAt = looked, s.Watermark
+		r.checkedAt = s.Watermark
+		r.noteChecked(looked)
 		return
 	}
 	if latest := min(locked.Watermark(), books.through, sure); latest > s.Watermark && !s.Claims() {

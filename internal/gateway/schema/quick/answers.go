@@ -65,7 +65,7 @@ func isPlain(m *apiv1.Multiplier) bool {
 		}
 	}
 	return needsNoExponent(m.Multiplier) && needsNoExponent(m.Previous) &&
-		needsNoEscape(m.Cell) && needsNoEscape(m.OwnerRegion) && needsNoEscape(m.OwnerNode) && needsNoEscape(m.Cap) && needsNoEscape(m.Product)
+		needsNoEscape(m.Cell) && needsNoEscape(m.OwnerRegion) && needsNoEscape(m.OwnerNode) && needsNoEscape(m.Cap) && needsNoEscape(m.Product) && needsNoEscape(m.GetUnconfirmedRegion())
 }
 
 func allPlain(list []*apiv1.Multiplier, refused []*apiv1.Refused) bool {
@@ -129,6 +129,12 @@ func appendMultiplierJSON(b []byte, m *apiv1.Multiplier) []byte {
 	}
 	if m.Gap != nil {
 		b = appendGapJSON(append(b, `,"gap":`...), m.Gap)
+	}
+	if m.VoidMs != nil {
+		b = append(strconv.AppendInt(append(b, `,"void_ms":"`...), *m.VoidMs, 10), '"')
+	}
+	if m.UnconfirmedRegion != nil {
+		b = append(append(append(b, `,"unconfirmed_region":"`...), *m.UnconfirmedRegion...), '"')
 	}
 	return append(b, '}')
 }

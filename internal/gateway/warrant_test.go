@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+)
+
+// heard is what a stream has given.
+type heard struct {
+	prices      []*apiv1.Multiplier
+	unconfirmed string
+	ended       bool
+}
+
+// listen opens a stream of testCell's zone, and returns a function that waits for some seconds and takes what has come.
+func (n *node) listen(ctx context.Context, t *testing.T, query string) func() heard {
+	req, _ := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/v1/multipliers:watch?zone="+testCell.Zone().String()+query, nil)
+	res, err := n.world.browser.Do(req)
+	if err != nil || res.StatusCode != http.StatusOK {
+		t.Fatal(res, err)
+	}
+	var h heard
+	go func() {
+		for lines := bufio.NewScanner(res.Body); lines.Scan(); {
+			if m := new(apiv1.Multiplier); protojson.Unmarshal(lines.Bytes(), m) == nil && m.Cell != "" {
+				n.world.set(func() { h.prices = append(h.prices, m) })
+			} else {
+				n.world.set(func() { h.unconfirmed = m.GetUnconfirmedRegion() })
+			}
+		}
+		n.world.set(func() { h.ended = true })
+	}()
+	return func() (since heard) {
+		time.Sleep(8 * time.Second)
+		synctest.Wait()
+		n.world.set(func() { since, h.prices = h, nil })
+		return since
+	}
+}
+
+// Two publications reach the west's log, and their owner says what has happened since.
+func TestAStreamGivesOnlyWhatTheOwnerConfirms(t *testing.T) {
+	for name, test := range map[string]struct {
+		since    func(w *board.Warrant, last event.Millis)
+		epoch    lease.Epoch // of the one that a plain stream gives, if any
+		followed int         // by a stream with a snapshot, which otherwise ends
+	}{
+		"nothing":      {func(*board.Warrant, event.Millis) {}, lease.EpochOf(1, 1), 2},
+		"a new holder": {func(w *board.Warrant, last event.Millis) { w.Term, w.Inherited = 2, last }, lease.EpochOf(1, 2), 0},
+		"a takeover":   {func(w *board.Warrant, _ event.Millis) { w.Zones = zone.Table{testCell.Zone(): 100} }, 0, 0},
+		"a cap":        {func(w *board.Warrant, last event.Millis) { w.Capped, w.Now = last+1, last+5000 }, 0, 0},
+		"a backlog":    {func(w *board.Warrant, last event.Millis) { w.Commit = last + 5000 }, 0, 2},
+		"its opening":  {func(w *board.Warrant, _ event.Millis) { w.Now, w.Until = testNow+60_000, testNow+61_000 }, 0, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMadeUpTime(t, func(t *testing.T) {
+				w, a := newAreaWorld(t)
+				first, second := w.eastsPublication(testCell, 1, 20), w.eastsPublication(testCell, 2, 21)
+				plain, follower := w.nodes[1][0].listen(t.Context(), t, ""), w.nodes[1][0].listen(t.Context(), t, "&snapshot=true")
+				synctest.Wait()
+				w.nodes[0][1].publish(first, second)
+				w.set(func() {
+					last := event.Millis(w.steps[1].CommitMs)
+					a.amend = func(given *board.Warrant) { test.since(given, last) }
+				})
+				got := plain()
+				if got.ended || len(got.prices) != int(min(test.epoch, 1)) {
+					t.Fatalf("the plain stream: %+v", got)
+				}
+				for _, m := range got.prices {
+					if lease.Epoch(m.Epoch) != test.epoch || m.Version != 2 || m.GetVoidMs() != int64(testNow+1000) {
+						t.Errorf("the plain stream gave %v", m)
+					}
+				}
+				if got := follower(); len(got.prices) != test.followed || got.ended != (test.followed == 0) {
+					t.Errorf("the stream with a snapshot: %+v", got)
+				}
+			})
+		})
+	}
+}
+
+func TestAStreamWithASnapshotOutlastsAHandoverOfItsLastStep(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w, a := newAreaWorld(t)
+		price := w.eastsPublication(testCell, 1, 20)
+		follower := w.nodes[1][0].listen(t.Context(), t, "&snapshot=true")
+		synctest.Wait()
+		w.nodes[0][1].publish(price)
+		w.set(func() {
+			a.amend = func(given *board.Warrant) { given.Term, given.Inherited = 2, event.Millis(w.steps[0].CommitMs) }
+		})
+		if got := follower(); got.ended || len(got.prices) != 1 || lease.Epoch(got.prices[0].Epoch) != lease.EpochOf(1, 2) {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestInACutAStreamGivesNoPriceOfTheTwinsAndSaysSo(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w, _ := newAreaWorld(t)
+		price := w.eastsPublication(testCell, 1, 20)
+		plain := w.nodes[1][0].listen(t.Context(), t, "&notices=true")
+		w.cut.Store(true)
+		w.nodes[0][1].publish(price)
+		follower := w.nodes[1][0].listen(t.Context(), t, "&snapshot=true")
+		for _, got := range []heard{plain(), follower()} {
+			if len(got.prices) > 0 || got.unconfirmed != "east" || got.ended {
+				t.Errorf("in the cut: %+v", got)
+			}
+		}
+		w.cut.Store(false)
+		if got := plain(); len(got.prices) != 1 || !follower().ended {
+			t.Errorf("after the heal the plain stream has %+v, and the other must end", got)
+		}
+	})
+}
+
+func TestTheStreamsOfANodeThatHearsNoLogEnd(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		plain := w.nodes[0][0].withoutLogs().listen(t.Context(), t, "")
+		w.nodes[0][1].frozen.Store(true)
+		w.nodes[0][2].frozen.Store(true)
+		if !plain().ended {
+			t.Error("it is still open")
+		}
+	})
+}

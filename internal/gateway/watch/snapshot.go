@@ -1,0 +1,78 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
+)
+
+// Begin takes a range's snapshot, which is the steps and zones of a board.Excerpt, in place of any that was not given.
+func (f *Follower) Begin(r event.Range, excerpt []*leasepb.Step, zones zone.Table) error {
+	at := position{zones: zones}
+	parsed := spareSteps.Get().(*board.Step)
+	defer spareSteps.Put(parsed)
+	f.hub.mu.Lock()
+	since := f.hub.warrants.next()
+	f.hub.mu.Unlock()
+	for _, logged := range excerpt {
+		if err := parsed.Parse(logged); err != nil {
+			return err
+		}
+		at.commit[parsed.Region] = parsed.Commit
+		parsed.Vouch(&at.vouched)
+		at.snapshot[parsed.Region] = f.pick(pack(logged, parsed))
+		at.snapshot[parsed.Region].since = since
+	}
+	f.positions[r] = at
+	return nil
+}
+
+// Standing is that of a range's snapshot.
+type Standing int
+
+const (
+	// Given ones are the caller's to send.
+	Given Standing = iota
+	// Unconfirmed ones lack a warrant. The follower is woken when one may have come.
+	Unconfirmed
+	// Outdated ones must be taken again.
+	Outdated
+)
+
+// Snapshot returns what to send of a range's. A region that is given up has its surges withheld, unless it has confirmed them.
+func (f *Follower) Snapshot(r event.Range, givenUp [2]bool) (steps []Step, standing Standing) {
+	at, lacking := &f.positions[r], [2]bool{}
+	f.hub.mu.Lock()
+	f.waiting = true
+	now := time.Now()
+	for region := range event.Region(2) {
+		if lacking[region] = f.judge(r, at.snapshot[region:][:1], now) != give; !lacking[region] || givenUp[region] {
+			continue
+		} else if f.hub.warrant(r, region, at.snapshot[region].since, now) != nil {
+			standing = Outdated
+		}
+		standing = max(standing, Unconfirmed)
+	}
+	f.hub.mu.Unlock()
+	if standing != Given {
+		return nil, standing
+	}
+	at.withheld = lacking
+	for region, step := range at.snapshot {
+		if at.given = at.given || len(step.picked) > 0; len(step.picked) > 0 && !lacking[region] {
+			step.watermark = f.vouched(r, event.Region(region))
+			steps = append(steps, step)
+		}
+	}
+	clear(at.snapshot[:])
+	return steps, Given
+}
+
+// Withholds reports whether the snapshot lacked surges that a region prices.
+func (f *Follower) Withholds(region event.Region) bool {
+	return slices.ContainsFunc(f.ranges, func(r event.Range) bool { return f.positions[r].withheld[region] })
+}
