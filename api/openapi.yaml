@@ -581,7 +581,9 @@ paths:
                     format: uint32
                 - name: cursor
                   in: query
-                  description: The last page's, from any node of either region. Left out, it begins with the oldest that is kept.
+                  description: |-
+                    The last page's, from any node of either region. Left out, it begins with the oldest that is kept.
+                     It is refused with a wider span or another zone than it was read under.
                   schema:
                     type: string
                 - name: from_ms
@@ -600,7 +602,7 @@ paths:
                     type: string
                 - name: limit
                   in: query
-                  description: 'A page ends soon after so many. Left out, and at most: 10,000.'
+                  description: 'A page ends after so many, or sooner to stay under 4 MiB. Left out, and at most: 10,000.'
                   schema:
                     type: integer
                     format: uint32
@@ -1575,7 +1577,7 @@ components:
                     type: boolean
                 next:
                     type: string
-                    description: Empty on the last page. A page has up to 10,000 cells.
+                    description: Empty on the last page. A page has up to 10,000 cells, and under 4 MiB.
         ReadCellsRequest:
             type: object
             properties:

@@ -1677,13 +1677,14 @@ type ScanHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The last page's, from any node of either region. Left out, it begins with the oldest that is kept.
+	// It is refused with a wider span or another zone than it was read under.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Only those that came into force from one time to another, both included.
 	FromMs int64 `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	ToMs   int64 `protobuf:"varint,4,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
 	// Only those of an H3 cell of resolution 3.
 	Zone string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
-	// A page ends soon after so many. Left out, and at most: 10,000.
+	// A page ends after so many, or sooner to stay under 4 MiB. Left out, and at most: 10,000.
 	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2108,7 +2109,7 @@ type ReadAreaResponse struct {
 	// The least of all the area's cells, listed or not. It is zero if anything is refused.
 	WatermarkMs int64 `protobuf:"varint,3,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
 	Partial     bool  `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
-	// Empty on the last page. A page has up to 10,000 cells.
+	// Empty on the last page. A page has up to 10,000 cells, and under 4 MiB.
 	Next          string `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -55,6 +55,11 @@ func (g *Gateway) readArea(ctx context.Context, req *apiv1.ReadAreaRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
+	for i, bytes := 0, 0; i < len(quotes) && !query.Highest; i++ {
+		if bytes += quotes[i].MessageBytes(quotes[i].Node); bytes > board.MaxPageBytes {
+			quotes, next = quotes[:i], quotes[i-1].Cell
+		}
+	}
 	if err := transport.VisitOf(ctx).Hold(len(quotes) * transport.BytesPerQuote); err != nil {
 		return nil, err
 	}

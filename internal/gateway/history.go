@@ -183,12 +183,11 @@ func (g *Gateway) parseScan(req *apiv1.ScanHistoryRequest, q *recollection) *ref
 	}
 	q.id, q.From, q.To = event.Range(req.GetRange()), event.Millis(req.GetFromMs()), event.Millis(req.GetToMs())
 	q.Limit = int(min(cmp.Or(req.GetLimit(), maxScanned), maxScanned))
-	if refused := parseCursor(req.GetCursor(), q); refused != nil {
-		return refused
-	}
 	zone, err := g.parseZone(req.GetZone())
-	q.Zone = zone
-	return transport.RefusalOf(err)
+	if q.Zone = zone; err != nil {
+		return transport.RefusalOf(err)
+	}
+	return parseCursor(req.GetCursor(), q)
 }
 
 func (r relay) Recall(ctx context.Context, req *connect.Request[relaypb.RecallRequest]) (*connect.Response[relaypb.RecallResponse], error) {
@@ -326,7 +325,7 @@ func (g *Gateway) scanned(view history.View, q *recollection, watermark event.Mi
 		return nil, schema.Invalid("cursor", "it was given before a rebuild or a restore that took its time back, and would pass over later publications: "+
 			"start again without one; see Wrong clocks in docs/guides/runbook.md")
 	}
-	res := &apiv1.ScanHistoryResponse{Cursor: g.formatCursor(q.id, &page), More: page.More, Skipped: page.Skipped,
+	res := &apiv1.ScanHistoryResponse{Cursor: g.formatCursor(q, &page), More: page.More, Skipped: page.Skipped,
 		WatermarkMs: int64(watermark), FinalMs: int64(watermark - lease.CommitWithin(g.Cluster.Lease)), FromMs: int64(view.Start())}
 	res.Lives = fillLives(new(apiv1.Lives), view.Scope.Lives)
 	res.Gaps = view.Scope.Gaps

@@ -123,6 +123,13 @@ func (r *Rule) Receipt(in *Inputs, own Tenths, neighbours Mean) Receipt {
 	return Receipt(packed)
 }
 
+// MessageBytes bounds the size in protobuf of its Values. A signal's variable takes at least ten bytes here, and twelve more there.
+func (r Receipt) MessageBytes() int {
+	const longestEntry = len("neighbours_target") + 14
+	has, _ := binary.Uvarint([]byte(r))
+	return bits.OnesCount64(has)*longestEntry + len(r)*22/10
+}
+
 // packFloat reverses a number's bytes, so that a round one makes a short varint.
 func packFloat(value float64) uint64 { return bits.ReverseBytes64(math.Float64bits(value)) }
 

@@ -71,6 +71,15 @@ type Publication struct {
 	Heard rule.Heard
 }
 
+// MaxPageBytes bounds the MessageBytes of a page of the API. A gRPC client takes 4 MiB unless it is told otherwise.
+const MaxPageBytes = 7 << 19
+
+// MessageBytes bounds the size in protobuf of a node's publication.
+func (p *Publication) MessageBytes(node string) int {
+	const otherFields = 256
+	return otherFields + len(node) + p.Receipt.MessageBytes()
+}
+
 // Surges reports whether this is an owner's answer that a cap might lower.
 func (p *Publication) Surges() bool { return p.Heard != rule.Heard{} }
 

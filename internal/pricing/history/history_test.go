@@ -129,6 +129,7 @@ func TestHistoryAgreesWithAPlainList(t *testing.T) {
 		g := newRig(t, uint64(seed), c.keep, c.share)
 		var followed []Record
 		var cursor Cursor
+		var trail Trail
 		for round := range 300 {
 			for range g.random.IntN(30) {
 				g.step(g.random.IntN(8), 400)
@@ -142,11 +143,11 @@ func TestHistoryAgreesWithAPlainList(t *testing.T) {
 			}
 			g.checkCell(cellNumbered(g.random.IntN(40)))
 			for more := round%20 == 19 || c.keep == 20_000 || c.share > 0; more; {
-				page, err := g.View().Next(Query{After: cursor, To: math.MaxInt64, Limit: 50})
+				page, err := g.View().Next(Query{After: cursor, Trail: trail, To: math.MaxInt64, Limit: 50})
 				if g.must(err); page.Skipped || len(page.Records) > 60 {
 					t.Fatalf("%+v: a page of %d; skipped: %v", c, len(page.Records), page.Skipped)
 				}
-				followed, cursor, more = append(followed, page.Records...), page.Next, page.More
+				followed, cursor, trail, more = append(followed, page.Records...), page.Next, page.Trail, page.More
 			}
 		}
 		byCommit := func(a, b Record) int { return cmp.Or(cmp.Compare(a.Commit, b.Commit), cmp.Compare(a.Cell, b.Cell)) }

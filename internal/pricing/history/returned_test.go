@@ -95,7 +95,7 @@ func TestARestatedRecordIsReadOnceThoughItsCopyIsReturned(t *testing.T) {
 func (g *rig) scan(after Cursor) (records []Record) {
 	for page := (Page{Next: after, More: true}); page.More; {
 		var err error
-		page, err = g.View().Next(Query{After: page.Next, To: math.MaxInt64, Limit: 200})
+		page, err = g.View().Next(Query{After: page.Next, Trail: page.Trail, To: math.MaxInt64, Limit: 200})
 		g.must(err)
 		records = append(records, page.Records...)
 	}

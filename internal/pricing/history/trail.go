@@ -28,13 +28,23 @@ var ErrAstray = errors.New("the cursor is of a history that was given up")
 // trailTerms is how many of each region's a Trail keeps.
 const trailTerms = 8
 
-// Trail is the zone terms that a reader has passed.
+// Trail is the zone terms that a reader has passed, and all else that goes with its Cursor.
 type Trail struct {
 	Since event.Millis // it may lack those that were in use by then; zero if it says nothing
 	Terms []zone.Term  // in rising order
 	// Losses is the gaps.Digest of the View.Losses that the Cursor has been checked against.
 	Losses uint32
+	Begun  [2]Begun // by region
 }
+
+// Begun is the step after a Cursor, if a page has ended within it.
+type Begun struct {
+	Commit  event.Millis
+	Through event.Cell
+}
+
+// begunMark is followed by a Trail's Begun, unless both are zero.
+const begunMark, begunFormat = "-p", "%d.%d.%d.%d"
 
 // lossesMark is followed by a Trail's Losses, unless that is zero.
 const lossesMark = "-g"
@@ -50,7 +60,7 @@ func (t Trail) mayHavePassed(term zone.Term) bool {
 	return slices.Contains(kept, term) || len(kept) >= trailTerms && term < kept[0]
 }
 
-// FormatCursor gives a reader its place. An older program reads the first two numbers, and passes over the rest.
+// FormatCursor gives a reader its place.
 func FormatCursor(c Cursor, t Trail) string {
 	text := fmt.Appendf(nil, "%d-%d-%d", c[0], c[1], t.Since)
 	for _, term := range t.Terms {
@@ -59,12 +69,21 @@ func FormatCursor(c Cursor, t Trail) string {
 	if t.Losses != 0 {
 		text = fmt.Appendf(text, "%s%d", lossesMark, t.Losses)
 	}
+	if b := t.Begun; b != [2]Begun{} {
+		text = fmt.Appendf(text, begunMark+begunFormat, b[0].Commit, uint64(b[0].Through), b[1].Commit, uint64(b[1].Through))
+	}
 	return string(text)
 }
 
 // ParseCursor takes what FormatCursor gave, or an older program, or nothing.
 func ParseCursor(text string) (c Cursor, t Trail, ok bool) {
-	numbers, losses, marked := strings.Cut(text, lossesMark)
+	numbers, begun, marked := strings.Cut(text, begunMark)
+	if b := &t.Begun; marked {
+		if _, err := fmt.Sscanf(begun+"\n", begunFormat+"\n", &b[0].Commit, &b[0].Through, &b[1].Commit, &b[1].Through); err != nil {
+			return Cursor{}, Trail{}, false
+		}
+	}
+	numbers, losses, marked := strings.Cut(numbers, lossesMark)
 	if marked {
 		digest, err := strconv.ParseUint(losses, 10, 32)
 		if err != nil {
@@ -124,7 +143,7 @@ func (f firstUses) astray(c Cursor, t Trail, losses gaps.List) bool {
 
 // extend returns the Trail of a reader that has gone on to a Cursor. It keeps the terms that this replica has yet to see.
 func (f firstUses) extend(t Trail, c Cursor) Trail {
-	next := Trail{Since: t.Since, Losses: t.Losses}
+	next := Trail{Since: t.Since, Losses: t.Losses, Begun: t.Begun}
 	for region := range event.Region(len(c)) {
 		terms := slices.Compact(slices.Sorted(slices.Values(append(t.of(region), f.passed(c, region)...))))
 		for ; len(terms) > trailTerms; terms = terms[1:] {

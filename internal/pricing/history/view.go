@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -195,7 +195,7 @@ type Query struct {
 	Trail    Trail        // that came with it
 	From, To event.Millis // of Since, both included
 	Zone     event.Cell   // or zero for all
-	Limit    int          // exceeded only to finish a step
+	Limit    int          // a Page also ends at board.MaxPageBytes
 }
 
 // Next returns the records that follow a Cursor, from at most one segment.
@@ -210,19 +210,21 @@ func (v View) Next(q Query) (Page, error) {
 	if q.After[0] <= v.Watermarks[0] && q.After[1] <= v.Watermarks[1] { // else a new term may yet begin behind the Cursor
 		q.Trail.Losses = gaps.Digest(v.Losses)
 	}
-	if q.Trail.Since == 0 { // an older program's Cursor may be past terms that have yet to come here
+	resumed := q.After != Cursor{} || q.Trail.Since != 0 // a range that has yet to publish gives the zero Cursor
+	if q.Trail.Since == 0 {                              // an older program's Cursor may be past terms that have yet to come here
 		q.Trail.Since = max(q.After[0], q.After[1], 1)
 	}
 	if base := v.base(); base.after(q.After) { // another replica may still have the terms that have expired here
 		q.Trail.Since = max(q.Trail.Since, base.last[0], base.last[1])
 	}
 	page, err := v.page(q)
-	page.Trail = uses.extend(q.Trail, page.Next)
+	page.Trail = uses.extend(page.Trail, page.Next)
+	page.Skipped = resumed && v.base().after(q.After)
 	return page, err
 }
 
 func (v View) page(q Query) (Page, error) {
-	page := Page{Next: q.After, Skipped: q.After != Cursor{} && v.base().after(q.After)}
+	page := Page{Next: q.After, Trail: q.Trail}
 	parts := v.parts(q.After)
 	for i, p := range parts {
 		if p.to < q.From || p.from > q.To {
@@ -236,36 +238,61 @@ func (v View) page(q Query) (Page, error) {
 }
 
 func (page *Page) pass(last Cursor) {
-	page.Next = Cursor{max(page.Next[0], last[0]), max(page.Next[1], last[1])}
+	for region := range last {
+		if page.Next[region] = max(page.Next[region], last[region]); page.Trail.Begun[region].Commit <= page.Next[region] {
+			page.Trail.Begun[region] = Begun{}
+		}
+	}
 }
 
-// fill reads twice, first to find how far it can go, as a segment is not in order of time and may be far larger than a Page.
+// inPageOrder is the same at every replica, however its segments are laid out.
+func inPageOrder(a, b *Record) int {
+	return cmp.Or(cmp.Compare(a.Commit, b.Commit), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Cell, b.Cell))
+}
+
+func (q *Query) wants(r *Record) bool {
+	begun := q.Trail.Begun[r.Region]
+	return !r.isClaim() && r.Commit > q.After[r.Region] && (r.Commit != begun.Commit || r.Cell > begun.Through) &&
+		q.From <= r.Since() && r.Since() <= q.To && (q.Zone == 0 || r.Cell.Zone() == q.Zone)
+}
+
+// fill keeps only the first records so far, as a segment is not in order of time and may be far larger than a Page.
 func (page *Page) fill(p part, q *Query) error {
-	wanted := func(r *Record) bool {
-		return !r.isClaim() && r.Commit > q.After[r.Region] && q.From <= r.Since() && r.Since() <= q.To && (q.Zone == 0 || r.Cell.Zone() == q.Zone)
-	}
-	counts := map[event.Millis]int{}
-	if err := p.each(anyCell, func(r *Record) {
-		if wanted(r) {
-			counts[r.Commit]++
-		}
-	}); err != nil {
-		return err
-	}
-	through, taken := max(p.last[0], p.last[1]), 0
-	for _, commit := range slices.Sorted(maps.Keys(counts)) {
-		if taken += counts[commit]; taken >= q.Limit {
-			through, page.More = commit, true
-			break
+	var kept []*Record
+	var beyond *Record // the first that doesn't fit
+	trim := func() {
+		slices.SortStableFunc(kept, inPageOrder)
+		bytes := 0
+		for i, r := range kept {
+			if bytes += r.MessageBytes(r.Node); i > 0 && (i >= q.Limit || bytes > board.MaxPageBytes) && inPageOrder(kept[i-1], r) != 0 {
+				kept, beyond = kept[:i], r
+				return
+			}
 		}
 	}
-	page.Records = make([]Record, 0, taken)
-	page.pass(Cursor{min(p.last[0], through), min(p.last[1], through)})
 	err := p.each(anyCell, func(r *Record) {
-		if r.Commit <= through && wanted(r) {
-			page.Records = append(page.Records, *r)
+		if q.wants(r) && (beyond == nil || inPageOrder(r, beyond) < 0) {
+			if kept = append(kept, new(*r)); len(kept) > 2*q.Limit {
+				trim()
+			}
 		}
 	})
-	slices.SortStableFunc(page.Records, func(a, b Record) int { return cmp.Compare(a.Commit, b.Commit) })
+	trim()
+	page.Records = make([]Record, len(kept))
+	for i, r := range kept {
+		page.Records[i] = *r
+	}
+	if beyond == nil {
+		page.pass(p.last)
+		return err
+	}
+	last := kept[len(kept)-1]
+	through := Cursor{last.Commit, last.Commit}
+	if beyond.Commit == last.Commit {
+		through[beyond.Region], through[event.West] = last.Commit-1, last.Commit-1
+		page.Trail.Begun[last.Region] = Begun{last.Commit, last.Cell}
+	}
+	page.More = true
+	page.pass(Cursor{min(p.last[0], through[0]), min(p.last[1], through[1])})
 	return err
 }
