@@ -696,6 +696,10 @@ type Report struct {
 	Ranges    []*v1.RangeCopy   `protobuf:"bytes,6,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// Both values of each flag that differs from the setting in force, in words.
 	OutdatedFlags string `protobuf:"bytes,7,opt,name=outdated_flags,json=outdatedFlags,proto3" json:"outdated_flags,omitempty"`
+	// The stored records that it couldn't read, in words.
+	Unreadable string `protobuf:"bytes,15,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// Those that rules or caps name, and that are not declared.
+	LostProducts  []string `protobuf:"bytes,16,rep,name=lost_products,json=lostProducts,proto3" json:"lost_products,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +781,20 @@ func (x *Report) GetOutdatedFlags() string {
 		return x.OutdatedFlags
 	}
 	return ""
+}
+
+func (x *Report) GetUnreadable() string {
+	if x != nil {
+		return x.Unreadable
+	}
+	return ""
+}
+
+func (x *Report) GetLostProducts() []string {
+	if x != nil {
+		return x.LostProducts
+	}
+	return nil
 }
 
 type SyncRequest struct {
@@ -2005,7 +2023,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\vcoordinator\x18\x04 \x01(\bR\vcoordinator\x12\x1b\n" +
 	"\truns_etcd\x18\x05 \x01(\bR\brunsEtcd\x12\x14\n" +
 	"\x05unfit\x18\x06 \x01(\bR\x05unfit\x12\x18\n" +
-	"\alineage\x18\a \x01(\x06R\alineage\"\xae\x02\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\"\xf3\x02\n" +
 	"\x06Report\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.twinsurge.cluster.MemberR\x06member\x12\x1c\n" +
 	"\tfollowing\x18\x02 \x01(\x04R\tfollowing\x12\x1a\n" +
@@ -2013,7 +2031,11 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\v2\x18.twinsurge.v1.NodeStatusR\x04node\x121\n" +
 	"\x06shards\x18\x05 \x03(\v2\x19.twinsurge.v1.ShardStatusR\x06shards\x12/\n" +
 	"\x06ranges\x18\x06 \x03(\v2\x17.twinsurge.v1.RangeCopyR\x06ranges\x12%\n" +
-	"\x0eoutdated_flags\x18\a \x01(\tR\routdatedFlags\"\xe3\x02\n" +
+	"\x0eoutdated_flags\x18\a \x01(\tR\routdatedFlags\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\x0f \x01(\tR\n" +
+	"unreadable\x12#\n" +
+	"\rlost_products\x18\x10 \x03(\tR\flostProducts\"\xe3\x02\n" +
 	"\vSyncRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x121\n" +
 	"\x06report\x18\x02 \x01(\v2\x19.twinsurge.cluster.ReportR\x06report\x12.\n" +

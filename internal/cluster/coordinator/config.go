@@ -32,6 +32,8 @@ type Config struct {
 	Dir     string // the coordinator's own directory
 	FS      vfs.FS // holds the cached view; the real disk if nil
 
+	// LostProducts returns the undeclared ones that rules or caps name. It may be nil.
+	LostProducts func() []string
 	// Insisted is the part of Cluster that flags have named. FixSettings stores all
 	// of Cluster, and is nil if that has been done. No view is given out before.
 	Insisted    settings.Values

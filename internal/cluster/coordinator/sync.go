@@ -13,6 +13,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
+	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -95,6 +96,9 @@ func (c *Coordinator) report() *pb.Report {
 	}
 	if len(c.cfg.Insisted) > 0 && c.fixed.Load() && c.cfg.Cluster.Heard() {
 		r.OutdatedFlags = c.cfg.Cluster.Current().Outdated(c.cfg.Insisted)
+	}
+	if r.Unreadable = impossible.Summary(); c.cfg.LostProducts != nil {
+		r.LostProducts = c.cfg.LostProducts()
 	}
 	return r
 }

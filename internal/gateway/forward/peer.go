@@ -33,6 +33,8 @@ const (
 
 	// MaxRelayBytes leaves room for the largest Send, cut into spans.
 	MaxRelayBytes = 2 * schema.MaxSendBytes
+	// maxAnswerBytes leaves room for a step that has all of a range's prices, with their inputs.
+	maxAnswerBytes = 1 << 30
 
 	idleLimit = timing.Idle / 2 // after which a connection closes
 )
@@ -81,7 +83,7 @@ func (ps *Peers) newPeer(region event.Region, name, addr string) *Peer {
 
 	dial := func(t *http.Transport) relaypbconnect.RelayClient {
 		return relaypbconnect.NewRelayClient(ps.peerClient(t), url,
-			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(MaxRelayBytes))
+			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxAnswerBytes))
 	}
 	p.Relay, p.oneOff = dial(p.transport), dial(fresh)
 	p.express = &express.Pool{URL: url, HTTP: ps.peerClient(p.transport), Life: ps.Life}

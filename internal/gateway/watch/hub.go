@@ -388,9 +388,13 @@ func (h *Hub) Take(s *Subscriber) ([]Publication, error) {
 func (h *Hub) dismiss(life context.Context, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if life.Err() != nil {
-		return
+	if life.Err() == nil {
+		h.endAll(err)
 	}
+}
+
+// endAll is called with the hub's lock held.
+func (h *Hub) endAll(err error) {
 	for _, s := range h.subscribers {
 		s.close(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -27,6 +28,8 @@ const (
 	// triesOfReplicas is how many polls it takes to have asked each of a log's.
 	triesOfReplicas = 5
 )
+
+var errUnreadable = refusal.New(refusal.Unavailable, "this stream has missed publications that can't be read: watch again, and see 'twinsurge status'")
 
 var errDeaf = refusal.New(refusal.Unavailable, "this node can't follow its region's logs: watch at another")
 
@@ -127,7 +130,10 @@ func (t *tail) deliverDue() {
 	for len(t.held) == 0 && len(t.early) > 0 {
 		next := t.early[0]
 		r := event.Range(next.Range)
-		if seen := t.seen[r]; t.step.Parse(next.Step) == nil && t.step.Commit > seen[t.step.Region] {
+		if err := t.step.Parse(next.Step); err != nil {
+			t.endAll(errUnreadable)
+			impossible.Report("prices for a stream", err)
+		} else if seen := t.seen[r]; t.step.Commit > seen[t.step.Region] {
 			lead := min(t.step.Date()-next.logTime, board.LongestLead)
 			if time.Since(next.at).Milliseconds() < int64(lead) {
 				return
@@ -193,9 +199,9 @@ func Answer(log History, cluster *settings.Cluster, req *relaypb.TailRequest) *r
 	}
 	var parsed board.Step
 	for _, step := range steps {
-		if wanted[everyZone] && step.Overruled == nil {
+		if wanted[everyZone] && step.Overruled == nil || parsed.Parse(step) != nil {
 			res.Steps = append(res.Steps, lease.WithoutNotices(step))
-		} else if parsed.Parse(step) == nil { // even one without a wanted quote tells who holds the range, and how far it has got
+		} else { // even one without a wanted quote tells who holds the range, and how far it has got
 			sift(&parsed, cluster, wanted, step.Overruled)
 			res.Steps = append(res.Steps, &leasepb.Step{Range: step.Range, Term: step.Term, Region: step.Region, CommitMs: step.CommitMs, Body: parsed.Body(), Overruled: step.Overruled})
 		}

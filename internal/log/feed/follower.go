@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
@@ -297,6 +298,7 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 	}
 	if err := f.rules.Update(answer.register); err != nil {
 		f.env.Logger().Error("this node can't price by the cluster's policy and caps", "error", err)
+		impossible.Report("the policy and the caps", err)
 	}
 	asked := src.lanes[laneIndex]
 	src.lanes[laneIndex].pull = nil

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 )
 
 // An event leaves the checkpoints this long after the history has passed it.
@@ -70,6 +72,8 @@ func (l *Ledger) ForgetCharges() {
 	}
 }
 
+var errUnknownStore = errors.New("they are of an unknown store")
+
 func restoreHoldings(periods []*shardpb.Holdings) (h Holdings) {
 	for _, saved := range periods {
 		p := budget.Period{From: event.Millis(saved.From), Through: event.Millis(saved.Through), Charges: map[admission.Client]int64{}}
@@ -78,6 +82,8 @@ func restoreHoldings(periods []*shardpb.Holdings) (h Holdings) {
 		}
 		if int(saved.Store) < len(h) {
 			h[saved.Store].Restore(p)
+		} else {
+			impossible.Report("the clients' charges in a snapshot", errUnknownStore)
 		}
 	}
 	return h

@@ -17,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 	"github.com/twinsurge/twinsurge/internal/platform/wire"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -205,12 +206,14 @@ func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	l.twinIdentityBytes = cmp.Or(e.TwinIdentityBytes, l.twinIdentityBytes)
 	l.makers = cmp.Or(e.Makers, l.makers)
 	l.levelUse = cmp.Or(e.LevelUse, l.levelUse)
-	_ = EachSpan(e.Accepted, func(s *event.Span) error {
+	if err := EachSpan(e.Accepted, func(s *event.Span) error {
 		if !IsReservation(s) {
 			l.accepted += uint64(s.Count)
 		}
 		return nil
-	})
+	}); err != nil {
+		impossible.Report("the events of an entry", err)
+	}
 	if e.Seed != nil {
 		l.clashes = e.Seed.Clashes
 		l.lastClash = e.Seed.LastClash

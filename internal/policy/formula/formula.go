@@ -26,6 +26,8 @@ const (
 	maxParts = 200 // numbers, names and operations. The default price takes 31.
 	// maxNesting is that of lists and the like. The time to check a type grows far faster than its depth.
 	maxNesting = 3
+	// mathVersion keeps a later library from changing what a stored target means.
+	mathVersion = 3
 )
 
 var variables = func() map[string]rule.Variable {
@@ -37,7 +39,7 @@ var variables = func() map[string]rule.Variable {
 }()
 
 var environment = sync.OnceValues(func() (*cel.Env, error) {
-	options := []cel.EnvOption{cel.ClearMacros(), ext.Math(), cel.CrossTypeNumericComparisons(true)}
+	options := []cel.EnvOption{cel.ClearMacros(), ext.Math(ext.MathVersion(mathVersion)), cel.CrossTypeNumericComparisons(true)}
 	for name := range variables {
 		options = append(options, cel.Variable(name, cel.DoubleType))
 	}

@@ -181,6 +181,7 @@ func (r *Register) bookBy(at event.Millis, cluster *rule.Cluster, compile compil
 	inForce := r.Caps(at)
 	book, err := index(r.Policy(), ofDeclaredProducts(inForce, cluster), cluster, compile)
 	if err == nil {
+		book.LostProducts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(lostProducts(inForce, cluster), lostProducts(r.Policy().Rules, cluster)))))
 		book.Past, book.Recall = r.past(), func(version uint64) *rule.Book { return r.recall(version, cluster) }
 	}
 	return book, err
@@ -236,4 +237,13 @@ func index(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *rule.Cluster, compil
 		}
 	}
 	return rule.NewBook(cluster.Price, policy, caps), nil
+}
+
+func lostProducts[T interface{ GetProduct() string }](all []T, cluster *rule.Cluster) (names []string) {
+	for _, scoped := range all {
+		if _, err := cluster.Products.Find(scoped.GetProduct()); err != nil {
+			names = append(names, scoped.GetProduct())
+		}
+	}
+	return names
 }

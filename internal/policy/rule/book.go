@@ -60,6 +60,8 @@ type Book struct {
 	Signals event.SignalSet // likewise
 	Smooths bool            // some rule has Smoothing
 	Past    Past
+	// LostProducts are named by rules or caps, and not declared, so those match no cell.
+	LostProducts []string
 	// Recall indexes one of the Past's policies, without caps. It returns nil if this node can't price by it.
 	Recall func(version uint64) *Book
 

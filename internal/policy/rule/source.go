@@ -39,6 +39,14 @@ func (s *Source) Heard() Heard {
 	return Heard{}
 }
 
+// LostProducts returns the current Book's.
+func (s *Source) LostProducts() []string {
+	if book, _ := s.Current(); book != nil {
+		return book.LostProducts
+	}
+	return nil
+}
+
 // Set replaces what Current and Heard return.
 func (s *Source) Set(book *Book, through event.Millis, heard Heard) {
 	s.current.Store(&known{book, through, heard})

@@ -54,6 +54,7 @@ func (r *priced) takeBack(step *leasepb.Step) {
 		return
 	}
 	if err := r.history.Return(bytes.Clone(step.Returned)); err != nil {
-		r.logger.Error("passing over returned prices in the log", "range", step.Range, "commit_ms", step.CommitMs, "error", err)
+		r.unreadableAt = 2 // they may be of any time
+		r.noteUnreadable(step, err)
 	}
 }

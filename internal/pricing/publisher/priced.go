@@ -1,6 +1,8 @@
 package publisher
 
 import (
+	"cmp"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -11,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
@@ -32,8 +35,9 @@ type priced struct {
 	waits  waits
 	heldAt time.Duration // when it last had the lease, or zero
 	// checkedAt is the latest watermark at which every price that the region owns is known to have been right.
-	checkedAt event.Millis
-	foreseen  event.Millis // see confirm
+	checkedAt    event.Millis
+	foreseen     event.Millis // see confirm
+	unreadableAt event.Millis // the commit time of the first step that it couldn't read, or zero
 	holding
 }
 
@@ -117,13 +121,13 @@ func (r *priced) Apply(step *leasepb.Step) {
 		r.takeBack(step)
 		return
 	}
-	if step.Region > uint32(event.West) || r.Has(event.Region(step.Region), event.Millis(step.CommitMs)) {
+	if step.Region <= uint32(event.West) && r.Has(event.Region(step.Region), event.Millis(step.CommitMs)) {
 		return
 	}
 	parsed := spareSteps.Get().(*board.Step)
 	defer spareSteps.Put(parsed)
-	if err := parsed.Parse(step); err != nil { // every replica passes over it alike
-		r.logger.Error("passing over a step in the log", "range", step.Range, "commit_ms", step.CommitMs, "error", err)
+	if err := parsed.Parse(step); err != nil {
+		r.noteUnreadable(step, err)
 		return
 	}
 	r.noteOverride(parsed)
@@ -147,6 +151,13 @@ func (r *priced) Apply(step *leasepb.Step) {
 		}
 	}
 	parsed.Restated, parsed.Carried = nil, nil
+}
+
+// noteUnreadable leaves the history partial from a step on. No replica can read the step, so none has given its prices.
+func (r *priced) noteUnreadable(step *leasepb.Step, err error) {
+	r.unreadableAt = cmp.Or(r.unreadableAt, event.Millis(step.CommitMs))
+	r.logger.Error("can't read a step in the log", "range", step.Range, "commit_ms", step.CommitMs, "error", err)
+	impossible.Report(fmt.Sprintf("the prices of range %d that were committed at %d", step.Range, step.CommitMs), err)
 }
 
 // confirm takes the holder's own step from the leader, a round of the feed before it would come from the log.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 	"github.com/twinsurge/twinsurge/internal/policy/formula"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -125,5 +126,18 @@ func TestTheLongestTargetsReceiptSurvivesTheLogAndCheckpoints(t *testing.T) {
 	got, err := r.history.View().Between(nthCell(0), 0, now, 100)
 	if err != nil || len(got) != 20 || got[0].Receipt != receipt || r.Receipt(nthCell(0)) != receipt {
 		t.Errorf("the history has %d publications (%v), and the board a receipt of %d bytes", len(got), err, len(r.Receipt(nthCell(0))))
+	}
+}
+
+func TestAStepThatCannotBeReadIsReported(t *testing.T) {
+	for _, step := range []*leasepb.Step{{CommitMs: 1000, Body: []byte{0xff}}, {CommitMs: 1000, Region: 2}} {
+		r, before := loadEastern(t, nil, nil), impossible.Summary()
+		func() {
+			defer func() { _ = recover() }()
+			r.Apply(step)
+		}()
+		if r.unreadableAt != 1000 || impossible.Summary() == before {
+			t.Errorf("%v was passed over", step)
+		}
 	}
 }

@@ -214,6 +214,9 @@ func (p *Publisher) PriceHistory(id event.Range) (v history.View, marks replica.
 	p.with(id, func(r *priced, locked replica.Locked) {
 		v, err = r.history.View(), nil
 		marks, v.Lacking = locked.PriceWatermarks(p.region)
+		if r.unreadableAt != 0 {
+			marks, v.Lacking = replica.Watermarks{min(marks[0], r.unreadableAt-1), min(marks[1], r.unreadableAt-1)}, true
+		}
 		v.Scope = locked.Scope(p.region, v.Start())
 		v.Watermarks = marks
 		v.Losses = gaps.OpenEnded(locked.Scope(p.region, 0).Gaps)

@@ -1,9 +1,12 @@
 package publisher
 
 import (
+	"fmt"
+
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/event/grid"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -32,7 +35,12 @@ func (r *priced) Hear(notices feed.Notices) {
 		} else if from, policy, ok := n.Completes(); ok {
 			r.Rings.Complete(from, r.partitioner.Ranges, policy)
 			continue
-		} else if n.Side > grid.Sides || len(retractedAt) > 0 && i < retractedAt[r.partitioner.Range(grid.Around(n.Cell)[n.Side])] {
+		} else if _, ok := n.Retracts(); ok {
+			continue
+		} else if n.Side > grid.Sides {
+			impossible.Report("a neighbour's notice", fmt.Errorf("its kind is %d", n.Side))
+			continue
+		} else if len(retractedAt) > 0 && i < retractedAt[r.partitioner.Range(grid.Around(n.Cell)[n.Side])] {
 			continue
 		}
 		was, is := r.Rings.Set(n.Cell, n.Side, rule.Tenths(n.Word))

@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -9,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -75,6 +77,12 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if latest := min(locked.Watermark(), books.through, sure); latest > s.Watermark && !s.Claims() {
 		s.Policy, s.PolicyWatermark = books.Version, latest
 	}
+	body := s.Body()
+	if err := readBack(body); err != nil {
+		impossible.Report(fmt.Sprintf("the next prices of range %d", id), err)
+		r.premises = premises{} // so that the next draft looks at every cell again
+		return
+	}
 	if d.Proposal == nil {
 		*d = draft{Proposal: &leasepb.Proposal{ZonesSeen: tenure.Digest, StampMs: int64(tenure.Stamp), CapsUntilMs: int64(capsUntil)}, leader: tenure.Leader, heard: books.heard,
 			date: board.NextTick(r.schedule.present)}
@@ -91,8 +99,15 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 		d.Claimed = lease.MergeZones(d.Claimed, lease.EncodeZones(forgotten))
 	}
 	if r.proposed = r.applied + 1; d.ZonesSeen == tenure.Digest { // else a grant came in mid-tick, and the next tick tries again
-		d.Steps = append(d.Steps, &leasepb.Step{Range: uint32(id), Term: tenure.Term, Seq: r.proposed, Body: s.Body(), Notices: bytes.Clone(p.notices), Summary: summary})
+		d.Steps = append(d.Steps, &leasepb.Step{Range: uint32(id), Term: tenure.Term, Seq: r.proposed, Body: body, Notices: bytes.Clone(p.notices), Summary: summary})
 	}
+}
+
+// readBack parses a step as the replicas will. To the log it is only bytes.
+func readBack(body []byte) error {
+	parsed := spareSteps.Get().(*board.Step)
+	defer spareSteps.Put(parsed)
+	return parsed.Parse(&leasepb.Step{Body: body})
 }
 
 // standsStill reports whether the log has lately leapt to a time that is in doubt. A cell's dates can't come back from a wrong one,

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
@@ -32,7 +33,10 @@ func Settings(r *register.Register, founding *settings.Cluster) *settings.Cluste
 		changes.ProductsAt = append(changes.ProductsAt, event.Millis(p.CommitMs))
 	}
 	for _, s := range catalog.Signals {
-		keep, _ := event.ParseKeep(s.Keep)
+		keep, err := event.ParseKeep(s.Keep)
+		if err != nil {
+			impossible.Report("the declaration of "+s.Name, err)
+		}
 		changes.Signals = append(changes.Signals, event.SignalSpec{Name: s.Name, Keep: keep})
 		changes.SignalsAt = append(changes.SignalsAt, event.Millis(s.CommitMs))
 	}

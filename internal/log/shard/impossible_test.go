@@ -1,0 +1,6 @@
+package shard
+
+import "github.com/twinsurge/twinsurge/internal/platform/impossible"
+
+// The fuzzers make up records.
+func init() { impossible.Expect() }
