@@ -33,6 +33,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [ownership](ownership.md) | Why leases live in the log and not in etcd, and how a new owner carries on from the last |
 | [prices-in-the-log](prices-in-the-log.md) | Why a price is committed before it is served, and what that replaced |
 | [quorum-reads](quorum-reads.md) | How all of a node's price reads share one round, and what each part gained |
+| [streams-are-confirmed](streams-are-confirmed.md) | Why each line of a stream waits for its owner, and what that costs |
 | [dates-after-commits](dates-after-commits.md) | Why a price is dated after its commit, and what `as_of_ms` is |
 | [areas](areas.md) | How a read vouches for the cells that it leaves out, and where a mirror's watermark comes from |
 | [area-omissions](area-omissions.md) | Why areas seemed to lack cells under slow clocks, and how they did lack them at a handover |
