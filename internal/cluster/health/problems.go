@@ -78,6 +78,7 @@ func (a *assessment) findProblems() {
 	for _, p := range a.Problems {
 		a.add(degraded, p.What, p.NextStep)
 	}
+	a.checkRecords()
 	a.checkOutdatedFlags()
 }
 
