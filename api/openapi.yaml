@@ -2033,7 +2033,10 @@ components:
                     type: array
                     items:
                         type: string
-                    description: Nodes that found committed entries damaged on their disks, and have yet to be sent any again.
+                    description: Nodes that found the log damaged on their disks, and have yet to mend it.
+                scrub_age_ms:
+                    type: string
+                    description: How long ago the replica began its last whole reading of its files.
                 earlier_history_on:
                     type: array
                     items:

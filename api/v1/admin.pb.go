@@ -917,8 +917,10 @@ type ShardStatus struct {
 	LostEntries bool `protobuf:"varint,22,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	// A node with the best log, which is trimmed past every known checkpoint of some range. The log waits.
 	AheadAlone string `protobuf:"bytes,218,opt,name=ahead_alone,json=aheadAlone,proto3" json:"ahead_alone,omitempty"`
-	// Nodes that found committed entries damaged on their disks, and have yet to be sent any again.
+	// Nodes that found the log damaged on their disks, and have yet to mend it.
 	DamagedOn []string `protobuf:"bytes,40,rep,name=damaged_on,json=damagedOn,proto3" json:"damaged_on,omitempty"`
+	// How long ago the replica began its last whole reading of its files.
+	ScrubAgeMs int64 `protobuf:"varint,340,opt,name=scrub_age_ms,json=scrubAgeMs,proto3" json:"scrub_age_ms,omitempty"`
 	// Nodes that hold two histories of this log, of which neither gives way: the one that was founded
 	// or overridden earlier, and the later one. One side is on the wrong disks.
 	EarlierHistoryOn []string `protobuf:"bytes,46,rep,name=earlier_history_on,json=earlierHistoryOn,proto3" json:"earlier_history_on,omitempty"`
@@ -1233,6 +1235,13 @@ func (x *ShardStatus) GetDamagedOn() []string {
 		return x.DamagedOn
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetScrubAgeMs() int64 {
+	if x != nil {
+		return x.ScrubAgeMs
+	}
+	return 0
 }
 
 func (x *ShardStatus) GetEarlierHistoryOn() []string {
@@ -2697,7 +2706,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xdc\x12\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xff\x12\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2735,7 +2744,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\vahead_alone\x18\xda\x01 \x01(\tR\n" +
 	"aheadAlone\x12\x1d\n" +
 	"\n" +
-	"damaged_on\x18( \x03(\tR\tdamagedOn\x12,\n" +
+	"damaged_on\x18( \x03(\tR\tdamagedOn\x12!\n" +
+	"\fscrub_age_ms\x18\xd4\x02 \x01(\x03R\n" +
+	"scrubAgeMs\x12,\n" +
 	"\x12earlier_history_on\x18. \x03(\tR\x10earlierHistoryOn\x12(\n" +
 	"\x10later_history_on\x18/ \x03(\tR\x0elaterHistoryOn\x12\x1f\n" +
 	"\vcompared_ms\x18\x17 \x01(\x03R\n" +

@@ -136,6 +136,10 @@ func (a *assessment) checkLogs() {
 		a.add(unavailable, fmt.Sprintf("%s: the log is damaged on %s, and waits for a replica that has the lost entries", named, list(damaged[0].DamagedOn)),
 			"start any node that is down, or restore a sound copy of a disk; meanwhile the damaged files are kept, as *.damaged")
 	}
+	if damaged, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && len(s.DamagedOn) > 0 }); damaged != nil {
+		a.add(degraded, fmt.Sprintf("%s: the log is damaged on %s, and is being mended from the other replicas", named, list(damaged[0].DamagedOn)),
+			"start any node that is down, and stop no other; if this lasts or comes back, replace that disk")
+	}
 	if waiting, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && len(s.WaitingFor) > 0 }); waiting != nil {
 		var nodes []string
 		for _, s := range waiting {

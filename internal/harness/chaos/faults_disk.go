@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/local"
+	"github.com/twinsurge/twinsurge/internal/platform/faults"
 )
 
 func (n *nemesis) emptyDisk() (func() error, error) {
@@ -108,6 +109,27 @@ func (n *nemesis) flippedBits() (func() error, error) {
 	return n.starter(node), err
 }
 
+// unseenDamage spoils the segments of a running node's logs: each has a bit flipped, or can no longer be read.
+func (n *nemesis) unseenDamage() (func() error, error) {
+	node, random := n.victimIn(n.region), n.fork()
+	segments, err := filepath.Glob(filepath.Join(node.DataDir, "log", "*", "*.wal"))
+	var unreadable []string
+	for i, path := range segments {
+		if i == len(segments)-1 || random.IntN(2) == 0 { // the last is in use
+			unreadable = append(unreadable, path)
+		} else if failed := flipBit(random, path); !errors.Is(failed, fs.ErrNotExist) {
+			err = errors.Join(err, failed)
+		}
+	}
+	began := time.Now()
+	undo := func() error {
+		const foundWithin = 20 * time.Second
+		time.Sleep(foundWithin - time.Since(began))
+		return control(node).Update(func(f *faults.Faults) { f.Unreadable = nil })
+	}
+	return undo, errors.Join(err, afflict(node, faults.ReadFailed, func(f *faults.Faults) { f.Unreadable = unreadable }))
+}
+
 // oneOrMorePerFolder picks files so that each top-level folder is damaged, however
 // few files it has beside the others.
 func oneOrMorePerFolder(random *rand.Rand, root string, files []string) (picked []string) {
@@ -129,7 +151,7 @@ func oneOrMorePerFolder(random *rand.Rand, root string, files []string) (picked 
 // only that byte, as the file may be in use.
 func flipBit(random *rand.Rand, path string) error {
 	data, err := os.ReadFile(path)
-	if err != nil {
+	if err != nil || len(data) == 0 {
 		return err
 	}
 	f, err := os.OpenFile(path, os.O_WRONLY, 0)

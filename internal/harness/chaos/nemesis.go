@@ -66,6 +66,7 @@ var kinds = map[string]kind{
 	"old_disk":          {start: (*nemesis).oldDisk, stage: 6, claims: goodCopies},
 	"empty_disk":        {start: (*nemesis).emptyDisk, stage: 6, claims: goodCopies},
 	"flipped_bits":      {start: (*nemesis).flippedBits, stage: 6, claims: goodCopies},
+	"unseen_damage":     {start: (*nemesis).unseenDamage, stage: 6, claims: goodCopies, solo: true},
 	"other_settings":    {start: (*nemesis).otherSettings, stage: 7, claims: goodCopies, solo: true},
 	"freeze":            {start: (*nemesis).freeze, stage: 7},
 	"kill":              {start: (*nemesis).kill, stage: 7},

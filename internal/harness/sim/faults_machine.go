@@ -294,7 +294,11 @@ func flipBit(g *region, _ time.Duration) func() {
 	}
 	g.hidden = true
 	for range world.Pick(g.run.World, 1, 1, 5) {
-		g.run.Note("%s has a flipped bit in %q", n.Name, n.Disk.FlipBit())
+		if g.run.Chance(0.3) {
+			g.run.Note("%s has a bad sector in %q", n.Name, n.Disk.SpoilSector())
+		} else {
+			g.run.Note("%s has a flipped bit in %q", n.Name, n.Disk.FlipBit())
+		}
 	}
 	return func() {
 		if g.run.Chance(0.5) {

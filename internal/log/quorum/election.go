@@ -158,7 +158,7 @@ func (g *Group) seekElection() {
 		g.alone = c.unopposed() && g.awaitsReaders(c)
 	}
 	g.campaign, g.nextSurvey = nil, now+surveyEvery+time.Duration(g.env.Rand().Int64N(int64(surveyEvery)))
-	if !g.leaderless() {
+	if _, unflushed := g.log.Unflushed(); !g.leaderless() || unflushed >= maxUnflushed || g.takeRemnants(g.offerRemnants(g.log.Last())) {
 		return
 	}
 	recent := g.recentRosters()
@@ -177,7 +177,11 @@ func (g *Group) seekElection() {
 func (g *Group) canvass(c *campaign) {
 	surveyed := c.answers
 	g.campaign, c.round, c.last, c.answers = c, g.env.Rand().Uint64(), g.log.Last(), map[string]*quorumpb.Pledge{}
-	for _, node := range c.electors {
+	asked := c.electors
+	if c.term == 0 && g.log.Damaged() { // its roster may be from before the nodes that have remnants
+		asked = g.others(c.electors, g.wish.Nodes)
+	}
+	for _, node := range asked {
 		request := &quorumpb.Canvass{Round: c.round, Term: c.term, LastTerm: c.last.Term, LastIndex: c.last.Index,
 			CandidateId: g.id, ElectorId: surveyed[node].GetId(), GivesUp: c.term != 0 && c.misses}
 		g.send(node, &quorumpb.Envelope{Body: &quorumpb.Envelope_Canvass{Canvass: request}})
@@ -196,6 +200,9 @@ func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 	}
 	if c.GetTerm() == 0 {
 		answer.Granted, answer.Misses = answer.Granted && g.leaderless(), level && misses && g.leaderless()
+		if g.leaderless() {
+			answer.Remnants = g.offerRemnants(theirs)
+		}
 		// Of two that survey at once, only one may go on to stand, or each would refuse the other.
 		if own := g.campaign; answer.Granted && (own == nil || own.term == 0) && from < g.env.Self().Node {
 			if own != nil {
@@ -231,6 +238,9 @@ func (g *Group) pledge(term, candidate uint64) {
 
 func (g *Group) receivePledge(from string, p *quorumpb.Pledge, clock event.Millis) {
 	if !validID(p.GetId()) || p.GetId() == g.id || p.GetTerm() > maxTerm {
+		return
+	}
+	if c := g.campaign; c != nil && p.GetRound() == c.round && c.term == 0 && g.leaderless() && g.takeRemnants(p.GetRemnants()) {
 		return
 	}
 	if c := g.campaign; c != nil && p.GetRound() == c.round && slices.Contains(c.electors, from) && c.answers[from] == nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 )
 
@@ -65,4 +66,22 @@ func (g *Group) fork(c *campaign) {
 	g.log.SetState(state)
 	g.proof = proof{}
 	g.tallyAfterSync(c)
+}
+
+// adopt moves this replica to a later lineage, of whose log its own is a prefix.
+func (g *Group) adopt(later wal.Lineage) {
+	state := g.log.State()
+	if state.Lineage = later; state.Floor.Term < later.Term && later.Fork.Before(state.Floor) {
+		state.Floor = later.Fork
+	}
+	g.log.SetState(state)
+	g.proof = proof{} // of a roster that the later lineage has replaced
+}
+
+func encodeLineage(l wal.Lineage) *quorumpb.Lineage {
+	return &quorumpb.Lineage{Term: l.Term, Parent: l.Parent, ForkTerm: l.Fork.Term, ForkIndex: l.Fork.Index, Overrides: l.Overrides}
+}
+
+func decodeLineage(l *quorumpb.Lineage) wal.Lineage {
+	return wal.Lineage{Term: l.GetTerm(), Parent: l.GetParent(), Overrides: l.GetOverrides(), Fork: wal.ID{Term: l.GetForkTerm(), Index: l.GetForkIndex()}}
 }

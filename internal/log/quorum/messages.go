@@ -34,6 +34,10 @@ func (g *Group) Receive(from string, e *quorumpb.Envelope) {
 		g.receiveDismissal(body.Dismissal)
 	case *quorumpb.Envelope_RollCall:
 		g.receiveRollCall(from, e, body.RollCall)
+	case *quorumpb.Envelope_Lack:
+		g.receiveLack(from, body.Lack)
+	case *quorumpb.Envelope_Copies:
+		g.receiveCopies(from, body.Copies)
 	case *quorumpb.Envelope_Canvass:
 		g.receiveCanvass(from, body.Canvass)
 	case *quorumpb.Envelope_Pledge:

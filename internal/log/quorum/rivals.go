@@ -50,9 +50,7 @@ func (g *Group) standing() quorumpb.Standing {
 
 // sameLineage reports whether a message is from this replica's lineage, once it has moved to the sender's if it should.
 func (g *Group) sameLineage(from string, e *quorumpb.Envelope) bool {
-	in := e.Lineage
-	theirs := rival{wal.Lineage{Term: in.GetTerm(), Parent: in.GetParent(), Overrides: in.GetOverrides(),
-		Fork: wal.ID{Term: in.GetForkTerm(), Index: in.GetForkIndex()}}, e.Leads, e.Standing, g.env.Uptime(), e.Ancestry, e.Verdict}
+	theirs := rival{decodeLineage(e.Lineage), e.Leads, e.Standing, g.env.Uptime(), e.Ancestry, e.Verdict}
 	if theirs.Term != g.log.State().Lineage.Term && theirs.Term <= maxTerm {
 		g.rivals[from] = theirs
 		g.meet(from, theirs)
@@ -89,11 +87,7 @@ func (g *Group) meet(from string, theirs rival) {
 			g.giveWay(wal.State{Lineage: theirs.Lineage})
 		}
 	case !g.astrayOf(theirs.Lineage):
-		if state.Lineage = theirs.Lineage; state.Floor.Term < theirs.Term && theirs.Fork.Before(state.Floor) {
-			state.Floor = theirs.Fork
-		}
-		g.log.SetState(state)
-		g.proof = proof{} // of a roster that the later lineage has replaced
+		g.adopt(theirs.Lineage)
 	case g.inForce(theirs) && (blank || theirs.chosenOver(state.Lineage)):
 		g.join(theirs)
 	case (blank && g.unelected() || theirs.verdict == quorumpb.Verdict_VERDICT_ADMITTED) && g.neverOpened():

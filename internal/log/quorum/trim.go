@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"time"
 
@@ -77,7 +78,9 @@ func (g *Group) trim(to *TrimPoint, prepare func() error, encode func(io.Writer)
 			err = work()
 		}
 	}, func() {
-		if g.compacting = false; err != nil {
+		if g.compacting = false; errors.Is(err, wal.ErrHalfDone) {
+			g.fail(err)
+		} else if err != nil {
 			g.env.Logger().Warn("could not trim the log", "error", err)
 		} else if !g.stopped() {
 			g.log.Drop()

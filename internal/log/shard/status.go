@@ -34,7 +34,8 @@ func (s *Shard) publishStatus() {
 	status.Learners = group.Learners
 	status.WaitingFor = group.WaitingFor
 	status.LostEntries = group.LostEntries
-	if s.log.Damaged() {
+	status.ScrubAgeMs = group.Unread.Milliseconds()
+	if group.Damaged {
 		status.DamagedOn = []string{self.Node}
 	}
 	if group.AheadAlone {

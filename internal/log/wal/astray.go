@@ -34,6 +34,9 @@ func (l *Log) linkAstray(suffix string) error {
 		paths = append(paths, l.segmentPath(seg.number))
 		seg.reusable = false
 	}
+	for _, file := range l.remains {
+		paths = append(paths, l.fs.PathJoin(l.dir, file.name))
+	}
 	l.mu.Unlock()
 	var err error
 	for _, path := range paths {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +17,7 @@ import (
 // it could not replay for proof that more was committed, and raises State.Floor,
 // which no election passes over without an operator's word.
 //
-// Until the log takes entries again, those files stay beside it under damagedSuffix,
+// Until the log has their entries again, those files stay beside it under damagedSuffix,
 // with an empty one whose name holds the floor.
 const (
 	damagedSuffix = ".damaged"
@@ -26,7 +27,7 @@ const (
 	foundingBytes = 4096
 )
 
-// Damaged reports whether Open found committed entries lost, and none has been written since.
+// Damaged reports whether Open found committed entries lost, and the log has yet to have them all again.
 func (l *Log) Damaged() bool { return l.damaged.Load() }
 
 // assessDamage follows replay, and comes before any file is removed.
@@ -48,7 +49,7 @@ func (l *Log) assessDamage(snapshotLost, segmentLost bool) error {
 		if snapshotLost {
 			doubtful = append(doubtful, snapshotName)
 		}
-		if err := l.setAside(floor, doubtful); err != nil {
+		if err := l.setAside(floor, doubtful, unusedSuffix(names)); err != nil {
 			return err
 		}
 		names = append(names, fmt.Sprintf(floorName, floor.Term, floor.Index))
@@ -61,7 +62,7 @@ func (l *Log) assessDamage(snapshotLost, segmentLost bool) error {
 			l.state.Floor = floor
 		}
 	}
-	return nil
+	return l.findRemnants()
 }
 
 func (id ID) next() ID { return ID{id.Term, id.Index + 1} }
@@ -153,7 +154,7 @@ func lastCommitted(records []byte, committed ID, secret uint64, salt uint32) (_ 
 }
 
 // setAside makes the floor durable, and then keeps the files from being removed.
-func (l *Log) setAside(floor ID, names []string) error {
+func (l *Log) setAside(floor ID, names []string, suffix string) error {
 	nothing := func(io.Writer) error { return nil }
 	if _, err := l.publish(l.fs.PathJoin(l.dir, fmt.Sprintf(floorName, floor.Term, floor.Index)), nothing); err != nil {
 		return err
@@ -162,7 +163,7 @@ func (l *Log) setAside(floor ID, names []string) error {
 		path := l.fs.PathJoin(l.dir, name)
 		var err error
 		if n := len(l.segments); n > 0 && path == l.segmentPath(l.segments[n-1].number) { // its start is still in use
-			_, err = l.publish(path+damagedSuffix, func(w io.Writer) error {
+			_, err = l.publish(path+suffix, func(w io.Writer) error {
 				segment, err := l.readFile(path)
 				if err == nil {
 					_, err = w.Write(segment)
@@ -170,7 +171,7 @@ func (l *Log) setAside(floor ID, names []string) error {
 				return err
 			})
 		} else {
-			err = l.fs.Rename(path, path+damagedSuffix)
+			err = l.fs.Rename(path, path+suffix)
 		}
 		if err != nil {
 			return err
@@ -179,15 +180,56 @@ func (l *Log) setAside(floor ID, names []string) error {
 	return nil
 }
 
-// discardDamaged is for when a leader sends entries: it has all that was committed, or an operator's word.
-func (l *Log) discardDamaged() error {
-	names, err := l.fs.List(l.dir)
-	slices.Sort(names)
-	for _, name := range names {
+// unusedSuffix keeps new damage from replacing the files that earlier damage has left.
+func unusedSuffix(names []string) string {
+	suffix := damagedSuffix
+	for n := 2; slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix+suffix) }); n++ {
+		suffix = fmt.Sprintf(".%d%s", n, damagedSuffix)
+	}
+	return suffix
+}
+
+var everything = ID{math.MaxUint64, math.MaxUint64}
+
+// Refilled says that a leader has sent this replica its whole log. What is still set aside goes with the next entry.
+func (l *Log) Refilled() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.refilled = true
+}
+
+// discardDamaged deletes the files that have nothing for a log that has reached an entry.
+// A leader's first entries are not enough: it may yet find damage of its own.
+func (l *Log) discardDamaged(reached, floor ID) error {
+	if !l.Damaged() {
+		return nil
+	}
+	var spent []string
+	l.mu.Lock()
+	l.remains = slices.DeleteFunc(l.remains, func(file *remains) bool {
+		if reached.Before(file.last) || len(file.remnants) == 0 { // one that is unreadable waits for the floor
+			return false
+		}
+		spent = append(spent, file.name)
+		return true
+	})
+	whole := !reached.Before(floor) && !slices.ContainsFunc(l.remains, func(file *remains) bool { return len(file.remnants) > 0 })
+	if whole {
+		l.remains = nil
+	}
+	l.mu.Unlock()
+	var err error
+	if whole {
+		spent, err = l.fs.List(l.dir)
+		slices.Sort(spent)
+		l.damaged.Store(false)
+	} else if len(spent) == 0 {
+		return nil
+	}
+	for _, name := range spent {
 		if strings.HasSuffix(name, damagedSuffix) {
-			err = errors.Join(err, l.fs.Remove(l.fs.PathJoin(l.dir, name)))
+			l.fs.Remove(l.fs.PathJoin(l.dir, name)) // the next Open finds what is left
 		}
 	}
-	l.damaged.Store(false)
 	return errors.Join(err, durable.SyncDir(l.fs, l.dir))
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -64,7 +65,8 @@ func (l *Log) makeDir() error {
 		return err
 	}
 	parent := l.fs.PathDir(l.dir)
-	return errors.Join(durable.SyncDir(l.fs, parent), durable.SyncDir(l.fs, l.fs.PathDir(parent)))
+	// The snapshot may have been renamed and not synced, and what it replaces is about to be deleted.
+	return errors.Join(durable.SyncDir(l.fs, l.dir), durable.SyncDir(l.fs, parent), durable.SyncDir(l.fs, l.fs.PathDir(parent)))
 }
 
 // replay reads segments in order, until one is missing or damaged.
@@ -77,16 +79,17 @@ func (l *Log) replay() error {
 			return err
 		}
 		salt, start, ok := parseHead(buf, number)
+		seg := &segment{number: number, salt: salt, start: start}
 		start = max(start, from)
 		if !ok || start > int64(len(buf)) {
 			return nil
 		}
-		seg := &segment{number: number, salt: salt}
 		seg.size.Store(start)
 		if err := l.addSegment(seg); err != nil {
 			return err
 		}
-		if !l.replaySegment(seg, buf[start:]) {
+		seg.ended = l.replaySegment(seg, buf[start:])
+		if seg.durable = seg.size.Load(); !seg.ended {
 			return nil
 		}
 	}
@@ -156,12 +159,16 @@ func (l *Log) rewriteLast() error {
 	}
 	seg := l.segments[len(l.segments)-1]
 	path := l.segmentPath(seg.number)
+	old, err := l.readFile(path)
+	if err != nil {
+		return err
+	}
 	file, err := l.fs.Create(path+".new", category)
 	if err != nil {
 		return err
 	}
-	l.tail = l.newTail(seg, file)
-	_, err = io.Copy(l.tail.out, io.NewSectionReader(seg.file, 0, seg.size.Load()))
+	l.tail, seg.ended = l.newTail(seg, file), false
+	_, err = io.CopyN(l.tail.out, bytes.NewReader(old), seg.size.Load())
 	if err = errors.Join(err, l.tail.out.Flush(), file.Sync()); err != nil {
 		l.fs.Remove(path + ".new") // or each try would keep whatever room there was
 		return err

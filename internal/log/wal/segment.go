@@ -43,6 +43,11 @@ type segment struct {
 	size   atomic.Int64 // of its records; the file may be longer
 	// reusable is true if this Log began the segment, and has given its file no second name. Log.mu guards it.
 	reusable bool
+	start    int64 // where the records after its head begin
+	// Log.mu guards these too.
+	durable int64 // where its synced records end, but for the end mark
+	ended   bool  // that mark follows
+	flawed  bool  // see Check
 
 	mu   sync.RWMutex
 	file vfs.File // for reading; nil once closed
@@ -73,13 +78,21 @@ func segmentName(number uint64) string { return fmt.Sprintf("%016x%s", number, s
 
 func (l *Log) segmentPath(number uint64) string { return l.fs.PathJoin(l.dir, segmentName(number)) }
 
-func (s *segment) close() {
+func (s *segment) close() { s.replaceFile(nil) }
+
+func (s *segment) replaceFile(file vfs.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.file != nil {
 		s.file.Close()
-		s.file = nil
 	}
+	s.file = file
+}
+
+func (s *segment) closed() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.file == nil
 }
 
 func (s *segment) read(at int64, size int) ([]byte, error) {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"slices"
@@ -28,12 +29,16 @@ type snapshotHead struct {
 
 type snapshotFile struct {
 	snapshotHead
-	size int64
+	size   int64
+	flawed bool // see Check
 }
+
+// ErrHalfDone means that a file has been replaced on the disk, but not durably or not in the Log.
+var ErrHalfDone = errors.New("a file of the log is half replaced")
 
 // Compact returns the work that replaces the entries up to index by a snapshot,
 // or nil if that entry isn't durable yet. It may run beside a Flush. Call Drop
-// once it is done. An error leaves the Log as it was.
+// once it is done. After ErrHalfDone the Log must be closed. Any other error leaves it as it was.
 func (l *Log) Compact(index uint64, encode func(io.Writer) error) func() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -103,7 +108,7 @@ func (l *Log) writeSnapshot(head snapshotHead, encode func(io.Writer) error) err
 		return err
 	}
 	l.mu.Lock()
-	l.snapshot = snapshotFile{head, size}
+	l.snapshot = snapshotFile{snapshotHead: head, size: size}
 	old := slices.DeleteFunc(slices.Clone(l.segments), func(s *segment) bool { return s.number >= head.Segment })
 	l.segments, l.obsolete = l.segments[len(old):], append(l.obsolete, old...)
 	l.mu.Unlock()
@@ -115,6 +120,11 @@ func (l *Log) writeSnapshot(head snapshotHead, encode func(io.Writer) error) err
 
 // publish replaces a file in one step: written aside, synced, renamed.
 func (l *Log) publish(path string, write func(io.Writer) error) (size int64, err error) {
+	dir, err := l.fs.OpenDir(l.dir) // first, so that a want of descriptors changes nothing
+	if err != nil {
+		return 0, err
+	}
+	defer dir.Close()
 	aside := path + ".new"
 	file, err := l.fs.Create(aside, category)
 	if err != nil {
@@ -129,7 +139,10 @@ func (l *Log) publish(path string, write func(io.Writer) error) (size int64, err
 		l.fs.Remove(aside)
 		return 0, err
 	}
-	return size, durable.SyncDir(l.fs, l.dir)
+	if err := dir.Sync(); err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrHalfDone, err)
+	}
+	return size, nil
 }
 
 // Snapshot reads the snapshot from the disk, from any goroutine.
@@ -162,19 +175,4 @@ func unsealSnapshot(file []byte) (body []byte, sound bool) {
 		return nil, false
 	}
 	return file[len(snapshotMagic):end], true
-}
-
-func (l *Log) readFile(path string) ([]byte, error) {
-	file, err := l.fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	buf := make([]byte, info.Size())
-	_, err = io.ReadFull(file, buf)
-	return buf, err
 }

@@ -67,6 +67,22 @@ func (t *tail) record(kind byte, fields any, data []byte) {
 	t.size.Add(int64(len(head) + len(data)))
 }
 
+func (t *tail) head() {
+	t.out.WriteString(segmentMagic)
+	t.size.Store(int64(len(segmentMagic)))
+	t.record(kindHead, segmentHead{t.number, t.salt}, nil)
+}
+
+func (t *tail) entry(e Entry) {
+	kind := byte(kindEntry)
+	if e.Roster {
+		kind = kindRoster
+	}
+	t.record(kind, []uint64{e.Term, e.Index}, e.Data)
+}
+
+func (t *tail) end() { t.record(kindEnd, []uint64{}, nil) }
+
 // flush writes what is buffered, and then zeros to the end of the page, which the next write replaces.
 // So a short write seldom changes the file's length, and no page of a reused file is read only to be overwritten.
 func (t *tail) flush() error {
@@ -92,12 +108,8 @@ func (l *Log) writeEntry(s *slot) error {
 	if err := l.needTail(); err != nil {
 		return err
 	}
-	kind := byte(kindEntry)
-	if s.Roster {
-		kind = kindRoster
-	}
 	l.tail.pending = append(l.tail.pending, placed{s, l.tail.size.Load()})
-	l.tail.record(kind, []uint64{s.Term, s.Index}, s.Data)
+	l.tail.entry(s.Entry)
 	return nil
 }
 
@@ -110,9 +122,12 @@ func (l *Log) sync(s State) error {
 	t := l.tail
 	t.record(kindState, sealedState{s, l.seal.secret}, nil)
 	t.record(kindState, s, nil)
-	full := t.size.Load() >= t.limit
+	size := t.size.Load()
+	l.mu.Lock()
+	full := size >= t.limit || t.flawed
+	l.mu.Unlock()
 	if full {
-		t.record(kindEnd, []uint64{}, nil)
+		t.end()
 	}
 	if err := t.flush(); err != nil {
 		return err
@@ -120,7 +135,7 @@ func (l *Log) sync(s State) error {
 	if err := t.file.SyncData(); err != nil {
 		return err
 	}
-	l.written(t.segment, t.pending)
+	l.written(t.segment, t.pending, size, full)
 	t.pending = t.pending[:0]
 	if full {
 		l.tail = nil
@@ -148,15 +163,13 @@ func (l *Log) needTail() error {
 	if err != nil {
 		return err
 	}
-	seg := &segment{number: number, salt: l.seal.saltOf(number), reusable: true}
-	seg.size.Store(int64(len(segmentMagic)))
+	seg := &segment{number: number, salt: l.seal.saltOf(number), reusable: true, start: int64(len(segmentMagic) + recordHead + binary.Size(segmentHead{}))}
 	if err := l.addSegment(seg); err != nil {
 		file.Close()
 		return err
 	}
 	l.tail = l.newTail(seg, file)
 	_ = file.Preallocate(0, l.tail.limit) // spares each sync a search for blocks; the length stays as it is
-	l.tail.out.WriteString(segmentMagic)
-	l.tail.record(kindHead, segmentHead{number, seg.salt}, nil)
+	l.tail.head()
 	return durable.SyncDir(l.fs, l.dir)
 }

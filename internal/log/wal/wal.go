@@ -1,13 +1,13 @@
 // Package wal stores one Raft log: a snapshot, and the entries after it in
 // checksummed segment files. docs/formats/log.md has the layout.
 //
-// Damage is never repaired here. Open keeps the longest undamaged prefix, which
-// is what an older copy of the disk would hold, and the restart rule in package
-// quorum already trusts no disk to be up to date. It also notes how much was lost,
-// so that a group whose replicas are all damaged waits.
+// A running log is checked, and mended with other replicas' entries (scrub.go). Open keeps the longest undamaged prefix,
+// which is what an older copy of the disk would hold, and the restart rule in package quorum already trusts no disk
+// to be up to date. It also notes how much was lost (damage.go), and keeps the sound entries beyond (remnants.go).
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,6 +27,10 @@ type ID struct{ Term, Index uint64 }
 
 // Before reports whether a log that ends at a is less advanced than one that ends at b.
 func (a ID) Before(b ID) bool { return a.Term < b.Term || a.Term == b.Term && a.Index < b.Index }
+
+func (a ID) compare(b ID) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
 
 // Entry is one record of the log. Its Data is never changed.
 type Entry struct {
@@ -86,6 +90,8 @@ type Log struct {
 	queue      []write
 	queueBytes int
 	termDirty  bool
+	remains    []*remains
+	refilled   bool // see Refilled
 
 	// files orders the work that adds and removes files.
 	files sync.Mutex
@@ -122,6 +128,10 @@ func (l *Log) Base() ID {
 func (l *Log) Last() ID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.last()
+}
+
+func (l *Log) last() ID {
 	if len(l.slots) == 0 {
 		return l.base
 	}
@@ -246,14 +256,13 @@ func (l *Log) Flush() func() error {
 	queue, state, bytes := l.queue, l.state, int64(l.queueBytes)
 	long := len(l.segments) > 1 || bytes > l.limits.SegmentBytes
 	l.queue, l.queueBytes, l.termDirty = nil, 0, false
+	reached := l.last()
+	if l.refilled {
+		reached = everything
+	}
 	return func() error {
 		if long {
 			if err := l.leaveSpare(queue, bytes); err != nil {
-				return err
-			}
-		}
-		if len(queue) > 0 && l.Damaged() {
-			if err := l.discardDamaged(); err != nil {
 				return err
 			}
 		}
@@ -265,13 +274,19 @@ func (l *Log) Flush() func() error {
 			case w.aside != "":
 				err = l.linkAstray(w.aside)
 			default:
-				err = l.writeRestart(w.base, w.snapshot, state)
+				// A leader's snapshot replaces what it covers, and may need the room. A log that is emptied needs nothing.
+				if err = l.discardDamaged(cmp.Or(w.base, everything), state.Floor); err == nil {
+					err = l.writeRestart(w.base, w.snapshot, state)
+				}
 			}
 			if err != nil {
 				return err
 			}
 		}
-		return l.sync(state)
+		if err := l.sync(state); err != nil || len(queue) == 0 {
+			return err
+		}
+		return l.discardDamaged(reached, state.Floor)
 	}
 }
 
@@ -299,9 +314,10 @@ func (l *Log) leaveSpare(queue []write, bytes int64) error {
 }
 
 // written notes where entries are, and lets go of the oldest data in memory.
-func (l *Log) written(in *segment, entries []placed) {
+func (l *Log) written(in *segment, entries []placed, size int64, ended bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	in.durable, in.ended = size, ended
 	for _, p := range entries {
 		p.slot.in, p.slot.at = in, p.at
 		l.cached = append(l.cached, p.slot)

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"io/fs"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -61,6 +62,11 @@ func (d *disk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (
 
 func (d *disk) Rename(old, name string) error {
 	d.in.ledger.naming(name, old)
+	for _, path := range d.in.current.Load().Unreadable {
+		if path == old || path == name {
+			d.in.replaced.Store(path, true)
+		}
+	}
 	return d.FS.Rename(old, name)
 }
 
@@ -97,6 +103,31 @@ type file struct {
 	// Linux marks pages clean when their write-back fails, so a later fsync
 	// succeeds without storing them. Nothing is durable past such a hole.
 	holed atomic.Bool
+}
+
+func (f *file) Read(p []byte) (int, error) {
+	if err := f.beforeRead(); err != nil {
+		return 0, err
+	}
+	return f.File.Read(p)
+}
+
+func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	if err := f.beforeRead(); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func (f *file) beforeRead() error {
+	if !slices.Contains(f.in.current.Load().Unreadable, f.name) {
+		return nil
+	}
+	if _, replaced := f.in.replaced.Load(f.name); replaced {
+		return nil
+	}
+	f.in.report(ReadFailed)
+	return &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
 }
 
 func (f *file) Write(p []byte) (int, error) {

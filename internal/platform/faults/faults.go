@@ -30,6 +30,8 @@ type Faults struct {
 	DiskFull bool `json:"disk_full,omitempty"`
 	// FailSync fails every fsync with EIO.
 	FailSync bool `json:"fail_sync,omitempty"`
+	// Unreadable names files whose reads fail with EIO, until the node replaces them or moves them away.
+	Unreadable []string `json:"unreadable,omitempty"`
 	// ClockOffset is added to the wall clock.
 	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`
 	// ClockVouched has the machine call its clock synchronised in spite of ClockOffset, as under a time service that is wrong.
@@ -48,6 +50,7 @@ const (
 	DiskSlowed  Effect = "disk_slowed"
 	DiskRefused Effect = "disk_refused"
 	SyncFailed  Effect = "sync_failed"
+	ReadFailed  Effect = "read_failed"
 	ClockRead   Effect = "clock_read"
 	TrafficHeld Effect = "traffic_held"
 )
@@ -69,10 +72,11 @@ func receiptPath(path string) string { return path + ".seen" }
 
 // An Injector applies the faults that a file names.
 type Injector struct {
-	path    string
-	current atomic.Pointer[order]
-	ledger  ledger
-	stop    chan struct{}
+	path     string
+	current  atomic.Pointer[order]
+	ledger   ledger
+	stop     chan struct{}
+	replaced sync.Map // those of the Unreadable paths that now name another file
 
 	mu        sync.Mutex
 	receipt   receipt

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -95,14 +96,16 @@ func unseal(file io.ReaderAt, size int64, magic string) ([]byte, error) {
 	return body, nil
 }
 
-// readFull counts a file that ends early as damaged.
+// readFull counts a file that ends early, or is unreadable, as damaged.
 func readFull(file io.ReaderAt, p []byte, offset int64) error {
-	n, err := file.ReadAt(p, offset)
+	n, err := durable.ReadAt(file, p, offset)
 	switch {
 	case n == len(p):
 		return nil
 	case err == nil || errors.Is(err, io.EOF):
 		return errDamaged
+	case durable.Unreadable(err):
+		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	return err
 }

@@ -24,6 +24,7 @@ const (
 	packSuffix    = ".pack"
 	catalogSuffix = ".catalog"
 	asideSuffix   = ".tmp"
+	damagedSuffix = ".damaged"
 
 	// Only the latest packs, which are the ones that are read often, stay open. A long history has tens of thousands.
 	packsKeptOpen = 256
@@ -116,7 +117,7 @@ func (s *store) openPacks(numbers []uint64) error {
 			s.add(p)
 		case errors.Is(err, errFormat):
 			return fmt.Errorf("%s: %w", path, err)
-		case errors.Is(err, errDamaged):
+		case errors.Is(err, errDamaged) && !durable.Unreadable(err):
 			s.remove(number, packSuffix)
 		}
 	}
@@ -132,6 +133,10 @@ func (s *store) openCatalog(numbers, packs []uint64, cluster *settings.Cluster) 
 		transient := catalog.GetTransientPack()
 		s.last = max(s.last, transient) // or a later pack could pass for one that is missing
 		cutShort := catalog.GetHasPack() && !slices.Contains(packs, number) || transient != 0 && !slices.Contains(packs, transient)
+		if durable.Unreadable(err) { // the disk may yet give it up to an operator
+			_ = s.fs.Rename(path, path+damagedSuffix)
+			continue
+		}
 		if errors.Is(err, errDamaged) || cutShort {
 			s.remove(number, catalogSuffix)
 			continue

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -383,5 +384,25 @@ func BenchmarkCommit(b *testing.B) {
 			b.Fatal(err)
 		}
 		s.sweep(nil)
+	}
+}
+
+func TestAnUnreadableCatalogIsSetAside(t *testing.T) {
+	disk := vfs.NewMem()
+	if err := saveRound(mustOpen(disk), 1); err != nil {
+		t.Fatal(err)
+	}
+	path := mustOpen(disk).path(mustOpen(disk).catalogs[0], catalogSuffix)
+	s, err := openStore(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == path {
+			return syscall.EIO
+		}
+		return nil
+	})), testDir, testCluster, func() {})
+	if err == nil {
+		err = saveRound(s, 2)
+	}
+	if _, missing := disk.Stat(path + damagedSuffix); err != nil || missing != nil {
+		t.Fatal(err, missing)
 	}
 }

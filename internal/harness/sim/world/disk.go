@@ -81,6 +81,19 @@ func (d *Disk) MoveAway(dir, name string) {
 
 // FlipBit damages a file, also under a process that has it open, and returns its path.
 func (d *Disk) FlipBit() (path string) {
+	return d.damage(func(file *inode, at int) {
+		file.data = slices.Clone(file.data)
+		file.data[at] ^= 1 << d.machine.world.Rand.IntN(8)
+	})
+}
+
+// SpoilSector is FlipBit for a stretch that can no longer be read.
+func (d *Disk) SpoilSector() (path string) {
+	const sectorBytes = 512
+	return d.damage(func(file *inode, at int) { file.unreadable = [2]int{at, min(at+sectorBytes, len(file.data))} })
+}
+
+func (d *Disk) damage(harm func(file *inode, at int)) (path string) {
 	w, files := d.machine.world, map[string]*inode{}
 	d.root.walk("", func(path string, file *inode) {
 		if len(file.data) > 0 {
@@ -91,9 +104,7 @@ func (d *Disk) FlipBit() (path string) {
 		return ""
 	}
 	path = Pick(w, slices.Sorted(maps.Keys(files))...)
-	file := files[path]
-	file.data = slices.Clone(file.data)
-	file.data[w.Rand.IntN(len(file.data))] ^= 1 << w.Rand.IntN(8)
+	harm(files[path], w.Rand.IntN(len(files[path].data)))
 	return path
 }
 
@@ -107,6 +118,7 @@ type inode struct {
 	// them. They read back well, and a later sync succeeds, until the power goes.
 	unwritten  [][2]int
 	unreplaced []stretch
+	unreadable [2]int // a bad sector, until it is written over
 
 	names   map[string]*inode
 	durable map[string]*inode
@@ -119,6 +131,9 @@ type stretch struct {
 }
 
 func (n *inode) write(data []byte, at int) {
+	if at <= n.unreadable[0] && at+len(data) > n.unreadable[0] {
+		n.unreadable = [2]int{}
+	}
 	if over := min(len(data), len(n.data)-at); over > 0 {
 		if n.shared {
 			n.data = slices.Clone(n.data)

@@ -184,6 +184,10 @@ func (f *file) ReadAt(into []byte, offset int64) (int, error) {
 	if f.closed {
 		return 0, fs.ErrClosed
 	}
+	if bad := f.inode.unreadable; offset < int64(bad[1]) && offset+int64(len(into)) > int64(bad[0]) {
+		f.mount.disk.machine.world.Reached["read failed"]++
+		return 0, syscall.EIO
+	}
 	n := copy(into, f.inode.data[min(offset, int64(len(f.inode.data))):])
 	if n < len(into) {
 		return n, io.EOF

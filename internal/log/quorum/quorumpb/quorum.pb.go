@@ -219,6 +219,8 @@ type Envelope struct {
 	//	*Envelope_Canvass
 	//	*Envelope_Pledge
 	//	*Envelope_RollCall
+	//	*Envelope_Lack
+	//	*Envelope_Copies
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -399,6 +401,24 @@ func (x *Envelope) GetRollCall() *RollCall {
 	return nil
 }
 
+func (x *Envelope) GetLack() *Lack {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Lack); ok {
+			return x.Lack
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetCopies() *Copies {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Copies); ok {
+			return x.Copies
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -427,6 +447,14 @@ type Envelope_RollCall struct {
 	RollCall *RollCall `protobuf:"bytes,20,opt,name=roll_call,json=rollCall,proto3,oneof"`
 }
 
+type Envelope_Lack struct {
+	Lack *Lack `protobuf:"bytes,21,opt,name=lack,proto3,oneof"`
+}
+
+type Envelope_Copies struct {
+	Copies *Copies `protobuf:"bytes,22,opt,name=copies,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Hello) isEnvelope_Body() {}
@@ -438,6 +466,195 @@ func (*Envelope_Canvass) isEnvelope_Body() {}
 func (*Envelope_Pledge) isEnvelope_Body() {}
 
 func (*Envelope_RollCall) isEnvelope_Body() {}
+
+func (*Envelope_Lack) isEnvelope_Body() {}
+
+func (*Envelope_Copies) isEnvelope_Body() {}
+
+// Lack asks for entries that are damaged on the sender's disk, by term and index.
+type Lack struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*Copy                `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lack) Reset() {
+	*x = Lack{}
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lack) ProtoMessage() {}
+
+func (x *Lack) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lack.ProtoReflect.Descriptor instead.
+func (*Lack) Descriptor() ([]byte, []int) {
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lack) GetEntries() []*Copy {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// Copies answers a Lack with some of those that the sender has.
+type Copies struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*Copy                `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// It is a voter, and has a leader.
+	Votes         bool `protobuf:"varint,2,opt,name=votes,proto3" json:"votes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copies) Reset() {
+	*x = Copies{}
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copies) ProtoMessage() {}
+
+func (x *Copies) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copies.ProtoReflect.Descriptor instead.
+func (*Copies) Descriptor() ([]byte, []int) {
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Copies) GetEntries() []*Copy {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Copies) GetVotes() bool {
+	if x != nil {
+		return x.Votes
+	}
+	return false
+}
+
+// Copy is an entry that doesn't come from a leader.
+type Copy struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Term   uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index  uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Roster bool                   `protobuf:"varint,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	Data   []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// Of a remnant only: see wal.Remnant.
+	AfterTerm     uint64   `protobuf:"varint,5,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	Lineage       *Lineage `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copy) Reset() {
+	*x = Copy{}
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copy) ProtoMessage() {}
+
+func (x *Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
+func (*Copy) Descriptor() ([]byte, []int) {
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Copy) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Copy) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Copy) GetRoster() bool {
+	if x != nil {
+		return x.Roster
+	}
+	return false
+}
+
+func (x *Copy) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Copy) GetAfterTerm() uint64 {
+	if x != nil {
+		return x.AfterTerm
+	}
+	return 0
+}
+
+func (x *Copy) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
 
 // RollCall asks a voter whether it is still in a leader's term, and comes back if so.
 type RollCall struct {
@@ -453,7 +670,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[1]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +682,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[1]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +695,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{1}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RollCall) GetTerm() uint64 {
@@ -523,7 +740,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[2]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +752,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[2]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +765,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lineage) GetOverrides() uint64 {
@@ -605,7 +822,7 @@ type Ancestry struct {
 
 func (x *Ancestry) Reset() {
 	*x = Ancestry{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +834,7 @@ func (x *Ancestry) String() string {
 func (*Ancestry) ProtoMessage() {}
 
 func (x *Ancestry) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[3]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +847,7 @@ func (x *Ancestry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestry.ProtoReflect.Descriptor instead.
 func (*Ancestry) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ancestry) GetStarts() []*TermStart {
@@ -685,7 +902,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +914,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[4]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +927,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TermStart) GetTerm() uint64 {
@@ -737,7 +954,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +966,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[5]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +979,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hello) GetId() uint64 {
@@ -785,7 +1002,7 @@ type Dismissal struct {
 
 func (x *Dismissal) Reset() {
 	*x = Dismissal{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +1014,7 @@ func (x *Dismissal) String() string {
 func (*Dismissal) ProtoMessage() {}
 
 func (x *Dismissal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[6]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +1027,7 @@ func (x *Dismissal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dismissal.ProtoReflect.Descriptor instead.
 func (*Dismissal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Dismissal) GetId() uint64 {
@@ -852,7 +1069,7 @@ type Canvass struct {
 
 func (x *Canvass) Reset() {
 	*x = Canvass{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1081,7 @@ func (x *Canvass) String() string {
 func (*Canvass) ProtoMessage() {}
 
 func (x *Canvass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[7]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1094,7 @@ func (x *Canvass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
 func (*Canvass) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Canvass) GetRound() uint64 {
@@ -948,15 +1165,17 @@ type Pledge struct {
 	// It has lately heard from a quorum as a voter, and has forgotten nothing since: see quorum/life.go.
 	InTouch bool `protobuf:"varint,10,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
 	// The last entry that the sender had saved, by a mark that its disk has failed.
-	LostTerm      uint64 `protobuf:"varint,11,opt,name=lost_term,json=lostTerm,proto3" json:"lost_term,omitempty"`
-	LostIndex     uint64 `protobuf:"varint,12,opt,name=lost_index,json=lostIndex,proto3" json:"lost_index,omitempty"`
+	LostTerm  uint64 `protobuf:"varint,11,opt,name=lost_term,json=lostTerm,proto3" json:"lost_term,omitempty"`
+	LostIndex uint64 `protobuf:"varint,12,opt,name=lost_index,json=lostIndex,proto3" json:"lost_index,omitempty"`
+	// In answer to a survey: see quorum/remnants.go.
+	Remnants      []*Copy `protobuf:"bytes,13,rep,name=remnants,proto3" json:"remnants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[8]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1187,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[8]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1200,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pledge) GetRound() uint64 {
@@ -1068,6 +1287,13 @@ func (x *Pledge) GetLostIndex() uint64 {
 	return 0
 }
 
+func (x *Pledge) GetRemnants() []*Copy {
+	if x != nil {
+		return x.Remnants
+	}
+	return nil
+}
+
 type Roster struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
@@ -1083,7 +1309,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[9]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1321,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[9]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1334,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Roster) GetMembers() []*Member {
@@ -1152,7 +1378,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[10]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1390,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[10]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1403,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Life) GetId() uint64 {
@@ -1219,7 +1445,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[11]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1457,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[11]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1470,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Member) GetId() uint64 {
@@ -1272,7 +1498,7 @@ var File_twinsurge_quorum_quorum_proto protoreflect.FileDescriptor
 
 const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xf8\x05\n" +
+	"\x1dtwinsurge/quorum/quorum.proto\x12\x10twinsurge.quorum\"\xda\x06\n" +
 	"\bEnvelope\x123\n" +
 	"\alineage\x18\x01 \x01(\v2\x19.twinsurge.quorum.LineageR\alineage\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
@@ -1293,8 +1519,23 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tdismissal\x18\x06 \x01(\v2\x1b.twinsurge.quorum.DismissalH\x00R\tdismissal\x125\n" +
 	"\acanvass\x18\a \x01(\v2\x19.twinsurge.quorum.CanvassH\x00R\acanvass\x122\n" +
 	"\x06pledge\x18\b \x01(\v2\x18.twinsurge.quorum.PledgeH\x00R\x06pledge\x129\n" +
-	"\troll_call\x18\x14 \x01(\v2\x1a.twinsurge.quorum.RollCallH\x00R\brollCallB\x06\n" +
-	"\x04body\"^\n" +
+	"\troll_call\x18\x14 \x01(\v2\x1a.twinsurge.quorum.RollCallH\x00R\brollCall\x12,\n" +
+	"\x04lack\x18\x15 \x01(\v2\x16.twinsurge.quorum.LackH\x00R\x04lack\x122\n" +
+	"\x06copies\x18\x16 \x01(\v2\x18.twinsurge.quorum.CopiesH\x00R\x06copiesB\x06\n" +
+	"\x04body\"8\n" +
+	"\x04Lack\x120\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.twinsurge.quorum.CopyR\aentries\"P\n" +
+	"\x06Copies\x120\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.twinsurge.quorum.CopyR\aentries\x12\x14\n" +
+	"\x05votes\x18\x02 \x01(\bR\x05votes\"\xb0\x01\n" +
+	"\x04Copy\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06roster\x18\x03 \x01(\bR\x06roster\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1d\n" +
+	"\n" +
+	"after_term\x18\x05 \x01(\x04R\tafterTerm\x123\n" +
+	"\alineage\x18\x06 \x01(\v2\x19.twinsurge.quorum.LineageR\alineage\"^\n" +
 	"\bRollCall\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -1334,7 +1575,7 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\fcandidate_id\x18\x05 \x01(\x04R\vcandidateId\x12\x1d\n" +
 	"\n" +
 	"elector_id\x18\x06 \x01(\x04R\telectorId\x12\x19\n" +
-	"\bgives_up\x18\a \x01(\bR\agivesUp\"\xbb\x02\n" +
+	"\bgives_up\x18\a \x01(\bR\agivesUp\"\xef\x02\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x12\n" +
@@ -1351,7 +1592,8 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	" \x01(\bR\ainTouch\x12\x1b\n" +
 	"\tlost_term\x18\v \x01(\x04R\blostTerm\x12\x1d\n" +
 	"\n" +
-	"lost_index\x18\f \x01(\x04R\tlostIndex\"\xcd\x01\n" +
+	"lost_index\x18\f \x01(\x04R\tlostIndex\x122\n" +
+	"\bremnants\x18\r \x03(\v2\x16.twinsurge.quorum.CopyR\bremnants\"\xcd\x01\n" +
 	"\x06Roster\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.twinsurge.quorum.MemberR\amembers\x123\n" +
 	"\x06starts\x18\x02 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\x12*\n" +
@@ -1397,45 +1639,54 @@ func file_twinsurge_quorum_quorum_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_quorum_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_twinsurge_quorum_quorum_proto_goTypes = []any{
 	(Standing)(0),     // 0: twinsurge.quorum.Standing
 	(Verdict)(0),      // 1: twinsurge.quorum.Verdict
 	(Cause)(0),        // 2: twinsurge.quorum.Cause
 	(*Envelope)(nil),  // 3: twinsurge.quorum.Envelope
-	(*RollCall)(nil),  // 4: twinsurge.quorum.RollCall
-	(*Lineage)(nil),   // 5: twinsurge.quorum.Lineage
-	(*Ancestry)(nil),  // 6: twinsurge.quorum.Ancestry
-	(*TermStart)(nil), // 7: twinsurge.quorum.TermStart
-	(*Hello)(nil),     // 8: twinsurge.quorum.Hello
-	(*Dismissal)(nil), // 9: twinsurge.quorum.Dismissal
-	(*Canvass)(nil),   // 10: twinsurge.quorum.Canvass
-	(*Pledge)(nil),    // 11: twinsurge.quorum.Pledge
-	(*Roster)(nil),    // 12: twinsurge.quorum.Roster
-	(*Life)(nil),      // 13: twinsurge.quorum.Life
-	(*Member)(nil),    // 14: twinsurge.quorum.Member
+	(*Lack)(nil),      // 4: twinsurge.quorum.Lack
+	(*Copies)(nil),    // 5: twinsurge.quorum.Copies
+	(*Copy)(nil),      // 6: twinsurge.quorum.Copy
+	(*RollCall)(nil),  // 7: twinsurge.quorum.RollCall
+	(*Lineage)(nil),   // 8: twinsurge.quorum.Lineage
+	(*Ancestry)(nil),  // 9: twinsurge.quorum.Ancestry
+	(*TermStart)(nil), // 10: twinsurge.quorum.TermStart
+	(*Hello)(nil),     // 11: twinsurge.quorum.Hello
+	(*Dismissal)(nil), // 12: twinsurge.quorum.Dismissal
+	(*Canvass)(nil),   // 13: twinsurge.quorum.Canvass
+	(*Pledge)(nil),    // 14: twinsurge.quorum.Pledge
+	(*Roster)(nil),    // 15: twinsurge.quorum.Roster
+	(*Life)(nil),      // 16: twinsurge.quorum.Life
+	(*Member)(nil),    // 17: twinsurge.quorum.Member
 }
 var file_twinsurge_quorum_quorum_proto_depIdxs = []int32{
-	5,  // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
+	8,  // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
 	0,  // 1: twinsurge.quorum.Envelope.standing:type_name -> twinsurge.quorum.Standing
 	1,  // 2: twinsurge.quorum.Envelope.verdict:type_name -> twinsurge.quorum.Verdict
-	6,  // 3: twinsurge.quorum.Envelope.ancestry:type_name -> twinsurge.quorum.Ancestry
-	8,  // 4: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
-	9,  // 5: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
-	10, // 6: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
-	11, // 7: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
-	4,  // 8: twinsurge.quorum.Envelope.roll_call:type_name -> twinsurge.quorum.RollCall
-	7,  // 9: twinsurge.quorum.Ancestry.starts:type_name -> twinsurge.quorum.TermStart
-	14, // 10: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
-	7,  // 11: twinsurge.quorum.Roster.starts:type_name -> twinsurge.quorum.TermStart
-	13, // 12: twinsurge.quorum.Roster.life:type_name -> twinsurge.quorum.Life
-	14, // 13: twinsurge.quorum.Roster.prior:type_name -> twinsurge.quorum.Member
-	2,  // 14: twinsurge.quorum.Life.cause:type_name -> twinsurge.quorum.Cause
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 3: twinsurge.quorum.Envelope.ancestry:type_name -> twinsurge.quorum.Ancestry
+	11, // 4: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
+	12, // 5: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
+	13, // 6: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
+	14, // 7: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
+	7,  // 8: twinsurge.quorum.Envelope.roll_call:type_name -> twinsurge.quorum.RollCall
+	4,  // 9: twinsurge.quorum.Envelope.lack:type_name -> twinsurge.quorum.Lack
+	5,  // 10: twinsurge.quorum.Envelope.copies:type_name -> twinsurge.quorum.Copies
+	6,  // 11: twinsurge.quorum.Lack.entries:type_name -> twinsurge.quorum.Copy
+	6,  // 12: twinsurge.quorum.Copies.entries:type_name -> twinsurge.quorum.Copy
+	8,  // 13: twinsurge.quorum.Copy.lineage:type_name -> twinsurge.quorum.Lineage
+	10, // 14: twinsurge.quorum.Ancestry.starts:type_name -> twinsurge.quorum.TermStart
+	6,  // 15: twinsurge.quorum.Pledge.remnants:type_name -> twinsurge.quorum.Copy
+	17, // 16: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
+	10, // 17: twinsurge.quorum.Roster.starts:type_name -> twinsurge.quorum.TermStart
+	16, // 18: twinsurge.quorum.Roster.life:type_name -> twinsurge.quorum.Life
+	17, // 19: twinsurge.quorum.Roster.prior:type_name -> twinsurge.quorum.Member
+	2,  // 20: twinsurge.quorum.Life.cause:type_name -> twinsurge.quorum.Cause
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_quorum_quorum_proto_init() }
@@ -1450,6 +1701,8 @@ func file_twinsurge_quorum_quorum_proto_init() {
 		(*Envelope_Canvass)(nil),
 		(*Envelope_Pledge)(nil),
 		(*Envelope_RollCall)(nil),
+		(*Envelope_Lack)(nil),
+		(*Envelope_Copies)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1457,7 +1710,7 @@ func file_twinsurge_quorum_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_quorum_quorum_proto_rawDesc), len(file_twinsurge_quorum_quorum_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,145 @@
+package quorum
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// A replica reads all its files again, in passes. It mends a damaged segment with the others' entries, and goes on
+// voting meanwhile. What it can't mend so, it has refilled by stopping, once the log can do without it.
+
+const (
+	scrubEvery          = 10 * time.Second // at most, a pass begins
+	scrubBytesPerSecond = 4 << 20
+)
+
+// scrubber is the part of a Group that does that.
+type scrubber struct {
+	checks    []*wal.Check // what is left of this pass
+	busy      bool
+	restUntil time.Duration
+	began     time.Duration // this pass
+	verified  time.Duration // when the last whole one began; opening the log is the first
+
+	// While the first of the checks waits to be mended:
+	askUntil time.Duration
+	spent    []string // the voters that have no more of what it lacks
+}
+
+func (g *Group) scrub() {
+	s, now := &g.scrubber, g.env.Uptime()
+	if s.busy || now < s.restUntil || g.stopped() {
+		return
+	}
+	if len(s.checks) == 0 {
+		if s.verified = s.began; now-s.began >= scrubEvery {
+			s.checks, s.began = g.log.Checks(), now
+		}
+		return
+	}
+	switch c := s.checks[0]; {
+	case !c.Damaged:
+		g.check(c)
+	case c.Ready() && (now >= s.askUntil || len(s.spent) > g.size()/2):
+		g.mend(c)
+	}
+}
+
+func (g *Group) check(c *wal.Check) {
+	s := &g.scrubber
+	var err error
+	s.busy = true
+	g.background(func() { err = c.Read() }, func() {
+		now := g.env.Uptime()
+		s.busy, s.restUntil = false, now+time.Duration(c.Bytes)*(time.Second/scrubBytesPerSecond)
+		switch {
+		case g.stopped():
+		case err != nil:
+			g.env.Logger().Warn("could not check a file of the log", "file", c.Name, "error", err)
+			s.restUntil = now + timing.Report
+		case c.Damaged:
+			g.env.Logger().Warn("a file of the log is damaged on this disk", "file", c.Name)
+			s.askUntil, s.spent = now+timing.Stuck, nil
+			for _, node := range g.others(g.wish.Nodes, g.roster.nodes(true)) {
+				g.askForCopies(node, c)
+			}
+		default:
+			s.checks = s.checks[1:]
+		}
+	})
+}
+
+// mend leaves for the next pass what it can't do now.
+func (g *Group) mend(c *wal.Check) {
+	s := &g.scrubber
+	var err error
+	s.busy = true
+	g.background(func() { err = c.Mend() }, func() {
+		s.busy, s.checks = false, s.checks[1:]
+		switch {
+		case err == nil:
+			g.env.Logger().Info("mended a file of the log", "file", c.Name)
+		case errors.Is(err, wal.ErrHalfDone), errors.Is(err, wal.ErrDamaged) && g.log.Flawed() && len(s.spent) > g.size()/2:
+			g.fail(err)
+		default:
+			g.env.Logger().Warn("could not yet mend a file of the log", "file", c.Name, "error", err)
+		}
+	})
+}
+
+func (g *Group) askForCopies(node string, c *wal.Check) {
+	lack := new(quorumpb.Lack)
+	for _, id := range c.Lacks() {
+		lack.Entries = append(lack.Entries, &quorumpb.Copy{Term: id.Term, Index: id.Index})
+	}
+	g.send(node, &quorumpb.Envelope{Body: &quorumpb.Envelope_Lack{Lack: lack}})
+}
+
+// receiveLack passes over an entry that is damaged here too. This replica's own scrub will come to it.
+func (g *Group) receiveLack(from string, lack *quorumpb.Lack) {
+	answer := &quorumpb.Copies{Votes: g.roster.votes(g.id) && g.running()}
+	g.background(func() {
+		bytes := 0
+		for _, wanted := range lack.GetEntries() {
+			if e, err := g.log.Entry(wanted.GetIndex()); err == nil && e.Term == wanted.GetTerm() {
+				answer.Entries = append(answer.Entries, encodeCopy(e))
+				if bytes += len(e.Data); bytes > maxInflightBytes {
+					return
+				}
+			}
+		}
+	}, func() {
+		if !g.stopped() {
+			g.send(from, &quorumpb.Envelope{Body: &quorumpb.Envelope_Copies{Copies: answer}})
+		}
+	})
+}
+
+func (g *Group) receiveCopies(from string, answer *quorumpb.Copies) {
+	s := &g.scrubber
+	if s.busy || len(s.checks) == 0 || !s.checks[0].Damaged {
+		return
+	}
+	for _, in := range answer.GetEntries() {
+		s.checks[0].Supply(decodeCopy(in))
+	}
+	if len(answer.GetEntries()) > 0 {
+		s.askUntil = g.env.Uptime() + timing.Stuck
+		g.askForCopies(from, s.checks[0])
+	} else if answer.GetVotes() && !slices.Contains(s.spent, from) {
+		s.spent = append(s.spent, from)
+	}
+}
+
+func encodeCopy(e wal.Entry) *quorumpb.Copy {
+	return &quorumpb.Copy{Term: e.Term, Index: e.Index, Roster: e.Roster, Data: e.Data}
+}
+
+func decodeCopy(c *quorumpb.Copy) wal.Entry {
+	return wal.Entry{ID: wal.ID{Term: c.GetTerm(), Index: c.GetIndex()}, Roster: c.GetRoster(), Data: c.GetData()}
+}

@@ -1,0 +1,47 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
+)
+
+// lostPage stands for what the disk can't read, so that a read error is damage like any other. A torn write leaves zeros.
+var lostPage = bytes.Repeat([]byte{0xa5}, pageBytes)
+
+// pastCache is the option that opens a file for reading from the disk itself.
+type pastCache struct{}
+
+func (pastCache) Apply(file vfs.File) { uncache(file) }
+
+// readFile returns a whole file, with a lostPage for each page that is unreadable.
+func (l *Log) readFile(path string, options ...vfs.OpenOption) ([]byte, error) {
+	file, err := l.fs.Open(path, options...)
+	var info vfs.FileInfo
+	if err == nil {
+		defer file.Close()
+		info, err = file.Stat()
+	}
+	if durable.Unreadable(err) {
+		return bytes.Clone(lostPage), nil
+	} else if err != nil {
+		return nil, err
+	}
+	buf := make([]byte, info.Size())
+	if n, err := file.ReadAt(buf, 0); err == nil || errors.Is(err, io.EOF) {
+		return buf[:n], nil
+	}
+	for at := 0; at < len(buf); at += pageBytes {
+		page := buf[at:min(at+pageBytes, len(buf))]
+		if n, err := durable.ReadAt(file, page, int64(at)); durable.Unreadable(err) {
+			copy(page, lostPage)
+		} else if n < len(page) {
+			return nil, err
+		}
+	}
+	return buf, nil
+}
