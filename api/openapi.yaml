@@ -915,7 +915,9 @@ components:
                          The batch is refused if the cluster has other names for those numbers.
                 digest_each:
                     type: boolean
-                    description: The cluster keeps a digest of each of these events, at 4 bytes each, and so refuses any other event under one of their identities.
+                    description: |-
+                        Unless it is false, the cluster keeps a digest of each of these events, and so refuses any other event under one of their identities.
+                         False saves 4 bytes of disk for each. It is for a sender that can vouch for its source, as if it has drawn that at random.
             description: The i-th event of a batch has the identity (source, first_seq + i).
         BudgetStatus:
             type: object
@@ -2037,6 +2039,9 @@ components:
                 scrub_age_ms:
                     type: string
                     description: How long ago the replica began its last whole reading of its files.
+                lacking_digest_bytes:
+                    type: string
+                    description: Digests of events that the replica has yet to fetch from another. In a region's status, the most that any replica lacks.
                 earlier_history_on:
                     type: array
                     items:

@@ -30,8 +30,9 @@ type ProducerConfig struct {
 // the Client is open. An event that is refused costs only that event. It is safe
 // for concurrent use.
 type Producer struct {
-	c   *Client
-	cfg ProducerConfig
+	fresh bool // its source was drawn at random
+	c     *Client
+	cfg   ProducerConfig
 
 	turn   chan struct{} // a lock that can be given up on; it guards the rest of this group
 	seq    uint64        // of events[0]
@@ -103,7 +104,7 @@ func (c *Client) NewProducer(cfg ProducerConfig) *Producer {
 	}
 	cfg.Linger = cmp.Or(cfg.Linger, 20*time.Millisecond)
 	cfg.BatchEvents = cmp.Or(cfg.BatchEvents, 8192)
-	return &Producer{c: c, cfg: cfg, turn: make(chan struct{}, 1), seq: cfg.FirstSeq, pending: map[*shipment]bool{}}
+	return &Producer{c: c, cfg: cfg, fresh: fresh, turn: make(chan struct{}, 1), seq: cfg.FirstSeq, pending: map[*shipment]bool{}}
 }
 
 // Source returns the name under which the Producer's events are known. It never
@@ -207,7 +208,7 @@ func (p *Producer) sendAndUnlock() {
 	}
 	p.linger.Stop()
 	settle := func(ack Ack, err error) { p.settle(s, ack, err) }
-	if err := p.c.SendEachAsync(context.Background(), Batch{Source: p.cfg.Source, FirstSeq: p.seq, Events: p.events}, settle); err != nil {
+	if err := p.c.SendEachAsync(context.Background(), Batch{Source: p.cfg.Source, FirstSeq: p.seq, Events: p.events, NeverReused: p.fresh}, settle); err != nil {
 		settle(Ack{}, err)
 	}
 	p.seq, p.events, p.open = p.seq+uint64(len(p.events)), p.events[:0], nil

@@ -25,8 +25,10 @@ type Batch struct {
 	Events   []Event
 	// Reserved lets the events into a page that Reserve has closed to others.
 	Reserved bool
-	// DigestEach has the cluster keep 4 bytes for each event, so that it notices any reuse of their identities.
-	// Otherwise it is sure to notice only a batch of the same bounds, or times outside this one's.
+	// NeverReused vouches that no other events will ever have these identities, as under a source that was drawn at random.
+	// That saves the cluster 4 bytes of disk for each event. If it is untrue, the other events may be dropped as duplicates.
+	NeverReused bool
+	// DigestEach overrides NeverReused. A cluster of version 4 keeps a digest of each event only if this is set.
 	DigestEach bool
 }
 
@@ -90,7 +92,9 @@ func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, e
 	}
 	d := &delivery{ctx: ctx, each: each, reserved: b.Reserved, done: done, release: c.room.Release, held: weight}
 	// The nodes of version 3 give no cluster's name, and refuse these as unknown fields.
-	d.digestEach = b.DigestEach && c.ClusterName() != ""
+	if (b.DigestEach || b.NeverReused) && c.ClusterName() != "" {
+		d.digestEach = new(b.DigestEach)
+	}
 	if len(grid.Products)+len(grid.Signals) > 0 && c.ClusterName() != "" {
 		d.grid = grid
 	}
@@ -156,7 +160,7 @@ type delivery struct {
 	grid       *Grid // nil unless the pieces are to have a numbering
 	each       bool  // a refused event is taken out, and the rest go on
 	reserved   bool
-	digestEach bool
+	digestEach *bool
 	done       func(Ack, error)
 	release    func(events int64) // gives back room in the buffer
 
@@ -199,9 +203,7 @@ func (d *delivery) newPiece(source string, seq uint64, events []Event, first, sh
 	if d.reserved {
 		packed.Reserved = new(true)
 	}
-	if d.digestEach {
-		packed.DigestEach = new(true)
-	}
+	packed.DigestEach = d.digestEach
 	if d.grid != nil {
 		if numbering := event.Numbering(*d.grid, events); numbering != 0 {
 			packed.Numbering = new(numbering)

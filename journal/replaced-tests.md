@@ -248,3 +248,12 @@ The parsers were fuzzed for under a minute. The prices' watermarks, price-only c
 | `saveDormantLife` | As strict. A larger checkpoint shows one that wrote something |
 | LOG-30's, LOG-41's, and the second abandon's | The first two are stricter. The last resumes earlier, as a resume now needs every voter, and asserts the same |
 | [JUDGE-11](bugs/JUDGE-11-a-spell-noted-late.md) | Right. The rule is unchanged. A spell begins up to one poll sooner, and never before the second clock is wrong |
+
+## With scrubbing and listings
+
+| test | change |
+|---|---|
+| `TestATakeoverIsObeyedByALogThatItsTwinHoldsBack` | It gave its order as a life began, and ignored a refusal for ranges that had yet to report. That failed 5 of 12 seeds before scrubbing and 4 after, now with its own among them. It repeats the order after that refusal alone |
+| The listing in reserve_test.go | It waits for each answer, which no longer comes at once. It asserts the same |
+| `TestALogThatIsDamagedEverywhereWaitsAndSaysSo` | Its bit was in a state record, which no longer costs any entry, so the logs rightly went on. It now damages the same entry in every replica, and asserts the same. `TestDamageBetweenEntriesEverywhereLosesNothing` has the other case |
+| `storeShort` in test/kafka_edges_test.go | It stands in for an earlier release, which kept no digest of each event. That is no longer the default, so it says so |

@@ -81,6 +81,21 @@ func (c *cluster) expectInEast(cell string, a ack, events []event) {
 	must(c.t, got.check(events))
 }
 
+func TestAnotherEventUnderAPartOfABatchIsRefusedByDefault(t *testing.T) {
+	c, l := newCluster(t), new(ledger)
+	first := randomBatch(10, cells...)
+	c.send(l, east, first)
+	c.verify(l)
+	part := first
+	part.Events = slices.Clone(first.Events[:3])
+	part.Events[1].Actor += 1000
+	for _, region := range regions {
+		if _, err := c.deliver(region, part); refusalIn(err).Reason != "identity_reused" {
+			t.Fatalf("%s answered other content with %v", region, err)
+		}
+	}
+}
+
 func TestReusedIdentityNeverPassesSilently(t *testing.T) {
 	c, l := newCluster(t), new(ledger)
 	altered := func(b batch) batch {

@@ -2,6 +2,7 @@ package test
 
 import (
 	"crypto/sha256"
+	endian "encoding/binary"
 	"errors"
 	"io/fs"
 	"maps"
@@ -115,8 +116,15 @@ func TestAnUnknownVersionIsRefusedAndNothingChanges(t *testing.T) {
 	c.verify(l)
 }
 
-// flipEarly damages a log where nearly all of it lies beyond.
-func flipEarly(segment []byte) { segment[200] ^= 1 }
+// flipEarly damages a log's third entry, so that nearly all of it lies beyond. See docs/formats/log.md.
+func flipEarly(segment []byte) {
+	const magic, head = 8, 9
+	for record := segment[magic:]; len(record) > head+16 && record[head-1] != 0; record = record[min(head+int(endian.LittleEndian.Uint32(record)), len(record)):] {
+		if record[head-1] <= 2 && endian.LittleEndian.Uint64(record[head+8:]) == 3 {
+			record[head] ^= 1
+		}
+	}
+}
 
 // Once the logs are trimmed, snapshots and checkpoints are all there is of the older events.
 func TestNothingStartsAfreshOverUnreadableSnapshotsOrCheckpoints(t *testing.T) {
@@ -144,6 +152,15 @@ func TestNothingStartsAfreshOverUnreadableSnapshotsOrCheckpoints(t *testing.T) {
 		}
 	}
 	contains(t, c.run("status"), "east is unavailable", "no replica is serving")
+}
+
+func TestDamageBetweenEntriesEverywhereLosesNothing(t *testing.T) {
+	c, l := newCluster(t), new(ledger)
+	c.send(l, east, randomBatch(2000, cells...))
+	c.crashAll()
+	c.edit("log/*/*.wal", func(segment []byte) { segment[100] ^= 1 }) // in the state of the first write
+	c.launch()
+	c.verify(l)
 }
 
 func TestALogThatIsDamagedEverywhereWaitsAndSaysSo(t *testing.T) {

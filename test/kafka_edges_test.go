@@ -34,7 +34,7 @@ func (r *rides) storeShort(region string, offset int64, records []*kgo.Record) {
 	for _, record := range records {
 		events = append(events, record.Value)
 	}
-	body, _ := json.Marshal(map[string]any{"batches": []any{map[string]any{"source": "kafka/" + r.topic + "/0", "first_seq": offset, "events": events}}})
+	body, _ := json.Marshal(map[string]any{"batches": []any{map[string]any{"source": "kafka/" + r.topic + "/0", "first_seq": offset, "events": events, "digest_each": false}}})
 	eventually(r.t, "the records are stored", func() error {
 		res, err := http.Post(r.cluster.any(region)+"/v1/events", "application/json", strings.NewReader(string(body)))
 		if err != nil {

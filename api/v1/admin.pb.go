@@ -921,6 +921,8 @@ type ShardStatus struct {
 	DamagedOn []string `protobuf:"bytes,40,rep,name=damaged_on,json=damagedOn,proto3" json:"damaged_on,omitempty"`
 	// How long ago the replica began its last whole reading of its files.
 	ScrubAgeMs int64 `protobuf:"varint,340,opt,name=scrub_age_ms,json=scrubAgeMs,proto3" json:"scrub_age_ms,omitempty"`
+	// Digests of events that the replica has yet to fetch from another. In a region's status, the most that any replica lacks.
+	LackingDigestBytes uint64 `protobuf:"varint,341,opt,name=lacking_digest_bytes,json=lackingDigestBytes,proto3" json:"lacking_digest_bytes,omitempty"`
 	// Nodes that hold two histories of this log, of which neither gives way: the one that was founded
 	// or overridden earlier, and the later one. One side is on the wrong disks.
 	EarlierHistoryOn []string `protobuf:"bytes,46,rep,name=earlier_history_on,json=earlierHistoryOn,proto3" json:"earlier_history_on,omitempty"`
@@ -1240,6 +1242,13 @@ func (x *ShardStatus) GetDamagedOn() []string {
 func (x *ShardStatus) GetScrubAgeMs() int64 {
 	if x != nil {
 		return x.ScrubAgeMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetLackingDigestBytes() uint64 {
+	if x != nil {
+		return x.LackingDigestBytes
 	}
 	return 0
 }
@@ -2706,7 +2715,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xff\x12\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xb2\x13\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2746,7 +2755,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"damaged_on\x18( \x03(\tR\tdamagedOn\x12!\n" +
 	"\fscrub_age_ms\x18\xd4\x02 \x01(\x03R\n" +
-	"scrubAgeMs\x12,\n" +
+	"scrubAgeMs\x121\n" +
+	"\x14lacking_digest_bytes\x18\xd5\x02 \x01(\x04R\x12lackingDigestBytes\x12,\n" +
 	"\x12earlier_history_on\x18. \x03(\tR\x10earlierHistoryOn\x12(\n" +
 	"\x10later_history_on\x18/ \x03(\tR\x0elaterHistoryOn\x12\x1f\n" +
 	"\vcompared_ms\x18\x17 \x01(\x03R\n" +

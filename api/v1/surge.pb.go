@@ -212,7 +212,8 @@ type Batch struct {
 	// With packed: a digest of the names that the sender means by the block's numbers of products and signals (docs/formats/block.md).
 	// The batch is refused if the cluster has other names for those numbers.
 	Numbering *uint64 `protobuf:"fixed64,6,opt,name=numbering,proto3,oneof" json:"numbering,omitempty"`
-	// The cluster keeps a digest of each of these events, at 4 bytes each, and so refuses any other event under one of their identities.
+	// Unless it is false, the cluster keeps a digest of each of these events, and so refuses any other event under one of their identities.
+	// False saves 4 bytes of disk for each. It is for a sender that can vouch for its source, as if it has drawn that at random.
 	DigestEach    *bool `protobuf:"varint,7,opt,name=digest_each,json=digestEach,proto3,oneof" json:"digest_each,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -67,7 +67,7 @@ func (g *Gateway) partsOf(client admission.Client, req *apiv1.SendRequest) (part
 			add(b, event.Span{Source: batch.Source, FirstSeq: batch.FirstSeq, Block: event.AppendBlock(nil, nil), Reserved: true}, nil)
 		}
 		for seq, page := range event.Pages(batch.FirstSeq, events) {
-			span := event.Span{Source: batch.Source, FirstSeq: seq, Summary: event.Summarize(seq, page), Block: batch.Packed, Reserved: batch.GetReserved(), DigestEach: batch.GetDigestEach()}
+			span := event.Span{Source: batch.Source, FirstSeq: seq, Summary: event.Summarize(seq, page), Block: batch.Packed, Reserved: batch.GetReserved(), DigestEach: batch.DigestEach == nil || *batch.DigestEach}
 			if len(span.Block) == 0 || len(page) < len(events) {
 				span.Block = event.AppendBlock(nil, page)
 			}

@@ -18,3 +18,6 @@ It reports the clash, and declares that commit time as a gap. The first row's te
 **Why it can do no more.** Take a first batch that differs from the second in its fifth event alone, and another that differs in its sixth. The twin has 32 bits of either, which don't tell which, and the region that lost the batch has nothing.
 Whatever the twin does, in one of the runs it drops a changed event or counts an unchanged one twice. The unchanged ones keep the rule that one identity is one event, so they come first.
 Only a hash of every event, kept for `--max-age`, would tell, and the identities take 10 bytes for a whole batch.
+
+**Since version 5** that hash is [kept by default](../event-digests.md), so the twin counts exactly the changed events: `TestAChangedEventThatOldDisksAcknowledgeCountsInTheTwin`.
+The gap remains for a sender that vouched for its source and reused it, and while the twin's leader is still fetching those digests.

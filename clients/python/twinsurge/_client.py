@@ -102,14 +102,17 @@ class Client:
     def __exit__(self, *_):
         self.close()
 
-    def send(self, source, first_seq, events):
+    def send(self, source, first_seq, events, *, never_reused=False):
         """Stores events, of which the i-th is known as (source, first_seq + i), and returns an Ack.
 
         After an Error any of them may be stored. Sending them again is always safe.
+
+        never_reused vouches that no other events will ever have these identities, as under a source that was drawn at random.
+        That saves the cluster 4 bytes of disk for each event. If it is untrue, the other events may be dropped as duplicates.
         """
         ack = Ack()
         for i in range(0, len(events), _MAX_EVENTS):
-            ack = ack.join(self._send_spans(source, first_seq, events, [(i, min(i + _MAX_EVENTS, len(events)))]))
+            ack = ack.join(self._send_spans(source, first_seq, events, [(i, min(i + _MAX_EVENTS, len(events)))], never_reused))
         return ack
 
     def spread(self, name: str) -> str:
@@ -120,9 +123,10 @@ class Client:
         spread = name + self._spread
         return spread if len(spread.encode(errors="replace")) <= _MAX_SOURCE_BYTES else name
 
-    def _send_spans(self, source, first_seq, events, spans):
+    def _send_spans(self, source, first_seq, events, spans, never_reused):
         """Stores events[start:stop] for each span, in one request."""
-        request = {"batches": [{"source": source, "first_seq": _whole(first_seq) + start, "events": list(map(_in_hex, events[start:stop]))} for start, stop in spans]}
+        shared = {"source": source, "digest_each": False} if never_reused else {"source": source}
+        request = {"batches": [{**shared, "first_seq": _whole(first_seq) + start, "events": list(map(_in_hex, events[start:stop]))} for start, stop in spans]}
         try:
             answer = self._ask("/v1/events", request, streamed=("SendStream", "send", request))
         except Error as error:

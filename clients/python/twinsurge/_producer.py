@@ -77,7 +77,7 @@ class Producer:
         untried = set(places) - batch.in_doubt
         batch.in_doubt |= untried  # beforehand, as anything may interrupt the request
         try:
-            self._ack = self._ack.join(self._client._send_spans(batch.source, batch.first_seq, batch.events, _spans(places)))
+            self._ack = self._ack.join(self._client._send_spans(batch.source, batch.first_seq, batch.events, _spans(places), not self._named))
             return []
         except Error as error:
             if error.reason not in _REFUSED_FOR_GOOD:

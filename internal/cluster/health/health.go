@@ -143,9 +143,10 @@ func (a *assessment) listShards() {
 		for _, s := range replicas {
 			best.EarlierHistoryOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.EarlierHistoryOn, s.EarlierHistoryOn))))
 			best.LaterHistoryOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.LaterHistoryOn, s.LaterHistoryOn))))
+			best.DamagedOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.DamagedOn, s.DamagedOn))))
+			best.LackingDigestBytes = max(best.LackingDigestBytes, s.LackingDigestBytes)
 			if !led(best) {
 				best.WaitingFor = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.WaitingFor, s.WaitingFor))))
-				best.DamagedOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.DamagedOn, s.DamagedOn))))
 				best.LostEntries = best.LostEntries || s.LostEntries
 				best.AheadAlone = cmp.Or(best.AheadAlone, s.AheadAlone)
 			}

@@ -140,6 +140,10 @@ func (a *assessment) checkLogs() {
 		a.add(degraded, fmt.Sprintf("%s: the log is damaged on %s, and is being mended from the other replicas", named, list(damaged[0].DamagedOn)),
 			"start any node that is down, and stop no other; if this lasts or comes back, replace that disk")
 	}
+	if lacking, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.LackingDigestBytes > 0 }); lacking != nil {
+		a.add(degraded, named+": a replica is still fetching the digests of recent events, so a resend in other batches may have to wait",
+			"this passes once it has reached the log's other replicas, or the other region's; until then, remove no node")
+	}
 	if waiting, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && len(s.WaitingFor) > 0 }); waiting != nil {
 		var nodes []string
 		for _, s := range waiting {

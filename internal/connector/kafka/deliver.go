@@ -61,7 +61,7 @@ func (s *session) send(ctx context.Context, runs []run) ([]answer, error) {
 	unanswered.Store(int64(len(runs)))
 	done := make(chan struct{})
 	for i, r := range runs {
-		batch := client.Batch{Source: r.source, FirstSeq: r.firstSeq, Events: r.events, DigestEach: s.decoder.Identity.DigestsEach() && len(r.events) > 1}
+		batch := client.Batch{Source: r.source, FirstSeq: r.firstSeq, Events: r.events, NeverReused: s.decoder.Identity.Vouches()}
 		if err := s.Cluster.SendEachAsync(ctx, batch, func(ack client.Ack, err error) {
 			if answers[i] = (answer{ack, err}); unanswered.Add(-1) == 0 {
 				close(done)

@@ -23,13 +23,13 @@ type Identity struct {
 	Source Parts
 	Seq    Place
 	ID     Parts
-	// Unchecked saves the cluster 4 bytes for each event under Seq, which bound the rate. It is off because a reused seq can then pass
-	// for a duplicate. Turn it on if the budget for identities is short, and no two producers can share a name. See journal/identity.md.
+	// Unchecked saves the cluster 4 bytes of disk for each event under Seq. It is off because a reused seq can then pass
+	// for a duplicate. Turn it on if disk is short, and no two producers can share a name. See journal/identity.md.
 	Unchecked bool
 }
 
-// DigestsEach reports whether the cluster is to keep a digest of each event. The Identity may be nil.
-func (id *Identity) DigestsEach() bool { return id != nil && !id.Unchecked }
+// Vouches reports whether the cluster need keep no digest of each event. The Identity may be nil.
+func (id *Identity) Vouches() bool { return id != nil && id.Unchecked }
 
 // Parts are places whose values make up one name together.
 type Parts []Place

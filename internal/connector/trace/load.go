@@ -200,7 +200,7 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 		result: Result{Source: cmp.Or(l.Source, l.ClaimPrefix+l.identity(survey)), DeadLetters: survey.Misfits, Skipped: survey.Skipped, Copies: survey.Copies,
 			UnfinishedBytes: survey.Unfinished}}
 	// A source that is a digest of the file can't be another file's. One that the user has named can.
-	u.digestEach = l.byFields() && l.Mapping.Identity.DigestsEach() || !l.byFields() && l.Source != ""
+	u.neverReused = l.byFields() && l.Mapping.Identity.Vouches()
 	var numbering numbering
 	var err error
 	if l.byFields() {

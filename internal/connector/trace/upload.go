@@ -20,9 +20,9 @@ type upload struct {
 	pending sync.WaitGroup
 	room    chan struct{} // holds one for each pending batch
 
-	digestEach bool
-	toReserve  uint64 // so many seqs from the first
-	reservedAt time.Time
+	neverReused bool
+	toReserve   uint64 // so many seqs from the first
+	reservedAt  time.Time
 
 	mu      sync.Mutex
 	result  Result
@@ -62,7 +62,7 @@ func (u *upload) queue(ctx context.Context, records []Record) error {
 func (u *upload) send(ctx context.Context, records []Record, done func(client.Ack, error)) {
 	// A run with another mapping may have left a reservation, even if this run makes none.
 	batch := client.Batch{Source: cmp.Or(records[0].Source, u.result.Source), FirstSeq: records[0].Place, Events: make([]event.Event, len(records)), Reserved: true,
-		DigestEach: u.digestEach && len(records) > 1}
+		NeverReused: u.neverReused}
 	for i, r := range records {
 		batch.Events[i] = r.Event
 	}

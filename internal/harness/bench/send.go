@@ -78,7 +78,7 @@ func (s *sender) fill(ctx context.Context) {
 		}
 		more = behind() // before waiting for the ack, during which it always falls behind again
 		if len(s.events) > 0 {
-			_, err := s.client.Send(ctx, client.Batch{Source: s.client.Spread(s.source.Name), FirstSeq: s.seq, Events: s.events})
+			_, err := s.client.Send(ctx, client.Batch{Source: s.client.Spread(s.source.Name), FirstSeq: s.seq, Events: s.events, NeverReused: true})
 			s.settle(len(s.events), err)
 			s.seq += uint64(len(s.events))
 		}
@@ -114,7 +114,7 @@ func (s *sender) sendTick(ctx context.Context) {
 func (s *sender) batches() (batches []client.Batch) {
 	size := s.traffic.SourceEvents()
 	if size == 0 && len(s.events) > 0 {
-		return []client.Batch{{Source: s.source.Name + s.spread, FirstSeq: s.seq, Events: s.events}}
+		return []client.Batch{{Source: s.source.Name + s.spread, FirstSeq: s.seq, Events: s.events, NeverReused: true}}
 	}
 	for events := range slices.Chunk(s.events, max(1, size)) {
 		batches = append(batches, client.Batch{Source: fmt.Sprintf("%s-%x-%x%s", s.source.Name, s.tick, len(batches), s.spread), Events: events})

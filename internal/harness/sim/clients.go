@@ -150,7 +150,9 @@ func (r *run) send(s *source, from, to int, region event.Region) {
 			events[i] = f.Event
 		}
 		r.clients.pending++
-		r.attempt(&batch{Span: event.NewSpan(s.name, seq, events), facts: facts, to: r.regions[region], routed: s.routed}, nil)
+		span := event.NewSpan(s.name, seq, events)
+		span.DigestEach = seq%8 != 0
+		r.attempt(&batch{Span: span, facts: facts, to: r.regions[region], routed: s.routed}, nil)
 	}
 }
 

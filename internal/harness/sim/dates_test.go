@@ -5,6 +5,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,7 +148,16 @@ func TestATakeoverIsObeyedByALogThatItsTwinHoldsBack(t *testing.T) {
 	steered(t, func(s *shape) { calmRegions(3, 3)(s); s.pauses = true }, func(r *run, east *region, cells []event.Cell) {
 		mend := east.leaderOf(0).pauseBesideOneSlowTwinAndLeadOn()
 		const least = 2 + 16
-		takeOverByMistake(east, 0)
+		r.disorder()
+		var takeOver func()
+		takeOver = func() { // a life that has only just begun has yet to hear from its ranges, and refuses the order
+			east.order(takeOverOrder, func(err error) {
+				if err != nil && strings.Contains(err.Error(), "some range is not yet served") {
+					r.After(100*ms, takeOver)
+				}
+			})
+		}
+		takeOver()
 		r.pass(12 * time.Second)
 		mend()
 		r.pass(5 * time.Second)

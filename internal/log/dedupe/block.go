@@ -9,18 +9,25 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// blockMagic starts a block; its last byte is the version. See docs/formats/log.md.
-const blockMagic = "\x00\x02"
+// One of these starts a block; the last byte is the version. See docs/formats/log.md.
+const blockMagic, annexedMagic = "\x00\x02", "\x00\x03"
 
 const keyBytes = len(Key{})
 
 // digestsFollow is the bit above the places that a record skips.
 const digestsFollow = 2 << event.PageBits
+
+// apartChanges is the next: this record's digests are apart if those of the one before are not, and the other way round.
+const apartChanges = 2 * digestsFollow
+
+// maxAnnexBytes is far more than a block is sealed at.
+const maxAnnexBytes = 16 * blockDigestBytes
 
 // ErrMalformed means that bytes are not what View.Encode writes.
 var ErrMalformed = errors.New("malformed dedupe records")
@@ -32,11 +39,14 @@ type block struct {
 	runs             []run        // in order of key
 	oldest, newest   event.Millis // of its stamps
 	earliest, latest event.Millis // of its events
+	digests          int          // bytes of them in data
+	annex            *annex       // nil if none are apart
 }
 
 type run struct {
 	before    link   // set by the archive
 	at        uint32 // where in data its key is
+	annexAt   uint32 // and where in the annex its digests begin
 	low, high uint16 // its records lie within these places
 }
 
@@ -56,23 +66,46 @@ func compareKeys(a, b Key) int {
 }
 
 // block seals a copy of a draft that isn't empty.
-func (d *draft) block() *block {
+func (d *draft) block() *block { return d.sealed(false) }
+
+// sealed may move the digests to an annex.
+func (d *draft) sealed(apart bool) *block {
+	var digests strings.Builder
+	inline := d.digests
+	if apart {
+		digests.Grow(d.digests)
+		inline = 0
+	}
 	oldest := event.Millis(math.MaxInt64)
 	for _, p := range d.pages {
 		oldest = min(oldest, p.records[0].Stamp)
 	}
-	data := append(make([]byte, 0, 10*d.records+24*len(d.pages)+d.digests), blockMagic...)
+	data := append(make([]byte, 0, 10*d.records+24*len(d.pages)+inline), blockMagic...)
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(oldest)), uint64(len(d.pages)))
 	for _, key := range slices.SortedFunc(maps.Keys(d.pages), compareKeys) {
 		records, previous := d.pages[key].records, beforeRun(oldest)
 		data = binary.AppendUvarint(append(data, key[:]...), uint64(len(records)))
 		for _, r := range records {
+			if r.First == r.Last {
+				r.apart = previous.apart // which means nothing here, and takes no room
+			} else if apart && r.Digests != "" {
+				digests.WriteString(r.Digests)
+				r.Digests, r.apart = "", true
+			} else if apart {
+				digests.Write(make([]byte, r.apartBytes()))
+			}
+			if r.apart {
+				copy(data, annexedMagic)
+			}
 			data, previous = appendRecord(data, r, previous), r
 		}
 	}
 	b, err := parseBlock(data)
 	if err != nil {
 		panic("dedupe: sealed a block that can't be read")
+	}
+	if apart && b.annex != nil {
+		b.annex.held.Store(new(digests.String()))
 	}
 	return b
 }
@@ -86,12 +119,15 @@ func beforeRun(oldest event.Millis) Record {
 func appendRecord(buf []byte, r, previous Record) []byte {
 	buf = binary.LittleEndian.AppendUint32(buf, r.Digest)
 	longer, gap := int16((r.Last-r.First)-(previous.Last-previous.First)), r.First-previous.Last-1
-	if gap == 0 && r.Region == previous.Region && r.Digests == "" {
+	if gap == 0 && r.Region == previous.Region && r.Digests == "" && r.apart == previous.apart {
 		buf = binary.AppendVarint(buf, int64(longer)<<1)
 	} else {
 		unusual := uint64(gap)<<1 | uint64(r.Region)
 		if r.Digests != "" {
 			unusual |= digestsFollow
+		}
+		if r.apart != previous.apart {
+			unusual |= apartChanges
 		}
 		buf = append(binary.AppendUvarint(binary.AppendVarint(buf, int64(longer)<<1|1), unusual), r.Digests...)
 	}
@@ -139,6 +175,7 @@ func (in *reader) record(previous Record) Record {
 		digests := in.take(digestBytes * r.Size())
 		r.Digests = unsafe.String(&digests[0], len(digests)) // a block never changes
 	}
+	r.apart, r.annex, r.at = previous.apart != (gap&apartChanges != 0), previous.annex, previous.at+uint32(previous.apartBytes())
 	r.Stamp = previous.Stamp + event.Millis(in.unsigned())
 	r.Latest = r.Stamp + (previous.Latest - previous.Stamp) + event.Millis(in.signed())
 	r.Earliest = r.Latest - event.Millis(in.unsigned())
@@ -147,9 +184,9 @@ func (in *reader) record(previous Record) Record {
 }
 
 // run yields the records that follow a key.
-func (in *reader) run(oldest event.Millis) iter.Seq[Record] {
+func (in *reader) run(before Record) iter.Seq[Record] {
 	return func(yield func(Record) bool) {
-		for r, left := beforeRun(oldest), in.unsigned(); left > 0; left-- {
+		for r, left := before, in.unsigned(); left > 0; left-- {
 			if r = in.record(r); in.failed || !yield(r) {
 				return
 			}
@@ -160,7 +197,19 @@ func (in *reader) run(oldest event.Millis) iter.Seq[Record] {
 func (b *block) count(r run) uint64 { return (&reader{rest: b.data[int(r.at)+keyBytes:]}).unsigned() }
 
 func (b *block) records(r run) iter.Seq[Record] {
-	return (&reader{rest: b.data[int(r.at)+keyBytes:]}).run(b.oldest)
+	before := beforeRun(b.oldest)
+	before.annex, before.at = b.annex, r.annexAt
+	return (&reader{rest: b.data[int(r.at)+keyBytes:]}).run(before)
+}
+
+func (b *block) all(yield func(Key, Record) bool) {
+	for _, run := range b.runs {
+		for r := range b.records(run) {
+			if !yield(b.key(run), r) {
+				return
+			}
+		}
+	}
 }
 
 // parseBlock checks and indexes the block that buf starts with, and copies its bytes.
@@ -168,23 +217,28 @@ func parseBlock(buf []byte) (*block, error) {
 	in := reader{rest: buf[:min(len(buf), math.MaxInt32)]}
 	size := len(in.rest)
 	magic, b, runs := in.take(len(blockMagic)), &block{oldest: event.Millis(in.unsigned()), earliest: math.MaxInt64}, in.unsigned()
-	if string(magic) != blockMagic || runs == 0 || runs > uint64(len(in.rest)/keyBytes) {
+	if string(magic) != blockMagic && string(magic) != annexedMagic || runs == 0 || runs > uint64(len(in.rest)/keyBytes) {
 		return nil, ErrMalformed
 	}
 	b.runs = make([]run, runs)
 	var previous []byte
+	apart := 0
 	for i := range b.runs {
 		at, key := size-len(in.rest), in.take(keyBytes)
-		run := run{at: uint32(at), low: math.MaxUint16}
-		for r := range in.run(b.oldest) {
+		run := run{at: uint32(at), annexAt: uint32(apart), low: math.MaxUint16}
+		for r := range in.run(beforeRun(b.oldest)) {
+			apart, b.digests = apart+r.apartBytes(), b.digests+len(r.Digests)
 			run.low, run.high = min(run.low, r.First), max(run.high, r.Last)
 			b.newest, b.earliest, b.latest = max(b.newest, r.Stamp), min(b.earliest, r.Earliest), max(b.latest, r.Latest)
 		}
-		if in.failed || run.low > run.high || bytes.Compare(previous, key) >= 0 {
+		if in.failed || apart > maxAnnexBytes || run.low > run.high || bytes.Compare(previous, key) >= 0 {
 			return nil, ErrMalformed
 		}
 		b.runs[i], previous = run, key
 	}
 	b.data = bytes.Clone(buf[:size-len(in.rest)])
+	if apart > 0 {
+		b.annex = &annex{name: nameOf(b.data), size: apart}
+	}
 	return b, nil
 }

@@ -152,7 +152,7 @@ func TestSift(t *testing.T) {
 
 func FuzzLoad(f *testing.F) {
 	table := NewTable()
-	table.Add(KeyOf("a", 0), Record{1, 5, 77, 90, 95, 100, event.West, ""})
+	table.Add(KeyOf("a", 0), Record{First: 1, Last: 5, Digest: 77, Earliest: 90, Latest: 95, Stamp: 100, Region: event.West})
 	var buf bytes.Buffer
 	table.View().Encode(&buf, 0, 100, math.MaxInt)
 	f.Add(buf.Bytes())

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -29,8 +30,12 @@ type Record struct {
 	Earliest, Latest event.Millis
 	Stamp            event.Millis // commit time of our entry that holds it
 	Region           event.Region // that accepted it
-	// Digests has digestBytes for each event, if the span asked for that.
+	// Digests has digestBytes for each event, if the span asked for that and they are not apart: see Table.Resolve.
 	Digests string
+
+	apart bool
+	at    uint32 // in the annex
+	annex *annex
 }
 
 const digestBytes = 4
@@ -38,18 +43,23 @@ const digestBytes = 4
 // RecordOf describes a span.
 func RecordOf(s *event.Span, accepted event.Region, stamp event.Millis) Record {
 	first := uint16(s.FirstSeq)
-	return Record{first, first + uint16(s.Count-1), s.Digest, s.Earliest, s.Latest, stamp, accepted, digestsOf(s)}
+	return Record{First: first, Last: first + uint16(s.Count-1), Digest: s.Digest, Earliest: s.Earliest, Latest: s.Latest, Stamp: stamp, Region: accepted, Digests: digestsOf(s)}
 }
 
+var scratchEvents = sync.Pool{New: func() any { return new([]event.Event) }}
+
 func digestsOf(s *event.Span) string {
-	if !s.DigestEach {
+	if !s.DigestEach || s.Count == 1 {
 		return ""
 	}
-	events, err := event.DecodeBlock(nil, s.Block)
+	scratch := scratchEvents.Get().(*[]event.Event)
+	defer scratchEvents.Put(scratch)
+	events, err := event.DecodeBlock((*scratch)[:0], s.Block)
+	*scratch = events
 	if err != nil || len(events) != s.Count {
 		panic("dedupe: a span's block was not checked")
 	}
-	digests := make([]byte, 0, DigestsCost(s))
+	digests := make([]byte, 0, digestBytes*s.Count)
 	for i := range events {
 		digests = appendDigest(digests, s.FirstSeq, events, i)
 	}
@@ -60,21 +70,17 @@ func appendDigest(buf []byte, firstSeq uint64, events []event.Event, i int) []by
 	return binary.LittleEndian.AppendUint32(buf, event.Summarize(firstSeq+uint64(i), events[i:i+1]).Digest)
 }
 
-// DigestsCost returns the bytes that a span's record takes beyond Table.Cost.
-func DigestsCost(s *event.Span) int {
-	if s.DigestEach {
-		return digestBytes * s.Count
-	}
-	return 0
-}
-
 func (r Record) overlaps(first, last uint16) bool { return r.First <= last && first <= r.Last }
 
 // blockRecords is enough that a busy page's key is a small part of its run.
 const blockRecords = 8192
 
 // blockDigestBytes keeps a block of long spans small enough to seal in a step.
-const blockDigestBytes = 256 << 10
+const blockDigestBytes = 1 << 20
+
+// sealPeriod of commit time ends a block with an annex. So replicas that began at different entries
+// soon cut the same blocks, and one that is sent a snapshot has most of its files already.
+const sealPeriod event.Millis = 1 << 16
 
 // Table holds the newest records as they are, in a draft. A full draft is
 // sealed into a block, which never changes and is also the stored form.
@@ -91,6 +97,10 @@ type Table struct {
 	sealAt  int
 	crowded directories
 	work    int
+
+	shelf      *Shelf
+	leastApart int
+	unsaved    []*block // with an annex that may be in memory
 }
 
 // draft holds the records that are in no block yet.
@@ -108,19 +118,22 @@ type page struct {
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{draft: draft{pages: map[Key]page{}}, archive: newArchive(), spared: newArchive(), sealAt: blockRecords}
+	return &Table{draft: draft{pages: map[Key]page{}}, archive: newArchive(), spared: newArchive(), sealAt: blockRecords, leastApart: leastApartBytes}
 }
 
 // SealAt makes blocks of that many records from now on, for a simulation that would never fill one.
-func (t *Table) SealAt(records int) { t.sealAt = records }
+func (t *Table) SealAt(records int) {
+	t.sealAt, t.leastApart = records, 1+leastApartBytes*records/blockRecords
+}
 
 // What a page takes in the archive's map, and in each block that has a run of it; and a record in a block.
-const headBytes, runBytes, recordBytes = 44, 33, 10
+const headBytes, runBytes, recordBytes = 44, 37, 10
 
-// Bytes returns about how much memory the table holds.
+// Bytes returns about how much memory the table holds. It leaves out the draft's digests, which no client
+// is charged for: they are a buffer of blockDigestBytes on the way to the disk, and must not cost a small node its budget.
 func (t *Table) Bytes() int {
-	const draftPageBytes, draftRecordBytes = 64, 56
-	return t.archive.bytes + t.spared.bytes + (len(t.archive.heads)+len(t.spared.heads))*headBytes + len(t.draft.pages)*draftPageBytes + t.draft.records*draftRecordBytes + t.draft.digests
+	const draftPageBytes, draftRecordBytes = 64, 72
+	return t.archive.bytes + t.spared.bytes + (len(t.archive.heads)+len(t.spared.heads))*headBytes + len(t.draft.pages)*draftPageBytes + t.draft.records*draftRecordBytes + t.heldBytes()
 }
 
 // Cost returns about how many bytes a page's next record will add, once it is sealed.
@@ -136,7 +149,7 @@ func (t *Table) Cost(key Key) int {
 
 // Add appends a record. Stamps may not go back.
 func (t *Table) Add(key Key, r Record) {
-	if t.draft.records >= t.sealAt || t.draft.digests >= blockDigestBytes {
+	if t.draft.records >= t.sealAt || t.draft.digests >= blockDigestBytes || t.keepsApart(t.draft.digests) && r.Stamp/sealPeriod != t.stamp/sealPeriod {
 		t.seal()
 	}
 	t.draft.add(key, r)
@@ -157,9 +170,19 @@ func (d *draft) clear() {
 	d.digests = 0
 }
 
+func (t *Table) keepsApart(digestBytes int) bool {
+	return t.shelf != nil && digestBytes >= t.leastApart
+}
+
 func (t *Table) seal() {
 	if t.draft.records > 0 {
-		t.archive.push(t.draft.block())
+		apart := t.keepsApart(t.draft.digests)
+		t.push(t.draft.sealed(apart))
+		for key := range t.crowded.pages {
+			if _, drafted := t.draft.pages[key]; drafted && apart { // or its directory would keep the digests in memory
+				t.crowded.drop(key)
+			}
+		}
 		t.draft.clear()
 	}
 }
@@ -212,7 +235,9 @@ func (t *Table) TakeBack(keep event.Millis) {
 		t.draft.addBetween(key, p.records, 0, keep)
 	}
 	for t.archive.passes(keep) { // then nothing after that block was kept
-		t.draft.addBlock(t.archive.pop(), 0, keep)
+		popped := t.archive.pop()
+		t.draft.addBlock(popped, 0, keep)
+		t.unsaved = slices.DeleteFunc(t.unsaved, func(b *block) bool { return b == popped })
 	}
 }
 
@@ -226,8 +251,11 @@ func (d *draft) addBetween(key Key, records []Record, after, through event.Milli
 }
 
 func (d *draft) addBlock(b *block, after, through event.Millis) {
-	for _, run := range b.runs {
-		d.addBetween(b.key(run), slices.Collect(b.records(run)), after, through)
+	resolve := b.resolver()
+	for key, r := range b.all {
+		if after < r.Stamp && r.Stamp <= through {
+			d.add(key, resolve(r))
+		}
 	}
 }
 
@@ -242,6 +270,9 @@ func (t *Table) Forget(horizon event.Millis, spare ...Stretch) {
 	}
 	for _, b := range t.archive.forget(horizon, t.crowded.drop) {
 		t.keepSpared(b, spare)
+		if len(spare) == 0 {
+			t.unsaved = slices.DeleteFunc(t.unsaved, func(unsaved *block) bool { return unsaved == b })
+		}
 	}
 	if len(t.archive.blocks) == 0 && t.draft.records > 0 && t.draft.latest < horizon {
 		if len(spare) > 0 {

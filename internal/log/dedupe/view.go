@@ -2,6 +2,7 @@ package dedupe
 
 import (
 	"io"
+	"math"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -36,9 +37,9 @@ func (v View) Encode(w io.Writer, after, through event.Millis, limit int) (event
 	return through, nil
 }
 
-// between returns the part of a block with stamps in (after, through], or nil.
+// between returns the part of a block with stamps in (after, through], or nil. Digests that are in no file of that very block are put into it.
 func (b *block) between(after, through event.Millis) *block {
-	if after < b.oldest && b.newest <= through {
+	if after < b.oldest && b.newest <= through && (b.annex == nil || b.annex.held.Load() == nil) {
 		return b
 	}
 	if b.newest <= after || through < b.oldest {
@@ -59,7 +60,12 @@ func (t *Table) Load(buf []byte) error {
 			return err
 		}
 		t.seal()
-		t.archive.push(b)
+		if b.annex == nil && t.keepsApart(b.digests) {
+			t.draft.addBlock(b, math.MinInt64, b.newest)
+			t.seal()
+		} else {
+			t.push(b)
+		}
 		t.crowded = directories{}
 		t.stamp, buf = max(t.stamp, b.newest), buf[len(b.data):]
 	}

@@ -134,6 +134,9 @@ func (st *Stage) acceptSpans(e *shardpb.Entry, request *Append, until int) (judg
 // ErrBeingMerged refuses an event whose identity replication is comparing just now.
 var ErrBeingMerged error = refusal.New(refusal.Unavailable, "the other region has some of these events, which are being merged just now; resend them")
 
+// ErrFetchingDigests refuses a resend that can't yet be told from a reuse of its identities.
+var ErrFetchingDigests error = refusal.New(refusal.Unavailable, "these identities are known, and the log is still fetching what it compares their events with; resend them")
+
 // store adds a span of new events to an entry, unless that would have the merge start over.
 func (st *Stage) store(e *shardpb.Entry, q *quota, key dedupe.Key, s *event.Span) {
 	if st.isContended(s) {
@@ -156,6 +159,10 @@ func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, q *quota, ack *Repl
 		return
 	}
 	events, _ := event.DecodeBlock(nil, s.Block)
+	if st.Applied.Dedupe().ResolveAll(overlaps, s.FirstSeq, events) != nil {
+		q.refused = cmp.Or(q.refused, ErrFetchingDigests)
+		return
+	}
 	sift := dedupe.Sift
 	if st.Applied.Clashes() > 0 {
 		sift = dedupe.SiftAfterClash

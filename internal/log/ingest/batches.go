@@ -16,10 +16,14 @@ type Batches struct {
 	TwinSaw  event.Millis // how far the twin had merged this log before it took any batch that is missing
 }
 
-// Batches returns what the log remembers of count seqs from (source, seq), all in one page.
+// Batches returns what the log remembers of count seqs from (source, seq), all in one page. That includes the entries in flight.
 func (st *Stage) Batches(source string, seq uint64, count int) (b Batches) {
 	b.Through[st.Region] = st.Tip.Closed()
 	b.Through[st.Region.Twin()] = st.Tip.TwinClosed()
+	if log := st.Tip.Integrity(); log.MayLackEvents() {
+		b.Through[st.Region] = min(b.Through[st.Region], log.IntactThrough)
+		b.Through[st.Region.Twin()] = min(b.Through[st.Region.Twin()], log.TwinIntactThrough)
+	}
 	b.TwinSaw = st.Applied.TwinSaw()
 	asked := event.Span{FirstSeq: seq, Summary: event.Summary{Count: count}}
 	oldest := st.Tip.Closed() - ledger.Millis(st.Cluster.MaxAge) - ledger.AgeSlack

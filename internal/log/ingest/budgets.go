@@ -226,7 +226,7 @@ func (a *accountant) store(e *shardpb.Entry, t *quota, key dedupe.Key, s *event.
 // record appends a span to an entry's spans, remembers its identities, and charges the quota for both.
 func (a *accountant) record(spans []byte, t *quota, key dedupe.Key, s *event.Span, commit event.Millis) []byte {
 	longer := ledger.AppendSpan(spans, s)
-	t.used.charged[budget.Identities] += int64(a.Applied.Dedupe().Cost(key) + dedupe.DigestsCost(s))
+	t.used.charged[budget.Identities] += int64(a.Applied.Dedupe().Cost(key))
 	t.used.charged[budget.Disk] += int64(len(longer) - len(spans))
 	a.Applied.Add(key, s, a.Region, commit)
 	return longer

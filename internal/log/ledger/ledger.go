@@ -67,12 +67,16 @@ type State struct {
 	youngest         event.Millis
 	leapt            event.Millis
 	dedupeBlock      int
+	shelf            *dedupe.Shelf
 }
 
 // New returns a Ledger that must be restored before use. dedupeBlock is the records in a sealed block of identities, or zero for the usual number.
 func New(region event.Region, cluster *settings.Cluster, history *History, dedupeBlock int) *Ledger {
 	return &Ledger{State{region: region, cluster: cluster, history: history, dedupeBlock: dedupeBlock}}
 }
+
+// Shelve says where the digests of events are kept. It comes before Restore.
+func (l *Ledger) Shelve(shelf *dedupe.Shelf) { l.shelf = shelf }
 
 // Region returns the region whose log this is.
 func (l *State) Region() event.Region { return l.region }
@@ -245,6 +249,7 @@ func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 // forgetEvents leaves no identities, and no history before the frontier.
 func (l *Ledger) forgetEvents() {
 	l.dedupe = dedupe.NewTable()
+	l.dedupe.Shelve(l.shelf)
 	if l.dedupeBlock > 0 {
 		l.dedupe.SealAt(l.dedupeBlock)
 	}

@@ -20,12 +20,14 @@ type rollCall struct {
 // Confirm calls done once a majority has said, after now, that this replica still leads. So no
 // other leader had applied anything by now, whatever the clocks read. Nothing waits for a disk.
 // VoterClocks then has new readings of that majority's clocks.
-// If it stops leading or is swamped, done is never called.
-func (g *Group) Confirm(done func()) {
-	if g.leading && len(g.rollCall.next) < maxAwaitingRollCall {
-		g.rollCall.next = append(g.rollCall.next, done)
-		g.nextRollCall()
+// If it stops leading, done is never called. Nor is it if Confirm is swamped, and reports false.
+func (g *Group) Confirm(done func()) bool {
+	if !g.leading || len(g.rollCall.next) >= maxAwaitingRollCall {
+		return false
 	}
+	g.rollCall.next = append(g.rollCall.next, done)
+	g.nextRollCall()
+	return true
 }
 
 func (g *Group) nextRollCall() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -84,7 +85,7 @@ func (g *Group) mend(c *wal.Check) {
 		switch {
 		case err == nil:
 			g.env.Logger().Info("mended a file of the log", "file", c.Name)
-		case errors.Is(err, wal.ErrHalfDone), errors.Is(err, wal.ErrDamaged) && g.log.Flawed() && len(s.spent) > g.size()/2:
+		case errors.Is(err, durable.ErrHalfDone), errors.Is(err, wal.ErrDamaged) && g.log.Flawed() && len(s.spent) > g.size()/2:
 			g.fail(err)
 		default:
 			g.env.Logger().Warn("could not yet mend a file of the log", "file", c.Name, "error", err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -78,7 +79,7 @@ func (g *Group) trim(to *TrimPoint, prepare func() error, encode func(io.Writer)
 			err = work()
 		}
 	}, func() {
-		if g.compacting = false; errors.Is(err, wal.ErrHalfDone) {
+		if g.compacting = false; errors.Is(err, durable.ErrHalfDone) {
 			g.fail(err)
 		} else if err != nil {
 			g.env.Logger().Warn("could not trim the log", "error", err)

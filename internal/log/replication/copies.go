@@ -70,6 +70,9 @@ func (rc *reconciler) compare(s *twinSpan, r dedupe.Record, verdicts []dedupe.Ve
 	rc.work -= to - from
 	ours, err := rc.ownEvents(id, r.Region)
 	if errors.Is(err, wal.ErrTrimmed) {
+		before := rc.Applied.Dedupe().Work()
+		r, _ = rc.Applied.Dedupe().Resolve(r, s.FirstSeq, theirs) // the twin's entry can't be refused, so the record may have to do
+		rc.work -= rc.Applied.Dedupe().Work() - before
 		s.compareWithRecord(r, verdicts)
 		return nil
 	}

@@ -97,6 +97,7 @@ func (l *leader) committed(c quorum.Committed) error {
 	for _, ack := range p.acks {
 		ack.Deliver()
 	}
+	l.releaseListings()
 	for _, session := range sessions {
 		l.send(l.ownership.Grant(session, event.Millis(p.Closed), !p.Pricing || l.aheadBy() > 0))
 	}

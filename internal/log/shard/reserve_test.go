@@ -87,7 +87,7 @@ func TestAListSaysThatTheTwinHasAReservationOnlyWithTheBatchesThatItTookBefore(t
 	w.send(west, []event.Span{span("s", 0, 4)})
 	w.cut = false
 	for range 1000 {
-		if list, err := w.leader(east).batches("s", 0, 10); err == nil && list.TwinSaw >= reserved {
+		if list, err := w.list(w.leader(east)); err == nil && list.TwinSaw >= reserved {
 			if len(list.Records) != 1 {
 				t.Errorf("the list has %v", list.Records)
 			}

@@ -52,6 +52,7 @@ func (s *Shard) publishStatus() {
 	status.TwinClosedMs = int64(l.TwinClosed())
 	status.TrimmedMs = int64(s.history.Extent().Trimmed)
 	status.LogBytes = uint64(logBytes + snapshotBytes)
+	status.LackingDigestBytes = s.digests.LackingBytes()
 	status.DedupeBytes = uint64(l.Dedupe().Bytes())
 	status.BacklogBytes = uint64(s.history.AcceptedAfter(l.TwinSaw()))
 	status.IdentityClashes = l.Clashes()

@@ -156,14 +156,14 @@ func lastCommitted(records []byte, committed ID, secret uint64, salt uint32) (_ 
 // setAside makes the floor durable, and then keeps the files from being removed.
 func (l *Log) setAside(floor ID, names []string, suffix string) error {
 	nothing := func(io.Writer) error { return nil }
-	if _, err := l.publish(l.fs.PathJoin(l.dir, fmt.Sprintf(floorName, floor.Term, floor.Index)), nothing); err != nil {
+	if _, err := durable.Publish(l.fs, l.fs.PathJoin(l.dir, fmt.Sprintf(floorName, floor.Term, floor.Index)), nothing); err != nil {
 		return err
 	}
 	for _, name := range names {
 		path := l.fs.PathJoin(l.dir, name)
 		var err error
 		if n := len(l.segments); n > 0 && path == l.segmentPath(l.segments[n-1].number) { // its start is still in use
-			_, err = l.publish(path+suffix, func(w io.Writer) error {
+			_, err = durable.Publish(l.fs, path+suffix, func(w io.Writer) error {
 				segment, err := l.readFile(path)
 				if err == nil {
 					_, err = w.Write(segment)

@@ -13,6 +13,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
+// DigestsSuffix ends the names of the files that package dedupe keeps in a log's directory. Open leaves them alone.
+const DigestsSuffix = ".digests"
+
 // Open reads and verifies the whole log in dir, and returns it with its
 // snapshot. The log ends at the first damage: see damage.go for what follows it.
 func Open(disk vfs.FS, dir string, limits Limits) (_ *Log, snapshot []byte, err error) {
@@ -141,7 +144,7 @@ func (l *Log) removeAllBut(keep []string) error {
 	slices.Sort(names)
 	keep = append(keep, l.seal.name())
 	for _, name := range names {
-		if !slices.Contains(keep, name) && !strings.HasSuffix(name, damagedSuffix) && !strings.HasSuffix(name, astraySuffix) {
+		if !slices.Contains(keep, name) && !strings.HasSuffix(name, damagedSuffix) && !strings.HasSuffix(name, astraySuffix) && !strings.HasSuffix(name, DigestsSuffix) {
 			if err := l.fs.Remove(l.fs.PathJoin(l.dir, name)); err != nil {
 				return err
 			}

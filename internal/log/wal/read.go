@@ -13,11 +13,6 @@ import (
 // lostPage stands for what the disk can't read, so that a read error is damage like any other. A torn write leaves zeros.
 var lostPage = bytes.Repeat([]byte{0xa5}, pageBytes)
 
-// pastCache is the option that opens a file for reading from the disk itself.
-type pastCache struct{}
-
-func (pastCache) Apply(file vfs.File) { uncache(file) }
-
 // readFile returns a whole file, with a lostPage for each page that is unreadable.
 func (l *Log) readFile(path string, options ...vfs.OpenOption) ([]byte, error) {
 	file, err := l.fs.Open(path, options...)

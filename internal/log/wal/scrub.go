@@ -83,7 +83,7 @@ func (c *Check) readSnapshot() error {
 	defer l.files.Unlock()
 	c.Bytes = l.snapshot.size
 	sum, stored := crc32.New(castagnoli), uint32(0)
-	file, err := l.fs.Open(l.fs.PathJoin(l.dir, snapshotName), pastCache{})
+	file, err := l.fs.Open(l.fs.PathJoin(l.dir, snapshotName), durable.PastCache{})
 	if err == nil {
 		defer file.Close()
 		if _, err = io.CopyN(sum, file, c.Bytes-crc32.Size); err == nil {
@@ -147,7 +147,7 @@ func (c *Check) Mend() error {
 		return fmt.Errorf("%s: %w", c.Name, ErrDamaged)
 	}
 	path := l.segmentPath(seg.number)
-	if _, err := l.publish(path, func(w io.Writer) error {
+	if _, err := durable.Publish(l.fs, path, func(w io.Writer) error {
 		_, err := w.Write(im.file)
 		return err
 	}); err != nil {
@@ -155,7 +155,7 @@ func (c *Check) Mend() error {
 	}
 	file, err := l.fs.Open(path)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrHalfDone, err) // the Log still reads the damaged one
+		return fmt.Errorf("%w: %w", durable.ErrHalfDone, err) // the Log still reads the damaged one
 	}
 	seg.replaceFile(file)
 	l.setFlawed(seg, false)
@@ -188,7 +188,7 @@ func (l *Log) readImage(seg *segment) (*image, error) {
 		im.entries = append(im.entries, *l.slots[first])
 	}
 	l.mu.Unlock()
-	file, err := l.readFile(l.segmentPath(seg.number), pastCache{})
+	file, err := l.readFile(l.segmentPath(seg.number), durable.PastCache{})
 	if seg.closed() || im.to == 0 {
 		return nil, nil
 	}

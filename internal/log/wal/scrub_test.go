@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
 func entryAt(index uint64) Entry {
@@ -135,7 +137,7 @@ func TestAFailedTrimChangesNothingOrSaysThatItDid(t *testing.T) {
 		})))
 		broken = true
 		err := compact(l, 4)
-		if stored, _, _ := l.Snapshot(); err == nil || errors.Is(err, ErrHalfDone) != (stored != l.Base()) {
+		if stored, _, _ := l.Snapshot(); err == nil || errors.Is(err, durable.ErrHalfDone) != (stored != l.Base()) {
 			t.Errorf("after %v, the log's base is %v and its snapshot's %v", err, l.Base(), stored)
 		}
 	}

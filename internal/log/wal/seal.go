@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+
+	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
 
 // A sender chooses many of an entry's bytes, and can make them spell records. So each state is
@@ -56,7 +58,7 @@ func (l *Log) needSeal() error {
 	var random [8]byte
 	rand.Read(random[:])
 	l.seal = seal{le.Uint64(random[:]) | 1, l.nextSegment()}
-	_, err := l.publish(l.fs.PathJoin(l.dir, l.seal.name()), func(io.Writer) error { return nil })
+	_, err := durable.Publish(l.fs, l.fs.PathJoin(l.dir, l.seal.name()), func(io.Writer) error { return nil })
 	return err
 }
 

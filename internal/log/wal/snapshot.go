@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
 	"slices"
@@ -33,12 +32,9 @@ type snapshotFile struct {
 	flawed bool // see Check
 }
 
-// ErrHalfDone means that a file has been replaced on the disk, but not durably or not in the Log.
-var ErrHalfDone = errors.New("a file of the log is half replaced")
-
 // Compact returns the work that replaces the entries up to index by a snapshot,
 // or nil if that entry isn't durable yet. It may run beside a Flush. Call Drop
-// once it is done. After ErrHalfDone the Log must be closed. Any other error leaves it as it was.
+// once it is done. After durable.ErrHalfDone the Log must be closed. Any other error leaves it as it was.
 func (l *Log) Compact(index uint64, encode func(io.Writer) error) func() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -95,7 +91,7 @@ func (l *Log) writeSnapshot(head snapshotHead, encode func(io.Writer) error) err
 	if head.Segment < l.snapshot.Segment {
 		return nil // a Restart overtook this Compact
 	}
-	size, err := l.publish(l.fs.PathJoin(l.dir, snapshotName), func(file io.Writer) error {
+	size, err := durable.Publish(l.fs, l.fs.PathJoin(l.dir, snapshotName), func(file io.Writer) error {
 		sum := crc32.New(castagnoli)
 		out := bufio.NewWriterSize(io.MultiWriter(sum, file), 256<<10)
 		out.WriteString(snapshotMagic)
@@ -116,33 +112,6 @@ func (l *Log) writeSnapshot(head snapshotHead, encode func(io.Writer) error) err
 		seg.close()
 	}
 	return nil
-}
-
-// publish replaces a file in one step: written aside, synced, renamed.
-func (l *Log) publish(path string, write func(io.Writer) error) (size int64, err error) {
-	dir, err := l.fs.OpenDir(l.dir) // first, so that a want of descriptors changes nothing
-	if err != nil {
-		return 0, err
-	}
-	defer dir.Close()
-	aside := path + ".new"
-	file, err := l.fs.Create(aside, category)
-	if err != nil {
-		return 0, err
-	}
-	err = errors.Join(write(file), file.Sync())
-	info, statErr := file.Stat()
-	if err = errors.Join(err, statErr, file.Close()); err == nil {
-		size, err = info.Size(), l.fs.Rename(aside, path)
-	}
-	if err != nil {
-		l.fs.Remove(aside)
-		return 0, err
-	}
-	if err := dir.Sync(); err != nil {
-		return 0, fmt.Errorf("%w: %w", ErrHalfDone, err)
-	}
-	return size, nil
 }
 
 // Snapshot reads the snapshot from the disk, from any goroutine.

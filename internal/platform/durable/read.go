@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Unreadable reports whether an error says that the disk has lost the bytes. A bad sector gives it,
@@ -20,3 +22,9 @@ func ReadAt(file io.ReaderAt, into []byte, offset int64) (n int, err error) {
 	}
 	return n, err
 }
+
+// PastCache is the option that opens a file for reading from the disk itself.
+type PastCache struct{}
+
+// Apply implements vfs.OpenOption.
+func (PastCache) Apply(file vfs.File) { uncache(file) }

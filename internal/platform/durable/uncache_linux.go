@@ -1,4 +1,4 @@
-package wal
+package durable
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"

@@ -1,0 +1,7 @@
+# REC-8: New Kafka records are dropped as duplicates after Kafka is restored
+
+**Found** in a review of the recorded limits. Kafka that is restored from copies of its disks gives an offset, under the same epoch, to a second record. If its time fitted the first batch's, it was dropped in silence.
+
+**Cause and fix.** Those of [REC-2](REC-2-another-event-is-a-duplicate.md): the Kafka source vouches only under a mapping's `unchecked`. Such a record is now always refused, and becomes a dead letter.
+
+**Not done.** It still doesn't count by itself, since nothing in Kafka gives it another identity. The case was not run on a restored Kafka; REC-2's tests cover the refusal.
