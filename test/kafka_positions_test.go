@@ -159,3 +159,19 @@ func TestAKafkaSourcesOffsetsAndSchemeAreItsOwn(t *testing.T) {
 		},
 	})
 }
+
+func TestAMirrorThatWasReadByOffsetIsCheckedOnceItsTopicHasAnIdentity(t *testing.T) {
+	long(t)
+	k := newCopied(t, newCluster(t))
+	const events = "events: {request: {}}\n"
+	old := []string{"--mapping", fileWith(t, "m.yaml", copiedMapping+events)}
+	k.add(2, time.Now(), false)
+	k.addToMirrorAlone(time.Now())
+	original, mirror := k.source(old...), k.mirror.source(old...)
+	k.readBy(3, original, mirror)
+	original.stop()
+	mirror.stop()
+	k.add(4, time.Now(), true)
+	k.readBy(7, k.source(k.replacing(events+"identity: {name: rides, id: id}")...))
+	fails(t, `--distinct-from "rides"`, k.mirror.sourceArgs(old...)...)
+}

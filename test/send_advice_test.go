@@ -68,6 +68,19 @@ func TestSendsAdviceFinishesAFileAndCountsNothingTwice(t *testing.T) {
 			must(t, unless(strings.Count(followAdvice(t, again.stderr), "too_old") == 5000, "not every old row is a dead letter"))
 			counts(t, cell, 30)
 		},
+		"an event is renamed as the first record is mended": func(t *testing.T) {
+			file := fileWith(t, "rides.csv", fmt.Sprintf("at,cell,id\n%d,%s,1\n%[1]d,%[2]s,2\n", time.Now().UnixMilli(), cells[5]))
+			const named = copiedMapping + "identity: {name: renamed, id: id}\n"
+			c.run("send", file, "--mapping", fileWith(t, "m.yaml", named+"events: {asked: {where: [{from: id, min: 2}]}}"))
+			fails(t, "would count twice", "send", file, "--dir", c.dir, "--mapping", fileWith(t, "m.yaml", named+"events: {request: {}}"))
+		},
+		"replays follow each other at once": func(t *testing.T) {
+			file := fileWith(t, "rides.csv", heading+rows(cells[6], 1, time.Now()))
+			for range 5 {
+				c.run("send", file, "--replay")
+			}
+			counts(t, cells[6], 5)
+		},
 		"records have the identities of other events": func(t *testing.T) {
 			cell, now := cells[4], time.Now().UnixMilli()
 			m := fileWith(t, "m.yaml", "{time: {from: at, format: unix_ms}, cell: cell, kind: {always: RIDE_REQUEST}, actor: {from: who}, "+

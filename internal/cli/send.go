@@ -95,8 +95,8 @@ func newSendCommand() *cobra.Command {
 		}
 		load.StartGiven = !load.Start.IsZero()
 		if load.Replay && !load.StartGiven {
-			load.Start = time.Now().UTC().Truncate(time.Second)
-			fmt.Fprintf(cmd.ErrOrStderr(), "Replaying with --start %s\n", load.Start.Format(time.RFC3339))
+			load.Start = time.Now().UTC().Truncate(time.Millisecond)
+			fmt.Fprintf(cmd.ErrOrStderr(), "Replaying with --start %s\n", load.Start.Format(time.RFC3339Nano))
 		}
 		if load.Replay && survey.Events > 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), describeSpan(survey, load.Speed))

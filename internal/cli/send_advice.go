@@ -18,7 +18,7 @@ import (
 func sendAgain(command []string, flags *pflag.FlagSet, load trace.Load, result trace.Result) string {
 	words := slices.Clone(command)
 	if load.Replay && !flags.Changed("start") {
-		words = append(words, "--start", load.Start.Format(time.RFC3339))
+		words = append(words, "--start", load.Start.Format(time.RFC3339Nano))
 	}
 	if byPlace := load.Mapping.Identity == nil || load.Replay; byPlace && !flags.Changed("source") {
 		words = append(words, "--source", result.Source)

@@ -93,6 +93,9 @@ func (s *session) sharedClaim() stored.Claim {
 	return stored.Claim{Source: registrySource, Content: fmt.Sprintf("shared %q", s.ownScheme().encode())}
 }
 
+// offsetsReplaced has every reader by offset checked again at its next start, since its topic may mirror one that now has an identity.
+var offsetsReplaced = stored.Claim{Source: registrySource, Content: "replaced offsets"}
+
 // replacedClaim has a scheme's topics checked again. Unrelated topics are read by offset, so there it is for this topic alone.
 func (s *session) replacedClaim(old namedScheme) stored.Claim {
 	content := fmt.Sprintf("replaced %q", old.encode())
@@ -115,11 +118,14 @@ func (s *session) register(ctx context.Context) error {
 	} else if !due {
 		return nil
 	}
-	made, err := stored.WhichMade(ctx, s.Cluster, s.admittedClaim(), s.replacedClaim(s.ownScheme()))
+	made, err := stored.WhichMade(ctx, s.Cluster, s.admittedClaim(), s.replacedClaim(s.ownScheme()), offsetsReplaced)
 	if err != nil {
 		return err
 	}
 	admitted := made[0] || s.standing == inherited
+	if made[2] && s.scheme.By == byOffsets && s.standing != running {
+		admitted = false
+	}
 	next := registration{replaced: made[1]}
 	if !admitted || next.replaced && !s.registration.replaced {
 		if next.provisional, err = s.admit(ctx); err != nil {
@@ -203,6 +209,10 @@ func (s *session) checkSchemes(ctx context.Context) (replaced []stored.Claim, cu
 		}
 		switch {
 		case own.includes(other.scheme), other.includes(own.scheme):
+		case other.By == byOffsets && parseScheme(s.ReplacesIdentity).By == byOffsets:
+			if replaced = append(replaced, s.replacedClaim(other)); !slices.Contains(s.DistinctFrom, byOffsets) {
+				replaced = append(replaced, offsetsReplaced)
+			}
 		case parseScheme(s.ReplacesIdentity).includes(other.scheme):
 			replaced = append(replaced, s.replacedClaim(other))
 		case !slices.Contains(s.DistinctFrom, label):

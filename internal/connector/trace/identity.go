@@ -41,14 +41,19 @@ func (l Load) claim(ctx context.Context, c *client.Client, source string, survey
 	if l.byFields() {
 		digest := l.Mapping.Identity.Digest()
 		claims[0].Schemes = []string{digest}
-		for _, first := range survey.firsts { // an event that is renamed has other identities too
-			content := fmt.Sprintf("%d %d %d %x", first.Line, first.Time, uint8(first.Kind), uint64(first.Cell))
+		add := func(content, shape string) {
 			at := slices.IndexFunc(claims, func(c stored.Claim) bool { return c.Content == content })
 			if at < 0 {
 				at = len(claims)
 				claims = append(claims, stored.Claim{Source: source, Content: content})
 			}
-			claims[at].Schemes = append(claims[at].Schemes, digest+first.shapeName())
+			claims[at].Schemes = append(claims[at].Schemes, digest+shape)
+		}
+		for _, first := range survey.firsts { // an event that is renamed has other identities too
+			add(fmt.Sprintf("%d %d %d %x", first.Line, first.Time, uint8(first.Kind), uint64(first.Cell)), first.shapeName())
+		}
+		for m := range survey.makers { // a mended mapping may have other firsts
+			add(fmt.Sprint("kind ", uint8(m.kind)), m.shape)
 		}
 	}
 	for _, claim := range claims {
@@ -67,6 +72,12 @@ func (l Load) claim(ctx context.Context, c *client.Client, source string, survey
 		}
 	}
 	return nil
+}
+
+// maker is a shape that has made an event of some kind.
+type maker struct {
+	kind  event.Kind
+	shape string
 }
 
 // shapeName is for a record that has a Source, in which any other # is escaped.

@@ -46,7 +46,8 @@ type Survey struct {
 	file     *io.SectionReader
 	origin   event.Millis // the time that a replay moves to its Start
 	unsorted bool
-	begun    bool // the cluster has batches of the file
+	makers   map[maker]bool // if the records carry their identities
+	begun    bool           // the cluster has batches of the file
 	rivals   map[rival]bool
 	firsts   []Record  // of each shape, if the records carry their identities
 	schedule *schedule // for the replay of a file that is unsorted
@@ -56,6 +57,9 @@ func (s *Survey) add(record Record) {
 	if !record.Doubted {
 		s.Events++
 		s.Places = record.Place + 1
+		if record.Source != "" {
+			s.makers[maker{record.Kind, record.shapeName()}] = true
+		}
 		if record.Source != "" && !slices.ContainsFunc(s.firsts, func(first Record) bool { return first.shapeName() == record.shapeName() }) {
 			s.firsts = append(s.firsts, record)
 		}
@@ -84,7 +88,7 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 	if err := l.Mapping.CheckGrid(l.Grid); err != nil {
 		return s, err
 	}
-	s.file = pin(file)
+	s.file, s.makers = pin(file), map[maker]bool{}
 	digest := sha256.New()
 	text, err := l.text(s.file, digest)
 	if err != nil {
