@@ -137,6 +137,12 @@ func TestTheKafkaSourceCountsEachRecordOnceInNarrowCases(t *testing.T) {
 			r.readBy(16, source)
 			source.reports("expired_offsets_total", 20)
 		},
+		"a record has a large field that isn't read": func(t *testing.T) {
+			b, _ := fakeBroker(t)
+			r := newRides(t, c, b, 1)
+			r.write([]*kgo.Record{{Topic: r.topic, Value: fmt.Appendf(nil, `{"at": %d, "cell": %q, "actor": 1, "route": "%070000d"}`, r.timeMs, r.cell, 0)}})
+			r.readBy(1, r.source("--mapping", r.mapping("{from: at, format: unix_ms}")))
+		},
 		"the cluster doesn't answer": func(t *testing.T) {
 			b, _ := fakeBroker(t)
 			metrics := freeAddress(t)
@@ -157,9 +163,12 @@ func TestTheKafkaSourceCountsEachRecordOnceInNarrowCases(t *testing.T) {
 				for _, after := range []time.Duration{0, 30 * time.Minute, time.Hour} {
 					r.write([]*kgo.Record{{Topic: r.topic, Timestamp: first.Add(after), Value: []byte(`{"at": "2025-11-02 01:30", "actor": 1, "cell": "` + r.cell + `"}`)}})
 				}
-				source := r.source("--mapping", r.mapping(`{from: at, format: "%F %R", zone: America/New_York}`))
+				source := r.source("--mapping", r.mapping(`{from: at, format: "%F %R", zone: America/New_York, prompt: true}`))
 				source.reports(`records_total\{outcome="too_old"`, decided)
 				source.reports(`records_total\{outcome="invalid"`, 3-decided)
+				if !upgraded {
+					r.source("--group", "late", "--mapping", r.mapping(`{from: at, format: "%F %R", zone: America/New_York}`)).reports(`records_total\{outcome="invalid"`, 3)
+				}
 			}
 		},
 		"an earlier release had read two Kafka clusters under one name": func(t *testing.T) {

@@ -83,6 +83,9 @@ func newSendCommand() *cobra.Command {
 			load.DeadLetters = letters
 		}
 		load = load.For(file)
+		if load.Mapping, err = load.KeepNames(cmd.Context(), c, file); err != nil {
+			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
+		}
 		survey, err := load.Check(cmd.Context(), file)
 		if _, misfit := errors.AsType[*trace.Misfit](err); misfit {
 			return fmt.Errorf("%s: %w; nothing was sent, but with --dead-letters FILE the records that fit would be", args[0], err)

@@ -33,15 +33,15 @@ func visibleOffsets(ctx context.Context, admin *kadm.Client) (kadm.FetchOffsetsR
 	return fetched, nil
 }
 
-// reading is how far one group has got in one partition.
-type reading struct {
+// groupOffset is how far one group has got in one partition.
+type groupOffset struct {
 	kadm.Offset
 	group string
 	stamp offsetStamp // zero if a tool has set the offset
 }
 
-// readings returns those of this connector's group, and of any other that has sent the topic to this cluster under the same prefix.
-func (s *session) readings(ctx context.Context) (found []reading, _ error) {
+// progress returns the offsets of this connector's group, and of any other that has sent the topic to this cluster under the same prefix.
+func (s *session) progress(ctx context.Context) (found []groupOffset, _ error) {
 	groups, err := visibleOffsets(ctx, s.admin)
 	for name, group := range groups {
 		if !errors.Is(group.Err, kerr.GroupIDNotFound) {
@@ -50,7 +50,7 @@ func (s *session) readings(ctx context.Context) (found []reading, _ error) {
 		for _, offset := range group.Fetched[s.Topic] {
 			stamp, stamped := stampOf(offset)
 			if offset.At >= 0 && (!stamped && name == s.group || s.isOwn(stamp)) {
-				found = append(found, reading{offset.Offset, name, stamp})
+				found = append(found, groupOffset{offset.Offset, name, stamp})
 			}
 		}
 	}
@@ -89,7 +89,7 @@ func (s *session) findBeginning(ctx context.Context) error {
 	}
 	asked, askedErr := s.offsetsAt(ctx, s.fromMs())
 	reached, reachedErr := s.offsetsAt(ctx, first.FromMs)
-	others, err := s.readings(ctx)
+	others, err := s.progress(ctx)
 	if err := cmp.Or(askedErr, reachedErr, err); err != nil {
 		return err
 	}

@@ -25,9 +25,9 @@ func (c changeover) precedes(record *kgo.Record) bool {
 	return record.Offset < floor.Offset && record.LeaderEpoch <= floor.Epoch || c.notBeforeMs > 0 && record.Timestamp.UnixMilli() < c.notBeforeMs
 }
 
-func furthest(readings []reading) map[int32]kgo.EpochOffset {
+func furthest(progress []groupOffset) map[int32]kgo.EpochOffset {
 	offsets := map[int32]kgo.EpochOffset{}
-	for _, r := range readings {
+	for _, r := range progress {
 		if best, found := offsets[r.Partition]; !found || r.At > best.Offset {
 			offsets[r.Partition] = kgo.EpochOffset{Epoch: r.LeaderEpoch, Offset: r.At}
 		}
@@ -37,19 +37,19 @@ func furthest(readings []reading) map[int32]kgo.EpochOffset {
 
 // findFloors fails unless every connector of the old scheme has stopped, and committed all that it sent.
 func (s *session) findFloors(ctx context.Context) (map[int32]kgo.EpochOffset, error) {
-	readings, err := s.readings(ctx)
+	progress, err := s.progress(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for i, r := range readings {
+	for i, r := range progress {
 		if r.stamp.Cluster != "" && !r.stamp.Stopped {
 			return nil, fmt.Errorf("%w: the group %s may have sent records beyond its offset in partition %d. "+
 				"Run its connector with the earlier mapping, and this release, until it has no lag, and stop it with SIGTERM", errOtherScheme, r.group, r.Partition)
 		} else if r.LeaderEpoch == noEpoch {
-			readings[i].LeaderEpoch = s.epochs[r.Partition]
+			progress[i].LeaderEpoch = s.epochs[r.Partition]
 		}
 	}
-	return furthest(readings), nil
+	return furthest(progress), nil
 }
 
 // findNotBefore returns the time from which a mirror is read under a new scheme, or zero if the topic is the original.

@@ -132,6 +132,9 @@ func (e Encoding) plainValues(want serde.Selection) (serde.Reader, error) {
 func rowReader(m *mapping.Mapping) (serde.Reader, error) {
 	table, err := m.Table(m.Columns)
 	return func(value []byte, record mapping.Record) error {
+		if m.Quotes == mapping.NoQuotes {
+			return table.Row(strings.Split(string(value), ","), record)
+		}
 		rows, err := csv.NewReader(bytes.NewReader(value)).ReadAll()
 		if err != nil || len(rows) != 1 {
 			return errors.New("not one row of CSV")

@@ -38,7 +38,7 @@ const recordsAWorker = 2048
 
 // decode waits for the records' schemas, and then reads the records on every core.
 // In the hour that repeats, a record's timestamp decides its time only if byTimestamp is set.
-func (s *Source) decode(ctx context.Context, records []*kgo.Record, byTimestamp bool) (*decoded, error) {
+func (s *session) decode(ctx context.Context, records []*kgo.Record, byTimestamp bool) (*decoded, error) {
 	if err := s.awaitSchemas(ctx, records); err != nil {
 		return nil, err
 	}
@@ -59,7 +59,7 @@ func (d *decoded) anyUndeclared() bool {
 	})
 }
 
-func (s *Source) awaitSchemas(ctx context.Context, records []*kgo.Record) error {
+func (s *session) awaitSchemas(ctx context.Context, records []*kgo.Record) error {
 	for {
 		err := s.decoder.fetchSchemas(ctx, records)
 		if err == nil || ctx.Err() != nil || errors.Is(err, serde.ErrRefused) {
@@ -120,8 +120,6 @@ func (w *worker) decodeRecord(i int) (err error) {
 	switch {
 	case r.Value == nil || r.Attrs.IsControl(): // a tombstone, or a transaction's marker
 		return mapping.ErrSkipped
-	case len(r.Value) > maxValueBytes:
-		return fmt.Errorf("the value has %d bytes, and the most is %d", len(r.Value), maxValueBytes)
 	case w.isEvent(r):
 		w.out.shapes[0].events[i], err = w.format.decodeEvent(r.Value, w.grid)
 		return w.explain(r, err)

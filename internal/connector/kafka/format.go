@@ -27,7 +27,7 @@ const (
 )
 
 const (
-	maxValueBytes = 64 << 10
+	maxValueBytes = 64 << 10 // that a dead letter keeps
 	maxTimeMs     = 1 << 48
 )
 

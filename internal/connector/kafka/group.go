@@ -36,6 +36,7 @@ type offsetStamp struct {
 	// Version 4 wrote none of these.
 	Prefix  string `json:"prefix,omitempty"`
 	Scheme  string `json:"scheme,omitempty"`
+	Reading int    `json:"reading,omitempty"`
 	Stopped bool   `json:"stopped,omitempty"` // the group has sent no record beyond the offset
 }
 
@@ -196,7 +197,7 @@ func (s *session) commit(ctx context.Context, consumer *kgo.Client) {
 	ctx = kgo.PreCommitFnContext(ctx, func(req *kmsg.OffsetCommitRequest) error {
 		for _, topic := range req.Topics {
 			for i, p := range topic.Partitions {
-				stamp, _ := json.Marshal(offsetStamp{s.life.stamp(), s.cluster, s.Prefix, s.scheme.String(), moved[p.Partition].stopped})
+				stamp, _ := json.Marshal(offsetStamp{s.life.stamp(), s.cluster, s.Prefix, s.scheme.String(), s.reading, moved[p.Partition].stopped})
 				topic.Partitions[i].Metadata = new(string(stamp))
 			}
 		}

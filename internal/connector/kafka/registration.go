@@ -88,6 +88,14 @@ func (s *session) admittedClaim() stored.Claim {
 	return stored.Claim{Source: registrySource, Content: fmt.Sprintf("admitted %q %q %q", s.ownScheme().encode(), s.life.kafka, s.Topic)}
 }
 
+// runningClaims are made once the topic's scheme is stored, and for as long as it is read.
+func (s *session) runningClaims() []stored.Claim {
+	if s.reading != mendedReading && s.decoder.Identity != nil {
+		return append(s.readClaims(), stored.Version4Claim(s.decoder.Identity))
+	}
+	return s.readClaims()
+}
+
 // sharedClaim says that both regions have had the scheme, so that either refuses its rivals in a cut.
 func (s *session) sharedClaim() stored.Claim {
 	return stored.Claim{Source: registrySource, Content: fmt.Sprintf("shared %q", s.ownScheme().encode())}
@@ -142,7 +150,7 @@ func (s *session) renewRegistration(ctx context.Context, next registration) erro
 		claims = append(claims, s.admittedClaim(), s.sharedClaim())
 	}
 	if s.standing == running {
-		claims = append(claims, s.readClaims()...)
+		claims = append(claims, s.runningClaims()...)
 	}
 	next.renewedAt = time.Now()
 	brief, cancel := context.WithTimeout(ctx, 2*registerEvery)

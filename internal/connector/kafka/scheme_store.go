@@ -23,6 +23,7 @@ type storedSchemes struct {
 
 type storedScheme struct {
 	scheme
+	Reading     int   `json:"reading,omitempty"`       // mendedReading, or zero for version 4's
 	FromMs      int64 `json:"from_ms,omitempty"`       // where the first reading began
 	NotBeforeMs int64 `json:"not_before_ms,omitempty"` // see changeover
 }
@@ -82,8 +83,9 @@ func (s *session) claimScheme(ctx context.Context) error {
 			s.changeover.floors[partition] = floor
 		}
 	}
+	s.useReading(update.byPartition[0].ByPrefix[s.Prefix].Reading)
 	s.standing = running
-	return stored.Store(ctx, s.Cluster, s.readClaims()...)
+	return stored.Store(ctx, s.Cluster, s.runningClaims()...)
 }
 
 // renewScheme is needed since Kafka expires the offsets of a group without members.
@@ -120,6 +122,9 @@ func (s *session) withOwnScheme(ctx context.Context) (schemeUpdate, error) {
 		if was.scheme, err = s.schemeOfOffsets(ctx); err != nil {
 			return update, err
 		}
+		if was.Reading, err = s.firstReading(ctx); err != nil {
+			return update, err
+		}
 	}
 	next := was
 	switch {
@@ -143,6 +148,9 @@ func (s *session) withOwnScheme(ctx context.Context) (schemeUpdate, error) {
 			return update, err
 		} else if next.NotBeforeMs == 0 {
 			update.claims = append(update.claims, s.originalClaim(was.scheme))
+		}
+		if next.Reading, err = s.readingOfIdentity(ctx); err != nil {
+			return update, err
 		}
 		next.NotBeforeMs = max(next.NotBeforeMs, was.NotBeforeMs)
 	}

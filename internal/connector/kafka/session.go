@@ -37,6 +37,8 @@ type session struct {
 	beginnings  map[int32]int64
 	firstFromMs int64 // Source.From, if this is the cluster's first reading of the topic
 	changeover  changeover
+	reading     int          // see storedScheme
+	decoder     *decoder     // the Source's, under that reading
 	partitions  atomic.Int32 // how many the topic has
 
 	kafka      *kgo.Client // for all but the group and its fetches
@@ -61,6 +63,7 @@ func (source *Source) runSession(ctx context.Context) error {
 	s := &session{Source: source, cluster: source.Cluster.ClusterName(), kafka: kafka, admin: kadm.NewClient(kafka), positions: newPositions(),
 		letters: newWriter(source.Kafka, source.DeadLetters, source.Logger)}
 	defer s.letters.close()
+	s.useReading(0) // to compare the topic with what earlier releases have stored
 	if err := whenReady(ctx, s.Logger, func() error { return s.prepare(ctx) }); err != nil {
 		return err
 	}

@@ -104,6 +104,9 @@ func (s *Shape) time(record Record, written time.Time) (t event.Millis, err erro
 		t, err = read(value.String())
 	}
 	if err != nil {
+		if !s.Time.Prompt && !s.version4 {
+			written = time.Time{}
+		}
 		if t, err = nearWriting(t, err, written); err != nil {
 			err = blame(place, value.String(), err)
 		}
@@ -122,13 +125,22 @@ func (s *Shape) actor(record Record, kind event.Kind) (uint64, error) {
 		return digest([]byte(value.text)), nil
 	case value.kind == compoundKind:
 		return 0, blame(place, value.text, errCompound)
+	case value.marked && s.Actor.Format == "string":
+		return digest([]byte(value.text)), blame(place, value.text, errNullMark)
 	default:
 		return parse(place, value, s.readActor)
 	}
 }
 
+func (s *Shape) hasFare(kind event.Kind) bool {
+	if s.Fare.For != nil {
+		return slices.Contains(s.Fare.For, kindNames[kind])
+	}
+	return !s.fareOnlyAtEnd || s.version4 || kind == event.TripCompleted
+}
+
 func (s *Shape) fare(record Record, kind event.Kind) (uint32, error) {
-	value := s.Fare.From.in(record)
+	value := s.amount(s.Fare.From.in(record))
 	// If no record had to have a fare, a misspelt place would make them all zero.
 	if needed := kind == event.TripCompleted && !s.native && s.Fare.From.given(); value.Missing() && !needed {
 		return 0, nil
@@ -147,7 +159,7 @@ func (s *Shape) kind(record Record) (event.Kind, error) {
 		name := text
 		if s.Kind.Values != nil {
 			var known bool
-			if name, known = lookUp(s.Kind.Values, text); !known {
+			if name, known = lookUp(s.Kind.Values, s.Kind.From.in(record)); !known {
 				return 0, errors.New("is not among the mapping's kind.values")
 			} else if name == skip {
 				return 0, ErrSkipped

@@ -32,7 +32,7 @@ func TestAConditionHoldsHoweverABooleanOrANumberIsSpelt(t *testing.T) {
 		{"in: [yes]", `true "yes"`, `false "no"`, ""},
 		{"not_in: [1]", `false 0 "t"`, `true 1 1.0`, ""},
 		{"in: [Y]", `"Y"`, `"T" "y" 1`, ""},
-		{"not_in: [-1, 2.0, 1.1]", `1 "1.10" "02"`, `-1.0 2 2.00 1.1`, ""},
+		{"not_in: [-1, 2.0, '1.1']", `1 "1.10" "02"`, `-1.0 2 2.00 1.1`, ""},
 	} {
 		for want, values := range map[string]string{"<nil>": c.kept, ErrSkipped.Error(): c.skipped, "neither true nor false": c.misfits} {
 			for x := range strings.FieldsSeq(values) {

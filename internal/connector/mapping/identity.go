@@ -26,6 +26,8 @@ type Identity struct {
 	// Unchecked saves the cluster 4 bytes of disk for each event under Seq. It is off because a reused seq can then pass
 	// for a duplicate. Turn it on if disk is short, and no two producers can share a name. See journal/identity.md.
 	Unchecked bool
+
+	keeps func(source []byte, seq uint64) bool // see Mapping.Keeping
 }
 
 // Vouches reports whether the cluster need keep no digest of each event. The Identity may be nil.
@@ -76,8 +78,17 @@ func (id *Identity) places() []*Place {
 }
 
 // Of returns a record's identity, to whose source each shape adds its Suffix. It appends the source to a buffer.
-// Events' identities depend on this function: it may never change.
 func (id *Identity) Of(record Record, buffer []byte) (source []byte, seq uint64, err error) {
+	if id.keeps != nil {
+		if source, seq, err = id.spelt(record, buffer, version4Spelling); err != nil || id.keeps(source, seq) {
+			return source, seq, err
+		}
+	}
+	return id.spelt(record, buffer, spelling)
+}
+
+// Events' identities depend on this function: it may never change.
+func (id *Identity) spelt(record Record, buffer []byte, spell func(*Value, string) string) (source []byte, seq uint64, err error) {
 	source = append(buffer[:0], id.Name...)
 	parts := id.parts()
 	for i := range parts {
@@ -87,12 +98,14 @@ func (id *Identity) Of(record Record, buffer []byte) (source []byte, seq uint64,
 			continue
 		} else if value.kind == compoundKind {
 			return source, 0, blame(&parts[i], value.text, errCompound)
+		} else if value.marked {
+			return source, 0, blame(&parts[i], value.text, errNullMark.error)
 		}
 		text, err := parse(&parts[i], value, func(text string) (string, error) { return text, checkID(text) })
 		if err != nil {
 			return source, 0, errors.New(err.Error()) // no Doubt: an earlier release had no such identities
 		}
-		source = append(append(source, '/'), url.PathEscape(canonicalID(text))...)
+		source = append(append(source, '/'), url.PathEscape(spell(value, text))...)
 	}
 	if len(source) > event.MaxSourceBytes-len("#")-MaxShapeNameBytes {
 		sum := sha256.Sum256(source)
@@ -106,10 +119,16 @@ func (id *Identity) Of(record Record, buffer []byte) (source []byte, seq uint64,
 	return source, seq, err
 }
 
-// canonicalID undoes what an export may do to an ID: a point after a whole number, or a UUID in capitals.
-func canonicalID(text string) string {
-	const uuidBytes = 36
-	if len(text) == uuidBytes && strings.Count(text, "-") == 4 && strings.Trim(text, "0123456789ABCDEF-") == "" {
+const uuidBytes = 36
+
+// isUUID is for one in capitals.
+func isUUID(text string) bool {
+	return len(text) == uuidBytes && strings.Count(text, "-") == 4 && strings.Trim(text, "0123456789ABCDEF-") == ""
+}
+
+// version4Spelling undoes only a point after a whole number, and a UUID in capitals.
+func version4Spelling(_ *Value, text string) string {
+	if isUUID(text) {
 		return strings.ToLower(text)
 	}
 	return asInteger(text)

@@ -15,7 +15,7 @@ import (
 type JSONReader struct {
 	paths   []string // by slot
 	fields  Fields   // one pass over an object finds the paths that are only names
-	queries []int    // the slots of those that use more of gjson's syntax
+	queries []int    // the slots of those that earlier releases read as queries, in gjson's syntax
 	native  bool
 }
 
@@ -55,7 +55,9 @@ func (r *JSONReader) Read(object []byte, record Record) error {
 	}
 	err := r.fields.scan(root.Raw, record, r.native)
 	for _, slot := range r.queries {
-		record[slot] = valueOf(root.Get(r.paths[slot]))
+		if was := root.Get(r.paths[slot]); err == nil && was.Type != gjson.Null && was.Type != gjson.JSON && valueOf(was) != record[slot] {
+			err = Doubt{fmt.Errorf("%s: as a query this finds another value than as a path of names: put a backslash before each of its * ? | # @, and no zero before an index", r.paths[slot])}
+		}
 	}
 	if IsDoubt(err) { // gjson looks in every object of a repeated key, and so did earlier releases
 		for slot, path := range r.paths {

@@ -4,7 +4,7 @@
 // The event depends on nothing but the record and the mapping, so every reader
 // of a record gives its identity the same content. That holds across releases too:
 // one may read more records than the last, or fewer (see Doubt), but never makes
-// another event of a record.
+// another event of a record that the last may have sent (see AsVersion4).
 package mapping
 
 import (
@@ -50,6 +50,7 @@ func Gravest(errs ...error) (doubt error) {
 type Mapping struct {
 	// Columns are the headings of CSV that has none.
 	Columns []string
+	Dialect
 	// KeyFormat says how a Kafka record's key is written.
 	KeyFormat string
 	// Identity is nil if a record is known by its position in a topic or a file.
@@ -122,6 +123,7 @@ func Load(path string) (*Mapping, error) {
 func Parse(text []byte) (*Mapping, error) {
 	type mapping struct {
 		Shape     `yaml:",inline"`
+		Dialect   `yaml:",inline"`
 		Events    map[string]Shape
 		Identity  *Identity
 		Columns   []string
@@ -131,7 +133,10 @@ func Parse(text []byte) (*Mapping, error) {
 	if err := textfile.DecodeYAML(text, &given); err != nil {
 		return nil, fmt.Errorf("not a mapping: %w", err)
 	}
-	m := &Mapping{Columns: given.Columns, KeyFormat: given.KeyFormat, Identity: given.Identity}
+	if given.Quotes != "" && given.Quotes != "csv" && given.Quotes != NoQuotes {
+		return nil, errors.New("quotes must be csv or none")
+	}
+	m := &Mapping{Columns: given.Columns, Dialect: given.Dialect, KeyFormat: given.KeyFormat, Identity: given.Identity}
 	if given.Events == nil {
 		m.Shapes = []*Shape{&given.Shape}
 		if err := given.compile(); err != nil {
@@ -149,6 +154,14 @@ func Parse(text []byte) (*Mapping, error) {
 		shape.name = name
 		if err := shape.compile(); err != nil {
 			return nil, fmt.Errorf("events.%s: %w", name, err)
+		}
+		for _, kind := range shape.kinds() {
+			if _, excepted := given.Actor.For[kind]; excepted && shape.Actor.For == nil {
+				return nil, fmt.Errorf("events.%s: both its actor.from and actor.for at the top are for %s: give the event its own actor.for, which may be {}", name, kind)
+			}
+		}
+		if err := shape.Kind.checkInherited("kind", func(name string) bool { return slices.Contains(kindNames, strings.ToUpper(name)) }); err != nil {
+			return nil, err
 		}
 		m.Shapes = append(m.Shapes, &shape)
 		if own := given.Events[name]; shape.Kind.given() && shape.Fare.From.given() && !own.Fare.From.given() {
@@ -187,19 +200,17 @@ func choose[T any](setting, name string, choices map[string]T) (choice T, _ erro
 
 // Checking returns a mapping that refuses the same records, but leaves out the cell of a point.
 func (m *Mapping) Checking() *Mapping {
-	checking := *m
-	checking.Shapes = nil
-	for _, shape := range m.Shapes {
-		copied := *shape
-		copied.checking = true
-		checking.Shapes = append(checking.Shapes, &copied)
-	}
-	return &checking
+	return m.withShapes(func(s *Shape) { s.checking = true })
 }
 
 // CheckGrid refuses a mapping that names a product or a signal which the cluster lacks.
 func (m *Mapping) CheckGrid(grid event.Grid) error {
 	for _, s := range m.Shapes {
+		isProduct := func(name string) bool { _, err := grid.Products.Find(name); return err == nil && name != "" }
+		isSignal := func(name string) bool { _, err := grid.Signals.Find(name); return err == nil }
+		if err := errors.Join(s.Product.checkInherited("product", isProduct), s.Signal.checkInherited("signal", isSignal)); err != nil {
+			return err
+		}
 		for _, name := range append(slices.Sorted(maps.Values(s.Product.Values)), s.Product.Always) {
 			if _, err := grid.Products.Find(name); err != nil && name != skip {
 				return fmt.Errorf("the mapping's product %w", err)

@@ -29,6 +29,26 @@ func parseDecimal(text string) (d decimal, ok bool) {
 	return d, d.digits != "" && countDigits(d.digits) == len(d.digits)
 }
 
+// sameNumber reports whether two texts, of which one has a point or an exponent, are exactly one number.
+func sameNumber(a, b string) bool {
+	if !strings.ContainsAny(a, ".eE") && !strings.ContainsAny(b, ".eE") || strings.HasPrefix(a, "-") != strings.HasPrefix(b, "-") {
+		return false
+	}
+	x, isX := parseDecimal(strings.TrimPrefix(a, "-"))
+	y, isY := parseDecimal(strings.TrimPrefix(b, "-"))
+	padded := func(d decimal) bool { return d.text[0] == '0' && countDigits(d.text) > 1 } // as a code is
+	return isX && isY && !padded(x) && !padded(y) && x.trimmed() == y.trimmed()
+}
+
+// trimmed leaves out the zeros at either end.
+func (d decimal) trimmed() decimal {
+	digits := strings.TrimLeft(d.digits, "0")
+	if digits == "" {
+		return decimal{}
+	}
+	return decimal{digits: strings.TrimRight(digits, "0"), point: d.point - len(d.digits) + len(digits)}
+}
+
 // countDigits returns how many digits text starts with.
 func countDigits(text string) (n int) {
 	for n < len(text) && '0' <= text[n] && text[n] <= '9' {

@@ -44,6 +44,7 @@ type pattern struct {
 	halves    bool           // %p goes with %H, where strptime would ignore it
 	ordinal   bool           // it has %j, of which strptime makes no date if there is a weekday too
 	hasOffset bool
+	joined    []joinedRun
 }
 
 func newPattern(written string) (*pattern, error) {
@@ -59,11 +60,12 @@ func newPattern(written string) (*pattern, error) {
 		p.toSeconds = before + "%S"
 	}
 	var runs []string
-	for _, joined := range joinedNumbers.FindAllString(p.format, -1) {
-		width := 0
+	for _, at := range joinedNumbers.FindAllStringIndex(p.format, -1) {
+		joined, width := p.format[at[0]:at[1]], 0
 		for _, name := range anyDirective.FindAllString(joined, -1) {
 			width += directives[name].width
 		}
+		p.joined = append(p.joined, joinedRun{p.format[:at[0]], width})
 		runs = append(runs, fmt.Sprintf("[0-9]{%d}", width))
 	}
 	if runs != nil {
@@ -108,8 +110,13 @@ func (p *pattern) parse(text string) (time.Time, error) {
 	if taken != len(text) {
 		return time.Time{}, fmt.Errorf("is not a time like %s", p.written)
 	}
-	if p.padded != nil && !p.padded.MatchString(text) {
-		return time.Time{}, fmt.Errorf("is ambiguous under %s: numbers with nothing between them need their leading zeros", p.written)
+	var doubt error
+	if p.padded != nil && !p.isPadded(text) {
+		doubt = fmt.Errorf("is ambiguous under %s: numbers with nothing between them need their leading zeros", p.written)
+		if !p.padded.MatchString(text) { // so no release has read it
+			return time.Time{}, doubt
+		}
+		doubt = Doubt{doubt}
 	}
 	if p.halves && tm.hour <= 12 {
 		if tm.hour %= 12; strings.Contains(strings.ToUpper(text), "PM") {
@@ -125,7 +132,20 @@ func (p *pattern) parse(text string) (time.Time, error) {
 	if _, month, day := t.Date(); int(month) != tm.month || day != tm.day || p.ordinal && t.YearDay() != tm.yearDay {
 		return time.Time{}, fmt.Errorf("is on a day that doesn't exist, under %s", p.written)
 	}
-	return t.Add(time.Duration(tm.second-tm.offset)*time.Second + time.Duration(ms)*time.Millisecond), nil
+	return t.Add(time.Duration(tm.second-tm.offset)*time.Second + time.Duration(ms)*time.Millisecond), doubt
+}
+
+// joinedRun is some numbers of a pattern with nothing between them.
+type joinedRun struct {
+	before string // the format up to them
+	width  int
+}
+
+func (p *pattern) isPadded(text string) bool {
+	return !slices.ContainsFunc(p.joined, func(run joinedRun) bool {
+		_, start := strptime(text, run.before)
+		return countDigits(strings.TrimSpace(text[max(start, 0):])) < run.width
+	})
 }
 
 // cutFraction takes out the fraction of a second, which strptime doesn't know.

@@ -19,6 +19,7 @@ type Shape struct {
 	Time struct {
 		From         Place
 		Format, Zone string
+		Prompt       bool // a record's Kafka timestamp is near its time, and so can settle the hour that repeats
 	}
 
 	Cell, Lat, Lng Place
@@ -32,6 +33,7 @@ type Shape struct {
 	Fare struct {
 		From Place
 		Unit string
+		For  []string // the kinds that have it
 	}
 	Product Choice // among the products' names, and "default"
 
@@ -51,6 +53,9 @@ type Shape struct {
 	readFare    func(string) (uint32, error)
 	native      bool
 	checking    bool
+	version4    bool
+	// fareOnlyAtEnd is for a shape that makes a ride's other kinds too, whose records may repeat its fare.
+	fareOnlyAtEnd bool
 }
 
 // Choice gives every record one name, or translates the names that records have.
@@ -58,9 +63,32 @@ type Choice struct {
 	From   Place
 	Values map[string]string // to a name, or to "skip"
 	Always string
+
+	inherited bool // Values is the top's, and From an event's
 }
 
 func (c *Choice) given() bool { return c.From.given() || c.Values != nil || c.Always != "" }
+
+// over returns c with the defaults' settings in place of those that it leaves out.
+func (c Choice) over(defaults Choice) Choice {
+	switch {
+	case c.From.given() && c.Values == nil:
+		c.Values, c.inherited = defaults.Values, true
+	case c.Values != nil && !c.From.given():
+		c.From = defaults.From
+	}
+	return c
+}
+
+// checkInherited refuses values from the top that turn one of the cluster's own names into another. Version 4 passed those over.
+func (c *Choice) checkInherited(setting string, isOwn func(name string) bool) error {
+	for from, to := range c.Values {
+		if c.inherited && to != skip && !strings.EqualFold(from, to) && isOwn(from) {
+			return fmt.Errorf("%s.values at the top makes %s of %s, and an event gives only %[1]s.from: give it its own values", setting, to, from)
+		}
+	}
+	return nil
+}
 
 func (c *Choice) decided() bool {
 	return c.From.given() != (c.Always != "") && (c.Always == "" || c.Values == nil)
@@ -69,7 +97,7 @@ func (c *Choice) decided() bool {
 // nameIn returns the name that a record's value at From stands for. setting is the Choice's own name.
 func (c *Choice) nameIn(record Record, setting string) (string, error) {
 	text := c.From.in(record).String()
-	name, known := lookUp(c.Values, text)
+	name, known := lookUp(c.Values, c.From.in(record))
 	switch {
 	case name == skip:
 		return "", ErrSkipped
@@ -107,8 +135,15 @@ func (s Shape) over(defaults Shape) Shape {
 	if !s.Time.From.given() {
 		s.Time.From = defaults.Time.From
 	}
+	s.Time.Prompt = s.Time.Prompt || defaults.Time.Prompt
+	if s.Fare.For == nil {
+		s.Fare.For = defaults.Fare.For
+	}
 	if s.Time.Format == "" {
 		s.Time.Format, s.Time.Zone = defaults.Time.Format, cmp.Or(s.Time.Zone, defaults.Time.Zone)
+	}
+	if format := synonyms.Replace(s.Time.Format); format == typedTime || strings.Contains(format, "%") && !strings.Contains(format, "%z") {
+		s.Time.Zone = cmp.Or(s.Time.Zone, defaults.Time.Zone)
 	}
 	if !s.Cell.given() && !s.Lat.given() && !s.Lng.given() {
 		s.Cell, s.Lat, s.Lng = defaults.Cell, defaults.Lat, defaults.Lng
@@ -116,6 +151,7 @@ func (s Shape) over(defaults Shape) Shape {
 	if !s.Kind.given() && !s.Signal.given() {
 		s.Kind, s.Signal = defaults.Kind, defaults.Signal
 	}
+	s.Kind, s.Signal, s.Product = s.Kind.over(defaults.Kind), s.Signal.over(defaults.Signal), s.Product.over(defaults.Product)
 	if s.Signal.given() && !s.Value.From.given() {
 		s.Value.From = defaults.Value.From
 	}
@@ -124,12 +160,16 @@ func (s Shape) over(defaults Shape) Shape {
 	}
 	if !s.Actor.From.given() && s.Actor.For == nil {
 		s.Actor.From, s.Actor.For = defaults.Actor.From, defaults.Actor.For
+	} else if !s.Actor.From.given() && s.Kind.given() {
+		s.Actor.From = defaults.Actor.From
 	}
 	s.Actor.Format = cmp.Or(s.Actor.Format, defaults.Actor.Format)
 	if !s.Fare.From.given() {
 		s.Fare.From = defaults.Fare.From
 	}
-	s.Fare.Unit = cmp.Or(s.Fare.Unit, defaults.Fare.Unit)
+	if s.Fare.From.given() {
+		s.Fare.Unit = cmp.Or(s.Fare.Unit, defaults.Fare.Unit)
+	}
 	if !s.Product.given() {
 		s.Product = defaults.Product
 	}
@@ -187,14 +227,21 @@ func (s *Shape) compile() (err error) {
 	return s.checkKinds()
 }
 
-func (s *Shape) checkKinds() error {
+// kinds returns the names of those that the shape may make.
+func (s *Shape) kinds() []string {
 	given := slices.DeleteFunc(slices.Sorted(maps.Values(s.Kind.Values)), func(name string) bool { return name == skip })
 	if s.Kind.Always != "" {
 		given = []string{s.Kind.Always}
-	} else if s.Kind.Values == nil {
+	} else if s.Kind.Values == nil && s.Kind.given() {
 		given = kindNames
 	}
-	for _, name := range slices.AppendSeq(slices.Clone(given), maps.Keys(s.Actor.For)) {
+	return given
+}
+
+func (s *Shape) checkKinds() error {
+	given := s.kinds()
+	s.fareOnlyAtEnd = !s.native && s.Fare.From.given() && len(given) > 1 && slices.Contains(given, kindNames[event.TripCompleted])
+	for _, name := range slices.AppendSeq(slices.Concat(given, s.Fare.For), maps.Keys(s.Actor.For)) {
 		if !slices.Contains(kindNames, name) {
 			return fmt.Errorf("%q is not a kind: use %s", name, strings.Join(kindNames, ", "))
 		}

@@ -3,6 +3,7 @@ package mapping
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -116,6 +117,9 @@ func FuzzOnePassFindsWhatGJSONDoes(f *testing.F) {
 		}
 		for slot, path := range paths {
 			if want := valueOf(gjson.Get(object, path)); record[slot] != want {
+				if slices.Contains(reader.queries, slot) && (want.Missing() || gjson.Get(object, path).Type == gjson.JSON) {
+					continue // which made no event's field
+				}
 				t.Errorf("%s is %q, want %q", path, &record[slot], &want)
 			}
 		}

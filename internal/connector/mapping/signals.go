@@ -49,13 +49,15 @@ func (s *Shape) findSignal(signals event.Signals, name string) (event.Signal, er
 
 func (s *Shape) value(record Record) (int32, error) {
 	place := &s.Value.From
-	value := place.in(record)
+	value := s.amount(place.in(record))
 	if !place.given() || s.native && value.Missing() {
 		return 0, nil
 	}
 	x, err := numberOf(place, value)
-	if s.Value.Scale != 0 {
-		x = math.Round(x * s.Value.Scale)
+	if product := x * s.Value.Scale; !s.version4 && math.Abs(product-math.Round(product)) > 0.499 { // a float's error matters only near a half
+		x = scaled(x, s.Value.Scale)
+	} else if s.Value.Scale != 0 {
+		x = math.Round(product)
 	}
 	if err == nil && (x != math.Trunc(x) || x < math.MinInt32 || x > math.MaxInt32) {
 		return 0, blame(place, value.String(), errors.New("is not a whole number of 32 bits; a fraction needs a value.scale"))
@@ -71,7 +73,9 @@ func (s *Shape) setAmount(record Record, e *event.Event) (err error) {
 				return errors.New("value: only a signal's event has one")
 			}
 		}
-		e.FareCents, err = s.fare(record, e.Kind)
+		if e.FareCents, err = s.fare(record, e.Kind); !s.hasFare(e.Kind) {
+			e.FareCents = 0
+		}
 		return err
 	}
 	if s.native {

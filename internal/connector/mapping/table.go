@@ -1,8 +1,10 @@
 package mapping
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -10,8 +12,19 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/textfile"
 )
 
+// Dialect settles what rows of CSV may leave in doubt.
+type Dialect struct {
+	Nulls              []string // the marks for a missing value
+	Quotes             string   // "csv" or NoQuotes
+	TrailingSeparators bool     `yaml:"trailing_separators"` // the rows are longer than the header row by design
+}
+
+// NoQuotes says that a quote is a character like any other.
+const NoQuotes = "none"
+
 // Table finds places in rows of CSV.
 type Table struct {
+	Dialect
 	columns []int // by slot, or -1
 	width   int   // up to the last heading that isn't empty
 	padded  int   // with the empty headings after that
@@ -22,7 +35,7 @@ func heading(name string) string { return strings.ToLower(strings.TrimSpace(name
 
 // Table returns the table under some headings, in which case makes no difference.
 func (m *Mapping) Table(given []string) (*Table, error) {
-	t := &Table{padded: len(given), usual: len(given)}
+	t := &Table{Dialect: m.Dialect, padded: len(given), usual: len(given)}
 	headings := make([]string, len(given))
 	for i, name := range given {
 		if headings[i] = heading(name); headings[i] != "" {
@@ -105,10 +118,30 @@ func (t *Table) Row(row []string, record Record) error {
 	}
 	for slot, column := range t.columns {
 		if column >= 0 && column < len(row) {
-			record[slot] = Text(strings.TrimSpace(row[column]))
+			if text := strings.TrimSpace(row[column]); !slices.Contains(t.Nulls, text) {
+				record[slot] = Value{text: text, marked: t.Nulls == nil && (text == `\N` || text == "NULL" || text == "null")}
+			}
 		}
 	}
+	if len(row) > t.padded && !t.TrailingSeparators && t.mayHaveSplitNumber(row) {
+		return Doubt{errors.New("the row is longer than the header row, and a comma may have split a number: " +
+			"write numbers without commas, or if every row just ends in separators, give the mapping trailing_separators: true")}
+	}
 	return nil
+}
+
+var splitNumber = regexp.MustCompile(`^-?\d{1,3},(\d{3}(\.\d+)?|\d{2})$`)
+
+// mayHaveSplitNumber reports whether two fields could be the halves of one, which would have moved a field that is read.
+// The last column would then be empty, which is no guess to make if the mapping reads it.
+func (t *Table) mayHaveSplitNumber(row []string) bool {
+	last := slices.Max(t.columns)
+	for i := 0; i <= last && last < t.width-1; i++ {
+		if splitNumber.MatchString(row[i] + "," + row[i+1]) {
+			return true
+		}
+	}
+	return false
 }
 
 // Blank reports whether some fields of CSV hold nothing but spaces.

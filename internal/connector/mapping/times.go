@@ -60,15 +60,22 @@ func unixTime(places int, unit string) func(string) (event.Millis, error) {
 
 // rfc3339 also reads the space in place of T, and the shorter offsets, that pandas and databases write.
 func rfc3339(text string) (event.Millis, error) {
+	if t, ok := parseRFC3339(text); ok {
+		return writtenTime(t)
+	}
+	return 0, errors.New("is not a time with its zone's offset, like 2027-01-31T18:30:00Z: others need a mapping with a pattern and a zone")
+}
+
+func parseRFC3339(text string) (_ time.Time, ok bool) {
 	if date := len(time.DateOnly); len(text) > date && text[date] != 'T' {
 		text = strings.ToUpper(strings.Replace(text, " ", "T", 1))
 	}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07"} {
 		if t, err := time.ParseInLocation(layout, text, time.UTC); err == nil {
-			return writtenTime(t)
+			return t, true
 		}
 	}
-	return 0, errors.New("is not a time with its zone's offset, like 2027-01-31T18:30:00Z: others need a mapping with a pattern and a zone")
+	return time.Time{}, false
 }
 
 func writtenTime(t time.Time) (event.Millis, error) {
@@ -104,11 +111,12 @@ func timeReader(format, zone string) (_ func(string) (event.Millis, error), loca
 		return nil, nil, errZone
 	}
 	return func(text string) (event.Millis, error) {
-		t, err := p.parse(text)
-		if err != nil {
-			return 0, err
+		t, doubt := p.parse(text)
+		if doubt != nil && !IsDoubt(doubt) {
+			return 0, doubt
 		}
-		return inZone(t, cmp.Or(location, time.UTC))
+		ms, err := inZone(t, cmp.Or(location, time.UTC))
+		return ms, Gravest(doubt, err)
 	}, location, nil
 }
 
@@ -129,7 +137,7 @@ func nearWriting(t event.Millis, err error, written time.Time) (event.Millis, er
 }
 
 // ErrRepeatedHour is the Doubt about a local time that came twice.
-var ErrRepeatedHour = errors.New("is ambiguous, as it came twice in time.zone when daylight saving time ended: it needs its offset from UTC")
+var ErrRepeatedHour = errors.New("is ambiguous, as it came twice in time.zone when daylight saving time ended: it needs its offset from UTC, or in Kafka time.prompt")
 
 // repeatedHour is ErrRepeatedHour, with the moment that was not returned.
 type repeatedHour struct {

@@ -14,6 +14,9 @@ import (
 // The zero Value is missing, as is empty text.
 type Value struct {
 	kind   valueKind
+	marked bool  // it is text by which exports of CSV often mean null
+	single bool  // a float of 32 bits
+	nanos  int32 // of a timestamp, past its millisecond
 	text   string
 	number uint64
 }
@@ -37,7 +40,30 @@ func Text(text string) Value { return Value{text: text} }
 func Bytes(bytes string) Value { return Value{kind: bytesKind, text: bytes} }
 
 // Compound returns what stands for a whole record, message, list or map. It reads as the name of its type, and is nobody's ID.
-func Compound(typeName string) Value { return Value{kind: compoundKind, text: typeName} }
+// A condition, or a setting's values, may also name the type by one of its aliases.
+func Compound(typeName string, aliases ...string) Value {
+	text := typeName
+	for _, alias := range aliases {
+		text += " " + alias
+	}
+	return Value{kind: compoundKind, text: text, number: uint64(len(typeName))}
+}
+
+// otherSpellings returns what else a mapping may call the value.
+func (v *Value) otherSpellings() []string {
+	if v.kind == compoundKind {
+		return strings.Fields(v.text[v.number:])
+	} else if v.mayBeFloat32() {
+		return []string{strconv.FormatFloat(v.float(), 'f', -1, 32)}
+	}
+	return nil
+}
+
+// mayBeFloat32 reports whether the value is a fraction that 32 bits hold, as 4.699999809 is for 4.7.
+func (v *Value) mayBeFloat32() bool {
+	x := v.float()
+	return v.kind == floatKind && float64(float32(x)) == x && x != math.Trunc(x)
+}
 
 // Uint returns a whole number.
 func Uint(n uint64) Value { return Value{kind: wholeKind, number: n} }
@@ -52,6 +78,13 @@ func Int(n int64) Value {
 
 // Float returns a number in floating point.
 func Float(x float64) Value { return Value{kind: floatKind, number: math.Float64bits(x)} }
+
+// Float32 is Float for one of 32 bits.
+func Float32(x float32) Value {
+	v := Float(float64(x))
+	v.single = true
+	return v
+}
 
 // Bool returns true or false.
 func Bool(b bool) Value { return Text(strconv.FormatBool(b)) }
@@ -104,6 +137,17 @@ func Timestamp(unixMs int64, local bool) Value {
 	return Value{kind: timestampKind, number: uint64(unixMs)}
 }
 
+// FineTimestamp is Timestamp for one that has so many units to a millisecond, at most a million. Only an identity keeps those.
+func FineTimestamp(count, unitsAMs int64, local bool) Value {
+	return Timestamp(count/unitsAMs, local).PlusNanos(count % unitsAMs * (1e6 / unitsAMs))
+}
+
+// PlusNanos returns a timestamp that is less than a millisecond later.
+func (v Value) PlusNanos(nanos int64) Value {
+	v.nanos = int32(nanos)
+	return v
+}
+
 // Missing reports whether there is nothing at the place.
 func (v *Value) Missing() bool { return v.kind <= bytesKind && v.text == "" }
 
@@ -112,7 +156,7 @@ func (v *Value) float() float64 { return math.Float64frombits(v.number) }
 func (v *Value) time() time.Time { return time.UnixMilli(int64(v.number)).UTC() }
 
 func (v *Value) String() string {
-	if v.kind <= compoundKind {
+	if v.kind < compoundKind {
 		return v.text
 	}
 	return v.format()
@@ -120,6 +164,8 @@ func (v *Value) String() string {
 
 func (v *Value) format() string {
 	switch v.kind {
+	case compoundKind:
+		return v.text[:v.number]
 	case wholeKind:
 		return strconv.FormatUint(v.number, 10)
 	case floatKind:

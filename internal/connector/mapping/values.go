@@ -22,6 +22,7 @@ import (
 
 var (
 	errCompound  = errors.New("holds more than an ID")
+	errNullMark  = Doubt{errors.New("may be a mark for null: list it under the mapping's nulls if it is, or else give nulls: []")}
 	errNotWhole  = errors.New("is not a whole number of at most 64 bits")
 	errNotCents  = errors.New("is not a whole number of cents below 2^32")
 	errNotAmount = errors.New("is not an amount from 0 to 42949672.95")
@@ -86,9 +87,15 @@ var fareUnits = map[string]func(string) (uint32, error){
 }
 
 // lookUp finds a record's text among a mapping's values.
-func lookUp(values map[string]string, text string) (name string, known bool) {
-	if name, known = values[text]; !known {
-		name, known = values[asCode(text)]
+func lookUp(values map[string]string, value *Value) (name string, known bool) {
+	text := value.String()
+	if name, known = values[text]; known || values == nil {
+		return name, known
+	}
+	for _, other := range append(value.otherSpellings(), asCode(text)) {
+		if name, known = values[other]; known {
+			break
+		}
 	}
 	return name, known
 }

@@ -167,6 +167,7 @@ func TestARecordMayRepeatOnlyAKeyThatTheMappingDoesNotRead(t *testing.T) {
 
 func TestTheTimeOfWritingDecidesTheHourThatRepeats(t *testing.T) {
 	m := must(Parse([]byte(fromGuide("yaml")[1])))
+	m.Shapes[0].Time.Prompt = true
 	first := time.UnixMilli(1825565400000)
 	for after, want := range map[time.Duration]string{
 		-time.Second: "1825565400000", 10 * time.Minute: "1825565400000", time.Hour: "1825569000000", 70 * time.Minute: "1825569000000",
@@ -181,7 +182,7 @@ func TestTheTimeOfWritingDecidesTheHourThatRepeats(t *testing.T) {
 func TestAMappingMeansWhatItsYAMLMeans(t *testing.T) {
 	const base = "time: {from: t, format: unix_s}\ncell: c\nactor: &who {from: 0123}\nkind: {always: RIDE_REQUEST}\n"
 	m := must(Parse([]byte("---\n" + base + "lat: ~\nfare: {<<: *who, unit: cents}\nproduct: {from: no, values: {1e3: xl, 007: pool}}\n---\n")))
-	if got := fmt.Sprint(m.Shapes[0].Fare, m.Shapes[0].Product); got != "{0123 cents} {no map[007:pool 1e3:xl] }" {
+	if got := fmt.Sprint(m.Shapes[0].Fare, m.Shapes[0].Product); got != "{0123 cents []} {no map[007:pool 1e3:xl]  false}" {
 		t.Errorf("got %s", got)
 	}
 	for more, want := range map[string]string{

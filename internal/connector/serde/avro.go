@@ -30,6 +30,9 @@ func newAvroReader(texts []string, want Selection) (_ Reader, err error) {
 	for _, text := range texts {
 		// Registries hold names that the specification forbids, since Java's parser long let them pass.
 		if schema, err = cache.Parse(text, avro.WithLaxNames(nil), decimalsAsBytes); err != nil {
+			schema, err = cache.Parse(mendAvro(text), avro.WithLaxNames(nil), decimalsAsBytes)
+		}
+		if err != nil {
 			return nil, err
 		}
 		root = schema.Root()
@@ -138,6 +141,13 @@ func (types avroTypes) plan(node *avro.SchemaNode, scope string, want *mapping.F
 
 func (types avroTypes) planRecord(node *avro.SchemaNode, want *mapping.Field, typed bool) avroPlan {
 	name := nameOf(node)
+	aliases := slices.Clone(node.Aliases)
+	for i, alias := range aliases {
+		if !strings.Contains(alias, ".") {
+			aliases[i] = name[:strings.LastIndex(name, ".")+1] + alias
+		}
+	}
+	whole := mapping.Compound(name, aliases...)
 	var members []reflect.StructField
 	var keys []reflect.Value
 	var fills []avroFill
@@ -151,7 +161,7 @@ func (types avroTypes) planRecord(node *avro.SchemaNode, want *mapping.Field, ty
 		}
 	}
 	return avroPlan{reflect.StructOf(members), func(v reflect.Value, record mapping.Record) {
-		want.Set(record, mapping.Compound(name))
+		want.Set(record, whole)
 		for i, fill := range fills {
 			if typed {
 				fill(v.Field(i), record)
@@ -246,7 +256,7 @@ func planScalar(node *avro.SchemaNode, want *mapping.Field) avroPlan {
 	}
 	return avroPlan{target, func(v reflect.Value, record mapping.Record) {
 		if units > 0 && v.Kind() == reflect.Int64 {
-			want.Set(record, mapping.Timestamp(v.Int()/units, local))
+			want.Set(record, mapping.FineTimestamp(v.Int(), units, local))
 		} else {
 			want.Set(record, avroValue(v, logical, local))
 		}
@@ -257,7 +267,9 @@ func avroValue(v reflect.Value, logical string, local bool) mapping.Value {
 	switch v.Kind() {
 	case reflect.String:
 		return mapping.Text(v.String())
-	case reflect.Float32, reflect.Float64:
+	case reflect.Float32:
+		return mapping.Float32(float32(v.Float()))
+	case reflect.Float64:
 		return mapping.Float(v.Float())
 	case reflect.Bool:
 		return mapping.Bool(v.Bool())
@@ -279,7 +291,7 @@ func avroValue(v reflect.Value, logical string, local bool) mapping.Value {
 		if logical == "date" {
 			return mapping.Text(value.Format(time.DateOnly))
 		}
-		return mapping.Timestamp(value.UnixMilli(), local)
+		return mapping.Timestamp(value.UnixMilli(), local).PlusNanos(int64(value.Nanosecond() % 1e6))
 	}
 	return mapping.Compound(logical)
 }

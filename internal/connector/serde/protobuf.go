@@ -19,22 +19,25 @@ type messageTree struct {
 	nested []messageTree
 }
 
-func treesOf(messages protoreflect.MessageDescriptors, want Selection) (trees []messageTree) {
+func treesOf(messages protoreflect.MessageDescriptors, declared func(protoreflect.MessageDescriptor) bool, want Selection) (trees []messageTree) {
 	for i := range messages.Len() {
+		if !declared(messages.Get(i)) {
+			continue
+		}
 		read, err := newMessageReader(messages.Get(i), want)
 		if err != nil {
 			read = failing(err)
 		}
-		trees = append(trees, messageTree{read, treesOf(messages.Get(i).Messages(), want)})
+		trees = append(trees, messageTree{read, treesOf(messages.Get(i).Messages(), declared, want)})
 	}
 	return trees
 }
 
 var errMessageIndex = errors.New("protobuf: the record's message indexes name no message of its schema")
 
-// newFileReader reads records that begin with the indexes of their message in a file.
-func newFileReader(file protoreflect.FileDescriptor, want Selection) Reader {
-	root := messageTree{nested: treesOf(file.Messages(), want)}
+// newFileReader reads records that begin with the indexes of their message in the text of a file.
+func newFileReader(file protoreflect.FileDescriptor, text string, want Selection) Reader {
+	root := messageTree{nested: treesOf(file.Messages(), declares(text), want)}
 	return func(data []byte, record mapping.Record) error {
 		depth, size := binary.Varint(data)
 		if size <= 0 || depth < 0 || len(root.nested) == 0 {
@@ -93,6 +96,7 @@ type fieldPlan struct {
 	number   protowire.Number
 	wireType protowire.Type
 	oneof    protoreflect.OneofDescriptor
+	unread   bool      // so its type may be unknown
 	merges   bool      // a message that comes twice is the two merged; of a scalar the last counts
 	defaults bool      // left out, the field still has a value
 	fill     protoFill // of a singular field
@@ -130,6 +134,7 @@ func planField(field protoreflect.FieldDescriptor, want, parent *mapping.Field) 
 		merges: field.Message() != nil, defaults: !field.HasPresence() || field.HasDefault() && field.ContainingOneof() == nil}
 	switch {
 	case want == nil:
+		p.unread = true
 		p.fill = func(wireValue, mapping.Record) error { return nil }
 	case field.IsMap():
 		p.repeated, err = planMap(field, want)
@@ -170,7 +175,7 @@ func (p *messagePlan) read(data []byte, record mapping.Record) error {
 		for i := range p.fields {
 			if field := &p.fields[i]; field.number != number || field.repeated != nil {
 				continue
-			} else if field.wireType != wireType {
+			} else if field.wireType != wireType && !field.unread {
 				return errWireType(p.name, number)
 			}
 			p.take(found, i, v)

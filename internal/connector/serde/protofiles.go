@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -87,12 +88,36 @@ func parseProto(path, text string) (*descriptorpb.FileDescriptorProto, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := parser.ResultFromAST(tree, true, handler)
+	validate := !strings.Contains(text, "map_entry") // which only a compiler may write, but a registry does
+	parsed, err := parser.ResultFromAST(tree, validate, handler)
 	if err != nil {
 		return nil, err
 	}
 	_, err = options.InterpretUnlinkedOptions(parsed)
+	keepEnumDefaults(parsed.FileDescriptorProto().MessageType)
 	return parsed.FileDescriptorProto(), err
+}
+
+// keepEnumDefaults sets the defaults that can't be interpreted before a field is known to be an enum.
+func keepEnumDefaults(messages []*descriptorpb.DescriptorProto) {
+	for _, message := range messages {
+		for _, field := range message.Field {
+			for _, option := range field.GetOptions().GetUninterpretedOption() {
+				if name := option.Name[0]; name.GetNamePart() == "default" && !name.GetIsExtension() {
+					field.DefaultValue = option.IdentifierValue
+				}
+			}
+		}
+		keepEnumDefaults(message.NestedType)
+	}
+}
+
+// declares returns a test of whether a schema spells a message out. The compiler adds one for each map in a text, but a descriptor has those already.
+func declares(text string) func(protoreflect.MessageDescriptor) bool {
+	_, notBase64 := base64.StdEncoding.DecodeString(text)
+	return func(message protoreflect.MessageDescriptor) bool {
+		return !message.IsMapEntry() || notBase64 == nil || regexp.MustCompile(`\bmessage\s+`+string(message.Name())+`\s*\{`).MatchString(text)
+	}
 }
 
 // loadProtobuf looks for imports in the file's folder, and in each above it.

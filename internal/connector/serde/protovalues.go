@@ -37,7 +37,7 @@ func scalarReader(field protoreflect.FieldDescriptor) func(wireValue) mapping.Va
 	case protoreflect.Uint64Kind, protoreflect.Fixed64Kind:
 		return func(v wireValue) mapping.Value { return mapping.Uint(v.number) }
 	case protoreflect.FloatKind:
-		return func(v wireValue) mapping.Value { return mapping.Float(float64(math.Float32frombits(uint32(v.number)))) }
+		return func(v wireValue) mapping.Value { return mapping.Float32(math.Float32frombits(uint32(v.number))) }
 	case protoreflect.DoubleKind:
 		return func(v wireValue) mapping.Value { return mapping.Float(math.Float64frombits(v.number)) }
 	case protoreflect.StringKind:
@@ -82,7 +82,7 @@ func wellKnown(message protoreflect.MessageDescriptor) func([]byte) (mapping.Val
 	case name == "google.protobuf.Timestamp":
 		valueOf = func(seconds, nanos, _ wireValue) mapping.Value {
 			const farOff = 1 << 40 // and no overflow brings it back
-			return mapping.Timestamp(1000*max(-farOff, min(farOff, int64(seconds.number)))+int64(int32(nanos.number))/1e6, false)
+			return mapping.Timestamp(1000*max(-farOff, min(farOff, int64(seconds.number)))+int64(int32(nanos.number))/1e6, false).PlusNanos(int64(int32(nanos.number)) % 1e6)
 		}
 	case name == "google.protobuf.Duration":
 		valueOf = func(seconds, nanos, _ wireValue) mapping.Value { return withNanos(seconds, nanos) }

@@ -1,9 +1,12 @@
 package serde
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -46,8 +49,8 @@ var ErrRefused = errors.New("the schema registry refuses this user")
 const (
 	// A replica of the registry may hear late of a new schema, so a missing one is waited for this long.
 	missingFor = 3 * time.Second
-	// But not if another was given up this recently: a stream of garbage would hold up the records among it.
-	gaveUpWithin = time.Minute
+	// An ID is waited for again this long after it was first missed.
+	forgetAfter = time.Minute
 	// maxReferences bounds a schema with all that it refers to.
 	maxReferences = 1000
 )
@@ -60,8 +63,7 @@ type Registry struct {
 	readers sync.Map // of ID to Reader
 
 	fetching    sync.Mutex
-	firstMissed time.Time // zero unless a schema is being waited for
-	gaveUp      time.Time
+	firstMissed map[ID]time.Time
 }
 
 // Read fills a record as a Reader does. Fetch must have succeeded for the ID: any error is then the record's fault.
@@ -79,8 +81,10 @@ func (r *Registry) Fetch(ctx context.Context, ids map[ID]bool) error {
 	r.fetching.Lock()
 	defer r.fetching.Unlock()
 	var missing error
+	var missed []ID
+	doubtful := false // an answer may have been a proxy's
 	for id := range ids {
-		if _, known := r.readers.Load(id); known {
+		if _, known := r.readers.Load(id); known || id.number > math.MaxInt32 { // a registry's IDs are signed
 			continue
 		}
 		read, err := r.fetch(ctx, id)
@@ -88,42 +92,50 @@ func (r *Registry) Fetch(ctx context.Context, ids map[ID]bool) error {
 		switch {
 		case err == nil:
 			r.readers.Store(id, read)
-		case answer != nil && answer.StatusCode == http.StatusNotFound && answer.ErrorCode/100 == http.StatusNotFound: // a proxy's 404 has no such code
-			missing = fmt.Errorf("schema %s: %w", id, err)
+		case answer != nil && slices.Contains([]int{http.StatusNotFound, http.StatusBadRequest, http.StatusUnprocessableEntity}, answer.StatusCode) &&
+			(answer.ErrorCode/100 == http.StatusNotFound || id.guid != ""): // a proxy's 404 has no such code, nor has that of a registry without GUIDs
+			missing, missed = fmt.Errorf("schema %s: %w", id, err), append(missed, id)
+			doubtful = doubtful || answer.ErrorCode/100 != http.StatusNotFound
 		case answer != nil && (answer.StatusCode == http.StatusUnauthorized || answer.StatusCode == http.StatusForbidden):
 			return fmt.Errorf("%w, with %d for schema %s: %.200s", ErrRefused, answer.StatusCode, id, err)
 		case answer != nil:
-			r.firstMissed = time.Time{}
+			r.forgetWaits()
 			return fmt.Errorf("%s answers %d: %.200s", answer.URL, answer.StatusCode, err)
 		default:
-			r.firstMissed = time.Time{}
+			r.forgetWaits()
 			return fmt.Errorf("schema %s: %w", id, err)
 		}
 	}
 	if missing == nil {
-		r.firstMissed = time.Time{}
 		return nil
 	}
-	return r.awaitMissing(ctx, missing)
+	return r.awaitMissing(ctx, missed, missing, doubtful)
 }
 
+// forgetWaits is for a registry that has failed, and may have lost time.
+func (r *Registry) forgetWaits() { clear(r.firstMissed) }
+
 // awaitMissing returns nil if the registry is to be believed that it lacks a schema.
-func (r *Registry) awaitMissing(ctx context.Context, missing error) error {
+func (r *Registry) awaitMissing(ctx context.Context, missed []ID, missing error, doubtful bool) error {
 	subjects, err := r.Client.Subjects(sr.WithParams(ctx, sr.ShowDeleted, sr.Limit(1)))
-	if answer, ok := errors.AsType[*sr.ResponseError](err); err != nil && (!ok || answer.StatusCode >= http.StatusInternalServerError) {
+	if answer, ok := errors.AsType[*sr.ResponseError](err); err != nil && (doubtful || !ok || answer.StatusCode >= http.StatusInternalServerError) {
 		return err
 	} else if err == nil && len(subjects) == 0 {
 		return fmt.Errorf("the registry has no schemas at all, as if it were being restored or were another one: %w", missing)
 	}
-	if r.firstMissed.IsZero() {
-		r.firstMissed = time.Now()
+	if r.firstMissed == nil {
+		r.firstMissed = map[ID]time.Time{}
 	}
-	if time.Since(r.firstMissed) < missingFor && time.Since(r.gaveUp) > gaveUpWithin {
-		return missing
+	var waiting error
+	for _, id := range missed {
+		if r.firstMissed[id] = cmp.Or(r.firstMissed[id], time.Now()); time.Since(r.firstMissed[id]) < missingFor {
+			waiting = missing
+		}
 	}
-	r.firstMissed = time.Time{}
-	r.gaveUp = time.Now()
-	return nil
+	if waiting == nil {
+		maps.DeleteFunc(r.firstMissed, func(_ ID, at time.Time) bool { return time.Since(at) > forgetAfter })
+	}
+	return waiting
 }
 
 // fetch fails only for the registry's sake. For a schema that can't be used, it returns a reader that says why.
@@ -197,5 +209,5 @@ func (c *closure) reader(format sr.SchemaType, want Selection) (Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newFileReader(file, want), nil
+	return newFileReader(file, c.texts[len(c.texts)-1], want), nil
 }

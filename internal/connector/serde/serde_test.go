@@ -249,7 +249,7 @@ func TestOnlyASoundRegistryIsBelievedThatASchemaIsMissing(t *testing.T) {
 	r := Registry{Client: must(sr.NewClient(sr.URLs(fake.URL()))), Want: selecting("")}
 	fetch := func() error { return r.Fetch(t.Context(), map[ID]bool{{number: 9}: true}) }
 	fetchLate := func() error {
-		r.firstMissed = time.Now().Add(-missingFor)
+		r.firstMissed = map[ID]time.Time{{number: 9}: time.Now().Add(-missingFor)}
 		return fetch()
 	}
 	if fetchLate() == nil {
@@ -269,7 +269,13 @@ func TestOnlyASoundRegistryIsBelievedThatASchemaIsMissing(t *testing.T) {
 	if fetch() == nil || fetchLate() != nil || fetch() != nil {
 		t.Error("a missing schema is not waited for, once")
 	}
-	if fake.Close(); fetchLate() == nil {
+	if r.Fetch(t.Context(), map[ID]bool{{number: 10}: true}) == nil {
+		t.Error("one missing schema has ended the wait for another")
+	}
+	if fake.Close(); r.Fetch(t.Context(), map[ID]bool{{number: 1<<32 - 1}: true}) != nil {
+		t.Error("an ID that no registry gives is waited for")
+	}
+	if fetchLate() == nil {
 		t.Error("a registry that is down is believed")
 	}
 }

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/csv"
 	"errors"
@@ -24,7 +25,7 @@ func separatorOf(start []byte, m *mapping.Mapping) rune {
 			s.table.Learn([][]string{s.row})
 			s.raw.bad = s.table.Row(s.row, s.raw.values)
 		}
-		if s.err == nil && s.raw.bad == nil {
+		if s.err == nil && (s.raw.bad == nil || mapping.IsDoubt(s.raw.bad)) {
 			return separator
 		} else if m.Columns == nil && len(s.row) > most { // under columns, the row is one misfit and says nothing of the rest
 			best, most = separator, len(s.row)
@@ -52,6 +53,8 @@ type csvSplitter struct {
 	budget io.LimitedReader // an unclosed quote would swallow the file
 	rows   *csv.Reader
 	table  *mapping.Table
+	lines  *bufio.Reader // which rows reads
+	quotes string
 
 	row    []string // the latest, which raw describes
 	raw    rawRecord
@@ -61,8 +64,9 @@ type csvSplitter struct {
 }
 
 func newCSVSplitter(text io.Reader, m *mapping.Mapping, separator rune) *csvSplitter {
-	s := &csvSplitter{budget: io.LimitedReader{R: text}}
-	s.rows = csv.NewReader(&s.budget)
+	s := &csvSplitter{budget: io.LimitedReader{R: text}, quotes: m.Quotes}
+	s.lines = bufio.NewReader(&s.budget)
+	s.rows = csv.NewReader(s.lines)
 	s.rows.Comma = separator
 	s.rows.FieldsPerRecord = -1
 	s.rows.ReuseRecord = true
@@ -114,11 +118,10 @@ func (s *csvSplitter) advance() error {
 
 func (s *csvSplitter) readRow() (err error) {
 	s.budget.N = maxRecordBytes
-	s.row, err = s.rows.Read()
-	if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-		s.raw.line, err = bad.StartLine, bad.Err
-	} else if err == nil {
-		s.raw.line, _ = s.rows.FieldPos(0)
+	if s.quotes == mapping.NoQuotes {
+		err = s.readPlainRow()
+	} else {
+		err = s.readQuotedRow()
 	}
 	if s.budget.N == 0 {
 		err = fmt.Errorf("a record is over %d bytes long", maxRecordBytes)
@@ -126,7 +129,39 @@ func (s *csvSplitter) readRow() (err error) {
 	return err
 }
 
+func (s *csvSplitter) readPlainRow() error {
+	line, err := s.lines.ReadString('\n')
+	if s.begun {
+		s.raw.line++
+	}
+	s.row = strings.Split(strings.TrimRight(line, "\r\n"), string(s.rows.Comma))
+	if err == io.EOF && line != "" {
+		return nil
+	}
+	return err
+}
+
+func (s *csvSplitter) readQuotedRow() (err error) {
+	s.row, err = s.rows.Read()
+	if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+		s.raw.line = bad.StartLine
+		return fmt.Errorf("%w; if the file's quotes are plain text, give the mapping quotes: none", bad.Err)
+	} else if err != nil {
+		return err
+	}
+	s.raw.line, _ = s.rows.FieldPos(0)
+	for _, field := range s.row {
+		if s.quotes == "" && len(s.row) > 1 && strings.Contains(field, "\n") && strings.Count(field, string(s.rows.Comma)) >= len(s.row)-1 {
+			return errors.New("a quoted field holds what may be whole rows: give the mapping quotes: none if the file's quotes are plain text, or else quotes: csv")
+		}
+	}
+	return nil
+}
+
 func (s *csvSplitter) rowText() string {
+	if s.quotes == mapping.NoQuotes {
+		return strings.Join(s.row, string(s.rows.Comma))
+	}
 	var text strings.Builder
 	rows := csv.NewWriter(&text)
 	rows.Comma = s.rows.Comma

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -200,7 +201,7 @@ type Result struct {
 func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	u := &upload{client: c, fail: fail, room: make(chan struct{}, maxPendingBatches),
+	u := &upload{client: c, fail: fail, reused: map[rival]bool{}, room: make(chan struct{}, maxPendingBatches),
 		result: Result{Source: cmp.Or(l.Source, l.ClaimPrefix+l.identity(survey)), DeadLetters: survey.Misfits, Skipped: survey.Skipped, Copies: survey.Copies,
 			UnfinishedBytes: survey.Unfinished}}
 	// A source that is a digest of the file can't be another file's. One that the user has named can.
@@ -209,7 +210,7 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	var err error
 	if l.byFields() {
 		err = checkUnsent(ctx, c, u.result.Source, survey)
-	} else {
+	} else if l.Mapping, err = l.chooseReading(ctx, c, u.result.Source, survey); err == nil {
 		numbering, err = l.chooseNumbering(ctx, u, &survey)
 	}
 	if err == nil && !l.Replay && l.Source == "" && l.DeadLetters == nil && !survey.begun {
@@ -229,9 +230,6 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	if survey.schedule != nil {
 		entries = survey.schedule.entries(func() event.Millis { return l.dueBy(time.Now().Add(replayStep/2), survey.origin) })
 	}
-	for r := range survey.rivals {
-		u.refused = append(u.refused, refusal{r.line, client.IdentityReused})
-	}
 	var reports sync.WaitGroup
 	reports.Go(func() { u.report(ctx, l.Progress) })
 
@@ -243,6 +241,13 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 		fail(err)
 	}
 	u.pending.Wait()
+	if err := l.resendAsVersion4(ctx, u, survey); err != nil {
+		fail(err)
+	}
+	maps.Copy(u.reused, survey.rivals)
+	for r := range u.reused {
+		u.refused = append(u.refused, refusal{r.line, client.IdentityReused})
+	}
 	err = context.Cause(ctx)
 	fail(nil)
 	reports.Wait()

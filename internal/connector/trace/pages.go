@@ -100,11 +100,11 @@ func valuesOf(t parquet.Type, data encoding.Values) func(int) mapping.Value {
 		const unixEpoch, msADay = 2440588, 86_400_000
 		values := data.Int96()
 		return func(i int) mapping.Value {
-			return mapping.Timestamp((int64(values[i][2])-unixEpoch)*msADay+values[i].Int64()/1e6, false)
+			return mapping.Timestamp((int64(values[i][2])-unixEpoch)*msADay+values[i].Int64()/1e6, false).PlusNanos(values[i].Int64() % 1e6)
 		}
 	case parquet.Float:
 		values := data.Float()
-		return func(i int) mapping.Value { return mapping.Float(float64(values[i])) }
+		return func(i int) mapping.Value { return mapping.Float32(values[i]) }
 	case parquet.Double:
 		values := data.Double()
 		return func(i int) mapping.Value { return mapping.Float(values[i]) }
@@ -126,7 +126,7 @@ func integers[Signed int32 | int64, Unsigned uint32 | uint64](logical format.Log
 		case *format.NanoSeconds:
 			units = 1e6
 		}
-		return func(i int) mapping.Value { return mapping.Timestamp(int64(values[i])/units, !t.IsAdjustedToUTC) }
+		return func(i int) mapping.Value { return mapping.FineTimestamp(int64(values[i]), units, !t.IsAdjustedToUTC) }
 	case *format.DecimalType:
 		return func(i int) mapping.Value {
 			return mapping.Decimal(strconv.FormatInt(int64(values[i]), 10), int(t.Scale))

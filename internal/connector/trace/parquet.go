@@ -52,12 +52,12 @@ func OpenParquet(file *io.SectionReader, m *mapping.Mapping) (_ *Parquet, err er
 		leaf, _ := p.file.Schema().Lookup(names...)
 		for slot, path := range m.Paths() {
 			switch {
+			case within(mapping.Steps(path), collectionOf(p.file.Schema(), names)):
+				return nil, fmt.Errorf("%s: a list or a map in Parquet can't be read", path)
 			case !slices.EqualFunc(mapping.Steps(path), names, strings.EqualFold) && !strings.EqualFold(path, strings.Join(names, "\x00")):
 				continue
 			case found[slot]:
 				return nil, fmt.Errorf("two columns have the name %.64q", path)
-			case leaf.MaxRepetitionLevel > 0:
-				return nil, fmt.Errorf("%s: a list or a map in Parquet can't be read", path)
 			}
 			found[slot] = true
 			p.columns = append(p.columns, parquetColumn{leaf, slot})
@@ -71,6 +71,24 @@ func OpenParquet(file *io.SectionReader, m *mapping.Mapping) (_ *Parquet, err er
 		return nil, fmt.Errorf("%s: the mapping names it, but the file's columns are %.300s", place, strings.Join(names, ", "))
 	}
 	return p, nil
+}
+
+// collectionOf returns the names of the outermost list or map that a column is in, or nil.
+func collectionOf(node parquet.Node, names []string) []string {
+	for depth, name := range names {
+		fields := node.Fields()
+		node = fields[slices.IndexFunc(fields, func(f parquet.Field) bool { return f.Name() == name })]
+		if node.Repeated() && depth > 0 && len(fields) == 1 { // its parent only wraps it
+			return names[:depth]
+		} else if node.Repeated() {
+			return names[:depth+1]
+		}
+	}
+	return nil
+}
+
+func within(steps, outer []string) bool {
+	return outer != nil && len(steps) >= len(outer) && slices.EqualFunc(steps[:len(outer)], outer, strings.EqualFold)
 }
 
 // asDamage turns a panic of the Parquet library into an error.

@@ -27,7 +27,8 @@ type upload struct {
 	mu      sync.Mutex
 	result  Result
 	refused []refusal
-	clash   error // a batch differs from what is stored, and the cluster can't say in which event
+	reused  map[rival]bool // not among those yet
+	clash   error          // a batch differs from what is stored, and the cluster can't say in which event
 }
 
 func (u *upload) queue(ctx context.Context, records []Record) error {
@@ -100,7 +101,7 @@ func (u *upload) settle(records []Record, ack client.Ack, err error) {
 			u.refused = append(u.refused, refusal{records[e.BadEvent.Index].Line, e.Reason})
 		}
 	case client.ReasonOf(err) == client.IdentityReused && len(records) == 1:
-		u.refused = append(u.refused, refusal{first, client.IdentityReused})
+		u.reused[rival{records[0].Key(), first}] = true
 		return
 	case client.ReasonOf(err) == client.IdentityReused:
 		u.clash = &client.Error{Reason: client.IdentityReused,

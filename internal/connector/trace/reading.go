@@ -1,0 +1,117 @@
+package trace
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/connector/mapping"
+	"github.com/twinsurge/twinsurge/internal/connector/stored"
+	"github.com/twinsurge/twinsurge/internal/event"
+)
+
+const maxQuestionsAtOnce = 32
+
+// namedPage is one page of a source's seqs.
+type namedPage struct {
+	source string
+	page   uint64
+}
+
+// KeepNames returns the mapping under which the file's records have the identities that version 4 has given to any copies. It comes before Check.
+func (l Load) KeepNames(ctx context.Context, c *client.Client, file *io.SectionReader) (*mapping.Mapping, error) {
+	if !l.byFields() {
+		return l.Mapping, nil
+	}
+	if kept, err := stored.Version4Claim(l.Mapping.Identity).Made(ctx, c); kept || err != nil {
+		return l.Mapping.AsVersion4(), err
+	}
+	var taken sync.Map
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(maxQuestionsAtOnce)
+	for old := range l.respelt(file) {
+		for _, shape := range l.Mapping.Shapes {
+			asking.Go(func() error {
+				listed, err := c.ListBatches(ctx, old.source+shape.Suffix(), old.page)
+				if len(listed.GetBatches()) > 0 {
+					taken.Store(old, true)
+				}
+				return err
+			})
+		}
+	}
+	return l.Mapping.Keeping(func(source []byte, seq uint64) bool {
+		_, found := taken.Load(namedPage{string(source), seq >> event.PageBits})
+		return found
+	}), asking.Wait()
+}
+
+// respelt returns where version 4 would have put the records that now have other names. It leaves any error for Check to report.
+func (l Load) respelt(file *io.SectionReader) map[namedPage]bool {
+	pages := map[namedPage]bool{}
+	text, err := l.text(file, io.Discard)
+	if err != nil {
+		return nil
+	}
+	former := l.Mapping.AsVersion4().Identity
+	var old, now []byte
+	for next := splitter(text, l.Mapping); ; {
+		raw, err := next()
+		if err != nil {
+			return pages
+		}
+		var seq uint64
+		old, seq, err = former.Of(raw.values, old)
+		if now, _, _ = l.Mapping.Identity.Of(raw.values, now); err == nil && string(old) != string(now) {
+			pages[namedPage{string(old), seq >> event.PageBits}] = true
+		}
+	}
+}
+
+// resendAsVersion4 finds the records that were refused only because that version had stored them, with another fare or value.
+func (l Load) resendAsVersion4(ctx context.Context, u *upload, survey Survey) error {
+	if !l.byFields() || !l.Mapping.ReadOtherwiseBy4() || len(u.reused) == 0 {
+		return nil
+	}
+	defer u.pending.Wait()
+	refused, names := u.reused, l.Mapping.Identity
+	u.reused, l.Mapping = map[rival]bool{}, l.Mapping.AsVersion4()
+	l.Mapping.Identity = names
+	for e, err := range l.inFile(survey) {
+		if e.Place = e.Seq; err == nil && refused[rival{e.Key(), e.Line}] {
+			err = u.queue(ctx, []Record{e.Record})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chooseReading returns version 4's mapping if only that gives what the cluster has of a file that is sent by its records' places.
+func (l Load) chooseReading(ctx context.Context, c *client.Client, source string, survey Survey) (*mapping.Mapping, error) {
+	if !l.Mapping.ReadOtherwiseBy4() {
+		return l.Mapping, nil
+	}
+	mended := l.Mapping
+	found, err := storedBatches(ctx, &stored.Lister{Client: c}, source, survey.Places)
+	if err != nil || len(found) == 0 {
+		return mended, err
+	}
+	for _, l.Mapping = range []*mapping.Mapping{mended, mended.AsVersion4()} {
+		if l.Replay {
+			if survey.origin, err = l.storedOrigin(found, l.inFile(survey), survey.Earliest.Time); err != nil {
+				return mended, err
+			}
+		}
+		for _, n := range []numbering{byRecord, byEvent} {
+			if matching, _, err := found.compare(l.records(l.inFile(survey), n, survey.origin)); err != nil || matching == len(found) {
+				return l.Mapping, err
+			}
+		}
+	}
+	return mended, nil
+}

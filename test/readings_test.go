@@ -1,0 +1,77 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// Version 4 kept the zeros of a time in an identity, and gave a fare to every kind.
+func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
+	long(t)
+	t.Parallel()
+	old := buildCommit(t, "263c8dce")
+	c := startCluster(t)
+	const plain = "time: {from: at, format: unix_ms}\ncell: cell\nkind: {from: kind}\nactor: {from: n}\nfare: {from: fare, unit: cents}\n"
+	named := func(name string) string {
+		return fileWith(t, "m.yaml", plain+"identity: {source: began, seq: n, name: "+name+"}")
+	}
+	lines := func(r *rides, from, to int) (text string) {
+		for n := from; n < to; n++ {
+			text += fmt.Sprintf(`{"at": %d, "cell": %q, "kind": "RIDE_REQUEST", "n": %d, "fare": 1, "began": "2026-01-01T18:30:00.250Z"}`+"\n", r.timeMs, r.cell, n)
+		}
+		return text
+	}
+	write := func(r *rides, from, to int) {
+		var records []*kgo.Record
+		for line := range strings.Lines(lines(r, from, to)) {
+			records = append(records, &kgo.Record{Topic: r.topic, Value: []byte(line)})
+		}
+		r.write(records)
+	}
+	begin := func(t *testing.T) *rides {
+		b, _ := fakeBroker(t)
+		return newRides(t, c, b, 1)
+	}
+	halfSent := func(flags ...string) func(*testing.T) {
+		return func(t *testing.T) {
+			r := begin(t)
+			file := fileWith(t, "rides.ndjson", lines(r, 0, 5))
+			args := append([]string{"send", file, "--dir", c.dir}, flags...)
+			must(t, daemon(t, old, args...).Wait())
+			r.counted(5)
+			must(t, os.WriteFile(file, []byte(lines(r, 0, 9)), 0o600))
+			run(t, args...)
+			r.counted(9)
+		}
+	}
+	together(t, map[string]func(*testing.T){
+		"a file by its places": halfSent("--mapping", fileWith(t, "m.yaml", plain), "--source", "growing", "--region", east),
+		"a file by its fields": halfSent("--mapping", named("exports"), "--region", east),
+		"two topics, and copies of one": func(t *testing.T) {
+			r, other, mirror := begin(t), begin(t), begin(t)
+			r.flags, other.flags = []string{"--mapping", named("rides")}, []string{"--mapping", named("parcels")}
+			for _, r := range []*rides{r, other} {
+				r.flags = append(r.flags, "--source-prefix", r.topic+"/") // or that version would spend 13 s comparing the two
+				write(r, 0, 5)
+				source := r.sourceOf(old)
+				r.readBy(5, source)
+				source.stop()
+			}
+			for _, r := range []*rides{r, other} {
+				write(r, 3, 9)
+				source := r.source()
+				r.readBy(9, source)
+				source.reports(`records_total\{outcome="duplicate"`, 2)
+			}
+			mirror.cell, mirror.timeMs, mirror.flags = r.cell, r.timeMs, r.flags
+			write(mirror, 0, 11)
+			mirror.readBy(11, mirror.source("--distinct-from", "parcels"))
+			c.run("send", fileWith(t, "copies.ndjson", lines(r, 0, 12)), "--mapping", r.flags[1], "--region", east)
+			r.counted(12)
+		},
+	})
+}
