@@ -2,13 +2,17 @@ package kafka
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
 )
 
-const reviewEvery = 30 * time.Second
+const (
+	reviewEvery  = 4 * time.Second
+	reviewWithin = 30 * time.Second
+)
 
 // review looks for the surges in the topic whose end the history will never give: a takeover has passed over
 // the cell, or its fall has expired. It reads in the background, as a cell whose owner is cut off takes long.
@@ -37,21 +41,34 @@ func (r *review) endedSurges(ctx context.Context, cluster *client.Client, p *pos
 }
 
 func (r *review) begin(ctx context.Context, cluster *client.Client, p *position) {
-	var cells []client.Cell
-	for cell, last := range p.written {
+	byProduct := map[string][]client.Cell{} // one that a restore has taken back must not fail the others
+	for key, last := range p.written {
 		if last.surging {
-			cells = append(cells, cell)
+			hex, product, _ := strings.Cut(key, "/")
+			cell, _ := client.ParseCell(hex)
+			byProduct[product] = append(byProduct[product], cell)
 		}
 	}
-	if r.began = time.Now(); cells == nil {
+	if r.began = time.Now(); len(byProduct) == 0 {
 		return
 	}
 	found := make(chan []client.Price, 1)
 	r.prices = found
 	go func() {
-		ctx, cancel := context.WithTimeout(ctx, reviewEvery)
+		ctx, cancel := context.WithTimeout(ctx, reviewWithin)
 		defer cancel()
-		prices, _ := cluster.Multipliers(ctx, cells) // the next review asks again
-		found <- prices
+		var all []client.Price
+		for name, cells := range byProduct {
+			product, err := cluster.Product(name)
+			if err != nil { // the next review asks again
+				continue
+			}
+			for i := range cells {
+				cells[i] = cells[i].For(product)
+			}
+			prices, _ := cluster.Multipliers(ctx, cells)
+			all = append(all, prices...)
+		}
+		found <- all
 	}()
 }

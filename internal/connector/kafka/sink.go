@@ -1,7 +1,10 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"strconv"
 	"time"
@@ -17,9 +20,8 @@ import (
 // Sink writes every publication to a topic, keyed by cell and product.
 //
 // It pages through each range's history, and goes on to a page only once Kafka has the last.
-// Every record names the cursor that its page was read with, so all before any cursor in the
-// topic is there too. A Sink that starts again goes on from those, and leaves out what it
-// finds that it has written. With one to a topic, a cell's (epoch, version) only rises.
+// At each start it goes through the whole history, and writes what is later than the topic's last record of each cell.
+// No cursor could say that, as a topic may lose any partition's end. With one Sink to a topic, a cell's (epoch, version) only rises.
 type Sink struct {
 	Kafka   []kgo.Opt
 	Cluster *client.Client
@@ -36,13 +38,14 @@ type Sink struct {
 	meters sinkMeters
 	ranges []position
 	gaps   gapReporter
+	extent *extent
 }
 
 // position is how far one range has been written.
 type position struct {
-	cursor      string
-	publishedMs int64 // of the record that cursor was found in
-	written     map[client.Cell]stamp
+	cursor      string           // that the latest record in the topic was read with
+	publishedMs int64            // of that record
+	written     map[string]stamp // by key, so that no product needs looking up
 }
 
 type stamp struct {
@@ -65,10 +68,12 @@ func (s *Sink) fill(ctx context.Context) (err error) {
 	defer s.kafka.Close()
 	s.writer = newWriter(s.Kafka, s.Topic, s.Logger)
 	defer s.writer.close()
+	s.extent = newExtent()
+	s.writer.wrote = s.extent.wrote
 	s.ranges = nil
 	s.meters.cells.Set(0)
 	for range s.Cluster.Ranges() {
-		s.ranges = append(s.ranges, position{written: map[client.Cell]stamp{}})
+		s.ranges = append(s.ranges, position{written: map[string]stamp{}})
 	}
 	if err := whenReady(ctx, s.Logger, func() error { return s.recallAll(ctx) }); err != nil {
 		return err
@@ -82,6 +87,8 @@ func (s *Sink) fill(ctx context.Context) (err error) {
 		for pause(ctx, metadataMaxAge) == nil {
 			if madeAnew(ctx, s.kafka, s.Topic, s.life) {
 				return errMadeAnew
+			} else if s.extent.wasCut(ctx, s.kafka, s.Topic) {
+				return errCutShort
 			}
 		}
 		return ctx.Err()
@@ -96,63 +103,107 @@ func (s *Sink) recallAll(ctx context.Context) error {
 		return err
 	}
 	s.life = lifeOf(metadata, s.Topic)
-	return replay(ctx, s.kafka, s.Topic, s.recall)
+	var other string
+	if err := replay(ctx, s.kafka, s.Topic, func(record *kgo.Record) {
+		if cluster := headerOf(record, "cluster"); cluster != "" && cluster != s.Cluster.ClusterName() {
+			other = cluster
+		}
+		s.recall(record)
+	}); err != nil {
+		return err
+	} else if other != "" {
+		return fmt.Errorf("the topic has prices of the cluster %s, and this is %s; %w", other, s.Cluster.ClusterName(), errOthersTopic)
+	}
+	return s.extent.findExpiry(ctx, s.kafka, s.Topic)
+}
+
+var errOthersTopic = errors.New("their versions can't be compared, so the sink needs an empty topic")
+
+func headerOf(record *kgo.Record, key string) string {
+	for _, h := range record.Headers {
+		if h.Key == key {
+			return string(h.Value)
+		}
+	}
+	return ""
 }
 
 func (s *Sink) recall(record *kgo.Record) {
+	s.extent.read(record)
 	var m apiv1.Multiplier
 	if s.Format.unmarshal(record.Value, &m, true) != nil { // a later release may have written it
 		return
 	}
-	p := s.advance(&m)
-	for _, h := range record.Headers {
-		if p != nil && h.Key == "cursor" && m.PublishedMs >= p.publishedMs {
-			p.cursor, p.publishedMs = string(h.Value), m.PublishedMs
-		}
+	cell, err := client.ParseCell(m.Cell)
+	if err != nil || s.Zone != 0 && cell.Zone() != s.Zone {
+		return
+	}
+	if p := &s.ranges[s.Cluster.RangeOf(cell)]; s.advance(p, &m) && m.PublishedMs >= p.publishedMs {
+		p.cursor, p.publishedMs = headerOf(record, "cursor"), m.PublishedMs
 	}
 }
 
-// advance notes a publication, and returns its range's position if it is news.
-func (s *Sink) advance(m *apiv1.Multiplier) *position {
-	cell, err := s.Cluster.CellOf(m)
-	p := &s.ranges[s.Cluster.RangeOf(cell)]
-	last, known := p.written[cell]
-	if err != nil || s.Zone != 0 && cell.Zone() != s.Zone || m.Epoch < last.epoch || m.Epoch == last.epoch && m.Version <= last.version {
-		return nil
+// advance notes a publication, and reports whether it is news.
+func (s *Sink) advance(p *position, m *apiv1.Multiplier) bool {
+	key := string(keyOf(m))
+	last, known := p.written[key]
+	if !last.precedes(m) {
+		return false
 	}
-	if p.written[cell] = (stamp{m.Epoch, m.Version, m.Multiplier > 1}); !known {
+	if p.written[key] = (stamp{m.Epoch, m.Version, m.Multiplier > 1}); !known {
 		s.meters.cells.Inc()
 	}
-	return p
+	return true
+}
+
+func (s stamp) precedes(m *apiv1.Multiplier) bool {
+	return s.epoch < m.Epoch || s.epoch == m.Epoch && s.version < m.Version
+}
+
+func (s *Sink) zone() string {
+	if s.Zone == 0 {
+		return ""
+	}
+	return s.Zone.String()
 }
 
 func (s *Sink) follow(ctx context.Context, r int) error {
-	var zone string
-	if s.Zone != 0 {
-		zone = s.Zone.String()
-	}
-	p, skipping, review := &s.ranges[r], false, new(review)
-	for wait := s.Every * time.Duration(r) / time.Duration(len(s.ranges)); ; {
-		if err := pause(ctx, wait); err != nil {
-			return err
-		}
-		page, err := s.Cluster.ScanHistory(ctx, &apiv1.ScanHistoryRequest{Range: uint32(r), Cursor: p.cursor, Zone: zone})
-		if err == nil {
-			err = s.write(ctx, page.Records, p.cursor)
-		}
-		if err == nil && !page.More {
-			err = s.write(ctx, review.endedSurges(ctx, s.Cluster, p, page.FromMs), page.Cursor)
-		}
-		if err != nil {
-			return err
-		}
-		s.gaps.report(page.Gaps)
-		if page.Skipped && !skipping {
+	p, review := &s.ranges[r], new(review)
+	expired := expiry{beforeMs: s.extent.expiredBeforeMs, last: map[string]*apiv1.ScanHistoryResponse_Record{}}
+	skipping := false
+	scan := func(cursor string, limit uint32) (*apiv1.ScanHistoryResponse, error) {
+		page, err := s.Cluster.ScanHistory(ctx, &apiv1.ScanHistoryRequest{Range: uint32(r), Cursor: cursor, Zone: s.zone(), Limit: limit})
+		if page.GetSkipped() && !skipping {
 			s.meters.gaps.Inc()
 			s.Logger.Warn("publications expired before they were written; going on from the prices that were in force then", "range", r, "until_ms", page.FromMs)
 		}
-		if p.cursor, skipping, wait = page.Cursor, page.Skipped, s.Every; page.More {
-			wait = 0
+		skipping = page.GetSkipped()
+		s.gaps.report(page.GetGaps())
+		return page, err
+	}
+	if err := pause(ctx, s.Every*time.Duration(r)/time.Duration(len(s.ranges))); err != nil {
+		return err
+	}
+	if p.cursor != "" { // which shows whether the history still continues the topic
+		if _, err := scan(p.cursor, 1); err != nil {
+			return err
+		}
+	}
+	for cursor := ""; ; {
+		page, err := scan(cursor, 0)
+		if err != nil {
+			return err
+		}
+		records, passedOver := expired.sift(page, p)
+		if passedOver > 0 {
+			s.Logger.Warn("retention has removed some cells' records, so only the last of their earlier publications is written", "range", r, "passed_over", passedOver)
+		}
+		err = s.write(ctx, p, records, cursor)
+		if cursor = page.Cursor; err == nil && !page.More {
+			err = cmp.Or(s.write(ctx, p, review.endedSurges(ctx, s.Cluster, p, page.FromMs), cursor), pause(ctx, s.Every))
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
@@ -165,12 +216,12 @@ func keyOf(m *apiv1.Multiplier) []byte {
 	return []byte(m.Cell + "/" + m.Product)
 }
 
-func (s *Sink) write(ctx context.Context, page []*apiv1.ScanHistoryResponse_Record, cursor string) error {
+func (s *Sink) write(ctx context.Context, p *position, page []*apiv1.ScanHistoryResponse_Record, cursor string) error {
 	var records []draft
 	var published []int64
 	for _, r := range page {
 		m := r.Multiplier
-		if s.advance(m) == nil {
+		if !s.advance(p, m) {
 			continue
 		}
 		value, err := s.Format.marshal(m)
@@ -181,6 +232,7 @@ func (s *Sink) write(ctx context.Context, page []*apiv1.ScanHistoryResponse_Reco
 			{Key: "epoch", Value: strconv.AppendUint(nil, m.Epoch, 10)},
 			{Key: "version", Value: strconv.AppendUint(nil, m.Version, 10)},
 			{Key: "cursor", Value: []byte(cursor)},
+			{Key: "cluster", Value: []byte(s.Cluster.ClusterName())},
 		}
 		records = append(records, func(limits) *kgo.Record { return &kgo.Record{Key: keyOf(m), Value: value, Headers: headers} })
 		published = append(published, m.PublishedMs)

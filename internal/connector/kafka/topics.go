@@ -95,7 +95,7 @@ func whenReady(ctx context.Context, logger *slog.Logger, step func() error) erro
 func needsOperator(err error) bool {
 	verdict, answered := errors.AsType[*kerr.Error](err)
 	_, distrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return answered && !verdict.Retriable || distrusted || errors.Is(err, errOthersGroup) || errors.Is(err, errOtherScheme) ||
+	return answered && !verdict.Retriable || distrusted || errors.Is(err, errOthersGroup) || errors.Is(err, errOthersTopic) || errors.Is(err, errOtherScheme) ||
 		errors.Is(err, serde.ErrRefused) || errors.Is(err, ErrLogin) || client.ReasonOf(err) != ""
 }
 

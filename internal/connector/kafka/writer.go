@@ -37,6 +37,7 @@ type writer struct {
 	options []kgo.Opt
 	topic   string
 	logger  *slog.Logger
+	wrote   func(*kgo.Record) error // if set, it is given each record that the topic has taken, and may end the writing
 
 	mu      sync.Mutex
 	waiting []draft
@@ -109,6 +110,10 @@ func (w *writer) flush(ctx context.Context, drafts []draft) (refused []draft, er
 	for i, err := range errs {
 		if err != nil {
 			refused = append(refused, drafts[i])
+		} else if w.wrote != nil {
+			if err := w.wrote(records[i]); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return refused, cmp.Or(errs...)

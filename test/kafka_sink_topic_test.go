@@ -1,0 +1,72 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+func TestTheSinkGoesByItsTopic(t *testing.T) {
+	p := plainPipeline(t)
+	r := newRides(t, p.cluster, p.broker, 1)
+	r.cell = "892a100d67bffff"
+	p.broker.create(1, "cut", "expired", "misled", "foreign")
+	args := func(topic string) []string {
+		return []string{"kafka", "sink", topic, "--brokers", p.broker.address, "--dir", p.dir}
+	}
+	sink := func(topic string) *exec.Cmd { return daemon(t, binary, args(topic)...) }
+	// surge waits until the topic has the cell at its highest price, and returns its records.
+	surge := func(topic string) (records []*kgo.Record, versions []int) {
+		all := p.broker.follow(topic)
+		eventually(t, topic+" has the surge", func() error {
+			records = slices.DeleteFunc(slices.Clone(all()), func(record *kgo.Record) bool { return string(record.Key) != r.cell })
+			return unless(len(records) > 0 && strings.Contains(strings.ReplaceAll(string(records[len(records)-1].Value), " ", ""), `"multiplier":5`), "it has %d records", len(records))
+		})
+		for _, record := range records {
+			version, _ := strconv.Atoi(header(record, "version"))
+			versions = append(versions, version)
+		}
+		return records, versions
+	}
+	sink("cut")
+	expiring := sink("expired")
+	r.produce(0, 3000)
+	r.source()
+	records, whole := surge("cut")
+	last := records[len(records)-1]
+
+	// Another cell's record has a late cursor, as one of another zone's sink does, or one that was meant for a deleted topic.
+	const neighbour = "892a100d673ffff"
+	r.write([]*kgo.Record{
+		{Topic: "misled", Key: []byte(neighbour), Value: []byte(strings.ReplaceAll(string(last.Value), r.cell, neighbour)), Headers: last.Headers},
+		{Topic: "foreign", Key: last.Key, Value: last.Value, Headers: []kgo.RecordHeader{{Key: "cluster", Value: []byte("0123456789abcdef")}}}})
+	sink("misled")
+	_, versions := surge("misled")
+	must(t, unless(len(versions) >= len(whole), "beside a late cursor the topic has the versions %v of %v", versions, whole))
+	fails(t, "needs an empty topic", args("foreign")...)
+
+	seen, _ := surge("expired")
+	must(t, expiring.Process.Signal(syscall.SIGTERM))
+	must(t, expiring.Wait())
+	_, err := p.broker.admin.DeleteRecords(t.Context(), kadm.Offsets{"expired": {0: {At: int64(len(seen))}}})
+	must(t, err)
+	sink("expired")
+	_, versions = surge("expired")
+	must(t, unless(len(versions) == 1, "after retention the topic gets the versions %v", versions))
+
+	must(t, p.broker.process.Process.Kill())
+	p.broker.process.Wait()
+	must(t, os.Truncate(filepath.Join(p.broker.data, "cut-0", fmt.Sprintf("%020d.log", 0)), 0))
+	p.broker.start()
+	_, versions = surge("cut")
+	must(t, unless(len(versions) >= len(whole), "after a loss the topic has the versions %v of %v", versions, whole))
+}
