@@ -78,6 +78,10 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [client-overload](client-overload.md) | Why an overload waits in the client |
 | [input](input.md) | Why missing and unknown fields are refused, how mappings work, and how window counts pass 32 bits |
 | [files](files.md) | How files are read as they are really saved, without changing what an identity holds |
+| [kafka-positions](kafka-positions.md) | What a source's offsets say, and how a topic changes its identities |
+| [readings](readings.md) | How a mended reading of records renames nothing that version 4 stored |
+| [sink-by-topic](sink-by-topic.md) | Why the sink compares the history with its topic at each start |
+| [connector-tests](connector-tests.md) | The connectors' tests that version 5 changed |
 | [mirrors](mirrors.md) | Why a second identity is refused by default, in place of sampling records, and what can't be seen |
 | [topics](topics.md) | How Avro, Protobuf and a registry are read; identities from fields; what a record costs |
 | [backtest](backtest.md) | What stands in for the cluster, how cores share the work, and where the time goes |

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -89,8 +90,19 @@ func age(nowMs, thenMs int64) string { return either(thenMs == 0, "never", span(
 
 func timeOfDay(ms int64) string { return time.UnixMilli(ms).Format(time.TimeOnly) }
 
-// writeWhole names a file only once it is whole.
+// writeWhole names a file only once it is whole. A pipe or a device is written in place.
 func writeWhole(path string, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		out := bufio.NewWriter(file)
+		return cmp.Or(write(out), out.Flush(), file.Close())
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	file, err := os.Create(path + ".unfinished")
 	if err != nil {
 		return err

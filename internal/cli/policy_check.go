@@ -182,6 +182,9 @@ func readAround(ctx context.Context, c *client.Client, book *rule.Book, cells []
 
 // meanAround takes a neighbour whose target fails to be at par.
 func meanAround(book *rule.Book, cell client.Cell, readings map[client.Cell]*apiv1.Cell) rule.Mean {
+	if book.For(cell).Smoothing == 0 { // so they were not read
+		return rule.MeanOf(rule.Par, 1)
+	}
 	var sum rule.Tenths
 	for neighbour := range grid.Neighbours(cell) {
 		terms := book.For(neighbour)

@@ -1,0 +1,13 @@
+# A map shifted the indexes of nested messages
+
+**Found** by the check of the connectors on a real broker.
+
+**How it showed.** 20 requests counted as drivers.
+
+**Cause.** The compiler's entry for a map was numbered.
+
+**Fix.** Only messages that the schema spells out are, and a spelt-out entry now parses. No real serializer was tried: one that counts by descriptor, with a registry that hides the entry, would now be misread.
+
+**Cost.** It also changes topics that version 4 began.
+
+**Test.** `TestSchemasAreReadAsTheirSpecificationsSay`.

@@ -1,0 +1,13 @@
+# A sink dropped a product that it couldn't look up
+
+**Found** by a later check of the connectors.
+
+**How it showed.** After a restore, or a slow look-up (CONN-206), a product's publications were missing for good. A lost product also failed the review of ended surges (CONN-210).
+
+**Cause.** An error was taken for no news.
+
+**Fix.** The sink goes by keys and looks nothing up, and reviews each product apart. A lost product's own keys keep their last price.
+
+**Cost.** A string for each cell.
+
+**Test.** None in CI: only the scripts that found them.

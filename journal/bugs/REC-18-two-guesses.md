@@ -1,0 +1,13 @@
+# A stray comma, and the hour that repeats
+
+**Found** by a review of the assumptions, and then shown on a cluster.
+
+**How it showed.** Fares of 1,250 counted as 1. Late records of the repeated hour counted in the wrong one (REC-18b).
+
+**Cause.** Rows that agreed on their length were trusted, and so was a Kafka timestamp.
+
+**Fix.** Each now needs a setting: trailing_separators, time.prompt. A stray comma in text, in every row, is still not seen.
+
+**Cost.** What version 4 began [keeps its reading](../readings.md).
+
+**Test.** `TestWhatIsAmbiguousIsRefusedWithTheSettingThatSettlesIt`. The case "the hour that repeats" in test/kafka_edges_test.go.

@@ -1,0 +1,17 @@
+# The sink goes by its topic
+
+**The problem.** A cursor in a record was taken to mean that all before it was in the topic. That fails for a topic that is made again, a partition that loses its end, and a cursor of another zone.
+
+| option | verdict |
+|---|---|
+| Stamp each cursor with the topic's ID, the zone and every partition's end | Exact, and a start stays quick. But each record grows with the partitions. Worth doing if starts prove slow |
+| **Scan the whole history at each start, and write what is later than each cell's last record** | Chosen. It stores nothing, and removes the three cases. The cursor is kept only to report a gap, or a history that doesn't continue the topic. The nodes refuse one of another zone |
+| Keep the progress in a consumer group | It would outlast retention, but sinks have no rights to groups |
+
+A running sink starts over if a record takes an offset that it has seen, or a partition's end falls. Each record names its cluster.
+
+**Retention.** Nothing later than a partition's first record was removed from it. Of the earlier publications of a cell without records, only the last is written: it can't be below any that a consumer has seen.
+
+**Cost.** A start reads `--price-history` of publications. That has not been measured at the full load. Surging cells are reviewed every 4 s and not every 30 (EDGE-5).
+
+**What is left.** If a cell's next record is written past a loss before the sink notices, the lost ones stay out, so that versions only rise. With a topic that has expired whole, what was published while the sink was down is cut to each cell's last, and logged.
