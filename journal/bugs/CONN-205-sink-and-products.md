@@ -6,7 +6,7 @@
 
 **Cause.** An error was taken for no news.
 
-**Fix.** The sink goes by keys and looks nothing up, and reviews each product apart. A lost product's own keys keep their last price.
+**Fix.** The sink writes by keys and looks products up only at its start, where a failure is an error, and reviews each product apart. A lost product's own keys keep their last price.
 
 **Cost.** A string for each cell.
 

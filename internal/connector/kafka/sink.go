@@ -45,7 +45,7 @@ type Sink struct {
 type position struct {
 	cursor      string           // that the latest record in the topic was read with
 	publishedMs int64            // of that record
-	written     map[string]stamp // by key, so that no product needs looking up
+	written     map[string]stamp // by key, so that writing needs no product looked up
 }
 
 type stamp struct {
@@ -104,13 +104,16 @@ func (s *Sink) recallAll(ctx context.Context) error {
 	}
 	s.life = lifeOf(metadata, s.Topic)
 	var other string
+	var failure error
 	if err := replay(ctx, s.kafka, s.Topic, func(record *kgo.Record) {
 		if cluster := headerOf(record, "cluster"); cluster != "" && cluster != s.Cluster.ClusterName() {
 			other = cluster
 		}
-		s.recall(record)
-	}); err != nil {
-		return err
+		if failure == nil {
+			failure = s.recall(record)
+		}
+	}); err != nil || failure != nil {
+		return cmp.Or(err, failure)
 	} else if other != "" {
 		return fmt.Errorf("the topic has prices of the cluster %s, and this is %s; %w", other, s.Cluster.ClusterName(), errOthersTopic)
 	}
@@ -128,19 +131,22 @@ func headerOf(record *kgo.Record, key string) string {
 	return ""
 }
 
-func (s *Sink) recall(record *kgo.Record) {
+func (s *Sink) recall(record *kgo.Record) error {
 	s.extent.read(record)
 	var m apiv1.Multiplier
 	if s.Format.unmarshal(record.Value, &m, true) != nil { // a later release may have written it
-		return
+		return nil
 	}
-	cell, err := client.ParseCell(m.Cell)
-	if err != nil || s.Zone != 0 && cell.Zone() != s.Zone {
-		return
+	cell, err := s.Cluster.CellOf(&m)
+	if _, noCell := client.ParseCell(m.Cell); noCell != nil || client.ReasonOf(err) == client.Invalid || s.Zone != 0 && cell.Zone() != s.Zone {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	if p := &s.ranges[s.Cluster.RangeOf(cell)]; s.advance(p, &m) && m.PublishedMs >= p.publishedMs {
 		p.cursor, p.publishedMs = headerOf(record, "cursor"), m.PublishedMs
 	}
+	return nil
 }
 
 // advance notes a publication, and reports whether it is news.
