@@ -881,6 +881,9 @@ components:
                 lost_entries:
                     type: boolean
                     description: Also go on without entries that no replica holds any more; see ShardStatus.lost_entries and ahead_alone.
+                guard:
+                    type: string
+                    description: From Status. Required.
         AbandonReplicasResponse:
             type: object
             properties: {}
@@ -1646,6 +1649,9 @@ components:
                     type: integer
                     description: 'For a restore: a term that the epochs must pass, if an earlier restore went by clocks that were ahead. See ShardStatus.top_term.'
                     format: uint32
+                guard:
+                    type: string
+                    description: From Status. Required.
         RebuildTwinResponse:
             type: object
             properties: {}
@@ -1690,6 +1696,12 @@ components:
                     description: |-
                         Also the word that the region restarted on its latest disks, so that scans and its own watermark need not wait for the twin.
                          It holds until the whole region restarts again. A log that has reason to think otherwise refuses it.
+                guard:
+                    type: string
+                    description: From Status. Required.
+                witness_stopped:
+                    type: boolean
+                    description: Also the word that the cluster's witness is stopped or dead. Without it, a region that has a witness gives no price until that or the twin supports it.
         ResumePricingResponse:
             type: object
             properties: {}
@@ -2189,6 +2201,12 @@ components:
                 refilled:
                     type: boolean
                     description: The log began as a copy of its twin, in a rebuild.
+                clock_ms:
+                    type: string
+                    description: The replica's time of day when it reported this.
+                leaderless_since_ms:
+                    type: string
+                    description: Since when the replica has known no leader, or zero if it knows one.
             description: One replica's view of a log shard.
         Shards:
             type: object
@@ -2256,7 +2274,10 @@ components:
             description: Each is given only if the signal keeps it.
         StartOverRequest:
             type: object
-            properties: {}
+            properties:
+                guard:
+                    type: string
+                    description: From Status. Required.
         StartOverResponse:
             type: object
             properties: {}
@@ -2358,6 +2379,9 @@ components:
                     items:
                         $ref: '#/components/schemas/Gap'
                     description: All the commit times that either region has given up.
+                guard:
+                    type: string
+                    description: The state of the logs, for an order that is given on the strength of this status. It is good for 30 s.
         TakeOverRequest:
             type: object
             properties:
@@ -2367,6 +2391,12 @@ components:
                         The term that the last takeover returned, or zero if there has been none.
                          A region that has been down since it last heard the other refuses a takeover without it.
                     format: uint32
+                guard:
+                    type: string
+                    description: From Status. Required.
+                witness_stopped:
+                    type: boolean
+                    description: Also the word that the cluster's witness is stopped or dead. Without it, a region that has a witness only keeps the zones that the witness has given it.
         TakeOverResponse:
             type: object
             properties:
@@ -2455,7 +2485,8 @@ tags:
     - name: Admin
       description: |-
         Admin is for operators. Each call acts on the region of the node that is
-         asked, and is safe to repeat.
+         asked, and is safe to repeat. Those that can lose data or make a second owner need Status.guard.
+         A log refuses one that has expired as "too_old", and one whose state has moved on as a "conflict".
     - name: Catalog
       description: |-
         Catalog changes a running cluster. A change needs both regions, so in a cut it is "unavailable", and may

@@ -32,6 +32,9 @@
  *   OLD_STANCE     an old message ends an exemption
  *   OLD_NEWS       the witness supports a region that was dead on a record from before its return
  *   SEEMS_DEAD     or does so if the twin has fallen silent while bound, as if that had died too
+ *   RESUME_EXEMPTS a region that an operator resumes needs no support
+ *   TAKES_ANY      an operator's takeover needs no word that the witness is stopped
+ *   LATE_COPY      a takeover is obeyed though the twin has had a later term since it was given
  */
 
 #ifndef MOVES
@@ -48,6 +51,9 @@
 #endif
 #ifndef DEATHS
 #define DEATHS 0	/* of the west, during which an operator may have the east take over */
+#endif
+#ifndef ORDERS
+#define ORDERS 0	/* with DEATHS: 1 has the west resumed, and takeovers ordered by mistake; 2 has late copies of a true takeover */
 #endif
 #ifndef SPARE
 #define SPARE 0		/* 1 lets two of the witness's answers be on their way to the west */
@@ -309,6 +315,24 @@ active proctype witness() {
 #define west region[WEST]
 #define east region[EAST]
 
+byte givenAgainst;	/* the term in a takeover's guard */
+
+#ifdef LATE_COPY
+#define guardHolds true
+#else
+#define guardHolds (east.term <= givenAgainst)
+#endif
+#ifdef TAKES_ANY
+#define mayTakeUnsworn true
+#else
+#define mayTakeUnsworn (east.term % 2 == EAST)
+#endif
+
+inline takeOver() {
+	east.term = east.term + 1 + (east.term % 2 == EAST);
+	east.stance = east.stance + bound(east.stance); east.exempt = 1; grant(EAST)
+}
+
 /* The operator's word is true: the west stays dead until the order has been carried out. */
 active proctype operator() {
 	do
@@ -316,9 +340,22 @@ active proctype operator() {
 		deaths++; west.dead = 1; west.muted = 1;
 		west.lease = 0; west.leaseTerm = 0; west.support = 0; west.echo = NONE;
 		drop(fromTwin[WEST]); drop(fromWitness[WEST]) }
-	:: d_step { west.dead && moves < MOVES ->
-		moves++; east.term = east.term + 1 + (east.term % 2 == EAST);
-		east.stance = east.stance + bound(east.stance); east.exempt = 1; grant(EAST) }
+#if ORDERS == 1
+	:: d_step { west.dead && east.term == west.term ->	/* a dormant log deals with nobody, as if it were dead */
+		west.dead = 0; west.muted = 0; west.promised = 1;
+#ifdef RESUME_EXEMPTS
+		west.stance = west.stance + bound(west.stance); west.exempt = 1;
+#endif
+		grant(WEST) }
+	:: d_step { mayTakeUnsworn && east.term % 2 == WEST -> takeOver() }
+#else
+	:: d_step { west.dead && moves < MOVES -> moves++; givenAgainst = east.term; takeOver() }
+#endif
+#if ORDERS == 2
+	:: d_step { moves < MOVES && east.term % 2 == EAST && west.term == east.term ->
+		moves++; east.term++; east.lease = 0; east.leaseTerm = 0 }
+	:: d_step { givenAgainst && east.term % 2 == WEST && guardHolds -> takeOver() }
+#endif
 	:: d_step { west.dead -> west.dead = 0; west.promised = 1; record[EAST].outdated = 1 }
 	od
 }

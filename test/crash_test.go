@@ -114,7 +114,7 @@ func TestOperatorCanAbandonThatReplica(t *testing.T) {
 		t.Fatalf("the log that lost them answered %+v, %v", a, err)
 	}
 	eventually(t, "a repeated call succeeds", func() error {
-		return post(c.Node(nodeB).URL+"/v1/region:abandon", map[string]any{"nodes": []string{nodeA}}, new(any))
+		return post(c.Node(nodeB).URL+"/v1/region:abandon", map[string]any{"nodes": []string{nodeA}, "guard": guardAt(c.Node(nodeB).URL)}, new(any))
 	})
 	fails(t, "rebuild this region", "region", "resume", east, "--yes", "--dir", c.dir)
 	c.wipe(nodeA)

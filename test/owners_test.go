@@ -120,7 +120,7 @@ func TestATakeoverGoesBeyondTheTermThatItIsGiven(t *testing.T) {
 		h.await(west, cell, "the epoch has the term that was printed", func(m multiplier) bool { return uint64(m.Epoch)>>32 == term })
 	}
 	var again struct{ Term uint64 }
-	if err := post(c.any(west)+"/v1/region:takeover", map[string]any{"after_term": term + 100}, &again); err != nil || again.Term <= term+100 {
+	if err := post(c.any(west)+"/v1/region:takeover", map[string]any{"after_term": term + 100, "guard": guardAt(c.any(west))}, &again); err != nil || again.Term <= term+100 {
 		t.Fatalf("a takeover after %d got the term %d: %v", term+100, again.Term, err)
 	}
 	c.start(c.names(east)...)

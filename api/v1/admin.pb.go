@@ -276,7 +276,9 @@ type Status struct {
 	// Every cell's publications can be read from this time on.
 	HistoryFromMs int64 `protobuf:"varint,52,opt,name=history_from_ms,json=historyFromMs,proto3" json:"history_from_ms,omitempty"`
 	// All the commit times that either region has given up.
-	Gaps          []*Gap `protobuf:"bytes,230,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*Gap `protobuf:"bytes,230,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The state of the logs, for an order that is given on the strength of this status. It is good for 30 s.
+	Guard         string `protobuf:"bytes,400,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +514,13 @@ func (x *Status) GetGaps() []*Gap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *Status) GetGuard() string {
+	if x != nil {
+		return x.Guard
+	}
+	return ""
 }
 
 type Problem struct {
@@ -1001,9 +1010,13 @@ type ShardStatus struct {
 	// Every copy of some range, in both regions, has read entries that a log has lost. It gives no counts until those are abandoned.
 	OnlyStrayed bool `protobuf:"varint,284,opt,name=only_strayed,json=onlyStrayed,proto3" json:"only_strayed,omitempty"`
 	// The log began as a copy of its twin, in a rebuild.
-	Refilled      bool `protobuf:"varint,285,opt,name=refilled,proto3" json:"refilled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refilled bool `protobuf:"varint,285,opt,name=refilled,proto3" json:"refilled,omitempty"`
+	// The replica's time of day when it reported this.
+	ClockMs int64 `protobuf:"varint,400,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// Since when the replica has known no leader, or zero if it knows one.
+	LeaderlessSinceMs int64 `protobuf:"varint,401,opt,name=leaderless_since_ms,json=leaderlessSinceMs,proto3" json:"leaderless_since_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1533,6 +1546,20 @@ func (x *ShardStatus) GetRefilled() bool {
 	return false
 }
 
+func (x *ShardStatus) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetLeaderlessSinceMs() int64 {
+	if x != nil {
+		return x.LeaderlessSinceMs
+	}
+	return 0
+}
+
 // A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
 type BudgetStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2022,9 +2049,13 @@ type TakeOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The term that the last takeover returned, or zero if there has been none.
 	// A region that has been down since it last heard the other refuses a takeover without it.
-	AfterTerm     *uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3,oneof" json:"after_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterTerm *uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3,oneof" json:"after_term,omitempty"`
+	// From Status. Required.
+	Guard string `protobuf:"bytes,2,opt,name=guard,proto3" json:"guard,omitempty"`
+	// Also the word that the cluster's witness is stopped or dead. Without it, a region that has a witness only keeps the zones that the witness has given it.
+	WitnessStopped bool `protobuf:"varint,3,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TakeOverRequest) Reset() {
@@ -2062,6 +2093,20 @@ func (x *TakeOverRequest) GetAfterTerm() uint32 {
 		return *x.AfterTerm
 	}
 	return 0
+}
+
+func (x *TakeOverRequest) GetGuard() string {
+	if x != nil {
+		return x.Guard
+	}
+	return ""
+}
+
+func (x *TakeOverRequest) GetWitnessStopped() bool {
+	if x != nil {
+		return x.WitnessStopped
+	}
+	return false
 }
 
 type TakeOverResponse struct {
@@ -2113,9 +2158,13 @@ type ResumePricingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also the word that the region restarted on its latest disks, so that scans and its own watermark need not wait for the twin.
 	// It holds until the whole region restarts again. A log that has reason to think otherwise refuses it.
-	LatestDisks   bool `protobuf:"varint,1,opt,name=latest_disks,json=latestDisks,proto3" json:"latest_disks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LatestDisks bool `protobuf:"varint,1,opt,name=latest_disks,json=latestDisks,proto3" json:"latest_disks,omitempty"`
+	// From Status. Required.
+	Guard string `protobuf:"bytes,2,opt,name=guard,proto3" json:"guard,omitempty"`
+	// Also the word that the cluster's witness is stopped or dead. Without it, a region that has a witness gives no price until that or the twin supports it.
+	WitnessStopped bool `protobuf:"varint,3,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResumePricingRequest) Reset() {
@@ -2151,6 +2200,20 @@ func (*ResumePricingRequest) Descriptor() ([]byte, []int) {
 func (x *ResumePricingRequest) GetLatestDisks() bool {
 	if x != nil {
 		return x.LatestDisks
+	}
+	return false
+}
+
+func (x *ResumePricingRequest) GetGuard() string {
+	if x != nil {
+		return x.Guard
+	}
+	return ""
+}
+
+func (x *ResumePricingRequest) GetWitnessStopped() bool {
+	if x != nil {
+		return x.WitnessStopped
 	}
 	return false
 }
@@ -2192,7 +2255,9 @@ func (*ResumePricingResponse) Descriptor() ([]byte, []int) {
 }
 
 type StartOverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From Status. Required.
+	Guard         string `protobuf:"bytes,1,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2225,6 +2290,13 @@ func (x *StartOverRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StartOverRequest.ProtoReflect.Descriptor instead.
 func (*StartOverRequest) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *StartOverRequest) GetGuard() string {
+	if x != nil {
+		return x.Guard
+	}
+	return ""
 }
 
 type StartOverResponse struct {
@@ -2266,7 +2338,9 @@ func (*StartOverResponse) Descriptor() ([]byte, []int) {
 type RebuildTwinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For a restore: a term that the epochs must pass, if an earlier restore went by clocks that were ahead. See ShardStatus.top_term.
-	AfterTerm     uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	AfterTerm uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	// From Status. Required.
+	Guard         string `protobuf:"bytes,2,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2306,6 +2380,13 @@ func (x *RebuildTwinRequest) GetAfterTerm() uint32 {
 		return x.AfterTerm
 	}
 	return 0
+}
+
+func (x *RebuildTwinRequest) GetGuard() string {
+	if x != nil {
+		return x.Guard
+	}
+	return ""
 }
 
 type RebuildTwinResponse struct {
@@ -2348,7 +2429,9 @@ type AbandonReplicasRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Also go on without entries that no replica holds any more; see ShardStatus.lost_entries and ahead_alone.
-	LostEntries   bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
+	LostEntries bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
+	// From Status. Required.
+	Guard         string `protobuf:"bytes,4,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2395,6 +2478,13 @@ func (x *AbandonReplicasRequest) GetLostEntries() bool {
 		return x.LostEntries
 	}
 	return false
+}
+
+func (x *AbandonReplicasRequest) GetGuard() string {
+	if x != nil {
+		return x.Guard
+	}
+	return ""
 }
 
 type AbandonReplicasResponse struct {
@@ -2639,7 +2729,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10FindTwinResponse\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\"\x12\n" +
-	"\x10GetStatusRequest\"\xe1\b\n" +
+	"\x10GetStatusRequest\"\xf8\b\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -2673,7 +2763,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\rcaps_in_force\x183 \x01(\rR\vcapsInForce\x12\x18\n" +
 	"\awitness\x18F \x01(\tR\awitness\x12&\n" +
 	"\x0fhistory_from_ms\x184 \x01(\x03R\rhistoryFromMs\x12&\n" +
-	"\x04gaps\x18\xe6\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x1a;\n" +
+	"\x04gaps\x18\xe6\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12\x15\n" +
+	"\x05guard\x18\x90\x03 \x01(\tR\x05guard\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
@@ -2715,7 +2806,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xb2\x13\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xff\x13\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2797,7 +2888,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\rwanted_shards\x18\x99\x02 \x01(\rR\fwantedShards\x12&\n" +
 	"\x0ecounted_shards\x18\x9b\x02 \x01(\rR\rcountedShards\x12\"\n" +
 	"\fonly_strayed\x18\x9c\x02 \x01(\bR\vonlyStrayed\x12\x1b\n" +
-	"\brefilled\x18\x9d\x02 \x01(\bR\brefilled\"\xa1\x01\n" +
+	"\brefilled\x18\x9d\x02 \x01(\bR\brefilled\x12\x1a\n" +
+	"\bclock_ms\x18\x90\x03 \x01(\x03R\aclockMs\x12/\n" +
+	"\x13leaderless_since_ms\x18\x91\x03 \x01(\x03R\x11leaderlessSinceMs\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +
@@ -2837,25 +2930,32 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fMoveZoneRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\"&\n" +
 	"\x10MoveZoneResponse\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done\"D\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\"\x83\x01\n" +
 	"\x0fTakeOverRequest\x12\"\n" +
 	"\n" +
-	"after_term\x18\x01 \x01(\rH\x00R\tafterTerm\x88\x01\x01B\r\n" +
+	"after_term\x18\x01 \x01(\rH\x00R\tafterTerm\x88\x01\x01\x12\x14\n" +
+	"\x05guard\x18\x02 \x01(\tR\x05guard\x12'\n" +
+	"\x0fwitness_stopped\x18\x03 \x01(\bR\x0ewitnessStoppedB\r\n" +
 	"\v_after_term\"&\n" +
 	"\x10TakeOverResponse\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\rR\x04term\"9\n" +
+	"\x04term\x18\x01 \x01(\rR\x04term\"x\n" +
 	"\x14ResumePricingRequest\x12!\n" +
-	"\flatest_disks\x18\x01 \x01(\bR\vlatestDisks\"\x17\n" +
-	"\x15ResumePricingResponse\"\x12\n" +
-	"\x10StartOverRequest\"\x13\n" +
-	"\x11StartOverResponse\"3\n" +
+	"\flatest_disks\x18\x01 \x01(\bR\vlatestDisks\x12\x14\n" +
+	"\x05guard\x18\x02 \x01(\tR\x05guard\x12'\n" +
+	"\x0fwitness_stopped\x18\x03 \x01(\bR\x0ewitnessStopped\"\x17\n" +
+	"\x15ResumePricingResponse\"(\n" +
+	"\x10StartOverRequest\x12\x14\n" +
+	"\x05guard\x18\x01 \x01(\tR\x05guard\"\x13\n" +
+	"\x11StartOverResponse\"I\n" +
 	"\x12RebuildTwinRequest\x12\x1d\n" +
 	"\n" +
-	"after_term\x18\x01 \x01(\rR\tafterTerm\"\x15\n" +
-	"\x13RebuildTwinResponse\"c\n" +
+	"after_term\x18\x01 \x01(\rR\tafterTerm\x12\x14\n" +
+	"\x05guard\x18\x02 \x01(\tR\x05guard\"\x15\n" +
+	"\x13RebuildTwinResponse\"y\n" +
 	"\x16AbandonReplicasRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12!\n" +
-	"\flost_entries\x18\x02 \x01(\bR\vlostEntriesJ\x04\b\x03\x10\x04R\n" +
+	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\x12\x14\n" +
+	"\x05guard\x18\x04 \x01(\tR\x05guardJ\x04\b\x03\x10\x04R\n" +
 	"after_term\"%\n" +
 	"\x17AbandonReplicasResponseJ\x04\b\x01\x10\x02R\x04term\"n\n" +
 	"\x10ScanRangeRequest\x12\x14\n" +

@@ -30,7 +30,14 @@ from both without the client library can see a multiplier go back.
 Events that %[2]s had not passed on are missing from the prices until it returns.
 If %[1]s has been down since it last heard %[2]s, it can't know whether %[2]s took over
 meanwhile, and needs --after: the term that the last takeover printed, or 0 if there was none.
+
+With a witness, this only keeps the zones that the witness has given %[1]s, and a mistake does
+no harm. To take others, stop the witness, and say so with --witness-stopped.
 `
+
+func witnessStoppedFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("witness-stopped", false, "also state that the cluster's witness is stopped or dead, so that the region prices without it")
+}
 
 func newTakeoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -45,9 +52,11 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 	by := regionFlag(cmd, "by", "the region that survives")
 	cmd.MarkFlagRequired("by")
 	after := cmd.Flags().Uint32("after", 0, "the `term` that the last takeover printed, or 0; needed if the survivor has been down")
+	witnessStopped := witnessStoppedFlag(cmd)
 	consent := consentFlag(cmd)
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, _ []string) error {
 		survivor, dead := by.region(), by.region().Twin()
+		seen, _ := cluster[survivor].Status(ctx) // or else the first try reads it
 		risk := fmt.Sprintf(takeoverRisk, survivor, dead)
 		if status, err := cluster[dead].Status(ctx); err == nil {
 			risk += fmt.Sprintf("\nWARNING: %s is NOT dead. Its node %s answered just now.\n", dead, status.Node)
@@ -58,7 +67,7 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 		if !cmd.Flags().Changed("after") {
 			after = nil
 		}
-		term, err := cluster[survivor].TakeOver(ctx, after, progressTo(cmd))
+		term, err := cluster[survivor].TakeOver(ctx, &apiv1.TakeOverRequest{AfterTerm: after, WitnessStopped: *witnessStopped, Guard: seen.GetGuard()}, progressTo(cmd))
 		return confirmed(cmd, err, "%s prices every zone. When %s is back: twinsurge zone move %[2]s --to %[2]s\n"+
 			"If %[2]s must take over before the regions have met, give it --after %[3]d", survivor, dead, term)
 	})
@@ -75,6 +84,9 @@ region must be rebuilt once the twin is heard.
 
 It is refused if a log went on without most of its nodes, is on one disk, or is known to
 have lost entries. It also needs every voter of a dormant log: start or replace any that is down.
+
+With a witness, the region takes events, but gives no price until it hears the witness or its
+twin. If neither can be, stop the witness, and say so with --witness-stopped.
 `
 
 const latestDisksRisk = `
@@ -96,12 +108,14 @@ func newResumeCommand() *cobra.Command {
 		ValidArgs: regionNames,
 	}
 	latestDisks := cmd.Flags().Bool("latest-disks", false, "also state that the region restarted on its latest disks, so that scans and the Kafka sink go on")
+	witnessStopped := witnessStoppedFlag(cmd)
 	consent := consentFlag(cmd)
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, args []string) error {
 		region, err := event.ParseRegion(args[0])
 		if err != nil {
 			return err
 		}
+		seen, _ := cluster[region].Status(ctx) // or else the first try reads it
 		risk := resumeRisk
 		if *latestDisks {
 			risk += latestDisksRisk
@@ -109,7 +123,13 @@ func newResumeCommand() *cobra.Command {
 		if err := consent(ctx, risk); err != nil {
 			return err
 		}
-		return confirmed(cmd, cluster[region].ResumePricing(ctx, *latestDisks, progressTo(cmd)), "%s takes events, and prices its zones again.", region)
+		what := &apiv1.ResumePricingRequest{LatestDisks: *latestDisks, WitnessStopped: *witnessStopped, Guard: seen.GetGuard()}
+		err = cluster[region].ResumePricing(ctx, what, progressTo(cmd))
+		if err == nil && !*witnessStopped && !cluster[region].AwaitSupport(ctx) {
+			return confirmed(cmd, nil, "%s takes events, but gives no price until the witness or %s supports it. "+
+				"If neither can, stop the witness, and run this again with --witness-stopped.", region, region.Twin())
+		}
+		return confirmed(cmd, err, "%s takes events, and prices its zones again.", region)
 	})
 }
 
@@ -223,6 +243,7 @@ func newAbandonCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		what.Guard = status.Guard
 		names, shards := strings.Join(named, ", "), operator.WaitingFor(status, nodes, *lostEntries)
 		if len(shards) == 0 {
 			return fmt.Errorf("no log of %s is waiting for %s; 'twinsurge node remove' retires a node without risk", region, names)

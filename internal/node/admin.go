@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/cluster/health"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/guard"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -54,7 +55,7 @@ func (a admin) MoveZone(_ context.Context, r *connect.Request[apiv1.MoveZoneRequ
 	} else if err != nil || z.Zone() != z {
 		return nil, refusal.New(refusal.Invalid, "zone must be an H3 cell of resolution 3, or east or west")
 	}
-	if err = a.order(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(z)}}); errors.Is(err, shard.ErrUnfinished) {
+	if err = a.node.command(&shard.Command{Order: &shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(z)}}}); errors.Is(err, shard.ErrUnfinished) {
 		return respond(&apiv1.MoveZoneResponse{}, nil)
 	}
 	return respond(&apiv1.MoveZoneResponse{Done: true}, err)
@@ -64,27 +65,28 @@ func (a admin) TakeOver(_ context.Context, r *connect.Request[apiv1.TakeOverRequ
 	if zone.Term(r.Msg.GetAfterTerm()) > zone.MaxCarried {
 		return nil, refusal.New(refusal.Invalid, "after_term must be the term that a takeover returned")
 	}
-	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_TakeOver{TakeOver: true}, AfterTerm: r.Msg.AfterTerm}}
-	if err := a.node.command(command); err != nil {
+	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_TakeOver{TakeOver: true}, AfterTerm: r.Msg.AfterTerm, WitnessStopped: r.Msg.WitnessStopped}}
+	if err := a.guarded(r.Msg.Guard, command); err != nil {
 		return nil, err
 	}
 	return connect.NewResponse(&apiv1.TakeOverResponse{Term: command.Term}), nil
 }
 
 func (a admin) ResumePricing(_ context.Context, r *connect.Request[apiv1.ResumePricingRequest]) (*connect.Response[apiv1.ResumePricingResponse], error) {
-	return respond(&apiv1.ResumePricingResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}, LatestDisks: r.Msg.LatestDisks}))
+	order := &shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}, LatestDisks: r.Msg.LatestDisks, WitnessStopped: r.Msg.WitnessStopped}
+	return respond(&apiv1.ResumePricingResponse{}, a.order(r.Msg.Guard, order))
 }
 
-func (a admin) StartOver(ctx context.Context, _ *connect.Request[apiv1.StartOverRequest]) (*connect.Response[apiv1.StartOverResponse], error) {
+func (a admin) StartOver(ctx context.Context, r *connect.Request[apiv1.StartOverRequest]) (*connect.Response[apiv1.StartOverResponse], error) {
 	status, err := a.node.coordinator.Status(ctx)
 	if err == nil && !status.NeedsRebuild {
 		err = refusal.New(refusal.Unavailable, "status doesn't say that this region needs a rebuild")
 	}
 	if err == nil {
-		err = a.order(&shardpb.Order{What: &shardpb.Order_Drain{Drain: true}})
+		err = a.order(r.Msg.Guard, &shardpb.Order{What: &shardpb.Order_Drain{Drain: true}})
 	}
 	if err == nil {
-		err = a.order(&shardpb.Order{What: &shardpb.Order_StartOver{StartOver: true}})
+		err = a.order(r.Msg.Guard, &shardpb.Order{What: &shardpb.Order_StartOver{StartOver: true}})
 	}
 	return respond(&apiv1.StartOverResponse{}, err)
 }
@@ -93,8 +95,11 @@ func (a admin) RebuildTwin(ctx context.Context, r *connect.Request[apiv1.Rebuild
 	if zone.Term(r.Msg.AfterTerm) > zone.MaxCarried {
 		return nil, refusal.New(refusal.Invalid, "after_term must be a term that status gave")
 	}
+	if err := a.order(r.Msg.Guard, &shardpb.Order{What: &shardpb.Order_CheckGuard{CheckGuard: true}}); err != nil {
+		return nil, err
+	}
 	a.node.coordinator.PrepareRefill(ctx)
-	return respond(&apiv1.RebuildTwinResponse{}, a.order(&shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}, AfterTerm: &r.Msg.AfterTerm}))
+	return respond(&apiv1.RebuildTwinResponse{}, a.order(r.Msg.Guard, &shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}, AfterTerm: &r.Msg.AfterTerm}))
 }
 
 func (a admin) AbandonReplicas(ctx context.Context, r *connect.Request[apiv1.AbandonReplicasRequest]) (*connect.Response[apiv1.AbandonReplicasResponse], error) {
@@ -107,15 +112,24 @@ func (a admin) AbandonReplicas(ctx context.Context, r *connect.Request[apiv1.Aba
 	}
 	if stopped { // logs that run give up nothing
 		what := &shardpb.Abandonment{Names: r.Msg.Nodes, LostEntries: r.Msg.LostEntries}
-		err = a.order(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: what}})
+		err = a.order(r.Msg.Guard, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: what}})
 	} else if r.Msg.LostEntries {
-		err = a.order(&shardpb.Order{What: &shardpb.Order_AcceptStrayed{AcceptStrayed: true}})
+		err = a.order(r.Msg.Guard, &shardpb.Order{What: &shardpb.Order_AcceptStrayed{AcceptStrayed: true}})
 	}
 	return respond(&apiv1.AbandonReplicasResponse{}, err)
 }
 
 // order has every shard of the region carry out an order.
-func (a admin) order(order *shardpb.Order) error { return a.node.command(&shard.Command{Order: order}) }
+func (a admin) order(guard string, order *shardpb.Order) error {
+	return a.guarded(guard, &shard.Command{Order: order})
+}
+
+func (a admin) guarded(text string, c *shard.Command) (err error) {
+	if c.Order.Guard, err = guard.Parse(text); err != nil {
+		return err
+	}
+	return a.node.command(c)
+}
 
 func (n *node) command(c *shard.Command) error {
 	done := make(chan error, 1)

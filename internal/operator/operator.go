@@ -212,15 +212,6 @@ func setback(err error) (waitingFor string, _ error) {
 	return "trying again after: " + err.Error(), nil
 }
 
-// insist repeats a call until it is answered, or refused for good.
-func insist[Request, Response any](ctx context.Context, r Region, progress Progress, call method[Request, Response], request *Request) (response *Response, err error) {
-	err = Poll(ctx, progress, func() (string, error) {
-		response, err = ask(ctx, r, call, request)
-		return setback(err)
-	})
-	return response, err
-}
-
 // Status returns the region as one of its nodes sees it.
 func (r Region) Status(ctx context.Context) (*apiv1.Status, error) {
 	return ask(ctx, r, node.GetStatus, &apiv1.GetStatusRequest{})

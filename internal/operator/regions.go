@@ -24,17 +24,35 @@ func (c Cluster) MoveZone(ctx context.Context, zone string, to event.Region, pro
 }
 
 // TakeOver has the region price its twin's zones, on the word that the twin is dead.
-// The term that it returns is beyond after, which a region that has been down must be given.
-func (r Region) TakeOver(ctx context.Context, after *uint32, progress Progress) (term uint32, err error) {
-	response, err := insist(ctx, r, progress, node.TakeOver, &apiv1.TakeOverRequest{AfterTerm: after})
+// The term that it returns is beyond AfterTerm, which a region that has been down must be given.
+// As in the next two, the request's Guard is that of the status which the operator has seen, and may be left out.
+func (r Region) TakeOver(ctx context.Context, what *apiv1.TakeOverRequest, progress Progress) (term uint32, err error) {
+	response, err := insist(ctx, r.newOrder(what.Guard), progress, node.TakeOver, func(guard string) *apiv1.TakeOverRequest {
+		return &apiv1.TakeOverRequest{AfterTerm: what.AfterTerm, WitnessStopped: what.WitnessStopped, Guard: guard}
+	})
 	return response.GetTerm(), err
 }
 
 // ResumePricing opens a region that was wholly down, on
 // the word that its twin took nothing over meanwhile, and perhaps that its disks are the latest.
-func (r Region) ResumePricing(ctx context.Context, latestDisks bool, progress Progress) error {
-	_, err := insist(ctx, r, progress, node.ResumePricing, &apiv1.ResumePricingRequest{LatestDisks: latestDisks})
+func (r Region) ResumePricing(ctx context.Context, what *apiv1.ResumePricingRequest, progress Progress) error {
+	_, err := insist(ctx, r.newOrder(what.Guard), progress, node.ResumePricing, func(guard string) *apiv1.ResumePricingRequest {
+		return &apiv1.ResumePricingRequest{LatestDisks: what.LatestDisks, WitnessStopped: what.WitnessStopped, Guard: guard}
+	})
 	return err
+}
+
+// AwaitSupport reports whether every log of a region that has just been resumed may price, or comes to within a few seconds.
+func (r Region) AwaitSupport(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, timing.Stuck)
+	defer cancel()
+	return Poll(ctx, nil, func() (string, error) {
+		status, err := r.Status(ctx)
+		if slices.ContainsFunc(status.GetShards(), func(s *apiv1.ShardStatus) bool { return s.Unsupported || s.Witness != "" && s.Dormant != "" }) {
+			return "support", nil
+		}
+		return setback(err)
+	}) == nil
 }
 
 // Abandon lets the logs that wait for these nodes or entries go on without them,
@@ -44,8 +62,12 @@ func (r Region) ResumePricing(ctx context.Context, latestDisks bool, progress Pr
 // So the wait is timed here: a survivor that the twin refuses, or that an operator resumes, shows none.
 func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest, progress Progress) error {
 	var ordered time.Time
-	return Poll(ctx, progress, func() (string, error) {
-		if _, err := ask(ctx, r, node.AbandonReplicas, what); err != nil {
+	o := r.newOrder(what.Guard)
+	request := func(guard string) *apiv1.AbandonReplicasRequest {
+		return &apiv1.AbandonReplicasRequest{Nodes: what.Nodes, LostEntries: what.LostEntries, Guard: guard}
+	}
+	return o.poll(ctx, progress, func() (string, error) {
+		if _, err := give(ctx, o, node.AbandonReplicas, request); err != nil {
 			return r.unfinishedAbandon(ctx, err)
 		}
 		if ordered.IsZero() {
@@ -99,7 +121,7 @@ func WaitingFor(status *apiv1.Status, nodes []string, lostEntries bool) (shards 
 // Rebuild refills a region from its twin, if its status asks for that, and returns
 // once it has caught up. One that still has data starts over first. Zone terms then lie beyond after.
 func (c Cluster) Rebuild(ctx context.Context, lost event.Region, after uint32, progress Progress) error {
-	region := c[lost]
+	region, refill := c[lost], c[lost.Twin()].newOrder("")
 	return Poll(ctx, progress, func() (string, error) {
 		status, err := region.Status(ctx)
 		if err != nil {
@@ -114,9 +136,14 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, after uint32, p
 			region = region.rotated()
 		}
 		if status.NeedsRebuild && Emptied(status) {
-			_, err = ask(ctx, c[lost.Twin()], node.RebuildTwin, &apiv1.RebuildTwinRequest{AfterTerm: after})
+			refill.guard = nil // each try is decided anew, by this status
+			_, err = give(ctx, refill, node.RebuildTwin, func(guard string) *apiv1.RebuildTwinRequest {
+				return &apiv1.RebuildTwinRequest{AfterTerm: after, Guard: guard}
+			})
 		} else if status.NeedsRebuild {
-			_, err = ask(ctx, region.upIn(status), node.StartOver, &apiv1.StartOverRequest{})
+			_, err = give(ctx, region.upIn(status).newOrder(status.Guard), node.StartOver, func(guard string) *apiv1.StartOverRequest {
+				return &apiv1.StartOverRequest{Guard: guard}
+			})
 		}
 		switch paired := pairing["paired"]; {
 		case err != nil:

@@ -16,6 +16,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/guard"
+	"github.com/twinsurge/twinsurge/internal/log/guard/guardpb"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 )
 
@@ -133,6 +135,7 @@ func (a *assessment) listShards() {
 			}
 		}
 	}
+	seen := &guardpb.Guard{ReadMs: a.status.NowMs, LastsMs: guard.Lasts.Milliseconds()}
 	for i, replicas := range views {
 		best := &apiv1.ShardStatus{Shard: uint32(i)}
 		if len(replicas) > 0 {
@@ -151,6 +154,7 @@ func (a *assessment) listShards() {
 				best.AheadAlone = cmp.Or(best.AheadAlone, s.AheadAlone)
 			}
 		}
+		guard.Add(seen, best, replicas)
 		if a.checkUncounted(best, replicas) || i >= a.Plan.OpenShards() && unbegun(best) {
 			continue
 		}
@@ -159,6 +163,7 @@ func (a *assessment) listShards() {
 		a.status.DrainLeftMs = max(a.status.DrainLeftMs, best.DrainLeftMs)
 		a.status.IdentityClashes += best.IdentityClashes
 	}
+	a.status.Guard = guard.Encode(seen)
 }
 
 func led(s *apiv1.ShardStatus) bool { return s.Role == "leader" }

@@ -27,7 +27,7 @@ func (n *nemesis) abandon() (func() error, error) {
 	}
 	n.declare(func(c *record.Conditions) { c.Overridden = n.region })
 	err = errors.Join(n.starter(c)(), eventually(patience, func(ctx context.Context) error {
-		if err := n.load.Ask(ctx, c.URL+"/v1/region:abandon", map[string]any{"nodes": []string{a.Name, b.Name}}, nil); err != nil {
+		if err := n.orderAt(ctx, c.URL, "/v1/region:abandon", map[string]any{"nodes": []string{a.Name, b.Name}}); err != nil {
 			return err
 		}
 		s, err := n.status(ctx, c.URL)

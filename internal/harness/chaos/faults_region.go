@@ -20,7 +20,8 @@ func (n *nemesis) takeover() (func() error, error) {
 	start, err := n.cutPower(n.nodesOf(n.region)...)
 	time.Sleep(n.between(0, 3*time.Second))
 	err = errors.Join(err, eventually(confirmWithin, func(ctx context.Context) error {
-		return n.order(ctx, survivor, "/v1/region:takeover")
+		// A witness that runs on can do no harm, since the other region is dead.
+		return n.orderAt(ctx, n.cluster.URLs(survivor)[0], "/v1/region:takeover", map[string]any{"witness_stopped": true})
 	}))
 	for _, zone := range n.load.Zones() {
 		if owner, failure := n.ownerOf(survivor, zone.Cells[0]); owner != survivor {
@@ -32,7 +33,17 @@ func (n *nemesis) takeover() (func() error, error) {
 }
 
 func (n *nemesis) order(ctx context.Context, region, path string) error {
-	return n.load.Ask(ctx, n.cluster.URLs(region)[0]+path, struct{}{}, nil)
+	return n.orderAt(ctx, n.cluster.URLs(region)[0], path, map[string]any{})
+}
+
+// orderAt gives an order against the node's present status.
+func (n *nemesis) orderAt(ctx context.Context, url, path string, order map[string]any) error {
+	s, err := n.status(ctx, url)
+	if err != nil {
+		return err
+	}
+	order["guard"] = s.Guard
+	return n.load.Ask(ctx, url+path, order, nil)
 }
 
 // regionLoss wipes every disk of a region, and refills it from its twin. It
@@ -100,7 +111,7 @@ func (n *nemesis) regionPowerLoss() (func() error, error) {
 	n.say("  which an operator resumes")
 	n.declare(func(c *record.Conditions) { c.Muted, c.Dormant = "", "" })
 	err = eventually(patience, func(ctx context.Context) error {
-		return n.load.Ask(ctx, n.cluster.URLs(n.region)[0]+"/v1/region:resume", map[string]bool{"latest_disks": word == 2}, nil)
+		return n.orderAt(ctx, n.cluster.URLs(n.region)[0], "/v1/region:resume", map[string]any{"latest_disks": word == 2})
 	})
 	return nothing, errors.Join(err, n.awaitResumed())
 }

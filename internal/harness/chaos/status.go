@@ -22,6 +22,7 @@ type status struct {
 	ComparedMS   int64 `json:"compared_ms,string"`
 	Differing    []int `json:"differing_ranges"`
 	NeedsRebuild bool  `json:"needs_rebuild"`
+	Guard        string
 	Nodes        []listedNode
 	Shards       []listedShard
 	Ranges       []struct {

@@ -377,7 +377,7 @@ func moveZone(g *region, d time.Duration) func() {
 	return done
 }
 
-var takeOverOrder = &shardpb.Order{What: &shardpb.Order_TakeOver{TakeOver: true}, AfterTerm: new(uint32)}
+var takeOverOrder = &shardpb.Order{What: &shardpb.Order_TakeOver{TakeOver: true}, AfterTerm: new(uint32), WitnessStopped: true}
 
 // takeOver keeps the operator's word: g stays down until its twin has obeyed,
 // and until no copy of the order can still be on its way.

@@ -59,8 +59,11 @@ func (all Orders) Committed(e *shardpb.Entry) {
 
 // Objection returns why the zones' terms don't allow an order, or "".
 func (o *Ownership) Objection(order *shardpb.Order, s Standing) string {
-	if _, takesOver := order.What.(*shardpb.Order_TakeOver); takesOver && order.AfterTerm == nil && o.afterOutage(s) {
+	switch _, takesOver := order.What.(*shardpb.Order_TakeOver); {
+	case takesOver && order.AfterTerm == nil && o.afterOutage(s):
 		return NeedsAfter
+	case takesOver && o.heedsWitness(order):
+		return o.witnessObjection(s)
 	}
 	return ""
 }

@@ -19,6 +19,31 @@ import (
 // HandingBack is logged when zones that were taken over with the witness's permission go home.
 const HandingBack = "handing the other region's zones back"
 
+// Why a region with a witness refuses a takeover: for good, or for now.
+const (
+	NeedsWitnessStopped = "the witness can't stop the other region from pricing, so nothing but your word says that it has stopped; " +
+		"if it is dead, stop the witness too, and add --witness-stopped"
+	awaitsWitness = "the witness has not given the other region up, as it does within seconds of that region's death; it may only be cut off from here"
+)
+
+// heedsWitness reports whether a witness may decide who prices this log's cells, for all that an order says. An added log has no prices.
+func (o *Ownership) heedsWitness(order *shardpb.Order) bool {
+	return (o.config.HasWitness || !o.leases.Exempt()) && !order.WitnessStopped && int(o.Self().Shard) < o.Cluster.Shards
+}
+
+// witnessObjection lets a takeover keep the zones that the region is known to have, and take no others.
+func (o *Ownership) witnessObjection(s Standing) string {
+	switch {
+	case s.Dormant:
+		return NeedsWitnessStopped
+	case !o.leases.TwinOwnsAny() && !o.leases.WouldLearn(o.unapplied()) && o.support.Left(o.leases, o.Uptime()) > 0:
+		return ""
+	case o.support.MayBeLetTakeOver(o.leases, o.Uptime()):
+		return awaitsWitness
+	}
+	return NeedsWitnessStopped
+}
+
 // RenewSupport starts the dealings with the twin and the witness afresh if the logs are no longer the same pair,
 // since what the witness said of one pair doesn't bind it for the next.
 func (o *Ownership) RenewSupport() {

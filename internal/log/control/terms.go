@@ -1,7 +1,10 @@
 package control
 
 import (
+	"cmp"
+
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/guard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -142,10 +145,15 @@ func (o *Ownership) OpenAdmitted(unclean bool) {
 	o.RenewSupport()
 }
 
-// Resume lets the region publish by an operator's order.
-func (o *Ownership) Resume(e *shardpb.Entry, s Standing) {
+// Resume lets the region publish by an operator's order. A witness knows nothing of that order, and may
+// yet let the twin take over. So the region needs support as ever, unless the order says that no witness runs.
+func (o *Ownership) Resume(e *shardpb.Entry, order *shardpb.Order, s Standing) {
 	e.Pricing = true
-	o.byOperator = true
+	if !o.heedsWitness(order) {
+		o.byOperator = true
+	} else if s.Dormant {
+		o.support.DoubtExemption()
+	}
 	if s.Dormant || s.Muted {
 		o.change().Opens = true
 	}
@@ -156,11 +164,27 @@ func (o *Ownership) TakeOver(e *shardpb.Entry, order *shardpb.Order, s Standing)
 	change := o.change()
 	change.TakeOver = true
 	change.After = max(change.After, order.GetAfterTerm())
-	if o.afterOutage(s) {
+	if o.afterOutage(s) && !o.repeats(order) {
 		change.After = max(change.After, uint32(zone.TermAt(event.Millis(e.Closed))))
 	}
-	o.Resume(e, s)
+	o.Resume(e, order, s)
 }
+
+// repeats reports whether the log has been told to take over since a takeover was given.
+func (o *Ownership) repeats(order *shardpb.Order) bool {
+	seen := guard.Find(order.Guard, uint32(o.Self().Shard), "")
+	return seen != nil && o.leases.Forced() > zone.Term(seen.TopTerm)
+}
+
+// TwinHasPassed reports whether the twin has shown itself alive since the log's top term was that:
+// it has been given a zone or taken one, or a life of either log has been admitted.
+func (o *Ownership) TwinHasPassed(top zone.Term) bool {
+	zones := lease.DecodeZones(lease.MergeZones(o.leases.Zones(), o.unapplied()))
+	return max(o.leases.Floor(), zones.OwnedBy(o.Region.Twin()).Top()) > top
+}
+
+// unapplied returns the zones that have been heard of, and are in no entry yet.
+func (o *Ownership) unapplied() *leasepb.Zones { return cmp.Or(o.learned, o.gathered.GetLearned()) }
 
 // HandOver gives a zone to the twin. Unless the logs are level, the order stays unsettled, and is given again.
 func (o *Ownership) HandOver(zone uint64, s Standing) {

@@ -43,6 +43,12 @@ func (g *Group) AbandonLostEntries(planned []string) {
 	}
 }
 
+// EndWordIn has what an operator has said so far lapse no later than that.
+func (g *Group) EndWordIn(left time.Duration) {
+	end := g.env.Uptime() + left
+	g.abandonEnd, g.giveUpEnd = min(g.abandonEnd, end), min(g.giveUpEnd, end)
+}
+
 // noteCaller remembers a node that takes this one for a replica.
 func (g *Group) noteCaller(node string) {
 	if g.callers == nil {

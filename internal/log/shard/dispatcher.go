@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/control"
+	"github.com/twinsurge/twinsurge/internal/log/guard"
 	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -31,7 +33,14 @@ type Command struct {
 var ErrUnfinished = errors.New("not every log shard has finished")
 
 // finalRefusals are those that waiting doesn't end.
-var finalRefusals = []string{control.NeedsAfter, recovery.ErrRefused.Error(), recovery.ErrMinority.Error()}
+var finalRefusals = map[string]refusal.Reason{
+	control.NeedsAfter:           refusal.Invalid,
+	control.NeedsWitnessStopped:  refusal.Invalid,
+	recovery.ErrRefused.Error():  refusal.Invalid,
+	recovery.ErrMinority.Error(): refusal.Invalid,
+	guard.Expired:                refusal.TooOld,
+	guard.MovedOn:                refusal.Conflict,
+}
 
 // Dispatcher is the actor that takes operators' commands to the shards.
 type Dispatcher struct {
@@ -83,10 +92,8 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 		e.answered[from.Shard] = true
 		e.done[from.Shard] = e.done[from.Shard] && !e.optional[from.Shard] || msg.Done
 		e.optional[from.Shard] = false
-		if slices.Contains(finalRefusals, msg.Refused) {
-			h.finish(msg.Id, refusal.New(refusal.Invalid, "log shard %d: %s", from.Shard, msg.Refused))
-		} else if msg.Refused != "" {
-			h.finish(msg.Id, refusal.New(refusal.Unavailable, "log shard %d: %s", from.Shard, msg.Refused))
+		if msg.Refused != "" {
+			h.finish(msg.Id, refusal.New(cmp.Or(finalRefusals[msg.Refused], refusal.Unavailable), "log shard %d: %s", from.Shard, msg.Refused))
 		} else if !slices.Contains(e.done, false) {
 			e.Reply = msg.Reply
 			h.finish(msg.Id, nil)
@@ -108,7 +115,8 @@ func (h *Dispatcher) repeat(id uint64) {
 		if done && !e.optional[s] || s >= len(h.view.Local.Shards) { // a later plan may lack an added log for a while
 			continue
 		}
-		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, LatestDisks: e.Order.LatestDisks, Planned: h.view.Local.LogNodes(event.Shard(s))}
+		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, LatestDisks: e.Order.LatestDisks, WitnessStopped: e.Order.WitnessStopped,
+			Guard: e.Order.Guard, Planned: h.view.Local.LogNodes(event.Shard(s))}
 		order.Tentative = slices.Contains(e.answered, false)
 		order.AgeMs = age.Milliseconds()
 		for _, node := range order.Planned {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/log/control"
+	"github.com/twinsurge/twinsurge/internal/log/guard"
 	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -17,7 +18,7 @@ const outOfOverrides = "it has been overridden as often as an epoch can count; s
 // receiveOrder takes an operator's order on, or says how far it has come. The Dispatcher repeats an order until it is done.
 func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 	outcome := &shardpb.Outcome{Id: msg.Id}
-	switch known := l.orders.Find(msg.Id); {
+	switch known, stale := l.orders.Find(msg.Id), l.guardObjection(msg); {
 	case msg.GetRegister() != nil:
 		outcome.Refused = l.objection(msg)
 		if outcome.Refused == "" {
@@ -28,14 +29,21 @@ func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 		}
 	case int(l.env.Self().Shard) >= l.view.Local.OpenShards() && l.tip.Pairing().GetPhase() == shardpb.Phase_PHASE_PAIRING:
 		return // the log has nothing to act on yet, and the Dispatcher doesn't wait for it
+	case known != nil:
+		outcome.Done = l.ownership.Done(known)
+		outcome.Term = uint32(l.ledger.Ownership().TopZoneTerm())
+	case stale == guard.MovedOn && msg.GetResumePricing() && l.Admitted() && l.unmuted:
+		outcome.Done = true // the twin has opened the log meanwhile
+	case stale == guard.MovedOn && msg.GetResumePricing() && msg.AgeMs < timing.Failover.Milliseconds(): // or is about to
+	case stale != "":
+		outcome.Refused = stale
+	case msg.GetCheckGuard():
+		outcome.Done = true
 	case msg.GetAcceptStrayed():
 		l.recovery.AcceptStrayed()
 		outcome.Done = true
 	case msg.GetDrain() || msg.GetStartOver():
 		outcome.Done, outcome.Refused = l.prepareRebuild(msg)
-	case known != nil:
-		outcome.Done = l.ownership.Done(known)
-		outcome.Term = uint32(l.ledger.Ownership().TopZoneTerm())
 	default:
 		outcome.Refused = l.objection(msg)
 		if outcome.Refused == "" && l.ripe(msg) && l.prepareResume(msg) {
@@ -72,6 +80,9 @@ func (l *leader) lifeObjection(order *shardpb.Order) string {
 
 // ripe reports whether the time has come to take on an order that meets no objection.
 func (l *leader) ripe(order *shardpb.Order) bool {
+	if order.GetTakeOver() && order.Tentative && order.AgeMs < timing.Silence.Milliseconds()/2 {
+		return false // another log may yet refuse it, but one that is down holds no other up
+	}
 	return l.ownership.Ripe(order, l.standing()) &&
 		(!l.recovery.Dormant() || order.GetAbandon() != nil || l.recovery.OpensNow(order, l.recoveryInputs()))
 }
@@ -111,9 +122,10 @@ func (l *leader) due(o *control.Order) bool {
 
 // carryOutOrders puts the orders that are due in an entry.
 func (l *leader) carryOutOrders(e *shardpb.Entry) {
-	// The log may have been refused since it took an order on. The Dispatcher asks again, and is told.
+	// The log may have been refused since it took an order on, or the order may have gone stale. The Dispatcher asks again, and is told.
 	l.orders = slices.DeleteFunc(l.orders, func(o *control.Order) bool {
-		return o.Waiting() && (l.lifeObjection(o.Order) != "" || l.recovery.WouldAdoptNobody(o.Order))
+		return o.Waiting() && (cmp.Or(l.guardObjection(o.Order), l.lifeObjection(o.Order), l.ownership.Objection(o.Order, l.standing())) != "" ||
+			l.recovery.WouldAdoptNobody(o.Order))
 	})
 	for _, o := range l.orders {
 		if !o.Waiting() || !l.due(o) {
@@ -127,7 +139,7 @@ func (l *leader) carryOutOrders(e *shardpb.Entry) {
 			l.ownership.TakeOver(e, o.Order, l.standing())
 			l.recovery.Resume(l.recoveryInputs(), false)
 		case *shardpb.Order_ResumePricing:
-			l.ownership.Resume(e, l.standing())
+			l.ownership.Resume(e, o.Order, l.standing())
 			l.recovery.Resume(l.recoveryInputs(), o.LatestDisks)
 		case *shardpb.Order_RebuildTwin:
 			if l.recovery.TwinStartedOver() {
@@ -141,9 +153,13 @@ func (l *leader) carryOutOrders(e *shardpb.Entry) {
 func (s *Shard) abandon(from actor.Addr, order *shardpb.Order) {
 	what := order.GetAbandon()
 	planned := order.Planned
+	left, objection := s.abandonLasts(order)
 	if s.ledger.Ownership().OutOfOverrides() {
-		if status := s.group.Status(); len(status.WaitingFor) > 0 || status.LostEntries || status.AheadAlone {
-			s.env.Send(from, &shardpb.Outcome{Id: order.Id, Refused: outOfOverrides})
+		objection = outOfOverrides
+	}
+	if objection != "" {
+		if status := s.group.Status(); status.Leader == "" && (len(status.WaitingFor) > 0 || status.LostEntries || status.AheadAlone) {
+			s.env.Send(from, &shardpb.Outcome{Id: order.Id, Refused: objection})
 		}
 		return
 	}
@@ -153,4 +169,5 @@ func (s *Shard) abandon(from actor.Addr, order *shardpb.Order) {
 	if what.LostEntries {
 		s.group.AbandonLostEntries(planned)
 	}
+	s.group.EndWordIn(left)
 }

@@ -30,6 +30,8 @@ func (s *Shard) publishStatus() {
 	l := s.ledger
 	logBytes, _, snapshotBytes := s.log.Bytes(0)
 	status.Leader = group.Leader
+	status.LeaderlessSinceMs = int64(s.leaderlessSince)
+	status.ClockMs = int64(s.group.Time())
 	status.Voters = group.Voters
 	status.Learners = group.Learners
 	status.WaitingFor = group.WaitingFor
@@ -129,6 +131,7 @@ func describeFindings(l *ledger.Ledger, status *apiv1.ShardStatus) {
 
 func (l *leader) describe(status *apiv1.ShardStatus) {
 	status.Role = "leader"
+	status.Life = fmt.Sprintf("%016x", l.group.Life().ID) // also before its first entry
 	status.NoRoomToMerge = l.roomToMerge() < 0 && l.merger.QueuedBytes() > 0
 	status.DrainLeftMs = l.merger.DrainLeft().Milliseconds()
 	status.Budgets = l.ingest.Budgets()

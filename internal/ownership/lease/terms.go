@@ -51,6 +51,9 @@ func (c *counters) Floor() zone.Term { return c.floor }
 // Proposed returns the last floor that this log has asked for.
 func (c *counters) Proposed() zone.Term { return c.proposed }
 
+// Forced returns the term of an operator's last takeover here, or zero if the tables have been level since.
+func (c *counters) Forced() zone.Term { return c.forced }
+
 // Lives returns the floors of this log's last admitted life and of the twin's. A later life has a higher floor.
 func (c *counters) Lives() (own, twin zone.Term) { return c.life, c.twinLife }
 

@@ -51,6 +51,7 @@ type Support struct {
 	// Heard, for the next entry.
 	next       Decision
 	fenced     bool
+	doubts     bool  // see DoubtExemption
 	recorded   int64 // the newest of this region's stances that a supporter holds to
 	twinStance *leasepb.Stance
 
@@ -157,6 +158,14 @@ func (s *Support) wouldTakeOver(table *lease.Table, now time.Duration) bool {
 	return now-s.twinHeardAt > s.Period && bound(s.twinStance) && table.TwinOwnsAny() && table.MayBorrow()
 }
 
+// MayBeLetTakeOver reports whether the witness could give the region its twin's zones, were the twin silent.
+func (s *Support) MayBeLetTakeOver(table *lease.Table, now time.Duration) bool {
+	return bound(s.twinStance) && table.MayBorrow() && s.HasWitness && now-s.witness.askedAt < s.Period
+}
+
+// DoubtExemption has an exempt region ask again. The disks of a dormant log may be from before the region last bound itself.
+func (s *Support) DoubtExemption() { s.doubts = true }
+
 // lacks waits half a period, so that the other supporter can be asked for an exemption in the rest.
 func (s *Support) lacks(from supporter, now time.Duration) bool { return now-from.askedAt > s.Period/2 }
 
@@ -183,7 +192,7 @@ func (s *Support) Decide(table *lease.Table, change *leasepb.Change, commit even
 	if s.fenced && s.wouldTakeOver(table, now) {
 		change.Borrow = change.TwinLife == 0 // table has yet to show a life that this entry records
 	}
-	s.fenced = false
+	s.fenced, s.doubts = false, false
 	return s.next
 }
 
@@ -198,6 +207,8 @@ func (s *Support) nextStance(stance *leasepb.Stance, commit event.Millis, byOper
 	case byOperator:
 		return become(leasepb.Mode_MODE_EXEMPT)
 	case s.recorded > since: // the log has gone back, by an override or to a backup
+		return become(leasepb.Mode_MODE_ASKING)
+	case mode == leasepb.Mode_MODE_EXEMPT && s.doubts:
 		return become(leasepb.Mode_MODE_ASKING)
 	case mode == leasepb.Mode_MODE_BOUND && (s.lacks(s.twin, now) || s.lacks(s.witness, now) || s.tooFar(now)):
 		return become(leasepb.Mode_MODE_ASKING)

@@ -8,6 +8,7 @@ package shardpb
 
 import (
 	digestpb "github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
+	guardpb "github.com/twinsurge/twinsurge/internal/log/guard/guardpb"
 	recoverypb "github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	witnesspb "github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
@@ -2460,6 +2461,7 @@ type Order struct {
 	//	*Order_Drain
 	//	*Order_StartOver
 	//	*Order_AcceptStrayed
+	//	*Order_CheckGuard
 	//	*Order_Register
 	What isOrder_What `protobuf_oneof:"what"`
 	// Where the sender's plan has the receiving shard's log. The receiver's own may be as old as its disk.
@@ -2471,9 +2473,13 @@ type Order struct {
 	// Some log has yet to answer this order, and may refuse it. Until then, it opens no dormant log.
 	Tentative bool `protobuf:"varint,12,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	// For how long the sender has been giving this order, so that a new leader begins no new wait.
-	AgeMs         int64 `protobuf:"varint,13,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AgeMs int64 `protobuf:"varint,13,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// What the order was given against. The node that takes the call requires it, where that matters.
+	Guard *guardpb.Guard `protobuf:"bytes,14,opt,name=guard,proto3" json:"guard,omitempty"`
+	// With take_over or resume_pricing: the operator's word that no witness runs.
+	WitnessStopped bool `protobuf:"varint,15,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
@@ -2592,6 +2598,15 @@ func (x *Order) GetAcceptStrayed() bool {
 	return false
 }
 
+func (x *Order) GetCheckGuard() bool {
+	if x != nil {
+		if x, ok := x.What.(*Order_CheckGuard); ok {
+			return x.CheckGuard
+		}
+	}
+	return false
+}
+
 func (x *Order) GetRegister() *registerpb.Request {
 	if x != nil {
 		if x, ok := x.What.(*Order_Register); ok {
@@ -2636,6 +2651,20 @@ func (x *Order) GetAgeMs() int64 {
 	return 0
 }
 
+func (x *Order) GetGuard() *guardpb.Guard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
+func (x *Order) GetWitnessStopped() bool {
+	if x != nil {
+		return x.WitnessStopped
+	}
+	return false
+}
+
 type isOrder_What interface {
 	isOrder_What()
 }
@@ -2673,6 +2702,11 @@ type Order_AcceptStrayed struct {
 	AcceptStrayed bool `protobuf:"varint,30,opt,name=accept_strayed,json=acceptStrayed,proto3,oneof"`
 }
 
+type Order_CheckGuard struct {
+	// Changes nothing.
+	CheckGuard bool `protobuf:"varint,31,opt,name=check_guard,json=checkGuard,proto3,oneof"`
+}
+
 type Order_Register struct {
 	// For the shard that keeps the register alone.
 	Register *registerpb.Request `protobuf:"bytes,20,opt,name=register,proto3,oneof"`
@@ -2693,6 +2727,8 @@ func (*Order_Drain) isOrder_What() {}
 func (*Order_StartOver) isOrder_What() {}
 
 func (*Order_AcceptStrayed) isOrder_What() {}
+
+func (*Order_CheckGuard) isOrder_What() {}
 
 func (*Order_Register) isOrder_What() {}
 
@@ -3008,7 +3044,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xf8\b\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/guard/guard.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xf8\b\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -3237,7 +3273,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12/\n" +
 	"\x06makers\x18> \x01(\v2\x17.twinsurge.shard.MakersR\x06makers\x126\n" +
-	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\xa7\x04\n" +
+	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\xa1\x05\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -3248,7 +3284,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05drain\x18\b \x01(\bH\x00R\x05drain\x12\x1f\n" +
 	"\n" +
 	"start_over\x18\t \x01(\bH\x00R\tstartOver\x12'\n" +
-	"\x0eaccept_strayed\x18\x1e \x01(\bH\x00R\racceptStrayed\x129\n" +
+	"\x0eaccept_strayed\x18\x1e \x01(\bH\x00R\racceptStrayed\x12!\n" +
+	"\vcheck_guard\x18\x1f \x01(\bH\x00R\n" +
+	"checkGuard\x129\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RequestH\x00R\bregister\x12\x18\n" +
 	"\aplanned\x18\a \x03(\tR\aplanned\x12\"\n" +
 	"\n" +
@@ -3256,7 +3294,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	" \x01(\rH\x01R\tafterTerm\x88\x01\x01\x12!\n" +
 	"\flatest_disks\x18\v \x01(\bR\vlatestDisks\x12\x1c\n" +
 	"\ttentative\x18\f \x01(\bR\ttentative\x12\x15\n" +
-	"\x06age_ms\x18\r \x01(\x03R\x05ageMsB\x06\n" +
+	"\x06age_ms\x18\r \x01(\x03R\x05ageMs\x12,\n" +
+	"\x05guard\x18\x0e \x01(\v2\x16.twinsurge.guard.GuardR\x05guard\x12'\n" +
+	"\x0fwitness_stopped\x18\x0f \x01(\bR\x0ewitnessStoppedB\x06\n" +
 	"\x04whatB\r\n" +
 	"\v_after_term\"F\n" +
 	"\vAbandonment\x12\x14\n" +
@@ -3350,7 +3390,8 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*digestpb.Samples)(nil),         // 44: twinsurge.digest.Samples
 	(*leasepb.Table)(nil),            // 45: twinsurge.lease.Table
 	(*registerpb.Request)(nil),       // 46: twinsurge.register.Request
-	(*registerpb.Reply)(nil),         // 47: twinsurge.register.Reply
+	(*guardpb.Guard)(nil),            // 47: twinsurge.guard.Guard
+	(*registerpb.Reply)(nil),         // 48: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	11, // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
@@ -3413,12 +3454,13 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	6,  // 57: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
 	24, // 58: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
 	46, // 59: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	47, // 60: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	47, // 60: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
+	48, // 61: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -3435,6 +3477,7 @@ func file_twinsurge_shard_shard_proto_init() {
 		(*Order_Drain)(nil),
 		(*Order_StartOver)(nil),
 		(*Order_AcceptStrayed)(nil),
+		(*Order_CheckGuard)(nil),
 		(*Order_Register)(nil),
 	}
 	type x struct{}

@@ -1,0 +1,169 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/log/guard"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// guarded returns an order as it is given against the region's present status.
+func (g *region) guarded(order *shardpb.Order) *shardpb.Order {
+	seen, err := guard.Parse(g.status().GetGuard())
+	g.run.fail(err)
+	order = proto.CloneOf(order)
+	order.Guard = guard.Renew(order.Guard, seen, guard.Lasts)
+	return order
+}
+
+// tryOrder gives an order once.
+func (g *region) tryOrder(order *shardpb.Order) error {
+	outcome := errors.New("no answer")
+	g.order(order, func(err error) { outcome = err })
+	g.run.pass(2 * orderTimeout)
+	return outcome
+}
+
+func (g *region) expectRefusal(order *shardpb.Order, reason refusal.Reason) {
+	if err := g.tryOrder(order); err == nil || refusal.ReasonOf(err) != reason {
+		g.run.fail(fmt.Errorf("the order got %v, and not %s", err, reason))
+	}
+}
+
+func (r *run) expectOneOwner(d time.Duration) {
+	for end := r.Elapsed() + d; r.Elapsed() < end; r.pass(stride) {
+		for _, cell := range r.clients.cells {
+			if r.regions[0].priced(cell) != 0 && r.regions[1].priced(cell) != 0 {
+				r.fail(fmt.Errorf("both regions price %v", cell))
+			}
+		}
+	}
+}
+
+func TestATakeoverIsNotRepeatedOnceTheTwinHasItsZonesBack(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, east, west *region) {
+		restore := losePowerEverywhere(west, 0)
+		r.pass(3 * time.Second)
+		order := east.guarded(takeOverOrder)
+		r.fail(east.tryOrder(order))
+		r.fail(east.tryOrder(order))
+		restore()
+		r.await(r.unhealthy)
+		r.await(func() error {
+			return east.tryOrder(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(zone.AllOf(west.id))}})
+		})
+		defer cutRegions(east, 0)()
+		east.expectRefusal(east.guarded(order), refusal.Conflict) // a retry, with new clocks
+		r.expectOneOwner(time.Second)
+	})
+}
+
+func TestAnOrderThatNoLogHasBegunExpires(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, east, _ *region) {
+		defer cutRegions(east, 0)()
+		order := east.guarded(takeOverOrder)
+		r.pass(guard.Lasts)
+		east.expectRefusal(order, refusal.TooOld)
+		r.expectOneOwner(time.Second)
+	})
+}
+
+func TestATakeoverThatWaitsForTheClocksExpires(t *testing.T) {
+	afterALongOutage(t, func(r *run, east *region, restoreWest func()) {
+		if r.pass(5 * time.Second); east.tryOrder(east.guarded(takeOverOrder)) == nil {
+			r.fail(errors.New("the takeover didn't wait"))
+		}
+		r.pass(guard.Lasts)
+		before := east.status().Shards[0].TopTerm
+		r.crowd(east, crowded, 0)
+		if r.pass(10 * time.Second); east.status().Shards[0].TopTerm != before {
+			r.fail(errors.New("the takeover was obeyed after it had expired"))
+		}
+		restoreWest()
+	})
+}
+
+func TestAResumeOpensNoLaterLife(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, east, _ *region) {
+		defer cutRegions(east, 0)()
+		restart := func() {
+			losePowerEverywhere(east, 0)()
+			r.pass(15 * time.Second)
+		}
+		restart()
+		order := east.guarded(latestDisksOrder)
+		restart()
+		if east.tryOrder(east.guarded(order)) == nil || !east.status().Dormant {
+			r.fail(errors.New("the later life was resumed"))
+		}
+	})
+}
+
+func TestAResumedRegionGivesNoPriceThatTheWitnessMayGiveAway(t *testing.T) {
+	witnessScenario(t, func(r *run, east, west *region) {
+		defer cutRegions(east, 0)()
+		defer isolate(east, 0)()
+		reconnectWest := isolate(west, 0)
+		for _, g := range r.regions {
+			losePowerEverywhere(g, 0)()
+		}
+		for _, g := range r.regions {
+			r.await(func() error { return g.tryOrder(resumeOrder) })
+		}
+		reconnectWest()
+		r.expectOneOwner(15 * time.Second)
+	})
+}
+
+func TestWithAWitnessAMistakenTakeoverIsRefused(t *testing.T) {
+	witnessScenario(t, func(r *run, east, west *region) {
+		unsworn := &shardpb.Order{What: takeOverOrder.What}
+		heal := cutRegions(east, 0)
+		r.pass(6 * time.Second)
+		if east.tryOrder(unsworn) == nil {
+			r.fail(errors.New("the east took over from a living west"))
+		}
+		r.expectCalm(time.Second)
+		heal()
+		r.awaitWitness()
+		defer losePowerEverywhere(west, 0)()
+		r.await(func() error { return east.tryOrder(unsworn) })
+	})
+}
+
+func TestAnAbandonIsForOneWaitOnly(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, east, _ *region) {
+		east.unattended = true
+		lost := east.nodes[2]
+		waits := func() error {
+			if len(east.status().Shards[0].WaitingFor) == 0 {
+				return errors.New("the log waits for nobody")
+			}
+			return nil
+		}
+		incident := func() (end func()) {
+			end = lost.hold()
+			losePowerEverywhere(east, 0)()
+			r.pass(5 * time.Second)
+			r.await(waits)
+			return end
+		}
+		end := incident()
+		order := east.guarded(&shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: []string{lost.Name}}}})
+		end()
+		r.await(east.leaderless)
+		defer incident()()
+		east.expectRefusal(east.guarded(order), refusal.Conflict)
+		r.pass(10 * time.Second)
+		r.fail(waits())
+	})
+}

@@ -1,0 +1,7 @@
+# ORD-101: A paused node repeats a `region resume` when it wakes
+
+- **Found by** the check of operators' orders, on real processes.
+- **Showed as** a region that priced again after the witness had given its zones away.
+- **Cause.** The order named no life, so it opened or exempted any later one.
+- **Fix.** Its guard names the life, and expires. [The design](../guards.md) has the options and the cost.
+- **Test.** `TestAResumeOpensNoLaterLife`.
