@@ -53,7 +53,7 @@
 #define DEATHS 0	/* of the west, during which an operator may have the east take over */
 #endif
 #ifndef ORDERS
-#define ORDERS 0	/* with DEATHS: 1 has the west resumed, and takeovers ordered by mistake; 2 has late copies of a true takeover */
+#define ORDERS 0	/* with DEATHS: 1 has the west resumed, and takeovers ordered by mistake; 2 has late copies of a true takeover, and no fence: recovery/ has the strides that order those */
 #endif
 #ifndef SPARE
 #define SPARE 0		/* 1 lets two of the witness's answers be on their way to the west */
@@ -236,7 +236,7 @@ inline hearWitness(a) {
 	:: else
 	fi;
 	if
-	:: a.fences && lapsed && bound(here.twinStance) && moves < MOVES ->
+	:: a.fences && lapsed && bound(here.twinStance) && moves < MOVES && ORDERS != 2 ->
 		moves++;
 		here.term = here.term + 1 + (here.term % 2 == side);
 		assert(!twin.lease || twin.leaseTerm > here.term)

@@ -78,7 +78,7 @@ func TestATakeoverClearsOneThatTheWitnessAllowed(t *testing.T) {
 		before := west.priced(r.clients.cells[0])
 		defer losePowerEverywhere(west, 0)()
 		r.pass(time.Second)
-		east.order(&shardpb.Order{What: takeOverOrder.What}, func(error) {})
+		east.order(&shardpb.Order{What: takeOverOrder.What, WitnessStopped: true}, func(error) {})
 		if east.expectTakeover(); east.priced(r.clients.cells[0]) <= before {
 			r.fail(fmt.Errorf("epoch %#x follows %#x", east.priced(r.clients.cells[0]), before))
 		}
