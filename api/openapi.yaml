@@ -748,6 +748,12 @@ paths:
             tags:
                 - Catalog
             operationId: Catalog_GetSettings
+            parameters:
+                - name: dated
+                  in: query
+                  description: Also give now_ms.
+                  schema:
+                    type: boolean
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'
@@ -1962,6 +1968,9 @@ components:
                     type: string
                 set_in:
                     type: string
+                now_ms:
+                    type: string
+                    description: The time by the log that keeps the settings, if it was asked for.
         ShardStatus:
             type: object
             properties:
@@ -2415,6 +2424,12 @@ components:
                 request_id:
                     type: string
                     description: A random number keeps a late copy of this call from undoing a later change. Left out, the node draws one.
+                if_version:
+                    type: string
+                    description: The version that the caller has read. It is a "conflict" if one of these settings has been changed since. Shortening a history needs it.
+                expires_ms:
+                    type: string
+                    description: Unless zero, the change is not begun from this time on, by the clock of Settings.now_ms.
         Watermarks:
             type: object
             properties:

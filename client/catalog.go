@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
@@ -131,8 +132,24 @@ func (c *Client) Settings(ctx context.Context) (*apiv1.Settings, error) {
 }
 
 // UpdateSettings changes any of "history", "price-history" and "zone-home", each written as for its flag.
+// It fails with Conflict if another caller changes one of them meanwhile.
 func (c *Client) UpdateSettings(ctx context.Context, settings map[string]string) (*apiv1.Settings, error) {
-	return askCatalog(ctx, c, apiv1connect.CatalogClient.UpdateSettings, &apiv1.UpdateSettingsRequest{Settings: settings, RequestId: rand.Uint64() | 1})
+	seen, err := c.Settings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return askCatalog(ctx, c, updateSoon, &apiv1.UpdateSettingsRequest{Settings: settings, RequestId: rand.Uint64() | 1, IfVersion: &seen.Version})
+}
+
+// updateSoon makes one try, which expires with the call, by the log's own time.
+func updateSoon(api apiv1connect.CatalogClient, ctx context.Context, r *connect.Request[apiv1.UpdateSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
+	current, err := api.GetSettings(ctx, connect.NewRequest(&apiv1.GetSettingsRequest{Dated: true}))
+	if err != nil {
+		return nil, err
+	}
+	request := proto.CloneOf(r.Msg)
+	request.ExpiresMs = current.Msg.GetNowMs() + timing.TryLasts(ctx).Milliseconds()
+	return api.UpdateSettings(ctx, connect.NewRequest(request))
 }
 
 func askCatalog[Req, Res any](ctx context.Context, c *Client,

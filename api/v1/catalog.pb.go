@@ -448,7 +448,9 @@ func (x *ListProductsResponse) GetProducts() []*Product {
 }
 
 type GetSettingsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also give now_ms.
+	Dated         bool `protobuf:"varint,1,opt,name=dated,proto3" json:"dated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +485,13 @@ func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
+func (x *GetSettingsRequest) GetDated() bool {
+	if x != nil {
+		return x.Dated
+	}
+	return false
+}
+
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts the changes, those of signals and products included.
@@ -490,9 +499,11 @@ type Settings struct {
 	// Every setting, by the name of its flag.
 	Settings map[string]string `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Of the last change, as in a signal.
-	CommitMs      int64  `protobuf:"varint,3,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
-	SetBy         string `protobuf:"bytes,4,opt,name=set_by,json=setBy,proto3" json:"set_by,omitempty"`
-	SetIn         string `protobuf:"bytes,5,opt,name=set_in,json=setIn,proto3" json:"set_in,omitempty"`
+	CommitMs int64  `protobuf:"varint,3,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	SetBy    string `protobuf:"bytes,4,opt,name=set_by,json=setBy,proto3" json:"set_by,omitempty"`
+	SetIn    string `protobuf:"bytes,5,opt,name=set_in,json=setIn,proto3" json:"set_in,omitempty"`
+	// The time by the log that keeps the settings, if it was asked for.
+	NowMs         *int64 `protobuf:"varint,6,opt,name=now_ms,json=nowMs,proto3,oneof" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,12 +573,23 @@ func (x *Settings) GetSetIn() string {
 	return ""
 }
 
+func (x *Settings) GetNowMs() int64 {
+	if x != nil && x.NowMs != nil {
+		return *x.NowMs
+	}
+	return 0
+}
+
 type UpdateSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As the flags would give them: {"price-history": "72h", "zone-home": "832a10fffffffff=west"}. Zones that aren't named keep their homes.
 	Settings map[string]string `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A random number keeps a late copy of this call from undoing a later change. Left out, the node draws one.
-	RequestId     uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The version that the caller has read. It is a "conflict" if one of these settings has been changed since. Shortening a history needs it.
+	IfVersion *uint64 `protobuf:"varint,3,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	// Unless zero, the change is not begun from this time on, by the clock of Settings.now_ms.
+	ExpiresMs     int64 `protobuf:"varint,4,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +638,20 @@ func (x *UpdateSettingsRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *UpdateSettingsRequest) GetIfVersion() uint64 {
+	if x != nil && x.IfVersion != nil {
+		return *x.IfVersion
+	}
+	return 0
+}
+
+func (x *UpdateSettingsRequest) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
 var File_twinsurge_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_twinsurge_v1_catalog_proto_rawDesc = "" +
@@ -644,24 +680,32 @@ const file_twinsurge_v1_catalog_proto_rawDesc = "" +
 	"\x06set_in\x18\x05 \x01(\tR\x05setIn\"\x15\n" +
 	"\x13ListProductsRequest\"I\n" +
 	"\x14ListProductsResponse\x121\n" +
-	"\bproducts\x18\x01 \x03(\v2\x15.twinsurge.v1.ProductR\bproducts\"\x14\n" +
-	"\x12GetSettingsRequest\"\xee\x01\n" +
+	"\bproducts\x18\x01 \x03(\v2\x15.twinsurge.v1.ProductR\bproducts\"*\n" +
+	"\x12GetSettingsRequest\x12\x14\n" +
+	"\x05dated\x18\x01 \x01(\bR\x05dated\"\x95\x02\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12@\n" +
 	"\bsettings\x18\x02 \x03(\v2$.twinsurge.v1.Settings.SettingsEntryR\bsettings\x12\x1b\n" +
 	"\tcommit_ms\x18\x03 \x01(\x03R\bcommitMs\x12\x15\n" +
 	"\x06set_by\x18\x04 \x01(\tR\x05setBy\x12\x15\n" +
-	"\x06set_in\x18\x05 \x01(\tR\x05setIn\x1a;\n" +
+	"\x06set_in\x18\x05 \x01(\tR\x05setIn\x12\x1a\n" +
+	"\x06now_ms\x18\x06 \x01(\x03H\x00R\x05nowMs\x88\x01\x01\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\t\n" +
+	"\a_now_ms\"\x94\x02\n" +
 	"\x15UpdateSettingsRequest\x12M\n" +
 	"\bsettings\x18\x01 \x03(\v21.twinsurge.v1.UpdateSettingsRequest.SettingsEntryR\bsettings\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x04R\trequestId\x1a;\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\x12\"\n" +
+	"\n" +
+	"if_version\x18\x03 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x04 \x01(\x03R\texpiresMs\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xe7\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
+	"\v_if_version2\xe7\x04\n" +
 	"\aCatalog\x12`\n" +
 	"\tPutSignal\x12\x1e.twinsurge.v1.PutSignalRequest\x1a\x14.twinsurge.v1.Signal\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\x1a\x12/v1/signals/{name}\x12g\n" +
 	"\vListSignals\x12 .twinsurge.v1.ListSignalsRequest\x1a!.twinsurge.v1.ListSignalsResponse\"\x13\x82\xd3\xe4\x93\x02\r\x12\v/v1/signals\x12]\n" +
@@ -728,6 +772,8 @@ func file_twinsurge_v1_catalog_proto_init() {
 	if File_twinsurge_v1_catalog_proto != nil {
 		return
 	}
+	file_twinsurge_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
+	file_twinsurge_v1_catalog_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

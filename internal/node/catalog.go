@@ -49,9 +49,13 @@ func (c declarations) UpdateSettings(ctx context.Context, r *connect.Request[api
 	return respond(c.settings(current), err)
 }
 
-func (c declarations) GetSettings(ctx context.Context, _ *connect.Request[apiv1.GetSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
+func (c declarations) GetSettings(ctx context.Context, r *connect.Request[apiv1.GetSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
 	current, err := c.read(ctx)
-	return respond(c.settings(current), err)
+	answer := c.settings(current)
+	if r.Msg.Dated {
+		answer.NowMs = new(max(int64(current.Closed), current.Catalog().GetCommitMs()))
+	}
+	return respond(answer, err)
 }
 
 func respondWithNamed[T any, P interface {
@@ -75,9 +79,9 @@ func (c declarations) products(current register.Copy) (all []*apiv1.Product) {
 }
 
 func (c declarations) settings(current register.Copy) *apiv1.Settings {
-	last := current.Catalog()
-	return &apiv1.Settings{Version: last.GetVersion(), Settings: catalog.Settings(current.Register, c.node.Cluster).Values(),
-		CommitMs: last.GetCommitMs(), SetBy: last.GetSetBy(), SetIn: last.GetSetIn()}
+	answer := catalog.LastChange(current.Catalog())
+	answer.Settings = catalog.Settings(current.Register, c.node.Cluster).Values()
+	return answer
 }
 
 // declare returns the register once both regions have a change.

@@ -168,14 +168,26 @@ func askWithin[Request, Response any](ctx context.Context, timeout time.Duration
 			} else if final(o.err) && !unimplemented(o.err) {
 				return nil, o.err
 			}
-			hidesRefusal := connect.IsWireError(err) && !unimplemented(err) && !connect.IsWireError(o.err) // as a dead node's error would
-			if failed == 0 || !unreached(err) && !unimplemented(o.err) && !hidesRefusal {
+			if failed == 0 || telling(o.err) >= telling(err) {
 				err = o.err
 			}
 			failed++
 		}
 	}
 	return nil, err
+}
+
+// telling ranks the failures of a call by how much each says of the region.
+func telling(err error) int {
+	switch {
+	case unimplemented(err):
+		return 0
+	case unreached(err):
+		return 2
+	case connect.IsWireError(err):
+		return 3
+	}
+	return 1
 }
 
 // unimplemented reports whether one way lacks a call. Another may have it, as during an upgrade.

@@ -12,10 +12,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/guard"
 	"github.com/twinsurge/twinsurge/internal/log/guard/guardpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
-
-// tryLasts is how long after a try a log may still begin its order, unless the task's deadline is sooner.
-const tryLasts = 2 * callTimeout
 
 // order guards the tries of one order. All are given against the state that the first saw.
 type order struct {
@@ -36,10 +34,7 @@ func give[Request, Response any](ctx context.Context, o *order, call method[Requ
 	if err != nil {
 		return nil, err
 	}
-	o.expires = time.Now().Add(tryLasts)
-	if deadline, ok := ctx.Deadline(); ok && deadline.Before(o.expires) {
-		o.expires = deadline
-	}
+	o.expires = time.Now().Add(timing.TryLasts(ctx))
 	latest, _ := guard.Parse(status.Guard) // without one, the node refuses
 	o.guard = guard.Renew(o.guard, latest, time.Until(o.expires))
 	response, err := ask(ctx, o.Region, call, request(guard.Encode(o.guard)))

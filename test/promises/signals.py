@@ -74,7 +74,7 @@ class Signals:
 
     def change(self, region, method, path, body):
         code, answer, t0, t1 = self.run.call(self.run.pick(region), method, path, body, 5)
-        self.run.expect(code in (0, 200, 429, 503) or code == 409 and method == "PUT", "P77", "change_refused", f"{path} {body}: {code} {answer}")
+        self.run.expect(code in (0, 200, 429, 503) or code == 409 and (method == "PUT" or "if_version" in body), "P77", "change_refused", f"{path} {body}: {code} {answer}")
         self.tally[f"{method} {code}"] += 1
         return code, t0, t1
 
@@ -114,7 +114,8 @@ class Signals:
         for hours in itertools.count(2 + REGIONS.index(region), 2):
             if not self.going(random.uniform(6, 14)):
                 return
-            code, t0, t1 = self.change(region, "PATCH", "/v1/settings", {"settings": {"price-history": f"{hours}h", "history": f"{15 + hours % 7 * 5}m"}})
+            seen = self.run.call(self.run.pick(region), "GET", "/v1/settings", timeout=5)[1].get("version", 0)
+            code, t0, t1 = self.change(region, "PATCH", "/v1/settings", {"if_version": seen, "settings": {"price-history": f"{hours}h", "history": f"{15 + hours % 7 * 5}m"}})
             self.changes.append((hours, t0, t1 if code == 200 else math.inf))
 
     # Events and reads.

@@ -356,8 +356,15 @@ class Client:
         return _settings(self._ask("/v1/settings"))
 
     def update_settings(self, settings: dict[str, str]) -> dict[str, str]:
-        """Changes any of "history", "price-history" and "zone-home", each written as for its flag, and returns all the settings."""
-        return _settings(self._ask("/v1/settings", {"settings": settings, "request_id": secrets.randbits(64)}, method="PATCH"))
+        """Changes any of "history", "price-history" and "zone-home", each written as for its flag, and returns all the settings.
+
+        It fails with "conflict" if another caller changes one of them meanwhile.
+        """
+        began = time.monotonic()
+        seen = self._ask("/v1/settings?dated=true", began=began)
+        left = min(began + self._timeout - time.monotonic(), 3600)  # the timeout may be endless
+        request = {"settings": settings, "request_id": secrets.randbits(64), "if_version": seen["version"], "expires_ms": int(seen["now_ms"]) + int(1000 * left)}
+        return _settings(self._ask("/v1/settings", request, method="PATCH", began=began))
 
     def _admit(self, multiplier):
         if not self._remember(multiplier):

@@ -18,9 +18,11 @@ func TestLengthenedHistoriesOutlastARestartUntilTheyAreShortened(t *testing.T) {
 		s.cluster.History = 5 * time.Second
 		s.cluster.PriceHistory = 5 * time.Second
 	}, func(r *run, east, west *region) {
+		version := uint64(0)
 		keepFor := func(span string) {
 			r.declare(west.anyNode(), &registerpb.Declaration{What: &registerpb.Declaration_Settings{
-				Settings: &apiv1.UpdateSettingsRequest{Settings: map[string]string{"history": span, "price-history": span}, RequestId: r.Rand.Uint64()}}})
+				Settings: &apiv1.UpdateSettingsRequest{Settings: map[string]string{"history": span, "price-history": span}, RequestId: r.Rand.Uint64(), IfVersion: new(version)}}})
+			version++
 		}
 		keepFor("1h")
 		r.pass(5 * time.Second)

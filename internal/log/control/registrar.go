@@ -75,12 +75,19 @@ func (r *Registrar) redraft(next *register.Register, incoming *registerpb.Record
 }
 
 // Merge takes in the twin's records.
-func (r *Registrar) Merge(theirs *registerpb.Records) { r.redraft(r.draft.Merge(theirs), theirs) }
+func (r *Registrar) Merge(theirs *registerpb.Records) { r.merge(theirs, theirs) }
+
+func (r *Registrar) merge(taken, all *registerpb.Records) {
+	r.redraft(r.draft.Merge(taken), all)
+	if len(taken.GetPolicies()) > 0 {
+		r.redraft(r.archivist.WithoutLateCopies(r.draft), nil)
+	}
+}
 
 // MergeTail takes in the records of a life of the twin that is being replaced.
 // A policy that names a lost signal or product is only archived, for the tail's prices.
 func (r *Registrar) MergeTail(theirs *registerpb.Records) {
-	r.redraft(r.draft.Merge(catalog.Salvaged(r.draft, theirs, r.Cluster)), theirs)
+	r.merge(catalog.Salvaged(r.draft, theirs, r.Cluster), theirs)
 }
 
 // AddArchived takes in earlier records that the twin has lent.
@@ -124,11 +131,14 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 				return false
 			}
 		} else if w.reply == nil {
+			next, reply := r.draft, r.archivist.Repeat(r.draft, request)
 			// What the twin had acknowledged when the request came is about to arrive, unless the link is cut.
-			if r.draft.Unheard(request) && s.Linked && s.Received < w.came && at.Commit-w.came < timing.Backlog {
+			if reply == nil && r.draft.Unheard(request) && s.Linked && s.Received < w.came && at.Commit-w.came < timing.Backlog {
 				return false
 			}
-			next, reply := r.draft.Amend(request, at)
+			if reply == nil {
+				next, reply = r.draft.Amend(request, at)
+			}
 			r.redraft(next, nil)
 			w.reply = reply
 			ahead := min(event.Millis(reply.Policy.GetCommitMs())-at.Commit, timing.HeadStart)
@@ -152,6 +162,9 @@ func (r *Registrar) outcome(w *Request, at register.Stamp) *registerpb.Reply {
 		return reply
 	}
 	r.timedOut[w.order.Id] = w.came
+	if expires := w.order.GetRegister().GetDeclare().GetSettings().GetExpiresMs(); expires != 0 && expires <= int64(w.came) {
+		return &registerpb.Reply{Reason: string(catalog.ErrExpired.Reason), Message: catalog.ErrExpired.Message}
+	}
 	if !r.numbers.complete && w.order.GetRegister().GetDeclare().GetSettings() == nil {
 		if nodes := r.awaitedNodes(); len(nodes) > 0 {
 			return &registerpb.Reply{Reason: string(refusal.Unavailable), Message: fmt.Sprintf(

@@ -146,7 +146,7 @@ func (r *Register) liftCap(id, by string, at Stamp) (*Register, *apiv1.Cap, *ref
 
 func (r *Register) putPolicy(in *apiv1.PutPolicyRequest, by string, at Stamp) (*apiv1.Policy, *refusal.Error) {
 	if i := slices.IndexFunc(r.Policies(), func(p *apiv1.Policy) bool { return p.RequestId == in.RequestId }); i >= 0 {
-		if old := r.policies[i]; proto.Equal(&apiv1.Policy{Rules: old.Rules}, &apiv1.Policy{Rules: in.Rules}) {
+		if old := r.policies[i]; sameRules(old.Rules, in.Rules) {
 			return old, nil
 		}
 		return nil, refusal.New(refusal.Conflict, "request_id: it has been used for other rules; leave it out, or draw a new one")
@@ -170,6 +170,10 @@ func (r *Register) putPolicy(in *apiv1.PutPolicyRequest, by string, at Stamp) (*
 		p.Replaces = append(p.Replaces, lost.Version)
 	}
 	return p, nil
+}
+
+func sameRules(a, b []*apiv1.Rule) bool {
+	return proto.Equal(&apiv1.Policy{Rules: a}, &apiv1.Policy{Rules: b})
 }
 
 func archiveFull(at Stamp, advice string) *refusal.Error {

@@ -130,7 +130,9 @@ func mergeCaps(caps []*apiv1.Cap, h *pb.Horizon) []*apiv1.Cap {
 
 // mergePolicies may drop old ones without telling the twin: having lost once, they lose again if they come back.
 func mergePolicies(policies []*apiv1.Policy, h *pb.Horizon) []*apiv1.Policy {
-	policies = slices.DeleteFunc(policies, func(p *apiv1.Policy) bool { return p.Version < h.GetFirstPolicy() })
+	policies = slices.DeleteFunc(policies, func(p *apiv1.Policy) bool {
+		return p.Version < h.GetFirstPolicy() || slices.Contains(h.GetLateCopies(), p.Version)
+	})
 	slices.SortFunc(policies, func(a, b *apiv1.Policy) int {
 		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(b.RequestId, a.RequestId))
 	})
@@ -155,6 +157,7 @@ func joinHorizons(a, b *pb.Horizon) *pb.Horizon {
 		return cmp.Or(a, b)
 	}
 	joined := &pb.Horizon{Before: max(a.Before, b.Before), Kept: map[string]int64{}, FirstPolicy: max(a.FirstPolicy, b.FirstPolicy)}
+	joined.LateCopies = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.LateCopies, b.LateCopies))))
 	maps.Copy(joined.Kept, a.Kept)
 	for id, commit := range b.Kept {
 		joined.Kept[id] = max(commit, joined.Kept[id])
@@ -180,6 +183,9 @@ func (r *Register) sum() (digest uint64) {
 		add("horizon", r.horizon.Before, 0)
 		if r.horizon.FirstPolicy != 0 {
 			add("first policy", int64(r.horizon.FirstPolicy), 0)
+		}
+		for _, version := range r.horizon.LateCopies {
+			add("late copy", int64(version), 0)
 		}
 		for id, commit := range r.horizon.Kept {
 			add(id, commit, -1)

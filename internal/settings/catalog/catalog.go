@@ -2,9 +2,7 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
-	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -91,13 +89,26 @@ func Propose(r *register.Register, requests []*pb.Request, inUse *pb.Numbers, fo
 	if !changed {
 		return r
 	}
+	before := r.Catalog()
+	if next.SettingsMs == next.CommitMs || len(next.Signals) > len(before.GetSignals()) || len(next.Products) > len(before.GetProducts()) {
+		next.LastChange = &apiv1.Settings{Version: next.LastChange.Version + 1, CommitMs: next.CommitMs, SetBy: next.SetBy, SetIn: next.SetIn}
+	}
 	return r.Propose(next)
+}
+
+// LastChange returns the version and the author of a Catalog as the API shows them, for the caller to keep.
+func LastChange(c *pb.Catalog) *apiv1.Settings {
+	if last := c.GetLastChange(); last != nil {
+		return proto.CloneOf(last)
+	}
+	return &apiv1.Settings{Version: c.GetVersion(), CommitMs: c.GetCommitMs(), SetBy: c.GetSetBy(), SetIn: c.GetSetIn()}
 }
 
 // nextCatalog returns a copy of the agreed Catalog to change, under the next version and a later time.
 func nextCatalog(r *register.Register, at register.Stamp) *pb.Catalog {
 	next := new(pb.Catalog)
 	proto.Merge(next, r.Catalog())
+	next.LastChange = LastChange(r.Catalog())
 	next.Version++
 	next.CommitMs = max(int64(at.Commit), next.CommitMs+1)
 	next.SetIn = at.Region.String()
@@ -114,53 +125,6 @@ func declare(c *pb.Catalog, d *pb.Declaration, founding *settings.Cluster) (made
 		return declareProduct(c, what.Product.GetName(), founding)
 	}
 	return declareSettings(c, d.GetSettings(), founding)
-}
-
-const rememberedRequests = 64
-
-func declareSettings(c *pb.Catalog, in *apiv1.UpdateSettingsRequest, founding *settings.Cluster) (madeAt int64, _ *refusal.Error) {
-	changed := in.GetSettings()
-	values, err := settings.Values(c.Settings).Overlaid(changed)
-	_, resharded := changed["total-shards"]
-	shards := max(founding.Shards, founding.TotalShards, TotalShards(c.Settings))
-	switch {
-	case err != nil:
-		return 0, refusal.New(refusal.Invalid, "settings: %v", err)
-	case len(changed) == 0:
-		return 0, refusal.New(refusal.Invalid, `settings: there are none: give some, as in {"settings": {"price-history": "72h"}}`)
-	case maps.Equal(values, c.Settings) || slices.Contains(c.SettingsRequests, in.RequestId):
-	case resharded && TotalShards(values) < shards:
-		return 0, refusal.New(refusal.Invalid, "settings: --total-shards can only rise, and the cluster has %d", shards)
-	default:
-		c.SettingsRequests = append(c.SettingsRequests[max(len(c.SettingsRequests)-rememberedRequests, 0):], in.RequestId)
-		dateHomes(c, values)
-		c.Settings = values
-		c.SettingsMs = c.CommitMs
-	}
-	return c.SettingsMs, nil
-}
-
-// TotalShards returns that setting, or zero if the values lack it.
-func TotalShards(values settings.Values) int {
-	total, _ := strconv.Atoi(values["total-shards"])
-	return total
-}
-
-// dateHomes notes which zones' homes some valid settings are about to change.
-func dateHomes(c *pb.Catalog, next settings.Values) {
-	homes := func(values settings.Values) map[event.Cell]event.Region {
-		parsed, _ := new(settings.Default()).Amended(settings.Changes{Values: values})
-		return parsed.ZoneHomes
-	}
-	before := homes(c.Settings)
-	if c.HomesMs == nil {
-		c.HomesMs = map[uint64]int64{}
-	}
-	for zone, home := range homes(next) {
-		if was, named := before[zone]; !named || was != home {
-			c.HomesMs[uint64(zone)] = c.CommitMs
-		}
-	}
 }
 
 func declareSignal(c *pb.Catalog, in *apiv1.PutSignalRequest) (madeAt int64, _ *refusal.Error) {

@@ -123,7 +123,7 @@ func TestADeclarationIsAnsweredOnlyOnceBothRegionsHaveIt(t *testing.T) {
 		{signalNamed("eta2"), "invalid: keep"},
 		{signalNamed("2eta", "last"), "invalid: name"},
 		{setting(1, "history", "60m"), "made"},
-		{setting(2, "history", "1h"), ": "},
+		{setting(2, "history", "1h"), "made"}, // only its ID is stored
 		{setting(3, "history", "2h"), "made"},
 		{setting(1, "history", "60m"), ": "},
 		{setting(4, "history", "9999h"), "invalid: settings"},

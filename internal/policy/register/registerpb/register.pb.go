@@ -167,10 +167,15 @@ type Catalog struct {
 	Settings map[string]string `protobuf:"bytes,7,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The commit_ms of the version that last changed those.
 	SettingsMs int64 `protobuf:"varint,8,opt,name=settings_ms,json=settingsMs,proto3" json:"settings_ms,omitempty"`
-	// The latest requests that changed them, the oldest first.
+	// The latest requests to change them, the oldest first.
 	SettingsRequests []uint64 `protobuf:"fixed64,9,rep,packed,name=settings_requests,json=settingsRequests,proto3" json:"settings_requests,omitempty"`
 	// By zone: the commit_ms of the version that last changed its home.
-	HomesMs       map[uint64]int64 `protobuf:"bytes,10,rep,name=homes_ms,json=homesMs,proto3" json:"homes_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	HomesMs map[uint64]int64 `protobuf:"bytes,10,rep,name=homes_ms,json=homesMs,proto3" json:"homes_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// What the API shows of the last change, without the settings. A version that only remembers a request or a move is no change.
+	// Unless it is set, this version is the last change. From cluster version 5, as are the rest.
+	LastChange *v1.Settings `protobuf:"bytes,11,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
+	// By setting, or by zone for a home: the version of the last change to it.
+	ChangedIn     map[string]uint64 `protobuf:"bytes,12,rep,name=changed_in,json=changedIn,proto3" json:"changed_in,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +276,20 @@ func (x *Catalog) GetSettingsRequests() []uint64 {
 func (x *Catalog) GetHomesMs() map[uint64]int64 {
 	if x != nil {
 		return x.HomesMs
+	}
+	return nil
+}
+
+func (x *Catalog) GetLastChange() *v1.Settings {
+	if x != nil {
+		return x.LastChange
+	}
+	return nil
+}
+
+func (x *Catalog) GetChangedIn() map[string]uint64 {
+	if x != nil {
+		return x.ChangedIn
 	}
 	return nil
 }
@@ -472,7 +491,9 @@ type Horizon struct {
 	// Their commit times, by ID.
 	Kept map[string]int64 `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// It also forgets the policies with a lower version than this. From cluster version 3.
-	FirstPolicy   uint64 `protobuf:"varint,10,opt,name=first_policy,json=firstPolicy,proto3" json:"first_policy,omitempty"`
+	FirstPolicy uint64 `protobuf:"varint,10,opt,name=first_policy,json=firstPolicy,proto3" json:"first_policy,omitempty"`
+	// And these, in order, each a second copy of a request whose first had been replaced. From cluster version 5.
+	LateCopies    []uint64 `protobuf:"varint,11,rep,packed,name=late_copies,json=lateCopies,proto3" json:"late_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +547,13 @@ func (x *Horizon) GetFirstPolicy() uint64 {
 		return x.FirstPolicy
 	}
 	return 0
+}
+
+func (x *Horizon) GetLateCopies() []uint64 {
+	if x != nil {
+		return x.LateCopies
+	}
+	return nil
 }
 
 // Request is a call of the API, on its way to the log. With no call it only reads.
@@ -1353,7 +1381,7 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\tAgreement\x123\n" +
 	"\x06agreed\x18\x01 \x01(\v2\x1b.twinsurge.register.CatalogR\x06agreed\x127\n" +
 	"\bproposed\x18\x02 \x01(\v2\x1b.twinsurge.register.CatalogR\bproposed\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\x04R\asettled\"\xa4\x04\n" +
+	"\asettled\x18\x03 \x01(\x04R\asettled\"\xe6\x05\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tcommit_ms\x18\x02 \x01(\x03R\bcommitMs\x12\x15\n" +
@@ -1366,13 +1394,20 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"settingsMs\x12+\n" +
 	"\x11settings_requests\x18\t \x03(\x06R\x10settingsRequests\x12C\n" +
 	"\bhomes_ms\x18\n" +
-	" \x03(\v2(.twinsurge.register.Catalog.HomesMsEntryR\ahomesMs\x1a;\n" +
+	" \x03(\v2(.twinsurge.register.Catalog.HomesMsEntryR\ahomesMs\x127\n" +
+	"\vlast_change\x18\v \x01(\v2\x16.twinsurge.v1.SettingsR\n" +
+	"lastChange\x12I\n" +
+	"\n" +
+	"changed_in\x18\f \x03(\v2*.twinsurge.register.Catalog.ChangedInEntryR\tchangedIn\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
 	"\fHomesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"_\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a<\n" +
+	"\x0eChangedInEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"_\n" +
 	"\aNumbers\x128\n" +
 	"\asignals\x18\x01 \x03(\v2\x1e.twinsurge.v1.PutSignalRequestR\asignals\x12\x1a\n" +
 	"\bproducts\x18\x02 \x03(\tR\bproducts\"\x0e\n" +
@@ -1381,12 +1416,14 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\x06signal\x18\x01 \x01(\v2\x1e.twinsurge.v1.PutSignalRequestH\x00R\x06signal\x12;\n" +
 	"\aproduct\x18\x02 \x01(\v2\x1f.twinsurge.v1.AddProductRequestH\x00R\aproduct\x12A\n" +
 	"\bsettings\x18\x03 \x01(\v2#.twinsurge.v1.UpdateSettingsRequestH\x00R\bsettingsB\x06\n" +
-	"\x04what\"\xb8\x01\n" +
+	"\x04what\"\xd9\x01\n" +
 	"\aHorizon\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x129\n" +
 	"\x04kept\x18\x02 \x03(\v2%.twinsurge.register.Horizon.KeptEntryR\x04kept\x12!\n" +
 	"\ffirst_policy\x18\n" +
-	" \x01(\x04R\vfirstPolicy\x1a7\n" +
+	" \x01(\x04R\vfirstPolicy\x12\x1f\n" +
+	"\vlate_copies\x18\v \x03(\x04R\n" +
+	"lateCopies\x1a7\n" +
 	"\tKeptEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8b\x03\n" +
@@ -1463,7 +1500,7 @@ func file_twinsurge_register_register_proto_rawDescGZIP() []byte {
 	return file_twinsurge_register_register_proto_rawDescData
 }
 
-var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_twinsurge_register_register_proto_goTypes = []any{
 	(*Records)(nil),                  // 0: twinsurge.register.Records
 	(*Agreement)(nil),                // 1: twinsurge.register.Agreement
@@ -1485,59 +1522,63 @@ var file_twinsurge_register_register_proto_goTypes = []any{
 	(*CensusReturn)(nil),             // 17: twinsurge.register.CensusReturn
 	nil,                              // 18: twinsurge.register.Catalog.SettingsEntry
 	nil,                              // 19: twinsurge.register.Catalog.HomesMsEntry
-	nil,                              // 20: twinsurge.register.Horizon.KeptEntry
-	nil,                              // 21: twinsurge.register.CensusReturn.WatermarksEntry
-	(*v1.Cap)(nil),                   // 22: twinsurge.v1.Cap
-	(*v1.Policy)(nil),                // 23: twinsurge.v1.Policy
-	(*v1.Signal)(nil),                // 24: twinsurge.v1.Signal
-	(*v1.Product)(nil),               // 25: twinsurge.v1.Product
-	(*v1.PutSignalRequest)(nil),      // 26: twinsurge.v1.PutSignalRequest
-	(*v1.AddProductRequest)(nil),     // 27: twinsurge.v1.AddProductRequest
-	(*v1.UpdateSettingsRequest)(nil), // 28: twinsurge.v1.UpdateSettingsRequest
-	(*v1.SetCapRequest)(nil),         // 29: twinsurge.v1.SetCapRequest
-	(*v1.LiftCapRequest)(nil),        // 30: twinsurge.v1.LiftCapRequest
-	(*v1.PutPolicyRequest)(nil),      // 31: twinsurge.v1.PutPolicyRequest
+	nil,                              // 20: twinsurge.register.Catalog.ChangedInEntry
+	nil,                              // 21: twinsurge.register.Horizon.KeptEntry
+	nil,                              // 22: twinsurge.register.CensusReturn.WatermarksEntry
+	(*v1.Cap)(nil),                   // 23: twinsurge.v1.Cap
+	(*v1.Policy)(nil),                // 24: twinsurge.v1.Policy
+	(*v1.Signal)(nil),                // 25: twinsurge.v1.Signal
+	(*v1.Product)(nil),               // 26: twinsurge.v1.Product
+	(*v1.Settings)(nil),              // 27: twinsurge.v1.Settings
+	(*v1.PutSignalRequest)(nil),      // 28: twinsurge.v1.PutSignalRequest
+	(*v1.AddProductRequest)(nil),     // 29: twinsurge.v1.AddProductRequest
+	(*v1.UpdateSettingsRequest)(nil), // 30: twinsurge.v1.UpdateSettingsRequest
+	(*v1.SetCapRequest)(nil),         // 31: twinsurge.v1.SetCapRequest
+	(*v1.LiftCapRequest)(nil),        // 32: twinsurge.v1.LiftCapRequest
+	(*v1.PutPolicyRequest)(nil),      // 33: twinsurge.v1.PutPolicyRequest
 }
 var file_twinsurge_register_register_proto_depIdxs = []int32{
-	22, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
-	23, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
+	23, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
+	24, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
 	6,  // 2: twinsurge.register.Records.horizon:type_name -> twinsurge.register.Horizon
 	1,  // 3: twinsurge.register.Records.agreement:type_name -> twinsurge.register.Agreement
 	2,  // 4: twinsurge.register.Agreement.agreed:type_name -> twinsurge.register.Catalog
 	2,  // 5: twinsurge.register.Agreement.proposed:type_name -> twinsurge.register.Catalog
-	24, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
-	25, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
+	25, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
+	26, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
 	18, // 8: twinsurge.register.Catalog.settings:type_name -> twinsurge.register.Catalog.SettingsEntry
 	19, // 9: twinsurge.register.Catalog.homes_ms:type_name -> twinsurge.register.Catalog.HomesMsEntry
-	26, // 10: twinsurge.register.Numbers.signals:type_name -> twinsurge.v1.PutSignalRequest
-	26, // 11: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
-	27, // 12: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
-	28, // 13: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
-	20, // 14: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
-	29, // 15: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
-	30, // 16: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
-	31, // 17: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
-	14, // 18: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
-	5,  // 19: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
-	9,  // 20: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
-	22, // 21: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
-	23, // 22: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
-	10, // 23: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
-	15, // 24: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
-	0,  // 25: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
-	23, // 26: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
-	22, // 27: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
-	13, // 28: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
-	11, // 29: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
-	11, // 30: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
-	21, // 31: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
-	13, // 32: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
-	13, // 33: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	27, // 10: twinsurge.register.Catalog.last_change:type_name -> twinsurge.v1.Settings
+	20, // 11: twinsurge.register.Catalog.changed_in:type_name -> twinsurge.register.Catalog.ChangedInEntry
+	28, // 12: twinsurge.register.Numbers.signals:type_name -> twinsurge.v1.PutSignalRequest
+	28, // 13: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
+	29, // 14: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
+	30, // 15: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
+	21, // 16: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
+	31, // 17: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
+	32, // 18: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
+	33, // 19: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
+	14, // 20: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
+	5,  // 21: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
+	9,  // 22: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
+	23, // 23: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
+	24, // 24: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
+	10, // 25: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
+	15, // 26: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
+	0,  // 27: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
+	24, // 28: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
+	23, // 29: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
+	13, // 30: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
+	11, // 31: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
+	11, // 32: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
+	22, // 33: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
+	13, // 34: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
+	13, // 35: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_register_register_proto_init() }
@@ -1567,7 +1608,7 @@ func file_twinsurge_register_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_register_register_proto_rawDesc), len(file_twinsurge_register_register_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
