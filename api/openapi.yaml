@@ -858,7 +858,7 @@ paths:
         post:
             tags:
                 - Admin
-            description: Hands a zone from this region to the other.
+            description: Hands a zone from this region to the other. Once both have recorded that, the logs finish it unasked.
             operationId: Admin_MoveZone
             requestBody:
                 content:
@@ -1127,6 +1127,9 @@ components:
                 cluster:
                     type: string
                     description: The name that the nodes were given in --cluster.
+                expires_ms:
+                    type: string
+                    description: Unless zero, nothing is founded from this time on, by the clock of the same node's Status.now_ms.
         InitClusterResponse:
             type: object
             properties: {}
@@ -1280,12 +1283,21 @@ components:
                 zone:
                     type: string
                     description: An H3 cell of resolution 3, or "east" or "west" for all zones at home there.
+                request_id:
+                    type: string
+                    description: A random number makes a repeat wait for the same move. Left out, each call is a new move.
+                given_ms:
+                    type: string
+                    description: Settings.now_ms when the move was decided. Unless that is zero, a later move or new home of the zone makes this a "conflict".
+                expires_ms:
+                    type: string
+                    description: Unless zero, the move is not recorded from this time on, by the same clock.
         MoveZoneResponse:
             type: object
             properties:
                 done:
                     type: boolean
-                    description: 'False while the handover is under way: ask again.'
+                    description: 'False while the move is recorded and under way: ask again.'
         Multiplier:
             type: object
             properties:
@@ -1691,6 +1703,9 @@ components:
             properties:
                 name:
                     type: string
+                plan_version:
+                    type: string
+                    description: From Status. Unless it is zero, no node that has joined since is removed.
         RemoveNodeResponse:
             type: object
             properties: {}
@@ -2216,6 +2231,12 @@ components:
                 leaderless_since_ms:
                     type: string
                     description: Since when the replica has known no leader, or zero if it knows one.
+                unfinished_move:
+                    type: string
+                    description: In words, the first move of a zone that this log and its twin have left unfinished for over 5 s.
+                keeps_twin_zones:
+                    type: boolean
+                    description: By an operator's order, the log has the zones that are at home in the other region. From the leader only.
             description: One replica's view of a log shard.
         Shards:
             type: object

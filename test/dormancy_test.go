@@ -122,7 +122,10 @@ func TestRegionsThatDieInTurnTakeOverInOrder(t *testing.T) {
 		c.wantDormant(survivor, "twin")
 		h.wantNoPrice(c, survivor)
 		fails(t, "give --after", "region", "takeover", "--by", survivor, "--yes", "--dir", c.dir)
-		words := strings.Fields(c.run("region", "takeover", "--by", survivor, "--after", after, "--yes"))
+		fails(t, "add --witness-stopped", "region", "takeover", "--by", survivor, "--after", after, "--yes", "--dir", c.dir)
+		c.kill("witness")
+		words := strings.Fields(c.run("region", "takeover", "--by", survivor, "--after", after, "--witness-stopped", "--yes"))
+		c.start("witness")
 		after = words[len(words)-1]
 		c.send(l, survivor, tides())
 		h.awaitOwner(survivor, survivor)

@@ -1,8 +1,153 @@
 package test
 
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
 // guardAt returns the guard of a node's present status, or "".
 func guardAt(url string) string {
 	var s struct{ Guard string }
 	_ = get(url+"/v1/status", &s) // an order without one is refused
 	return s.Guard
+}
+
+// changingCalls returns every call of the API whose name doesn't say that it only reads.
+func changingCalls() (calls []string) {
+	protoregistry.GlobalFiles.RangeFilesByPackage(apiv1.File_twinsurge_v1_admin_proto.Package(), func(file protoreflect.FileDescriptor) bool {
+		for i := range file.Services().Len() {
+			service := file.Services().Get(i)
+			for j := range service.Methods().Len() {
+				name := string(service.Methods().Get(j).Name())
+				if !slices.ContainsFunc([]string{"Get", "List", "Read", "Watch", "Scan", "Find", "Mirror"}, func(verb string) bool { return strings.HasPrefix(name, verb) }) {
+					calls = append(calls, fmt.Sprint(service.Name(), "/", name))
+				}
+			}
+		}
+		return true
+	})
+	return calls
+}
+
+// The test stands in for a proxy that has kept a copy of each call, and delivers it on a connection that stays open.
+func TestALateCopyOfAnyCallDoesNoHarm(t *testing.T) {
+	long(t)
+	type body = map[string]any
+	c := startCluster(t, "--zone-home", zone+"=east")
+	url, held := c.Node("east-1").URL, map[string]body{}
+	ask := func(call string, request body) error { return post(url+"/twinsurge.v1."+call, request, new(any)) }
+	do := func(call string, request body) {
+		eventually(t, call+" succeeds", func() error {
+			if _, guarded := request["guard"]; guarded {
+				request["guard"] = guardAt(url)
+			}
+			return ask(call, request)
+		})
+		held[call] = request
+	}
+	const capID = "00000000000000a1"
+	var seen struct {
+		PlanVersion string `json:"plan_version"`
+	}
+	must(t, get(url+"/v1/status", &seen))
+	do("Surge/Send", body{"batches": []body{{"source": "late", "events": []body{{"time_ms": time.Now().UnixMilli(), "cell": pricedCells[0], "kind": "TRIP_COMPLETED", "actor": 1}}}}})
+	do("Catalog/PutSignal", body{"name": "eta", "keep": []string{"sum"}})
+	do("Catalog/AddProduct", body{"name": "moto"})
+	do("Catalog/UpdateSettings", body{"settings": body{"price-history": "1h"}, "request_id": 1})
+	do("Pricing/PutPolicy", body{"rules": []body{{"max": 4}}, "request_id": 2})
+	do("Pricing/SetCap", body{"id": capID, "max": 1})
+	do("Pricing/LiftCap", body{"id": capID})
+	do("Admin/MoveZone", body{"zone": zone, "request_id": 3})
+	c.kill(c.names(west)...)
+	do("Admin/TakeOver", body{"guard": ""})
+	do("Admin/ResumePricing", body{"guard": "", "latest_disks": true})
+	// These reached no node at all.
+	held["Admin/AbandonReplicas"] = body{"guard": guardAt(url), "nodes": []string{"east-3"}, "lost_entries": true}
+	held["Admin/StartOver"] = body{"guard": guardAt(url)}
+	held["Admin/RebuildTwin"] = body{"guard": guardAt(url)}
+	held["Admin/RemoveNode"] = body{"name": "east-4", "plan_version": seen.PlanVersion}
+	held["Admin/InitCluster"] = body{"expires_ms": time.Now().UnixMilli()}
+	for _, call := range changingCalls() {
+		if held[strings.TrimSuffix(call, "Stream")] == nil {
+			t.Errorf("no copy of %s is held back", call)
+		}
+	}
+
+	c.start(c.names(west)...)
+	c.run("zone", "move", west, "--to", west)
+	c.run("settings", "set", "--price-history", "72h")
+	eventually(t, "a later policy is put", func() error {
+		return ask("Pricing/PutPolicy", body{"rules": []body{{"max": 1.2}}, "request_id": 4})
+	})
+	c.run("cluster", "add", "--region", east)
+
+	state := func() (text string) {
+		eventually(t, "the east answers", func() error {
+			var s struct {
+				Nodes  []struct{ Name, Draining any }
+				Shards []struct {
+					Role         string
+					TopTerm      any `json:"top_term"`
+					PricingMuted any `json:"pricing_muted"`
+				}
+				Caps, Rules, Settings, Totals any
+			}
+			for _, path := range []string{"caps", "policy", "settings", "cells/" + pricedCells[0], "status"} {
+				if err := get(url+"/v1/"+path, &s); err != nil {
+					return err
+				}
+			}
+			text = fmt.Sprint(s)
+			return unless(strings.Count(text, "{leader ") == len(s.Shards) && !strings.Contains(text, "trip_completed:0"), "it is starting: %s", text)
+		})
+		return text
+	}
+	release := func(when string) {
+		time.Sleep(2 * time.Second) // for status to catch up
+		before := state()
+		for call, request := range held {
+			err := ask(call, request)
+			t.Logf("%s, %s got %v", when, call, err)
+		}
+		time.Sleep(2 * time.Second)
+		if after := state(); after != before {
+			t.Fatalf("%s, the copies changed\n%s\nto\n%s", when, before, after)
+		}
+	}
+	release("after later changes")
+	c.Cut()
+	c.kill(c.names(east)...)
+	c.start(c.names(east)...)
+	release("after a restart in a cut")
+}
+
+// Both regions lose power, and start with no way to each other or the witness. The west then reaches the witness.
+func TestResumedRegionsNeverBothPriceAZone(t *testing.T) {
+	onRequest(t)
+	c, _, load, h := withRecordedTides(t, true, east, west)
+	c.waitUntilHealthy()
+	both := slices.Concat(c.names(east), c.names(west))
+	c.cutPower(both...)
+	c.Cut()
+	c.each(c.CutFromWitness, regions)
+	c.start(both...)
+	for _, region := range regions {
+		contains(t, c.run("region", "resume", region, "--yes"), "gives no price")
+	}
+	must(t, c.HealWitness(west))
+	h.awaitOwner(west, west)
+	h.wantNoPrice(c, east)
+	c.Heal()
+	must(t, c.HealWitness(east))
+	h.awaitOwner(east, regions...)
+	load.stop()
+	h.check()
 }

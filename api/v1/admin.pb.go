@@ -25,7 +25,9 @@ const (
 type InitClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name that the nodes were given in --cluster.
-	Cluster       string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// Unless zero, nothing is founded from this time on, by the clock of the same node's Status.now_ms.
+	ExpiresMs     int64 `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +67,13 @@ func (x *InitClusterRequest) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *InitClusterRequest) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
 }
 
 type InitClusterResponse struct {
@@ -1015,8 +1024,12 @@ type ShardStatus struct {
 	ClockMs int64 `protobuf:"varint,400,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// Since when the replica has known no leader, or zero if it knows one.
 	LeaderlessSinceMs int64 `protobuf:"varint,401,opt,name=leaderless_since_ms,json=leaderlessSinceMs,proto3" json:"leaderless_since_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In words, the first move of a zone that this log and its twin have left unfinished for over 5 s.
+	UnfinishedMove string `protobuf:"bytes,402,opt,name=unfinished_move,json=unfinishedMove,proto3" json:"unfinished_move,omitempty"`
+	// By an operator's order, the log has the zones that are at home in the other region. From the leader only.
+	KeepsTwinZones bool `protobuf:"varint,403,opt,name=keeps_twin_zones,json=keepsTwinZones,proto3" json:"keeps_twin_zones,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1560,6 +1573,20 @@ func (x *ShardStatus) GetLeaderlessSinceMs() int64 {
 	return 0
 }
 
+func (x *ShardStatus) GetUnfinishedMove() string {
+	if x != nil {
+		return x.UnfinishedMove
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetKeepsTwinZones() bool {
+	if x != nil {
+		return x.KeepsTwinZones
+	}
+	return false
+}
+
 // A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
 type BudgetStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1876,8 +1903,10 @@ func (x *RangeCopy) GetReads() uint64 {
 }
 
 type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// From Status. Unless it is zero, no node that has joined since is removed.
+	PlanVersion   uint64 `protobuf:"varint,2,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1919,6 +1948,13 @@ func (x *RemoveNodeRequest) GetName() string {
 	return ""
 }
 
+func (x *RemoveNodeRequest) GetPlanVersion() uint64 {
+	if x != nil {
+		return x.PlanVersion
+	}
+	return 0
+}
+
 type RemoveNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1958,7 +1994,13 @@ func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
 type MoveZoneRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An H3 cell of resolution 3, or "east" or "west" for all zones at home there.
-	Zone          string `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	// A random number makes a repeat wait for the same move. Left out, each call is a new move.
+	RequestId uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Settings.now_ms when the move was decided. Unless that is zero, a later move or new home of the zone makes this a "conflict".
+	GivenMs int64 `protobuf:"varint,3,opt,name=given_ms,json=givenMs,proto3" json:"given_ms,omitempty"`
+	// Unless zero, the move is not recorded from this time on, by the same clock.
+	ExpiresMs     int64 `protobuf:"varint,4,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2000,9 +2042,30 @@ func (x *MoveZoneRequest) GetZone() string {
 	return ""
 }
 
+func (x *MoveZoneRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *MoveZoneRequest) GetGivenMs() int64 {
+	if x != nil {
+		return x.GivenMs
+	}
+	return 0
+}
+
+func (x *MoveZoneRequest) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
 type MoveZoneResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False while the handover is under way: ask again.
+	// False while the move is recorded and under way: ask again.
 	Done          bool `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2721,9 +2784,11 @@ var File_twinsurge_v1_admin_proto protoreflect.FileDescriptor
 
 const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\".\n" +
+	"\x18twinsurge/v1/admin.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x18twinsurge/v1/surge.proto\"M\n" +
 	"\x12InitClusterRequest\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\x15\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\"\x15\n" +
 	"\x13InitClusterResponse\"\x11\n" +
 	"\x0fFindTwinRequest\"<\n" +
 	"\x10FindTwinResponse\x12\x16\n" +
@@ -2806,7 +2871,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xff\x13\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xd4\x14\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2890,7 +2955,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\fonly_strayed\x18\x9c\x02 \x01(\bR\vonlyStrayed\x12\x1b\n" +
 	"\brefilled\x18\x9d\x02 \x01(\bR\brefilled\x12\x1a\n" +
 	"\bclock_ms\x18\x90\x03 \x01(\x03R\aclockMs\x12/\n" +
-	"\x13leaderless_since_ms\x18\x91\x03 \x01(\x03R\x11leaderlessSinceMs\"\xa1\x01\n" +
+	"\x13leaderless_since_ms\x18\x91\x03 \x01(\x03R\x11leaderlessSinceMs\x12(\n" +
+	"\x0funfinished_move\x18\x92\x03 \x01(\tR\x0eunfinishedMove\x12)\n" +
+	"\x10keeps_twin_zones\x18\x93\x03 \x01(\bR\x0ekeepsTwinZones\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +
@@ -2923,12 +2990,18 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"on_standby\x18\x14 \x01(\bR\tonStandby\x12#\n" +
 	"\rhistory_bytes\x182 \x01(\x04R\fhistoryBytes\x12,\n" +
 	"\x12history_expired_ms\x183 \x01(\x03R\x10historyExpiredMs\x12\x15\n" +
-	"\x05reads\x18\xb6\x02 \x01(\x04R\x05reads\"'\n" +
+	"\x05reads\x18\xb6\x02 \x01(\x04R\x05reads\"J\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12RemoveNodeResponse\"%\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fplan_version\x18\x02 \x01(\x04R\vplanVersion\"\x14\n" +
+	"\x12RemoveNodeResponse\"~\n" +
 	"\x0fMoveZoneRequest\x12\x12\n" +
-	"\x04zone\x18\x01 \x01(\tR\x04zone\"&\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x19\n" +
+	"\bgiven_ms\x18\x03 \x01(\x03R\agivenMs\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x04 \x01(\x03R\texpiresMs\"&\n" +
 	"\x10MoveZoneResponse\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\"\x83\x01\n" +
 	"\x0fTakeOverRequest\x12\"\n" +

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -11,12 +13,15 @@ import (
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/cluster/health"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/gateway"
 	"github.com/twinsurge/twinsurge/internal/log/guard"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -37,6 +42,9 @@ func (a admin) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetStatus
 }
 
 func (a admin) InitCluster(ctx context.Context, r *connect.Request[apiv1.InitClusterRequest]) (*connect.Response[apiv1.InitClusterResponse], error) {
+	if r.Msg.ExpiresMs != 0 && time.Now().UnixMilli() >= r.Msg.ExpiresMs {
+		return nil, catalog.ErrExpired
+	}
 	return respond(&apiv1.InitClusterResponse{}, a.node.coordinator.Init(ctx, r.Msg.Cluster))
 }
 
@@ -45,20 +53,38 @@ func (a admin) FindTwin(ctx context.Context, _ *connect.Request[apiv1.FindTwinRe
 }
 
 func (a admin) RemoveNode(ctx context.Context, r *connect.Request[apiv1.RemoveNodeRequest]) (*connect.Response[apiv1.RemoveNodeResponse], error) {
-	return respond(&apiv1.RemoveNodeResponse{}, a.node.coordinator.Remove(ctx, r.Msg.Name))
+	return respond(&apiv1.RemoveNodeResponse{}, a.node.coordinator.Remove(ctx, r.Msg.Name, r.Msg.PlanVersion))
 }
 
-func (a admin) MoveZone(_ context.Context, r *connect.Request[apiv1.MoveZoneRequest]) (*connect.Response[apiv1.MoveZoneResponse], error) {
+func (a admin) MoveZone(ctx context.Context, r *connect.Request[apiv1.MoveZoneRequest]) (*connect.Response[apiv1.MoveZoneResponse], error) {
 	z, err := event.ParseCell(r.Msg.Zone)
 	if home, notRegion := event.ParseRegion(r.Msg.Zone); notRegion == nil {
 		z = zone.AllOf(home)
 	} else if err != nil || z.Zone() != z {
 		return nil, refusal.New(refusal.Invalid, "zone must be an H3 cell of resolution 3, or east or west")
 	}
-	if err = a.node.command(&shard.Command{Order: &shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(z)}}}); errors.Is(err, shard.ErrUnfinished) {
+	move := &registerpb.Move{Zone: uint64(z), To: uint32(a.node.Region.Twin()), RequestId: cmp.Or(r.Msg.RequestId, rand.Uint64()|1),
+		GivenMs: r.Msg.GivenMs, ExpiresMs: r.Msg.ExpiresMs}
+	at, err := a.recordMove(ctx, move)
+	if err != nil {
+		return nil, err
+	}
+	err = a.node.command(&shard.Command{Order: &shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(z)}, MovedMs: at}})
+	if errors.Is(err, shard.ErrUnfinished) || err != nil && refusal.ReasonOf(err) == refusal.Unavailable {
 		return respond(&apiv1.MoveZoneResponse{}, nil)
 	}
 	return respond(&apiv1.MoveZoneResponse{Done: true}, err)
+}
+
+// recordMove returns a move's time in the catalog, once both regions have it there.
+func (a admin) recordMove(ctx context.Context, move *registerpb.Move) (int64, error) {
+	reply, err := a.node.askRegister(&registerpb.Request{By: string(gateway.Caller(ctx)), Have: new(registerpb.Have),
+		Call: &registerpb.Request_Declare{Declare: &registerpb.Declaration{What: &registerpb.Declaration_Move{Move: move}}}})
+	recorded := catalog.FindMove(reply.GetUpdate().GetRecords().GetAgreement().GetAgreed(), move.RequestId)
+	if recorded == nil {
+		return 0, cmp.Or[error](err, errUnanswered)
+	}
+	return recorded.CommitMs, nil
 }
 
 func (a admin) TakeOver(_ context.Context, r *connect.Request[apiv1.TakeOverRequest]) (*connect.Response[apiv1.TakeOverResponse], error) {

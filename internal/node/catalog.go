@@ -90,7 +90,7 @@ func (c declarations) declare(ctx context.Context, d *registerpb.Declaration) (r
 		return register.Copy{}, gateway.ErrNoPlan
 	}
 	request := &registerpb.Request{Call: &registerpb.Request_Declare{Declare: d}, By: string(gateway.Caller(ctx))}
-	if _, err := c.ask(request); err == errUnanswered {
+	if _, err := c.node.askRegister(request); err == errUnanswered {
 		return register.Copy{}, refusal.New(refusal.Unavailable, "this change needs both regions, and %v", err)
 	} else if err != nil {
 		return register.Copy{}, err

@@ -145,7 +145,7 @@ func (p *pricing) search(ctx context.Context, current register.Copy, query *regi
 	last := &p.lastSearch
 	if last.askedAt <= calledAt || !proto.Equal(last.query, query) {
 		*last = archiveSearch{query: query, askedAt: p.node.clock.Uptime()}
-		last.reply, last.failure = p.ask(&registerpb.Request{Call: &registerpb.Request_SearchArchive{SearchArchive: query}})
+		last.reply, last.failure = p.node.askRegister(&registerpb.Request{Call: &registerpb.Request_SearchArchive{SearchArchive: query}})
 	}
 	if last.failure != nil {
 		return last.failure
@@ -164,7 +164,7 @@ func (p *pricing) amend(ctx context.Context, request *registerpb.Request) (*regi
 	if err := p.check(ctx, request); err != nil {
 		return nil, err
 	}
-	reply, err := p.ask(request)
+	reply, err := p.node.askRegister(request)
 	switch c := reply.GetCap(); {
 	case err != nil:
 	case c != nil:
@@ -201,7 +201,7 @@ func (p *pricing) read(ctx context.Context) (register.Copy, error) {
 	if p.askedAt <= calledAt {
 		var reply *registerpb.Reply
 		p.askedAt = p.node.clock.Uptime()
-		reply, p.failure = p.ask(&registerpb.Request{Have: &registerpb.Have{Digest: p.copy.Digest()}})
+		reply, p.failure = p.node.askRegister(&registerpb.Request{Have: &registerpb.Have{Digest: p.copy.Digest()}})
 		p.copy.Closed = 0 // the leader's word holds, whatever was heard before
 		if p.failure == nil && !p.copy.Update(reply.Update) {
 			p.copy, p.failure = register.Copy{}, errUnanswered
@@ -215,9 +215,9 @@ func (p *pricing) read(ctx context.Context) (register.Copy, error) {
 var errUnanswered = refusal.New(refusal.Unavailable,
 	"log shard %d, which keeps the caps, the policy and the declarations, did not answer, so a change may or may not be stored: send it again, to the other region if need be", register.Shard)
 
-func (p *pricing) ask(request *registerpb.Request) (*registerpb.Reply, error) {
+func (n *node) askRegister(request *registerpb.Request) (*registerpb.Reply, error) {
 	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_Register{Register: request}}}
-	if err := p.node.command(command); err == shard.ErrUnfinished {
+	if err := n.command(command); err == shard.ErrUnfinished {
 		return nil, errUnanswered
 	} else if err != nil {
 		return nil, err

@@ -7,17 +7,27 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Init orders the founding of the named cluster, as soon as both regions answer. The region may be either.
 func (r Region) Init(ctx context.Context, cluster string, progress Progress) error {
 	return Poll(ctx, progress, func() (string, error) {
-		_, err := ask(ctx, r, node.InitCluster, &apiv1.InitClusterRequest{Cluster: cluster})
+		_, err := ask(ctx, r, initSoon, &apiv1.InitClusterRequest{Cluster: cluster})
 		if Passing(err) {
 			return err.Error(), nil
 		}
 		return "", err
 	})
+}
+
+// initSoon makes one try, which expires by that node's own clock. A late copy could find the nodes on empty directories again.
+func initSoon(n node, ctx context.Context, r *connect.Request[apiv1.InitClusterRequest]) (*connect.Response[apiv1.InitClusterResponse], error) {
+	status, err := n.GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{}))
+	if err != nil {
+		return nil, err
+	}
+	return n.InitCluster(ctx, connect.NewRequest(&apiv1.InitClusterRequest{Cluster: r.Msg.Cluster, ExpiresMs: status.Msg.NowMs + timing.TryLasts(ctx).Milliseconds()}))
 }
 
 // AlreadyFounded reports whether Init was refused because a node has data.

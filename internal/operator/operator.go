@@ -118,6 +118,7 @@ func (r Region) at(urls ...string) Region { return Region{URLs: urls, HTTP: r.HT
 type node struct {
 	apiv1connect.AdminClient
 	apiv1connect.SurgeClient
+	apiv1connect.CatalogClient
 }
 
 func (r Region) node(url string) node {
@@ -125,7 +126,7 @@ func (r Region) node(url string) node {
 	if client == nil {
 		client = http.DefaultClient
 	}
-	return node{apiv1connect.NewAdminClient(client, url), apiv1connect.NewSurgeClient(client, url)}
+	return node{apiv1connect.NewAdminClient(client, url), apiv1connect.NewSurgeClient(client, url), apiv1connect.NewCatalogClient(client, url)}
 }
 
 // method is a call of the API, such as node.GetStatus.

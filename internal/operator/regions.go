@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,13 +15,29 @@ import (
 // MoveZone hands a zone to a region, and returns once that region prices it.
 // The zone is a cell of resolution 3, or a region's name for all at home there.
 func (c Cluster) MoveZone(ctx context.Context, zone string, to event.Region, progress Progress) error {
-	return Poll(ctx, progress, func() (string, error) {
-		response, err := ask(ctx, c[to.Twin()], node.MoveZone, &apiv1.MoveZoneRequest{Zone: zone})
+	giver, id := c[to.Twin()], rand.Uint64()|1
+	var given int64
+	fate := "The move was not ordered"
+	err := Poll(ctx, progress, func() (string, error) {
+		current, err := ask(ctx, giver, node.GetSettings, &apiv1.GetSettingsRequest{Dated: true})
+		if err != nil {
+			return setback(err)
+		}
+		if given == 0 {
+			given, fate = current.GetNowMs(), "If the move was recorded all the same, the logs will finish it, and 'twinsurge status' names it until then"
+		}
+		response, err := askWithin(ctx, timing.SlowCall, giver, node.MoveZone,
+			&apiv1.MoveZoneRequest{Zone: zone, RequestId: id, GivenMs: given, ExpiresMs: current.GetNowMs() + timing.TryLasts(ctx).Milliseconds()})
 		if err != nil || response.Done {
 			return setback(err)
 		}
-		return fmt.Sprintf("%s is handing over to %s, which must first catch up with it over the link", to.Twin(), to), nil
+		fate = "The move is recorded, so the logs will finish it unasked"
+		return fmt.Sprintf("%s is handing over to %s, for which every log must run in both, and catch up over the link", to.Twin(), to), nil
 	})
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w. %s", err, fate)
+	}
+	return err
 }
 
 // TakeOver has the region price its twin's zones, on the word that the twin is dead.

@@ -59,7 +59,7 @@ func (r Region) RemoveNode(ctx context.Context, name string, progress Progress) 
 		case leaving == nil && ordered:
 			return "", nil
 		case !leaving.GetDraining():
-			_, err := ask(ctx, r, node.RemoveNode, &apiv1.RemoveNodeRequest{Name: name})
+			_, err := ask(ctx, r, node.RemoveNode, &apiv1.RemoveNodeRequest{Name: name, PlanVersion: status.PlanVersion})
 			if leaving == nil && connect.CodeOf(err) == connect.CodeInvalidArgument {
 				return "", fmt.Errorf("%w: %w", ErrNoSuchNode, err)
 			} else if err != nil {

@@ -26,6 +26,14 @@ type Changes struct {
 
 	ProductsAt, SignalsAt []event.Millis              // when each was declared
 	HomesAt               map[event.Cell]event.Millis // when each zone's home last changed
+	Moves                 []Move                      // the oldest first
+}
+
+// Move is an operator's order that a region price a zone, or a zone.AllOf.
+type Move struct {
+	Zone event.Cell
+	To   event.Region
+	At   event.Millis
 }
 
 // Amended returns the founding settings c with changes made.
@@ -47,6 +55,7 @@ func (c *Cluster) Amended(changes Changes) (*Cluster, error) {
 	amended.ChangedAt = changes.At
 	amended.productsAt = changes.ProductsAt
 	amended.HomesAt = changes.HomesAt
+	amended.Moves = changes.Moves
 	amended.signalsAt = changes.SignalsAt
 	amended.Products = slices.Concat(c.Products, changes.Products)
 	amended.Signals = slices.Concat(c.Signals, changes.Signals)

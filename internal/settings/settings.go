@@ -37,7 +37,9 @@ type Cluster struct {
 	Signals   event.Signals               // no flag gives any
 	ChangedAt event.Millis                // see Changes
 	HomesAt   map[event.Cell]event.Millis // likewise
-	heard     *atomic.Pointer[Cluster]
+	// Moves is as in Changes.
+	Moves []Move
+	heard *atomic.Pointer[Cluster]
 
 	productsAt, signalsAt []event.Millis // see Changes
 }

@@ -67,7 +67,7 @@ type AdminClient interface {
 	FindTwin(context.Context, *connect.Request[v1.FindTwinRequest]) (*connect.Response[v1.FindTwinResponse], error)
 	// Starts draining a node. It leaves Status.nodes once nothing depends on it.
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
-	// Hands a zone from this region to the other.
+	// Hands a zone from this region to the other. Once both have recorded that, the logs finish it unasked.
 	MoveZone(context.Context, *connect.Request[v1.MoveZoneRequest]) (*connect.Response[v1.MoveZoneResponse], error)
 	// The operator's word that the other region is dead: price its zones here.
 	TakeOver(context.Context, *connect.Request[v1.TakeOverRequest]) (*connect.Response[v1.TakeOverResponse], error)
@@ -244,7 +244,7 @@ type AdminHandler interface {
 	FindTwin(context.Context, *connect.Request[v1.FindTwinRequest]) (*connect.Response[v1.FindTwinResponse], error)
 	// Starts draining a node. It leaves Status.nodes once nothing depends on it.
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
-	// Hands a zone from this region to the other.
+	// Hands a zone from this region to the other. Once both have recorded that, the logs finish it unasked.
 	MoveZone(context.Context, *connect.Request[v1.MoveZoneRequest]) (*connect.Response[v1.MoveZoneResponse], error)
 	// The operator's word that the other region is dead: price its zones here.
 	TakeOver(context.Context, *connect.Request[v1.TakeOverRequest]) (*connect.Response[v1.TakeOverResponse], error)

@@ -1304,10 +1304,12 @@ func (x *InspectResponse) GetTwinAddr() string {
 }
 
 type RemoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *Sender                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Have          *Stamp                 `protobuf:"bytes,3,opt,name=have,proto3" json:"have,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  *Sender                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Have  *Stamp                 `protobuf:"bytes,3,opt,name=have,proto3" json:"have,omitempty"`
+	// As in twinsurge.v1.RemoveNodeRequest.
+	PlanVersion   uint64 `protobuf:"varint,10,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,6 +1363,13 @@ func (x *RemoveRequest) GetHave() *Stamp {
 		return x.Have
 	}
 	return nil
+}
+
+func (x *RemoveRequest) GetPlanVersion() uint64 {
+	if x != nil {
+		return x.PlanVersion
+	}
+	return 0
 }
 
 type RemoveResponse struct {
@@ -2085,11 +2094,13 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	" \x01(\tR\btwinAddr\x1a;\n" +
 	"\rDisputesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\b\x10\t\"\x80\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\b\x10\t\"\xa3\x01\n" +
 	"\rRemoveRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
-	"\x04have\x18\x03 \x01(\v2\x18.twinsurge.cluster.StampR\x04have\"@\n" +
+	"\x04have\x18\x03 \x01(\v2\x18.twinsurge.cluster.StampR\x04have\x12!\n" +
+	"\fplan_version\x18\n" +
+	" \x01(\x04R\vplanVersion\"@\n" +
 	"\x0eRemoveResponse\x12.\n" +
 	"\x05delta\x18\x01 \x01(\v2\x18.twinsurge.cluster.DeltaR\x05delta\"M\n" +
 	"\x05Stamp\x12\x18\n" +

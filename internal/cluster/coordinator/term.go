@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/cluster/registry"
+	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -32,7 +34,9 @@ type term struct {
 	atTwin  atomic.Pointer[pb.Stamp] // the plan of this region that the other holds
 
 	publishing sync.Mutex // held from reading the current plan to shelving the next
-	store      *registry.Term
+	// membersSince is a version of the plan after which no node has joined. It is zero until the term has published one.
+	membersSince uint64
+	store        *registry.Term
 
 	mu        sync.Mutex
 	settledAt uint64
@@ -165,12 +169,17 @@ func mostlyDown(p *plan.Plan) bool {
 	return 2*down > len(p.Members)
 }
 
-func (t *term) remove(ctx context.Context, name string) error {
+var errJoinedSince = refusal.New(refusal.Unavailable, "plan_version: a node may have joined since then, so nothing was removed; read status again")
+
+func (t *term) remove(ctx context.Context, name string, seen uint64) error {
 	t.publishing.Lock()
 	defer t.publishing.Unlock()
 	current := t.c.local.latest().plan
 	if current == nil {
 		return errNoPlan
+	}
+	if seen != 0 && seen < cmp.Or(t.membersSince, current.Version) {
+		return errJoinedSince
 	}
 	next, err := t.census.remove(current, name)
 	if err != nil {
@@ -185,6 +194,14 @@ func (t *term) publish(ctx context.Context, p *plan.Plan) error {
 	}
 	if err := p.Check(t.c.cfg.Cluster.Shards, t.c.cfg.Cluster.Ranges); err != nil {
 		return err
+	}
+	last := t.c.local.latest()
+	joins := func(m plan.Member) bool {
+		_, known := last.member(m.Name)
+		return !known
+	}
+	if t.membersSince == 0 || slices.ContainsFunc(p.Members, joins) {
+		t.membersSince = p.Version
 	}
 	e := newEdition(p)
 	if err := t.save(ctx, e); err != nil {

@@ -56,6 +56,7 @@ func (a *assessment) findProblems() {
 		a.checkLeapInDoubt()
 		a.checkAgreement()
 		a.checkWitness()
+		a.checkZoneMoves()
 		a.checkRanges()
 		a.checkNodes()
 		a.checkAilments()

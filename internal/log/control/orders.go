@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -64,6 +65,8 @@ func (o *Ownership) Objection(order *shardpb.Order, s Standing) string {
 		return NeedsAfter
 	case takesOver && o.heedsWitness(order):
 		return o.witnessObjection(s)
+	case finished(order, o.leases) && o.leases.Keeps(event.Cell(order.GetHandOver())):
+		return Overtaken
 	}
 	return ""
 }
@@ -89,9 +92,17 @@ func (o *Ownership) Done(order *Order) bool {
 func (o *Ownership) settled(order *shardpb.Order) bool {
 	if z, ok := order.What.(*shardpb.Order_HandOver); ok {
 		table := o.Applied.Ownership()
-		return !table.Keeps(event.Cell(z.HandOver)) && table.ZonesDigest() == o.twin.zones
+		return !table.Keeps(event.Cell(z.HandOver)) && table.ZonesDigest() == o.twin.zones && (order.MovedMs == 0 || finished(order, table))
 	}
 	return true
+}
+
+// Overtaken is why a log refuses to wait for a move that is over.
+const Overtaken = "a later move, home or takeover has brought the zone back"
+
+// finished reports whether an order is for a recorded move that a table has finished.
+func finished(order *shardpb.Order, table *lease.Table) bool {
+	return order.MovedMs != 0 && table.Finished(event.Millis(order.MovedMs))
 }
 
 func (o *Ownership) twinCanPrice(s Standing) bool {

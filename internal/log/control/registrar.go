@@ -125,7 +125,7 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 		if request.GetDeclare() != nil {
 			if w.reply = r.outcome(w, at); w.reply == nil {
 				// A proposal can't be withdrawn, so it is made only once the twin has answered since the request came.
-				if s.Linked && s.Acked >= w.came && (request.GetDeclare().GetSettings() != nil || r.numbers.inBothRegions() != nil) {
+				if s.Linked && s.Acked >= w.came && (!needsNumber(request) || r.numbers.inBothRegions() != nil) {
 					proposals = append(proposals, request)
 				}
 				return false
@@ -156,16 +156,21 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 	return answerable
 }
 
+func needsNumber(request *registerpb.Request) bool {
+	return request.GetDeclare().GetSignal() != nil || request.GetDeclare().GetProduct() != nil
+}
+
 // outcome returns the reply to a declaration, or nil while it waits for the twin.
 func (r *Registrar) outcome(w *Request, at register.Stamp) *registerpb.Reply {
 	if reply := catalog.Outcome(r.draft, w.order.GetRegister().GetDeclare(), r.Cluster); reply != nil || at.Commit-w.came < timing.Backlog {
 		return reply
 	}
 	r.timedOut[w.order.Id] = w.came
-	if expires := w.order.GetRegister().GetDeclare().GetSettings().GetExpiresMs(); expires != 0 && expires <= int64(w.came) {
+	d := w.order.GetRegister().GetDeclare()
+	if expires := cmp.Or(d.GetSettings().GetExpiresMs(), d.GetMove().GetExpiresMs()); expires != 0 && expires <= int64(w.came) {
 		return &registerpb.Reply{Reason: string(catalog.ErrExpired.Reason), Message: catalog.ErrExpired.Message}
 	}
-	if !r.numbers.complete && w.order.GetRegister().GetDeclare().GetSettings() == nil {
+	if !r.numbers.complete && needsNumber(w.order.GetRegister()) {
 		if nodes := r.awaitedNodes(); len(nodes) > 0 {
 			return &registerpb.Reply{Reason: string(refusal.Unavailable), Message: fmt.Sprintf(
 				"both regions have given up disks, and %s may remember a declaration that was lost: start or remove that node, and send this again", nodes[0])}

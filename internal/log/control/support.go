@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
@@ -115,6 +116,7 @@ func (o *Ownership) Describe(status *apiv1.ShardStatus, s Standing) {
 	table := o.Applied.Ownership()
 	status.Witness = o.support.State(table, o.Uptime())
 	status.BorrowedZones = table.Borrowed()
+	status.KeepsTwinZones = !table.Borrowed() && table.Owner(zone.AllOf(o.Region.Twin())) == o.Region
 	status.Unsupported = o.support.Left(table, o.Uptime()) == 0 && !s.Dormant
 	if o.config.HasWitness && s.Dormant { // the witness is not asked
 		status.Witness = apiv1.WitnessWaiting

@@ -163,6 +163,7 @@ func (o *Ownership) Resume(e *shardpb.Entry, order *shardpb.Order, s Standing) {
 func (o *Ownership) TakeOver(e *shardpb.Entry, order *shardpb.Order, s Standing) {
 	change := o.change()
 	change.TakeOver = true
+	o.leases.CallOffMoves(change)
 	change.After = max(change.After, order.GetAfterTerm())
 	if o.afterOutage(s) && !o.repeats(order) {
 		change.After = max(change.After, uint32(zone.TermAt(event.Millis(e.Closed))))
@@ -187,9 +188,9 @@ func (o *Ownership) TwinHasPassed(top zone.Term) bool {
 func (o *Ownership) unapplied() *leasepb.Zones { return cmp.Or(o.learned, o.gathered.GetLearned()) }
 
 // HandOver gives a zone to the twin. Unless the logs are level, the order stays unsettled, and is given again.
-func (o *Ownership) HandOver(zone uint64, s Standing) {
-	if o.level(s) {
-		o.change().HandOver = append(o.change().HandOver, zone)
+func (o *Ownership) HandOver(order *shardpb.Order, s Standing) {
+	if o.level(s) && !finished(order, o.leases) {
+		o.change().HandOver = append(o.change().HandOver, order.GetHandOver())
 	}
 }
 

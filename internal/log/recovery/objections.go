@@ -52,14 +52,14 @@ func (s *Stage) Resume(in Inputs, latestDisks bool) { s.life.Resume(s.facts(in),
 // Objection returns why the state of the twin doesn't allow an order, or "".
 func (s *Stage) Objection(order *shardpb.Order, linked bool) string {
 	silent := s.Uptime()-s.peer.heardAt > 3*timing.LinkSilence
+	_, handsOver := order.What.(*shardpb.Order_HandOver)
+	if (handsOver || order.GetRegister().GetDeclare().GetMove() != nil) && !linked && silent && s.peer.heardAt > 0 {
+		return "the other region can't be reached, so nobody would price the zone; try again once the link is back"
+	}
 	switch order.What.(type) {
 	case *shardpb.Order_Register:
 		if s.peer.mismatch == Disowned {
 			return "the other region knows a later life of this one; ask there, and see 'twinsurge status'"
-		}
-	case *shardpb.Order_HandOver:
-		if !linked && silent && s.peer.heardAt > 0 {
-			return "the other region can't be reached, so nobody would price the zone; try again once the link is back"
 		}
 	case *shardpb.Order_RebuildTwin:
 		theirs := s.peer.pairing

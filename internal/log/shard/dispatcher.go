@@ -39,6 +39,7 @@ var finalRefusals = map[string]refusal.Reason{
 	recovery.ErrRefused.Error():  refusal.Invalid,
 	recovery.ErrMinority.Error(): refusal.Invalid,
 	guard.Expired:                refusal.TooOld,
+	control.Overtaken:            refusal.Conflict,
 	guard.MovedOn:                refusal.Conflict,
 }
 
@@ -51,8 +52,8 @@ type Dispatcher struct {
 
 type dispatch struct {
 	*Command
-	began          time.Duration
-	answered, done []bool // by shard
+	began                 time.Duration
+	answered, ready, done []bool // by shard
 	// optional marks the logs that are being added, and may have no leader yet. Each is waited for only once it has answered.
 	optional []bool
 }
@@ -81,7 +82,7 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 			optional[s] = adding && msg.Order.GetRegister() == nil && !msg.Order.GetAbandon().GetLostEntries()
 			done[s] = adding || msg.Order.GetRegister() != nil && event.Shard(s) != register.Shard
 		}
-		h.pending[msg.Order.Id] = &dispatch{Command: msg, began: h.env.Uptime(), answered: slices.Clone(done), done: done, optional: optional}
+		h.pending[msg.Order.Id] = &dispatch{Command: msg, began: h.env.Uptime(), answered: slices.Clone(done), ready: slices.Clone(done), done: done, optional: optional}
 		h.repeat(msg.Order.Id)
 	case *shardpb.Outcome:
 		e := h.pending[msg.Id]
@@ -90,6 +91,7 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 		}
 		e.Term = max(e.Term, msg.Term)
 		e.answered[from.Shard] = true
+		e.ready[from.Shard] = msg.Ready
 		e.done[from.Shard] = e.done[from.Shard] && !e.optional[from.Shard] || msg.Done
 		e.optional[from.Shard] = false
 		if msg.Refused != "" {
@@ -116,8 +118,9 @@ func (h *Dispatcher) repeat(id uint64) {
 			continue
 		}
 		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, LatestDisks: e.Order.LatestDisks, WitnessStopped: e.Order.WitnessStopped,
-			Guard: e.Order.Guard, Planned: h.view.Local.LogNodes(event.Shard(s))}
+			MovedMs: e.Order.MovedMs, Guard: e.Order.Guard, Planned: h.view.Local.LogNodes(event.Shard(s))}
 		order.Tentative = slices.Contains(e.answered, false)
+		order.Unready = slices.Contains(e.ready, false)
 		order.AgeMs = age.Milliseconds()
 		for _, node := range order.Planned {
 			h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), order)

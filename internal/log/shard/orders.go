@@ -29,7 +29,10 @@ func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 		}
 	case int(l.env.Self().Shard) >= l.view.Local.OpenShards() && l.tip.Pairing().GetPhase() == shardpb.Phase_PHASE_PAIRING:
 		return // the log has nothing to act on yet, and the Dispatcher doesn't wait for it
+	case msg.MovedMs != 0 && l.added():
+		outcome.Done = true // it has no prices
 	case known != nil:
+		outcome.Ready = true
 		outcome.Done = l.ownership.Done(known)
 		outcome.Term = uint32(l.ledger.Ownership().TopZoneTerm())
 	case stale == guard.MovedOn && msg.GetResumePricing() && l.Admitted() && l.unmuted:
@@ -47,7 +50,10 @@ func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 	default:
 		outcome.Refused = l.objection(msg)
 		if outcome.Refused == "" && l.ripe(msg) && l.prepareResume(msg) {
-			l.orders.Add(msg, l.env.Uptime())
+			outcome.Ready = !l.awaitsClocks(msg)
+			if !msg.GetTakeOver() || !msg.Unready { // or a takeover that fails would have taken some of the cells
+				l.orders.Add(msg, l.env.Uptime())
+			}
 		}
 	}
 	l.env.Send(from, outcome)
@@ -80,9 +86,6 @@ func (l *leader) lifeObjection(order *shardpb.Order) string {
 
 // ripe reports whether the time has come to take on an order that meets no objection.
 func (l *leader) ripe(order *shardpb.Order) bool {
-	if order.GetTakeOver() && order.Tentative && order.AgeMs < timing.Silence.Milliseconds()/2 {
-		return false // another log may yet refuse it, but one that is down holds no other up
-	}
 	return l.ownership.Ripe(order, l.standing()) &&
 		(!l.recovery.Dormant() || order.GetAbandon() != nil || l.recovery.OpensNow(order, l.recoveryInputs()))
 }
@@ -117,7 +120,11 @@ func (l *leader) due(o *control.Order) bool {
 	if o.GetTakeOver() && l.heldFarBack() {
 		from = max(from, l.twinClock.lastFreeAt+agreementLasts)
 	}
-	return !byClock || !l.timeHeldBack() && !l.leapUnconfirmed() && l.env.Uptime()-from >= zone.TermEvery+timing.Skew
+	return !byClock || !l.awaitsClocks(o.Order) && l.env.Uptime()-from >= zone.TermEvery+timing.Skew
+}
+
+func (l *leader) awaitsClocks(order *shardpb.Order) bool {
+	return l.ownership.GoesByClock(order, l.standing()) && (l.timeHeldBack() || l.leapUnconfirmed())
 }
 
 // carryOutOrders puts the orders that are due in an entry.
@@ -132,9 +139,9 @@ func (l *leader) carryOutOrders(e *shardpb.Entry) {
 			continue
 		}
 		o.Propose(e)
-		switch what := o.What.(type) {
+		switch o.What.(type) {
 		case *shardpb.Order_HandOver:
-			l.ownership.HandOver(what.HandOver, l.standing())
+			l.ownership.HandOver(o.Order, l.standing())
 		case *shardpb.Order_TakeOver:
 			l.ownership.TakeOver(e, o.Order, l.standing())
 			l.recovery.Resume(l.recoveryInputs(), false)

@@ -10,7 +10,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/settings/catalog"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 func (s *Shard) publishStatus() {
@@ -65,6 +67,7 @@ func (s *Shard) publishStatus() {
 	status.PolicyConflict = l.Register().Conflict()
 	status.CapsInForce = uint32(l.Register().InForce(l.Closed()))
 	describeFindings(l, status)
+	status.UnfinishedMove = s.unfinishedMove()
 	s.describeTime(status)
 	status.Life = fmt.Sprintf("%016x", l.Recovery().GetLife())
 	status.LeapInDoubtMs = l.Leap().GetByMs()
@@ -79,6 +82,19 @@ func (s *Shard) publishStatus() {
 	if s.leader != nil {
 		s.leader.describe(status)
 	}
+}
+
+func (s *Shard) unfinishedMove() string {
+	for _, m := range s.Cluster.Current().Moves {
+		switch {
+		case s.added() || s.ledger.Ownership().Finished(m.At) || s.env.Now()-m.At < millis(timing.Stuck):
+		case m.Zone <= zone.AllOf(event.West):
+			return fmt.Sprintf("the zones of %s to %s", event.Region(m.Zone), m.To)
+		default:
+			return fmt.Sprintf("zone %s to %s", m.Zone, m.To)
+		}
+	}
+	return ""
 }
 
 // wantedShards also goes by the twin's plan, since a region that is to be rebuilt has yet to hear the settings.

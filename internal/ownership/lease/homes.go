@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 // A zone's terms always go by its founding home, since stored epochs do. A new home says only which
@@ -29,11 +30,12 @@ func (t *Table) Arrived() []int64 { return t.rehomed.GetArrivedMs() }
 // The tables must be level, and twinArrived must be the twin's Arrived as of its zones.
 //
 // A zone is handed over from when its home changes until the taker says that it has arrived. Only the taker can
-// tell, since it may be about to give the zone away for an earlier home. An operator's later move therefore stays.
+// tell, since it may be about to give the zone away for an earlier home. An operator's move goes the same way.
+// It begins once all earlier homes and moves have arrived, and no later one begins before it has, so the last order wins in every log.
 // A zone is also handed over when a takeover or a move has swept it along with its founding home, so that it has no term of its own.
 func (t *Table) Rehome(c *leasepb.Change, twinArrived []int64) {
 	current := t.cluster.Current()
-	if len(t.leaving) > 0 || t.rehomed == nil && current.ChangedAt == 0 {
+	if len(t.leaving)+len(c.HandOver) > 0 || t.rehomed == nil && current.ChangedAt == 0 {
 		return
 	}
 	latest := &leasepb.Rehomed{Zones: t.rehomed.GetZones(), ChangedMs: t.rehomed.GetChangedMs(), ArrivedMs: make([]int64, 2)}
@@ -56,15 +58,24 @@ func (t *Table) Rehome(c *leasepb.Change, twinArrived []int64) {
 		}
 	}
 	if int64(current.ChangedAt) == latest.ChangedMs && slices.Min(latest.ArrivedMs) < latest.ChangedMs {
+		through, move := nextTurn(current, event.Millis(slices.Min(latest.ArrivedMs)))
 		awaited := false
+		if move != nil && int64(move.At) > latest.ArrivedMs[move.To] {
+			// The taker first ends whatever else would have it give the zone away.
+			swept := slices.Contains(due, move.Zone) && taker(move.Zone) != t.region
+			awaited = move.To == t.region && (t.lacks(move.Zone) || swept || t.borrowed || len(t.moves) > 0)
+			if move.To != t.region && t.Keeps(move.Zone) {
+				c.HandOver = append(c.HandOver, uint64(move.Zone))
+			}
+		}
 		for z, at := range current.HomesAt {
-			if int64(at) > latest.ArrivedMs[taker(z)] {
+			if int64(at) > latest.ArrivedMs[taker(z)] && at <= through {
 				due = append(due, z)
 				awaited = awaited || taker(z) == t.region && t.Owner(z) != t.region
 			}
 		}
 		if !awaited {
-			latest.ArrivedMs[t.region] = max(latest.ArrivedMs[t.region], latest.ChangedMs)
+			latest.ArrivedMs[t.region] = max(latest.ArrivedMs[t.region], int64(through))
 		}
 	}
 	slices.Sort(due)
@@ -76,6 +87,39 @@ func (t *Table) Rehome(c *leasepb.Change, twinArrived []int64) {
 	if latest.ChangedMs != t.rehomed.GetChangedMs() || !slices.Equal(latest.ArrivedMs, t.Arrived()) {
 		c.Rehomed = latest
 	}
+}
+
+// nextTurn returns the time up to which orders are carried out next, when those up to done have been: one move, or the homes before any.
+func nextTurn(current *settings.Cluster, done event.Millis) (through event.Millis, _ *settings.Move) {
+	i := slices.IndexFunc(current.Moves, func(m settings.Move) bool { return m.At > done })
+	if i < 0 {
+		return current.ChangedAt, nil
+	}
+	move := &current.Moves[i]
+	for _, at := range current.HomesAt {
+		if done < at && at < move.At {
+			return move.At - 1, nil
+		}
+	}
+	return move.At, move
+}
+
+// Finished reports whether both regions have carried out every move and home up to a time.
+func (t *Table) Finished(at event.Millis) bool {
+	return len(t.Arrived()) > 0 && slices.Min(t.Arrived()) >= int64(at)
+}
+
+// CallOffMoves has a takeover prevail over the moves that it finds unfinished.
+func (t *Table) CallOffMoves(c *leasepb.Change) {
+	if moves := t.cluster.Current().Moves; len(moves) > 0 && !t.Finished(moves[len(moves)-1].At) {
+		at := int64(moves[len(moves)-1].At)
+		c.Rehomed = &leasepb.Rehomed{Zones: t.rehomed.GetZones(), ChangedMs: t.rehomed.GetChangedMs(), ArrivedMs: []int64{at, at}}
+	}
+}
+
+// lacks is Keeps for the twin.
+func (t *Table) lacks(z event.Cell) bool {
+	return slices.ContainsFunc(t.named(z), func(z event.Cell) bool { return t.Owner(z) != t.region })
 }
 
 // applyHomes records new homes. Each takes the place of any earlier handover of its zone.

@@ -26,6 +26,9 @@ func Settings(r *register.Register, founding *settings.Cluster) *settings.Cluste
 	for zone, at := range catalog.HomesMs {
 		changes.HomesAt[event.Cell(zone)] = event.Millis(at)
 	}
+	for _, m := range catalog.Moves {
+		changes.Moves = append(changes.Moves, settings.Move{Zone: event.Cell(m.Zone), To: event.Region(m.To), At: event.Millis(m.CommitMs)})
+	}
 	for _, p := range catalog.Products {
 		changes.Products = append(changes.Products, p.Name)
 		changes.ProductsAt = append(changes.ProductsAt, event.Millis(p.CommitMs))
@@ -68,7 +71,7 @@ func Outcome(r *register.Register, d *pb.Declaration, founding *settings.Cluster
 }
 
 // Propose puts some requests' declarations to the twin, all in one Catalog, unless an earlier one is under way.
-// inUse has the numbers of both regions. It may be nil if the requests change only settings.
+// inUse has the numbers of both regions. It may be nil if the requests declare no signal or product.
 func Propose(r *register.Register, requests []*pb.Request, inUse *pb.Numbers, founding *settings.Cluster, at register.Stamp) *register.Register {
 	if len(requests) == 0 || !r.MayPropose() {
 		return r
@@ -77,6 +80,10 @@ func Propose(r *register.Register, requests []*pb.Request, inUse *pb.Numbers, fo
 	changed := Lacks(next, inUse, founding)
 	redeclare(next, inUse, founding)
 	for _, request := range requests {
+		// A move has a version to itself, so that times put all moves and homes in one order.
+		if n := len(next.Moves); n > 0 && next.Moves[n-1].CommitMs == next.CommitMs || changed && request.GetDeclare().GetMove() != nil {
+			break
+		}
 		before := next.SetBy
 		next.SetBy = request.By
 		// One that is refused for the sake of another here learns of that from Outcome, once the other is agreed.
@@ -123,6 +130,8 @@ func declare(c *pb.Catalog, d *pb.Declaration, founding *settings.Cluster) (made
 		return declareSignal(c, what.Signal)
 	case *pb.Declaration_Product:
 		return declareProduct(c, what.Product.GetName(), founding)
+	case *pb.Declaration_Move:
+		return declareMove(c, what.Move, founding)
 	}
 	return declareSettings(c, d.GetSettings(), founding)
 }

@@ -2478,8 +2478,12 @@ type Order struct {
 	Guard *guardpb.Guard `protobuf:"bytes,14,opt,name=guard,proto3" json:"guard,omitempty"`
 	// With take_over or resume_pricing: the operator's word that no witness runs.
 	WitnessStopped bool `protobuf:"varint,15,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With hand_over: when the catalog recorded the move. The logs would finish it unasked, so the order only hastens and awaits it.
+	MovedMs int64 `protobuf:"varint,16,opt,name=moved_ms,json=movedMs,proto3" json:"moved_ms,omitempty"`
+	// Some log has yet to say that it is ready. Until then, none takes over.
+	Unready       bool `protobuf:"varint,17,opt,name=unready,proto3" json:"unready,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
@@ -2665,6 +2669,20 @@ func (x *Order) GetWitnessStopped() bool {
 	return false
 }
 
+func (x *Order) GetMovedMs() int64 {
+	if x != nil {
+		return x.MovedMs
+	}
+	return 0
+}
+
+func (x *Order) GetUnready() bool {
+	if x != nil {
+		return x.Unready
+	}
+	return false
+}
+
 type isOrder_What interface {
 	isOrder_What()
 }
@@ -2791,7 +2809,9 @@ type Outcome struct {
 	Done    bool                   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	Refused string                 `protobuf:"bytes,3,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The highest zone term in the log, or range term for an abandonment, once it has taken the order on.
-	Term          uint32            `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint32 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// The log would carry the order out now, or has begun to.
+	Ready         bool              `protobuf:"varint,5,opt,name=ready,proto3" json:"ready,omitempty"`
 	Reply         *registerpb.Reply `protobuf:"bytes,20,opt,name=reply,proto3" json:"reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2853,6 +2873,13 @@ func (x *Outcome) GetTerm() uint32 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Outcome) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
 }
 
 func (x *Outcome) GetReply() *registerpb.Reply {
@@ -3273,7 +3300,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12/\n" +
 	"\x06makers\x18> \x01(\v2\x17.twinsurge.shard.MakersR\x06makers\x126\n" +
-	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\xa1\x05\n" +
+	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\xd6\x05\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -3296,17 +3323,20 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\ttentative\x18\f \x01(\bR\ttentative\x12\x15\n" +
 	"\x06age_ms\x18\r \x01(\x03R\x05ageMs\x12,\n" +
 	"\x05guard\x18\x0e \x01(\v2\x16.twinsurge.guard.GuardR\x05guard\x12'\n" +
-	"\x0fwitness_stopped\x18\x0f \x01(\bR\x0ewitnessStoppedB\x06\n" +
+	"\x0fwitness_stopped\x18\x0f \x01(\bR\x0ewitnessStopped\x12\x19\n" +
+	"\bmoved_ms\x18\x10 \x01(\x03R\amovedMs\x12\x18\n" +
+	"\aunready\x18\x11 \x01(\bR\aunreadyB\x06\n" +
 	"\x04whatB\r\n" +
 	"\v_after_term\"F\n" +
 	"\vAbandonment\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
-	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"\x8c\x01\n" +
+	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"\xa2\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\tR\arefused\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\rR\x04term\x12/\n" +
+	"\x04term\x18\x04 \x01(\rR\x04term\x12\x14\n" +
+	"\x05ready\x18\x05 \x01(\bR\x05ready\x12/\n" +
 	"\x05reply\x18\x14 \x01(\v2\x19.twinsurge.register.ReplyR\x05reply\"\"\n" +
 	"\n" +
 	"CountQuery\x12\x14\n" +

@@ -175,7 +175,9 @@ type Catalog struct {
 	// Unless it is set, this version is the last change. From cluster version 5, as are the rest.
 	LastChange *v1.Settings `protobuf:"bytes,11,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	// By setting, or by zone for a home: the version of the last change to it.
-	ChangedIn     map[string]uint64 `protobuf:"bytes,12,rep,name=changed_in,json=changedIn,proto3" json:"changed_in,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ChangedIn map[string]uint64 `protobuf:"bytes,12,rep,name=changed_in,json=changedIn,proto3" json:"changed_in,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The latest, the oldest first.
+	Moves         []*Move `protobuf:"bytes,13,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,101 @@ func (x *Catalog) GetChangedIn() map[string]uint64 {
 	return nil
 }
 
+func (x *Catalog) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// Move is an operator's order that a region price a zone.
+type Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Or a zone.AllOf.
+	Zone      uint64 `protobuf:"fixed64,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	To        uint32 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Of the version that records it, and no other change.
+	CommitMs int64 `protobuf:"varint,4,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	// Only in a Declaration, as in twinsurge.v1.MoveZoneRequest.
+	GivenMs       int64 `protobuf:"varint,5,opt,name=given_ms,json=givenMs,proto3" json:"given_ms,omitempty"`
+	ExpiresMs     int64 `protobuf:"varint,6,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_twinsurge_register_register_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_register_register_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Move) GetZone() uint64 {
+	if x != nil {
+		return x.Zone
+	}
+	return 0
+}
+
+func (x *Move) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Move) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *Move) GetCommitMs() int64 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
+}
+
+func (x *Move) GetGivenMs() int64 {
+	if x != nil {
+		return x.GivenMs
+	}
+	return 0
+}
+
+func (x *Move) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
 // Numbers are those of the signals and products that nodes know of, or have events of. Each list is in order from number 1.
 // An entry has no name if only its events are known.
 type Numbers struct {
@@ -306,7 +403,7 @@ type Numbers struct {
 
 func (x *Numbers) Reset() {
 	*x = Numbers{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[3]
+	mi := &file_twinsurge_register_register_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +415,7 @@ func (x *Numbers) String() string {
 func (*Numbers) ProtoMessage() {}
 
 func (x *Numbers) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[3]
+	mi := &file_twinsurge_register_register_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +428,7 @@ func (x *Numbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbers.ProtoReflect.Descriptor instead.
 func (*Numbers) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Numbers) GetSignals() []*v1.PutSignalRequest {
@@ -357,7 +454,7 @@ type NumbersQuery struct {
 
 func (x *NumbersQuery) Reset() {
 	*x = NumbersQuery{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[4]
+	mi := &file_twinsurge_register_register_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +466,7 @@ func (x *NumbersQuery) String() string {
 func (*NumbersQuery) ProtoMessage() {}
 
 func (x *NumbersQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[4]
+	mi := &file_twinsurge_register_register_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +479,7 @@ func (x *NumbersQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NumbersQuery.ProtoReflect.Descriptor instead.
 func (*NumbersQuery) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{5}
 }
 
 // Declaration is a change of the Catalog.
@@ -393,6 +490,7 @@ type Declaration struct {
 	//	*Declaration_Signal
 	//	*Declaration_Product
 	//	*Declaration_Settings
+	//	*Declaration_Move
 	What          isDeclaration_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -400,7 +498,7 @@ type Declaration struct {
 
 func (x *Declaration) Reset() {
 	*x = Declaration{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[5]
+	mi := &file_twinsurge_register_register_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +510,7 @@ func (x *Declaration) String() string {
 func (*Declaration) ProtoMessage() {}
 
 func (x *Declaration) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[5]
+	mi := &file_twinsurge_register_register_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +523,7 @@ func (x *Declaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declaration.ProtoReflect.Descriptor instead.
 func (*Declaration) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Declaration) GetWhat() isDeclaration_What {
@@ -462,6 +560,15 @@ func (x *Declaration) GetSettings() *v1.UpdateSettingsRequest {
 	return nil
 }
 
+func (x *Declaration) GetMove() *Move {
+	if x != nil {
+		if x, ok := x.What.(*Declaration_Move); ok {
+			return x.Move
+		}
+	}
+	return nil
+}
+
 type isDeclaration_What interface {
 	isDeclaration_What()
 }
@@ -478,11 +585,17 @@ type Declaration_Settings struct {
 	Settings *v1.UpdateSettingsRequest `protobuf:"bytes,3,opt,name=settings,proto3,oneof"`
 }
 
+type Declaration_Move struct {
+	Move *Move `protobuf:"bytes,4,opt,name=move,proto3,oneof"`
+}
+
 func (*Declaration_Signal) isDeclaration_What() {}
 
 func (*Declaration_Product) isDeclaration_What() {}
 
 func (*Declaration_Settings) isDeclaration_What() {}
+
+func (*Declaration_Move) isDeclaration_What() {}
 
 // Horizon forgets the caps that were set before a time, but for those listed.
 type Horizon struct {
@@ -500,7 +613,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[6]
+	mi := &file_twinsurge_register_register_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +625,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[6]
+	mi := &file_twinsurge_register_register_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +638,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Horizon) GetBefore() int64 {
@@ -575,7 +688,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[7]
+	mi := &file_twinsurge_register_register_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +700,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[7]
+	mi := &file_twinsurge_register_register_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +713,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Request) GetCall() isRequest_Call {
@@ -718,7 +831,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[8]
+	mi := &file_twinsurge_register_register_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +843,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[8]
+	mi := &file_twinsurge_register_register_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +856,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reply) GetReason() string {
@@ -799,7 +912,7 @@ type Have struct {
 
 func (x *Have) Reset() {
 	*x = Have{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[9]
+	mi := &file_twinsurge_register_register_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +924,7 @@ func (x *Have) String() string {
 func (*Have) ProtoMessage() {}
 
 func (x *Have) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[9]
+	mi := &file_twinsurge_register_register_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +937,7 @@ func (x *Have) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Have.ProtoReflect.Descriptor instead.
 func (*Have) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Have) GetDigest() uint64 {
@@ -858,7 +971,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[10]
+	mi := &file_twinsurge_register_register_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +983,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[10]
+	mi := &file_twinsurge_register_register_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +996,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Update) GetDigest() uint64 {
@@ -950,7 +1063,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[11]
+	mi := &file_twinsurge_register_register_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1075,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[11]
+	mi := &file_twinsurge_register_register_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1088,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Archived) GetHead() isArchived_Head {
@@ -1051,7 +1164,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[12]
+	mi := &file_twinsurge_register_register_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1176,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[12]
+	mi := &file_twinsurge_register_register_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1189,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ArchiveChange) GetDropped() *Names {
@@ -1104,7 +1217,7 @@ type Names struct {
 
 func (x *Names) Reset() {
 	*x = Names{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[13]
+	mi := &file_twinsurge_register_register_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1229,7 @@ func (x *Names) String() string {
 func (*Names) ProtoMessage() {}
 
 func (x *Names) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[13]
+	mi := &file_twinsurge_register_register_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1242,7 @@ func (x *Names) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Names.ProtoReflect.Descriptor instead.
 func (*Names) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Names) GetPolicies() []uint64 {
@@ -1158,7 +1271,7 @@ type ArchiveQuery struct {
 
 func (x *ArchiveQuery) Reset() {
 	*x = ArchiveQuery{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[14]
+	mi := &file_twinsurge_register_register_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1283,7 @@ func (x *ArchiveQuery) String() string {
 func (*ArchiveQuery) ProtoMessage() {}
 
 func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[14]
+	mi := &file_twinsurge_register_register_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1296,7 @@ func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
 func (*ArchiveQuery) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchiveQuery) GetCaps() bool {
@@ -1211,7 +1324,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[15]
+	mi := &file_twinsurge_register_register_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1336,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[15]
+	mi := &file_twinsurge_register_register_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1349,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchivePage) GetRecords() []*Archived {
@@ -1263,7 +1376,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[16]
+	mi := &file_twinsurge_register_register_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1388,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[16]
+	mi := &file_twinsurge_register_register_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1401,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Census) GetId() uint64 {
@@ -1312,7 +1425,7 @@ type CensusReturn struct {
 
 func (x *CensusReturn) Reset() {
 	*x = CensusReturn{}
-	mi := &file_twinsurge_register_register_proto_msgTypes[17]
+	mi := &file_twinsurge_register_register_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1437,7 @@ func (x *CensusReturn) String() string {
 func (*CensusReturn) ProtoMessage() {}
 
 func (x *CensusReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_register_register_proto_msgTypes[17]
+	mi := &file_twinsurge_register_register_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1450,7 @@ func (x *CensusReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusReturn.ProtoReflect.Descriptor instead.
 func (*CensusReturn) Descriptor() ([]byte, []int) {
-	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_register_register_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CensusReturn) GetId() uint64 {
@@ -1381,7 +1494,7 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\tAgreement\x123\n" +
 	"\x06agreed\x18\x01 \x01(\v2\x1b.twinsurge.register.CatalogR\x06agreed\x127\n" +
 	"\bproposed\x18\x02 \x01(\v2\x1b.twinsurge.register.CatalogR\bproposed\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\x04R\asettled\"\xe6\x05\n" +
+	"\asettled\x18\x03 \x01(\x04R\asettled\"\x96\x06\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tcommit_ms\x18\x02 \x01(\x03R\bcommitMs\x12\x15\n" +
@@ -1398,7 +1511,8 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\vlast_change\x18\v \x01(\v2\x16.twinsurge.v1.SettingsR\n" +
 	"lastChange\x12I\n" +
 	"\n" +
-	"changed_in\x18\f \x03(\v2*.twinsurge.register.Catalog.ChangedInEntryR\tchangedIn\x1a;\n" +
+	"changed_in\x18\f \x03(\v2*.twinsurge.register.Catalog.ChangedInEntryR\tchangedIn\x12.\n" +
+	"\x05moves\x18\r \x03(\v2\x18.twinsurge.register.MoveR\x05moves\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
@@ -1407,15 +1521,25 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a<\n" +
 	"\x0eChangedInEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"_\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x01\n" +
+	"\x04Move\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\x06R\x04zone\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x1b\n" +
+	"\tcommit_ms\x18\x04 \x01(\x03R\bcommitMs\x12\x19\n" +
+	"\bgiven_ms\x18\x05 \x01(\x03R\agivenMs\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"_\n" +
 	"\aNumbers\x128\n" +
 	"\asignals\x18\x01 \x03(\v2\x1e.twinsurge.v1.PutSignalRequestR\asignals\x12\x1a\n" +
 	"\bproducts\x18\x02 \x03(\tR\bproducts\"\x0e\n" +
-	"\fNumbersQuery\"\xcf\x01\n" +
+	"\fNumbersQuery\"\xff\x01\n" +
 	"\vDeclaration\x128\n" +
 	"\x06signal\x18\x01 \x01(\v2\x1e.twinsurge.v1.PutSignalRequestH\x00R\x06signal\x12;\n" +
 	"\aproduct\x18\x02 \x01(\v2\x1f.twinsurge.v1.AddProductRequestH\x00R\aproduct\x12A\n" +
-	"\bsettings\x18\x03 \x01(\v2#.twinsurge.v1.UpdateSettingsRequestH\x00R\bsettingsB\x06\n" +
+	"\bsettings\x18\x03 \x01(\v2#.twinsurge.v1.UpdateSettingsRequestH\x00R\bsettings\x12.\n" +
+	"\x04move\x18\x04 \x01(\v2\x18.twinsurge.register.MoveH\x00R\x04moveB\x06\n" +
 	"\x04what\"\xd9\x01\n" +
 	"\aHorizon\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x129\n" +
@@ -1500,85 +1624,88 @@ func file_twinsurge_register_register_proto_rawDescGZIP() []byte {
 	return file_twinsurge_register_register_proto_rawDescData
 }
 
-var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_twinsurge_register_register_proto_goTypes = []any{
 	(*Records)(nil),                  // 0: twinsurge.register.Records
 	(*Agreement)(nil),                // 1: twinsurge.register.Agreement
 	(*Catalog)(nil),                  // 2: twinsurge.register.Catalog
-	(*Numbers)(nil),                  // 3: twinsurge.register.Numbers
-	(*NumbersQuery)(nil),             // 4: twinsurge.register.NumbersQuery
-	(*Declaration)(nil),              // 5: twinsurge.register.Declaration
-	(*Horizon)(nil),                  // 6: twinsurge.register.Horizon
-	(*Request)(nil),                  // 7: twinsurge.register.Request
-	(*Reply)(nil),                    // 8: twinsurge.register.Reply
-	(*Have)(nil),                     // 9: twinsurge.register.Have
-	(*Update)(nil),                   // 10: twinsurge.register.Update
-	(*Archived)(nil),                 // 11: twinsurge.register.Archived
-	(*ArchiveChange)(nil),            // 12: twinsurge.register.ArchiveChange
-	(*Names)(nil),                    // 13: twinsurge.register.Names
-	(*ArchiveQuery)(nil),             // 14: twinsurge.register.ArchiveQuery
-	(*ArchivePage)(nil),              // 15: twinsurge.register.ArchivePage
-	(*Census)(nil),                   // 16: twinsurge.register.Census
-	(*CensusReturn)(nil),             // 17: twinsurge.register.CensusReturn
-	nil,                              // 18: twinsurge.register.Catalog.SettingsEntry
-	nil,                              // 19: twinsurge.register.Catalog.HomesMsEntry
-	nil,                              // 20: twinsurge.register.Catalog.ChangedInEntry
-	nil,                              // 21: twinsurge.register.Horizon.KeptEntry
-	nil,                              // 22: twinsurge.register.CensusReturn.WatermarksEntry
-	(*v1.Cap)(nil),                   // 23: twinsurge.v1.Cap
-	(*v1.Policy)(nil),                // 24: twinsurge.v1.Policy
-	(*v1.Signal)(nil),                // 25: twinsurge.v1.Signal
-	(*v1.Product)(nil),               // 26: twinsurge.v1.Product
-	(*v1.Settings)(nil),              // 27: twinsurge.v1.Settings
-	(*v1.PutSignalRequest)(nil),      // 28: twinsurge.v1.PutSignalRequest
-	(*v1.AddProductRequest)(nil),     // 29: twinsurge.v1.AddProductRequest
-	(*v1.UpdateSettingsRequest)(nil), // 30: twinsurge.v1.UpdateSettingsRequest
-	(*v1.SetCapRequest)(nil),         // 31: twinsurge.v1.SetCapRequest
-	(*v1.LiftCapRequest)(nil),        // 32: twinsurge.v1.LiftCapRequest
-	(*v1.PutPolicyRequest)(nil),      // 33: twinsurge.v1.PutPolicyRequest
+	(*Move)(nil),                     // 3: twinsurge.register.Move
+	(*Numbers)(nil),                  // 4: twinsurge.register.Numbers
+	(*NumbersQuery)(nil),             // 5: twinsurge.register.NumbersQuery
+	(*Declaration)(nil),              // 6: twinsurge.register.Declaration
+	(*Horizon)(nil),                  // 7: twinsurge.register.Horizon
+	(*Request)(nil),                  // 8: twinsurge.register.Request
+	(*Reply)(nil),                    // 9: twinsurge.register.Reply
+	(*Have)(nil),                     // 10: twinsurge.register.Have
+	(*Update)(nil),                   // 11: twinsurge.register.Update
+	(*Archived)(nil),                 // 12: twinsurge.register.Archived
+	(*ArchiveChange)(nil),            // 13: twinsurge.register.ArchiveChange
+	(*Names)(nil),                    // 14: twinsurge.register.Names
+	(*ArchiveQuery)(nil),             // 15: twinsurge.register.ArchiveQuery
+	(*ArchivePage)(nil),              // 16: twinsurge.register.ArchivePage
+	(*Census)(nil),                   // 17: twinsurge.register.Census
+	(*CensusReturn)(nil),             // 18: twinsurge.register.CensusReturn
+	nil,                              // 19: twinsurge.register.Catalog.SettingsEntry
+	nil,                              // 20: twinsurge.register.Catalog.HomesMsEntry
+	nil,                              // 21: twinsurge.register.Catalog.ChangedInEntry
+	nil,                              // 22: twinsurge.register.Horizon.KeptEntry
+	nil,                              // 23: twinsurge.register.CensusReturn.WatermarksEntry
+	(*v1.Cap)(nil),                   // 24: twinsurge.v1.Cap
+	(*v1.Policy)(nil),                // 25: twinsurge.v1.Policy
+	(*v1.Signal)(nil),                // 26: twinsurge.v1.Signal
+	(*v1.Product)(nil),               // 27: twinsurge.v1.Product
+	(*v1.Settings)(nil),              // 28: twinsurge.v1.Settings
+	(*v1.PutSignalRequest)(nil),      // 29: twinsurge.v1.PutSignalRequest
+	(*v1.AddProductRequest)(nil),     // 30: twinsurge.v1.AddProductRequest
+	(*v1.UpdateSettingsRequest)(nil), // 31: twinsurge.v1.UpdateSettingsRequest
+	(*v1.SetCapRequest)(nil),         // 32: twinsurge.v1.SetCapRequest
+	(*v1.LiftCapRequest)(nil),        // 33: twinsurge.v1.LiftCapRequest
+	(*v1.PutPolicyRequest)(nil),      // 34: twinsurge.v1.PutPolicyRequest
 }
 var file_twinsurge_register_register_proto_depIdxs = []int32{
-	23, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
-	24, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
-	6,  // 2: twinsurge.register.Records.horizon:type_name -> twinsurge.register.Horizon
+	24, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
+	25, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
+	7,  // 2: twinsurge.register.Records.horizon:type_name -> twinsurge.register.Horizon
 	1,  // 3: twinsurge.register.Records.agreement:type_name -> twinsurge.register.Agreement
 	2,  // 4: twinsurge.register.Agreement.agreed:type_name -> twinsurge.register.Catalog
 	2,  // 5: twinsurge.register.Agreement.proposed:type_name -> twinsurge.register.Catalog
-	25, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
-	26, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
-	18, // 8: twinsurge.register.Catalog.settings:type_name -> twinsurge.register.Catalog.SettingsEntry
-	19, // 9: twinsurge.register.Catalog.homes_ms:type_name -> twinsurge.register.Catalog.HomesMsEntry
-	27, // 10: twinsurge.register.Catalog.last_change:type_name -> twinsurge.v1.Settings
-	20, // 11: twinsurge.register.Catalog.changed_in:type_name -> twinsurge.register.Catalog.ChangedInEntry
-	28, // 12: twinsurge.register.Numbers.signals:type_name -> twinsurge.v1.PutSignalRequest
-	28, // 13: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
-	29, // 14: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
-	30, // 15: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
-	21, // 16: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
-	31, // 17: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
-	32, // 18: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
-	33, // 19: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
-	14, // 20: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
-	5,  // 21: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
-	9,  // 22: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
-	23, // 23: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
-	24, // 24: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
-	10, // 25: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
-	15, // 26: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
-	0,  // 27: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
-	24, // 28: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
-	23, // 29: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
-	13, // 30: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
-	11, // 31: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
-	11, // 32: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
-	22, // 33: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
-	13, // 34: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
-	13, // 35: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	26, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
+	27, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
+	19, // 8: twinsurge.register.Catalog.settings:type_name -> twinsurge.register.Catalog.SettingsEntry
+	20, // 9: twinsurge.register.Catalog.homes_ms:type_name -> twinsurge.register.Catalog.HomesMsEntry
+	28, // 10: twinsurge.register.Catalog.last_change:type_name -> twinsurge.v1.Settings
+	21, // 11: twinsurge.register.Catalog.changed_in:type_name -> twinsurge.register.Catalog.ChangedInEntry
+	3,  // 12: twinsurge.register.Catalog.moves:type_name -> twinsurge.register.Move
+	29, // 13: twinsurge.register.Numbers.signals:type_name -> twinsurge.v1.PutSignalRequest
+	29, // 14: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
+	30, // 15: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
+	31, // 16: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
+	3,  // 17: twinsurge.register.Declaration.move:type_name -> twinsurge.register.Move
+	22, // 18: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
+	32, // 19: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
+	33, // 20: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
+	34, // 21: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
+	15, // 22: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
+	6,  // 23: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
+	10, // 24: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
+	24, // 25: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
+	25, // 26: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
+	11, // 27: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
+	16, // 28: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
+	0,  // 29: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
+	25, // 30: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
+	24, // 31: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
+	14, // 32: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
+	12, // 33: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
+	12, // 34: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
+	23, // 35: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
+	14, // 36: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
+	14, // 37: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_register_register_proto_init() }
@@ -1586,19 +1713,20 @@ func file_twinsurge_register_register_proto_init() {
 	if File_twinsurge_register_register_proto != nil {
 		return
 	}
-	file_twinsurge_register_register_proto_msgTypes[5].OneofWrappers = []any{
+	file_twinsurge_register_register_proto_msgTypes[6].OneofWrappers = []any{
 		(*Declaration_Signal)(nil),
 		(*Declaration_Product)(nil),
 		(*Declaration_Settings)(nil),
+		(*Declaration_Move)(nil),
 	}
-	file_twinsurge_register_register_proto_msgTypes[7].OneofWrappers = []any{
+	file_twinsurge_register_register_proto_msgTypes[8].OneofWrappers = []any{
 		(*Request_SetCap)(nil),
 		(*Request_LiftCap)(nil),
 		(*Request_PutPolicy)(nil),
 		(*Request_SearchArchive)(nil),
 		(*Request_Declare)(nil),
 	}
-	file_twinsurge_register_register_proto_msgTypes[11].OneofWrappers = []any{
+	file_twinsurge_register_register_proto_msgTypes[12].OneofWrappers = []any{
 		(*Archived_Policy)(nil),
 		(*Archived_Cap)(nil),
 	}
@@ -1608,7 +1736,7 @@ func file_twinsurge_register_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_register_register_proto_rawDesc), len(file_twinsurge_register_register_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
