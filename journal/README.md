@@ -105,6 +105,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [tidying](tidying.md) | Which timings are derived from the promises and which are not, and the words that were replaced |
 | [free-drivers](free-drivers.md) | How a count that can fall is exact in any order, and what it costs |
 | [signals](signals.md) | How a signal reuses the windows, and what its events cost |
+| [moving-zones](moving-zones.md) | Why a zone's move is recorded in the catalog |
 | [guards](guards.md) | How an order is tied to the state that it was given against, and why none goes past the witness |
 | [declaring](declaring.md) | How the regions agree on signals, products and settings while they run |
 | [products](products.md) | Where a product rides, so that only the edge knows of it |

@@ -31,6 +31,11 @@ A rebuild is the exception: its loop decides anew from each status whether one i
 
 A repeat that comes after the state has moved on, or after 30 s, gets a refusal and not the first answer. That is the price of storing nothing.
 
+## Orders that no such log carries out
+
+Settings and moves are checked by log 0 as it proposes them, against a version or a time of its own. `node remove` names the plan's version, and the planner refuses it if a node has joined since: comparing for equality would starve it in a rescale. It doesn't expire.
+`init` expires by the clock of the node that takes it, since there is no log yet. A signal, a product and a policy don't expire.
+
 ## The witness
 
 A resume or takeover made the region exempt, which only its own log knew. Now it does so only on the word that the witness is stopped.
@@ -40,5 +45,5 @@ A resume or takeover made the region exempt, which only its own log knew. Now it
 
 ## Cost
 
-Plain callers of five calls must read status first. Each try of a command reads status too. A takeover waits up to 0.5 s for every log's answer, so that one log's refusal leaves the others unchanged.
+Plain callers of five calls must read status first. Each try of a command reads status too. A takeover [waits until every log is ready](bugs/OP-201-a-refused-takeover-takes-half.md).
 A region with a witness that is resumed out of its reach gives no price.

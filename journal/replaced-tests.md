@@ -257,3 +257,11 @@ The parsers were fuzzed for under a minute. The prices' watermarks, price-only c
 | The listing in reserve_test.go | It waits for each answer, which no longer comes at once. It asserts the same |
 | `TestALogThatIsDamagedEverywhereWaitsAndSaysSo` | Its bit was in a state record, which no longer costs any entry, so the logs rightly went on. It now damages the same entry in every replica, and asserts the same. `TestDamageBetweenEntriesEverywhereLosesNothing` has the other case |
 | `storeShort` in test/kafka_edges_test.go | It stands in for an earlier release, which kept no digest of each event. That is no longer the default, so it says so |
+## For guards on orders
+
+| test | change |
+|---|---|
+| `TestRegionsThatDieInTurnTakeOverInOrder`, and `witness_both_die` and `upgrade` in test/promises | They stop the witness and say so. The first also wants a refusal without that word |
+| The simulator's and chaos's takeovers, and `TestATakeoverClearsOneThatTheWitnessAllowed` | They give that word, and so do just what they did |
+| Plain calls of orders, and of a shorter history | They give a guard, or `if_version`. test/promises/signals.py takes a `conflict` for that |
+| `TestADeclarationIsAnsweredOnlyOnceBothRegionsHaveIt` | A setting that changes nothing now waits for both regions to have its ID |

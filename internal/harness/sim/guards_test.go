@@ -5,6 +5,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -165,5 +166,23 @@ func TestAnAbandonIsForOneWaitOnly(t *testing.T) {
 		east.expectRefusal(east.guarded(order), refusal.Conflict)
 		r.pass(10 * time.Second)
 		r.fail(waits())
+	})
+}
+
+// The log that has no leader may refuse the takeover once it has one.
+func TestNoLogTakesOverUntilAllAreReady(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(6, 6)(s); s.cluster.Shards = 2 }, func(r *run, east, west *region) {
+		r.pass(30 * time.Second)
+		defer losePowerEverywhere(west, 0)()
+		for _, name := range east.plan.Shards[1].Nodes {
+			if !slices.Contains(east.plan.Shards[0].Nodes[:2], name) {
+				defer east.find(name).hold()()
+				east.find(name).Kill()
+			}
+		}
+		r.pass(5 * time.Second)
+		if err := east.tryOrder(takeOverOrder); err == nil || east.status().Shards[0].KeepsTwinZones {
+			r.fail(fmt.Errorf("the takeover ended with %v, and log 0 has obeyed it", err))
+		}
 	})
 }

@@ -87,11 +87,26 @@ func Salvaged(r *register.Register, tail *pb.Records, founding *settings.Cluster
 		return taken
 	} else if !extends(theirs, r.Catalog()) || mayBeReplaced(theirs, r) {
 		taken = &pb.Records{Caps: tail.Caps, Policies: tail.Policies, Horizon: tail.Horizon}
+	} else if theirs.CommitMs > r.Catalog().GetCommitMs() && theirs.CommitMs != r.Proposal().GetCommitMs() {
+		agreement := &pb.Agreement{Agreed: withNamesOf(theirs, r.Catalog()), Settled: tail.Agreement.Settled}
+		taken = &pb.Records{Caps: tail.Caps, Policies: tail.Policies, Horizon: tail.Horizon, Agreement: agreement}
 	}
 	if merged := r.Apply(&pb.Records{Agreement: taken.Agreement}); !extends(merged.Catalog(), theirs) {
 		return r.WithoutInvalidPolicies(taken, Settings(merged, founding).ForPolicy())
 	}
 	return taken
+}
+
+// withNamesOf returns the successor of a tail's Catalog. It has the tail's signals and products, which the tail's events need.
+// Settings and moves stay as they are in ours, which may be nil: a restore has taken the tail's back.
+func withNamesOf(theirs, ours *pb.Catalog) *pb.Catalog {
+	next := new(pb.Catalog)
+	proto.Merge(next, ours)
+	next.Version, next.SetBy, next.SetIn, next.LastChange = theirs.Version, theirs.SetBy, theirs.SetIn, LastChange(theirs)
+	next.LastChange.Version = max(next.LastChange.Version, LastChange(ours).Version)
+	next.CommitMs = theirs.CommitMs + 1 // so that the nodes which have heard theirs follow it
+	next.Signals, next.Products = theirs.Signals, theirs.Products
+	return next
 }
 
 // mayBeReplaced reports whether a tail's Catalog could lose to a proposal: one that the twin may have agreed to, or one on its way here.

@@ -60,3 +60,30 @@ func TestALateCopyOfAChangeOfSettingsDoesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAReturningTailBringsBackNoSettingOrMove(t *testing.T) {
+	p, founding := new(pair), new(settings.Default())
+	p.declare(setting(1, "price-history", "2h"))
+	backup := p.east
+	p.declare(setting(2, "price-history", "3h"))
+	p.declare(moveTo(event.West, 3, 0))
+	p.declare(productNamed("moto"))
+	got := Settings(backup.Merge(Salvaged(backup, p.east.Records(), founding)), founding)
+	if got.PriceHistory.Hours() != 2 || got.Moves != nil || len(got.Products) != 1 || got.ChangedAt <= p.now {
+		t.Errorf("the settings are %v as of %d, with the moves %v", got.Values(), got.ChangedAt, got.Moves)
+	}
+}
+
+func moveTo(to event.Region, id uint64, given event.Millis) *pb.Declaration {
+	return &pb.Declaration{What: &pb.Declaration_Move{Move: &pb.Move{Zone: 0x832a10fffffffff, To: uint32(to), RequestId: id, GivenMs: int64(given)}}}
+}
+
+func TestALateCopyOfAMoveUndoesNoLaterOne(t *testing.T) {
+	p := new(pair)
+	p.declare(moveTo(event.West, 1, 1))
+	p.declare(moveTo(event.East, 2, p.now))
+	repeat, unseen := p.declare(moveTo(event.West, 1, 1)), p.declare(moveTo(event.West, 3, 1))
+	if c := p.east.Catalog(); repeat != "" || unseen != "conflict" || len(c.Moves) != 2 || LastChange(c).Version != 0 {
+		t.Errorf("the copies got %q and %q, and left %v", repeat, unseen, c)
+	}
+}
