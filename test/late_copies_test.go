@@ -98,14 +98,18 @@ func TestALateCopyOfAnyCallDoesNoHarm(t *testing.T) {
 					TopTerm      any `json:"top_term"`
 					PricingMuted any `json:"pricing_muted"`
 				}
-				Caps, Rules, Settings, Totals any
+				Caps, Rules, Settings any
 			}
-			for _, path := range []string{"caps", "policy", "settings", "cells/" + pricedCells[0], "status"} {
+			var cell struct{ Totals any }
+			if err := get(url+"/v1/cells/"+pricedCells[0], &cell); err != nil {
+				return err
+			}
+			for _, path := range []string{"caps", "policy", "settings", "status"} {
 				if err := get(url+"/v1/"+path, &s); err != nil {
 					return err
 				}
 			}
-			text = fmt.Sprint(s)
+			text = fmt.Sprint(s, cell)
 			return unless(strings.Count(text, "{leader ") == len(s.Shards) && !strings.Contains(text, "trip_completed:0"), "it is starting: %s", text)
 		})
 		return text

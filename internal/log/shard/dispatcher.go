@@ -120,7 +120,7 @@ func (h *Dispatcher) repeat(id uint64) {
 		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, LatestDisks: e.Order.LatestDisks, WitnessStopped: e.Order.WitnessStopped,
 			MovedMs: e.Order.MovedMs, Guard: e.Order.Guard, Planned: h.view.Local.LogNodes(event.Shard(s))}
 		order.Tentative = slices.Contains(e.answered, false)
-		order.Unready = slices.Contains(e.ready, false)
+		order.Unready = slices.Contains(e.ready[:s], false) || slices.Contains(e.ready[s+1:], false)
 		order.AgeMs = age.Milliseconds()
 		for _, node := range order.Planned {
 			h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), order)

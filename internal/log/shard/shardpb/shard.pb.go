@@ -2480,7 +2480,7 @@ type Order struct {
 	WitnessStopped bool `protobuf:"varint,15,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
 	// With hand_over: when the catalog recorded the move. The logs would finish it unasked, so the order only hastens and awaits it.
 	MovedMs int64 `protobuf:"varint,16,opt,name=moved_ms,json=movedMs,proto3" json:"moved_ms,omitempty"`
-	// Some log has yet to say that it is ready. Until then, none takes over.
+	// Some other log has yet to say that it is ready. Until then, this one takes nothing over.
 	Unready       bool `protobuf:"varint,17,opt,name=unready,proto3" json:"unready,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
