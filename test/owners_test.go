@@ -78,8 +78,12 @@ func TestZoneMoveSurvivesCutsAndCrashes(t *testing.T) {
 	move(west, func() {}) // again, which changes nothing
 
 	// The old owner lets go, but the new one can't hear of it, and then the old one's whole region crashes.
-	must(t, c.CutFrom(west))
 	move(east, func() {
+		eventually(t, "east has recorded the move", func() error { // an expired order for the opposite then conflicts with it
+			err := post(c.any(east)+"/v1/zones:move", map[string]any{"zone": zone, "given_ms": 1, "expires_ms": 1}, new(any))
+			return unless(refusalIn(err).Reason == "conflict", "it answers %v", err)
+		})
+		must(t, c.CutFrom(west))
 		eventually(t, "west has stopped pricing", func() error {
 			_, err := h.read(c.any(west), pricedCells[0])
 			return unless(err != nil, "it still answers")

@@ -56,7 +56,8 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 	consent := consentFlag(cmd)
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, _ []string) error {
 		survivor, dead := by.region(), by.region().Twin()
-		seen, _ := cluster[survivor].Status(ctx) // or else the first try reads it
+		taker := cluster[survivor]
+		seen, _ := taker.Status(ctx) // or else the first try reads it
 		risk := fmt.Sprintf(takeoverRisk, survivor, dead)
 		if status, err := cluster[dead].Status(ctx); err == nil {
 			risk += fmt.Sprintf("\nWARNING: %s is NOT dead. Its node %s answered just now.\n", dead, status.Node)
@@ -67,7 +68,7 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 		if !cmd.Flags().Changed("after") {
 			after = nil
 		}
-		term, err := cluster[survivor].TakeOver(ctx, &apiv1.TakeOverRequest{AfterTerm: after, WitnessStopped: *witnessStopped, Guard: seen.GetGuard()}, progressTo(cmd))
+		term, err := taker.TakeOver(ctx, &apiv1.TakeOverRequest{AfterTerm: after, WitnessStopped: *witnessStopped, Guard: seen.GetGuard()}, progressTo(cmd))
 		return confirmed(cmd, err, "%s prices every zone. When %s is back: twinsurge zone move %[2]s --to %[2]s\n"+
 			"If %[2]s must take over before the regions have met, give it --after %[3]d", survivor, dead, term)
 	})
@@ -115,7 +116,8 @@ func newResumeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		seen, _ := cluster[region].Status(ctx) // or else the first try reads it
+		nodes := cluster[region]
+		seen, _ := nodes.Status(ctx) // or else the first try reads it
 		risk := resumeRisk
 		if *latestDisks {
 			risk += latestDisksRisk
@@ -124,8 +126,8 @@ func newResumeCommand() *cobra.Command {
 			return err
 		}
 		what := &apiv1.ResumePricingRequest{LatestDisks: *latestDisks, WitnessStopped: *witnessStopped, Guard: seen.GetGuard()}
-		err = cluster[region].ResumePricing(ctx, what, progressTo(cmd))
-		if err == nil && !*witnessStopped && !cluster[region].AwaitSupport(ctx) {
+		err = nodes.ResumePricing(ctx, what, progressTo(cmd))
+		if err == nil && !*witnessStopped && !nodes.AwaitSupport(ctx) {
 			return confirmed(cmd, nil, "%s takes events, but gives no price until the witness or %s supports it. "+
 				"If neither can, stop the witness, and run this again with --witness-stopped.", region, region.Twin())
 		}

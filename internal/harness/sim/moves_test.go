@@ -18,6 +18,7 @@ func TestAHandoverOutlastsANewLife(t *testing.T) {
 		"a move": func(giver *region) {
 			giver.order(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(crowded.Zone())}}, func(error) {})
 		},
+		"a recorded move": func(giver *region) { giver.recordMove(crowded.Zone(), true) },
 		"a new home": func(giver *region) {
 			giver.run.prices.Move()
 			giver.run.declare(giver.leader(), &registerpb.Declaration{What: &registerpb.Declaration_Settings{Settings: &apiv1.UpdateSettingsRequest{
