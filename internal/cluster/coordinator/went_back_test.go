@@ -18,7 +18,7 @@ func (r *testRegion) replaceAndGoBack(beforeStopping func()) (founders []*testNo
 	newcomer := r.prepare(founders[0].addr)
 	start(newcomer)
 	r.awaitWhole(r.nodes...)
-	if err := newcomer.Remove(r.t.Context(), founders[2].name); err != nil {
+	if err := newcomer.Remove(r.t.Context(), founders[2].name, 0); err != nil {
 		r.t.Fatal(err)
 	}
 	r.awaitWhole(founders[0], founders[1], newcomer)

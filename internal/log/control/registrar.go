@@ -80,7 +80,7 @@ func (r *Registrar) Merge(theirs *registerpb.Records) { r.merge(theirs, theirs) 
 func (r *Registrar) merge(taken, all *registerpb.Records) {
 	r.redraft(r.draft.Merge(taken), all)
 	if len(taken.GetPolicies()) > 0 {
-		r.redraft(r.archivist.WithoutLateCopies(r.draft), nil)
+		r.redraft(r.archivist.AfterMerge(r.draft, taken.Policies), nil)
 	}
 }
 

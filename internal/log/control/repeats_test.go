@@ -77,3 +77,18 @@ func TestAResendOfWhatWasArchivedGetsTheFirstAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestAPolicyThatLosesToLargeOnesIsReportedUntilTheNext(t *testing.T) {
+	east, west := NewRegistrar(ledgertest.Open(t, event.East).View), NewRegistrar(ledgertest.Open(t, event.West).View)
+	west.put(1000, 1, 1)
+	east.crowdOut(2000)
+	east.Merge(west.draft.Records())
+	west.Merge(east.draft.Records())
+	if east.draft.Conflict() == "" || east.Digest() != west.Digest() {
+		t.Errorf("the conflicts are %q and %q", east.draft.Conflict(), west.draft.Conflict())
+	}
+	east.put(3000, 2, 1)
+	if east.draft.Conflict() != "" {
+		t.Errorf("it is still reported: %s", east.draft.Conflict())
+	}
+}

@@ -158,6 +158,10 @@ func joinHorizons(a, b *pb.Horizon) *pb.Horizon {
 	}
 	joined := &pb.Horizon{Before: max(a.Before, b.Before), Kept: map[string]int64{}, FirstPolicy: max(a.FirstPolicy, b.FirstPolicy)}
 	joined.LateCopies = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.LateCopies, b.LateCopies))))
+	later := slices.MaxFunc([]*pb.Horizon{a, b}, func(a, b *pb.Horizon) int {
+		return cmp.Or(cmp.Compare(a.OverruledBy, b.OverruledBy), cmp.Compare(a.Overruled.GetVersion(), b.Overruled.GetVersion()))
+	})
+	joined.Overruled, joined.OverruledBy = later.Overruled, later.OverruledBy
 	maps.Copy(joined.Kept, a.Kept)
 	for id, commit := range b.Kept {
 		joined.Kept[id] = max(commit, joined.Kept[id])
@@ -183,6 +187,9 @@ func (r *Register) sum() (digest uint64) {
 		add("horizon", r.horizon.Before, 0)
 		if r.horizon.FirstPolicy != 0 {
 			add("first policy", int64(r.horizon.FirstPolicy), 0)
+		}
+		if lost := r.horizon.Overruled; lost != nil {
+			add("overruled", int64(lost.Version), int64(r.horizon.OverruledBy))
 		}
 		for _, version := range r.horizon.LateCopies {
 			add("late copy", int64(version), 0)
@@ -305,6 +312,9 @@ func (r *Register) Overruled() (lost []*apiv1.Policy) {
 		for _, version := range p.Replaces {
 			replaced[version] = true
 		}
+	}
+	if h := r.orEmpty().horizon; h.GetOverruled() != nil && h.OverruledBy == r.Policy().Version && !replaced[h.Overruled.Version] {
+		lost = append(lost, h.Overruled)
 	}
 	return lost
 }

@@ -39,9 +39,11 @@ func (a *Archivist) Repeat(r *Register, request *pb.Request) *pb.Reply {
 	return reply
 }
 
-// WithoutLateCopies takes out of force a policy that is the second copy of a request, if the first has been replaced.
+// AfterMerge settles what takes the Archive to tell, once a Register has merged the twin's policies.
+//
+// It notes a policy that was overruled and crowded out at once. And it takes out of force a policy that is the second copy of a request, if the first has been replaced.
 // Each region gives its copy a version of its own, so the second would otherwise undo the replacement.
-func (a *Archivist) WithoutLateCopies(r *Register) *Register {
+func (a *Archivist) AfterMerge(r *Register, theirs []*apiv1.Policy) *Register {
 	known := slices.Clone(r.Policies())
 	for _, record := range a.kept() {
 		if p := record.GetPolicy(); p != nil {
@@ -52,6 +54,17 @@ func (a *Archivist) WithoutLateCopies(r *Register) *Register {
 		// A follower, which never sees the copy, must not keep an old policy that it has crowded out here.
 		oldest := r.policies[len(r.policies)-1].Version
 		r = r.Apply(&pb.Records{Horizon: &pb.Horizon{LateCopies: []uint64{r.Policy().Version}, FirstPolicy: oldest}})
+	}
+	for _, p := range theirs {
+		// In a backlog, its successor may be yet to come. A later policy of its own region shows that there is one.
+		settles := func(other *apiv1.Policy) bool {
+			return slices.Contains(other.Replaces, p.Version) || other.RequestId == p.RequestId && other.Version != p.Version ||
+				other.SetIn == p.SetIn && other.Version > p.Version
+		}
+		if r.PolicyAt(p.Version) == nil && a.archive.byName[name{number: p.Version}] == nil && !slices.ContainsFunc(known, settles) {
+			lost := &apiv1.Policy{Version: p.Version, SetBy: p.SetBy, SetIn: p.SetIn, RequestId: p.RequestId}
+			r = r.Apply(&pb.Records{Horizon: &pb.Horizon{Overruled: lost, OverruledBy: r.Policy().Version}})
+		}
 	}
 	return r
 }

@@ -606,7 +606,10 @@ type Horizon struct {
 	// It also forgets the policies with a lower version than this. From cluster version 3.
 	FirstPolicy uint64 `protobuf:"varint,10,opt,name=first_policy,json=firstPolicy,proto3" json:"first_policy,omitempty"`
 	// And these, in order, each a second copy of a request whose first had been replaced. From cluster version 5.
-	LateCopies    []uint64 `protobuf:"varint,11,rep,packed,name=late_copies,json=lateCopies,proto3" json:"late_copies,omitempty"`
+	LateCopies []uint64 `protobuf:"varint,11,rep,packed,name=late_copies,json=lateCopies,proto3" json:"late_copies,omitempty"`
+	// The latest policy that was overruled and has left the register, without its rules, and the version then in force. From cluster version 5.
+	Overruled     *v1.Policy `protobuf:"bytes,12,opt,name=overruled,proto3" json:"overruled,omitempty"`
+	OverruledBy   uint64     `protobuf:"varint,13,opt,name=overruled_by,json=overruledBy,proto3" json:"overruled_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,6 +670,20 @@ func (x *Horizon) GetLateCopies() []uint64 {
 		return x.LateCopies
 	}
 	return nil
+}
+
+func (x *Horizon) GetOverruled() *v1.Policy {
+	if x != nil {
+		return x.Overruled
+	}
+	return nil
+}
+
+func (x *Horizon) GetOverruledBy() uint64 {
+	if x != nil {
+		return x.OverruledBy
+	}
+	return 0
 }
 
 // Request is a call of the API, on its way to the log. With no call it only reads.
@@ -1540,14 +1557,16 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\aproduct\x18\x02 \x01(\v2\x1f.twinsurge.v1.AddProductRequestH\x00R\aproduct\x12A\n" +
 	"\bsettings\x18\x03 \x01(\v2#.twinsurge.v1.UpdateSettingsRequestH\x00R\bsettings\x12.\n" +
 	"\x04move\x18\x04 \x01(\v2\x18.twinsurge.register.MoveH\x00R\x04moveB\x06\n" +
-	"\x04what\"\xd9\x01\n" +
+	"\x04what\"\xb0\x02\n" +
 	"\aHorizon\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x129\n" +
 	"\x04kept\x18\x02 \x03(\v2%.twinsurge.register.Horizon.KeptEntryR\x04kept\x12!\n" +
 	"\ffirst_policy\x18\n" +
 	" \x01(\x04R\vfirstPolicy\x12\x1f\n" +
 	"\vlate_copies\x18\v \x03(\x04R\n" +
-	"lateCopies\x1a7\n" +
+	"lateCopies\x122\n" +
+	"\toverruled\x18\f \x01(\v2\x14.twinsurge.v1.PolicyR\toverruled\x12!\n" +
+	"\foverruled_by\x18\r \x01(\x04R\voverruledBy\x1a7\n" +
 	"\tKeptEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8b\x03\n" +
@@ -1682,30 +1701,31 @@ var file_twinsurge_register_register_proto_depIdxs = []int32{
 	31, // 16: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
 	3,  // 17: twinsurge.register.Declaration.move:type_name -> twinsurge.register.Move
 	22, // 18: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
-	32, // 19: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
-	33, // 20: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
-	34, // 21: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
-	15, // 22: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
-	6,  // 23: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
-	10, // 24: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
-	24, // 25: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
-	25, // 26: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
-	11, // 27: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
-	16, // 28: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
-	0,  // 29: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
-	25, // 30: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
-	24, // 31: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
-	14, // 32: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
-	12, // 33: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
-	12, // 34: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
-	23, // 35: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
-	14, // 36: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
-	14, // 37: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	25, // 19: twinsurge.register.Horizon.overruled:type_name -> twinsurge.v1.Policy
+	32, // 20: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
+	33, // 21: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
+	34, // 22: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
+	15, // 23: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
+	6,  // 24: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
+	10, // 25: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
+	24, // 26: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
+	25, // 27: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
+	11, // 28: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
+	16, // 29: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
+	0,  // 30: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
+	25, // 31: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
+	24, // 32: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
+	14, // 33: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
+	12, // 34: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
+	12, // 35: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
+	23, // 36: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
+	14, // 37: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
+	14, // 38: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_register_register_proto_init() }
