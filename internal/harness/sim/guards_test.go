@@ -28,9 +28,11 @@ func (g *region) guarded(order *shardpb.Order) *shardpb.Order {
 
 // tryOrder gives an order once.
 func (g *region) tryOrder(order *shardpb.Order) error {
-	outcome := errors.New("no answer")
-	g.order(order, func(err error) { outcome = err })
-	g.run.pass(2 * orderTimeout)
+	var outcome error
+	answered := false
+	for ; !answered; g.run.pass(2 * orderTimeout) { // the node that is picked may be dead
+		g.order(order, func(err error) { outcome, answered = err, true })
+	}
 	return outcome
 }
 
