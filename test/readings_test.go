@@ -61,6 +61,7 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 				r.readBy(5, source)
 				source.stop()
 			}
+			fails(t, `--distinct-from "version-4"`, mirror.sourceArgs("--mapping", fileWith(t, "m.yaml", plain), "--source-prefix", r.topic+"/")...)
 			for _, r := range []*rides{r, other} {
 				write(r, 3, 9)
 				source := r.source()

@@ -209,8 +209,10 @@ func (s *session) checkSchemes(ctx context.Context) (replaced []stored.Claim, cu
 	}
 	own := s.ownScheme()
 	var rivals, flags []string
+	known := []scheme{s.scheme}
 	for _, text := range registered {
 		other := decodeNamedScheme(text)
+		known = append(known, other.scheme)
 		label := other.name
 		if other.name == own.name {
 			label = other.String()
@@ -226,6 +228,14 @@ func (s *session) checkSchemes(ctx context.Context) (replaced []stored.Claim, cu
 		case !slices.Contains(s.DistinctFrom, label):
 			rivals = append(rivals, other.describe())
 			flags = append(flags, fmt.Sprintf("--distinct-from %q", label))
+		}
+	}
+	if s.standing == unread && !slices.Contains(s.DistinctFrom, unregistered) {
+		if found, err := s.anyUnregistered(ctx, known); err != nil {
+			return nil, false, err
+		} else if found {
+			rivals = append(rivals, "another identity, in version 4")
+			flags = append(flags, fmt.Sprintf("--distinct-from %q", unregistered))
 		}
 	}
 	if len(rivals) > 0 {
