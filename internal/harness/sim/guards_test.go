@@ -12,8 +12,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/log/guard"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -185,6 +187,25 @@ func TestNoLogTakesOverUntilAllAreReady(t *testing.T) {
 		r.pass(5 * time.Second)
 		if err := east.tryOrder(takeOverOrder); err == nil || east.status().Shards[0].KeepsTwinZones {
 			r.fail(fmt.Errorf("the takeover ended with %v, and log 0 has obeyed it", err))
+		}
+	})
+}
+
+// Log 1 answers the order for some seconds before it finds that a voter will never record it.
+func TestNoLogTakesOverWhileAnotherAwaitsAVoter(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(6, 6)(s); s.cluster.Shards = 2 }, func(r *run, east, west *region) {
+		r.pass(30 * time.Second)
+		defer losePowerEverywhere(west, 0)()
+		losePowerEverywhere(east, 0)()
+		r.pass(20 * time.Second)
+		voter := east.find(east.plan.Shards[1].Nodes[2])
+		defer voter.hold()()
+		voter.Kill()
+		var outcome error
+		n := east.leaderOf(0)
+		n.Post(n.addr(actor.Orders, 0), &shard.Command{Order: east.guarded(takeOverOrder), Timeout: 4 * orderTimeout, Done: func(err error) { outcome = err }})
+		if r.pass(5 * orderTimeout); outcome == nil || east.status().Shards[0].KeepsTwinZones {
+			r.fail(fmt.Errorf("the takeover ended with %v, and log 0 has obeyed it", outcome))
 		}
 	})
 }
