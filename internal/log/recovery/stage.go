@@ -149,6 +149,9 @@ func (s *Stage) Seal(e *shardpb.Entry) {
 		panic("recovery: an entry shares its pairing with the tip")
 	}
 	s.recordGrowth(e)
+	if rule := brokenRule(s.Tip.Pairing(), e); rule != "" {
+		panic("recovery: " + rule)
+	}
 	if state := s.life.State(); state != s.Tip.Recovery() {
 		e.Recovery = state
 	}
