@@ -21,7 +21,7 @@ const (
 type fetcher struct {
 	table  *Table
 	peers  []actor.Addr
-	helped actor.Addr // the last of this region that did, which is asked first
+	helped map[actor.Addr]bool // when they were last asked; those of a region are asked before its others
 
 	wanted   *block
 	digests  []byte       // of that, so far
@@ -41,6 +41,7 @@ func (k *Keeper) fetch() {
 		return
 	}
 	if k.asking {
+		delete(k.helped, k.toAsk[0])
 		k.toAsk, k.silent, k.asking = k.toAsk[1:], true, false
 	}
 	if len(k.toAsk) == 0 || !slices.Contains(k.lacking, k.wanted) {
@@ -48,7 +49,7 @@ func (k *Keeper) fetch() {
 	}
 	k.asking, k.askAgain = true, now+timing.Report
 	if k.toAsk[0].Region != k.env.Self().Region {
-		k.askAgain = now + timing.Stuck
+		k.askAgain = now + timing.Stuck + timing.Crossing(k.wanted.annex.size)
 	}
 	k.env.Send(k.toAsk[0], &dedupepb.Query{Id: k.wanted.annex.name.short(), Block: k.wanted.data})
 }
@@ -61,9 +62,16 @@ func (k *Keeper) pick() {
 	k.wanted, k.toAsk = next[len(next)-1], slices.Clone(k.peers)
 	k.silent = k.peers[len(k.peers)-1].Region == k.env.Self().Region // the twin's are yet to be known
 	k.passed[k.wanted], k.digests = true, make([]byte, k.wanted.annex.size)
-	if i := slices.Index(k.toAsk, k.helped); i > 0 {
-		k.toAsk[0], k.toAsk[i] = k.toAsk[i], k.toAsk[0]
+	rank := func(peer actor.Addr) (rank int) {
+		if peer.Region != k.env.Self().Region {
+			rank = 2
+		}
+		if !k.helped[peer] {
+			rank++
+		}
+		return rank
 	}
+	slices.SortStableFunc(k.toAsk, func(a, b actor.Addr) int { return rank(a) - rank(b) })
 }
 
 // Take hears an answer, which may come late over a narrow link.
@@ -83,9 +91,8 @@ func (k *Keeper) Take(from actor.Addr, answer *dedupepb.Digests) {
 	k.asking, k.askAgain = false, 0
 	if from.Region != k.env.Self().Region {
 		k.askAgain = k.env.Uptime() + time.Duration(len(answer.Digests))*(time.Second/twinBytesPerSecond)
-	} else if len(answer.Digests) > 0 {
-		k.helped = from
 	}
+	k.helped[from] = len(answer.Digests) > 0
 	if (whole || len(k.toAsk) == 0 && !k.silent) && slices.Contains(k.lacking, k.wanted) {
 		k.wanted.annex.held.Store(new(string(k.digests)))
 		k.table.noteHeld(k.wanted)

@@ -32,7 +32,9 @@ type Keeper struct {
 }
 
 // NewKeeper returns the Keeper of a Shelf.
-func NewKeeper(env actor.Env, shelf *Shelf) *Keeper { return &Keeper{env: env, shelf: shelf} }
+func NewKeeper(env actor.Env, shelf *Shelf) *Keeper {
+	return &Keeper{env: env, shelf: shelf, fetcher: fetcher{helped: map[actor.Addr]bool{}}}
+}
 
 // LackingBytes returns the size of the digests that are yet to be fetched.
 func (k *Keeper) LackingBytes() (size uint64) {

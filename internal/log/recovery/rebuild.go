@@ -26,7 +26,8 @@ const maxSeedBytes = 4 << 20
 type seeding struct {
 	page   *shardpb.Seed // the newcomer's, not yet in an entry
 	sent   event.Millis  // where the survivor's last page began
-	sentAt time.Duration
+	sentTo string
+	due    time.Duration // when to send it again
 }
 
 // TwinStartedOver reports whether the last greeting was from a new log that came after the recorded
@@ -72,21 +73,23 @@ func (s *Stage) forgetFindings() {
 	s.incoming = nil
 }
 
-// SeedPage returns the next page of identities for a twin that has those up to a commit time, or nil if none is due.
-func (s *Stage) SeedPage(after event.Millis, twinRegister uint64) *shardpb.Shipment {
+// SeedPage returns the next page of identities for a twin's leader that has those up to a commit time, or nil if none is due.
+func (s *Stage) SeedPage(node string, after event.Millis, twinRegister uint64) *shardpb.Shipment {
 	const repeatAfter = 2 * time.Second
 	through := event.Millis(s.Applied.Pairing().TwinRebuiltAt)
-	if after >= through || after == s.seeding.sent && s.Uptime()-s.seeding.sentAt < repeatAfter {
+	if after >= through || after == s.seeding.sent && node == s.seeding.sentTo && s.Uptime() < s.seeding.due {
 		return nil
 	}
 	var records bytes.Buffer
 	through = s.Applied.Archive().PageEnd(after, through, maxSeedBytes/4)
 	through, _ = s.Applied.Dedupe().View().Encode(&records, after, through, maxSeedBytes)
-	s.seeding.sent = after
-	s.seeding.sentAt = s.Uptime()
-	return &shardpb.Shipment{Register: s.Applied.Register().LackedBy(twinRegister),
+	page := &shardpb.Shipment{Register: s.Applied.Register().LackedBy(twinRegister),
 		Seed: &shardpb.Seed{After: int64(after), Through: int64(through), Records: records.Bytes(),
 			Clashes: s.Applied.Clashes(), LastClash: s.Applied.LastClash(), Archived: s.Applied.Archive().Between(after, through)}}
+	s.seeding.sent = after
+	s.seeding.sentTo = node
+	s.seeding.due = s.Uptime() + repeatAfter + timing.Crossing(proto.Size(page))
+	return page
 }
 
 // TakeSeed keeps the survivor's latest page, which may be nil.

@@ -46,8 +46,9 @@ func (s *Stage) noteSuccessor(node string, g *shardpb.Greeting) {
 		s.tail = tailSender{}
 	case life != s.tail.successorLife:
 		s.tail = tailSender{successor: node, successorLife: life}
-	default:
+	case node != s.tail.successor:
 		s.tail.successor = node
+		s.tail.offerDue = 0
 	}
 }
 
@@ -113,7 +114,7 @@ func (s *Stage) TailOffer() (node string, _ *shardpb.Shipment) {
 	if !s.replaysTail() || s.tail.offer == nil || s.Uptime() < s.tail.offerDue {
 		return "", nil
 	}
-	s.tail.offerDue = s.Uptime() + timing.Failover
+	s.tail.offerDue = s.Uptime() + timing.Failover + timing.Crossing(proto.Size(s.tail.offer))
 	return s.tail.successor, proto.CloneOf(s.tail.offer)
 }
 

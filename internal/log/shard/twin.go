@@ -126,7 +126,7 @@ func (l *leader) receiveReceipt(node string, r *shardpb.Receipt) {
 	switch r.Greeting.Pairing.Phase {
 	case shardpb.Phase_PHASE_PAIRING:
 	case shardpb.Phase_PHASE_SEEDING:
-		if page := l.recovery.SeedPage(event.Millis(r.Seeded), l.shipper.TwinRegister()); page != nil {
+		if page := l.recovery.SeedPage(node, event.Millis(r.Seeded), l.shipper.TwinRegister()); page != nil {
 			l.sendToTwin(l.twinAt(node), page)
 		}
 	default:
