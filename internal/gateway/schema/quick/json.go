@@ -181,6 +181,9 @@ func (s *scanner) batch(p *packer, batch *apiv1.Batch) bool {
 		case "packed": // as written by encoders that keep zero values
 			text, ok = s.text()
 			field, ok = 4, ok && len(text) == 0
+		case "digest_each", "digestEach":
+			field, batch.DigestEach = 7, new(s.peek() == 't')
+			ok = s.word(strconv.FormatBool(*batch.DigestEach))
 		}
 		if !ok || field == 0 || !seen.add(field) {
 			return false

@@ -23,7 +23,7 @@ const (
 	good     = `{"time_ms":1798761600123,"cell":"892a100d2c3ffff","kind":"RIDE_REQUEST","actor":42}`
 	placed   = `{"lat": -4.5e1, "lng": 0, "fareCents": 7, "actor": "18446744073709551615", "kind": "TRIP_COMPLETED", "timeMs": "5", "product": "xl"}`
 	measured = `{"time_ms":5,"cell":"892a100d2c3ffff","signal":"eta","actor":0,"value":-200}`
-	ordinary = ` { "batches" : [ {"events": [` + placed + `, ` + good + `,` + measured + `], "source": "é", "packed": ""}, {"first_seq": 7, "events": []} ] }` + "\n"
+	ordinary = ` { "batches" : [ {"events": [` + placed + `, ` + good + `,` + measured + `], "source": "é", "packed": "", "digest_each": false}, {"digestEach": true, "first_seq": 7, "events": []} ] }` + "\n"
 )
 
 var grid = event.Grid{Resolution: 9, Products: event.Products{"pool", "xl"}, Signals: event.Signals{{Name: "opens"}, {Name: "eta"}}}
