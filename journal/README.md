@@ -14,6 +14,9 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [lives](lives.md) | Why a restarted log acknowledges nothing until its twin admits it, and which repairs that replaced |
 | [log-stages](log-stages.md) | How the leader was split into stages, and shown to behave as before |
 | [undeclared-losses](undeclared-losses.md) | Which losses could be seen and had no gap, and what the Kafka sink does about one |
+| [scrubbing](scrubbing.md) | How damage to a log is found and mended |
+| [event-digests](event-digests.md) | Where the digest of every event is kept |
+| [handing-over](handing-over.md) | A design, not built: what a disk must hand over before it gives anything up |
 | [identity](identity.md) | What is remembered so that an event counts once |
 | [watermarks](watermarks.md) | Why commit time is both the position and the watermark |
 | [backlog](backlog.md) | Whether to drain a cut by replay, by pieces or own cells first, and how fast |
