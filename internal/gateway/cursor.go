@@ -35,18 +35,14 @@ func (g *Gateway) formatCursor(q *recollection, page *history.Page) string {
 // parseCursor sets the place from which a scan goes on. q has its range and its filter.
 func parseCursor(text string, q *recollection) *refusal.Error {
 	place, number, named := strings.Cut(text, rangeMark)
-	place, filter, filtered := strings.Cut(place, filterMark)
+	was := history.Query{To: math.MaxInt64}
+	place, filterOK := history.CutMarked(place, filterMark, filterFormat, &was.From, &was.To, &was.Zone)
 	id, err := strconv.ParseUint(number, 10, 32)
 	var ok bool
 	q.After, q.Trail, ok = history.ParseCursor(place)
-	was := history.Query{To: math.MaxInt64}
-	if filtered {
-		_, err := fmt.Sscanf(filter+"\n", filterFormat+"\n", &was.From, &was.To, &was.Zone)
-		ok = ok && err == nil
-	}
 	passedEnd := was.To < max(q.After[0], q.After[1])+timing.Ahead // a date lies shortly after its commit time
 	switch {
-	case !ok || named && err != nil:
+	case !ok || !filterOK || named && err != nil:
 		return schema.Invalid("cursor", "give that of an earlier page, or none")
 	case named && event.Range(id) != q.id:
 		return schema.Invalid("cursor", "it is of range %d, and would pass over publications of range %d; "+

@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/event/gaps"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 )
@@ -35,6 +36,8 @@ type Trail struct {
 	// Losses is the gaps.Digest of the View.Losses that the Cursor has been checked against.
 	Losses uint32
 	Begun  [2]Begun // by region
+	// Holders has, by region, the range's term in the last step that was passed, or zero.
+	Holders [2]uint32
 }
 
 // Begun is the step after a Cursor, if a page has ended within it.
@@ -42,6 +45,9 @@ type Begun struct {
 	Commit  event.Millis
 	Through event.Cell
 }
+
+// holdersMark is followed by a Trail's Holders, unless both are zero.
+const holdersMark, holdersFormat = "-h", "%d.%d"
 
 // begunMark is followed by a Trail's Begun, unless both are zero.
 const begunMark, begunFormat = "-p", "%d.%d.%d.%d"
@@ -69,19 +75,31 @@ func FormatCursor(c Cursor, t Trail) string {
 	if t.Losses != 0 {
 		text = fmt.Appendf(text, "%s%d", lossesMark, t.Losses)
 	}
+	if t.Holders != [2]uint32{} {
+		text = fmt.Appendf(text, holdersMark+holdersFormat, t.Holders[0], t.Holders[1])
+	}
 	if b := t.Begun; b != [2]Begun{} {
 		text = fmt.Appendf(text, begunMark+begunFormat, b[0].Commit, uint64(b[0].Through), b[1].Commit, uint64(b[1].Through))
 	}
 	return string(text)
 }
 
+// CutMarked scans the end of a cursor from a mark on, if it has that mark, and returns the rest.
+func CutMarked(cursor, mark, format string, into ...any) (rest string, ok bool) {
+	rest, end, marked := strings.Cut(cursor, mark)
+	if !marked {
+		return rest, true
+	}
+	_, err := fmt.Sscanf(end+"\n", format+"\n", into...)
+	return rest, err == nil
+}
+
 // ParseCursor takes what FormatCursor gave, or an older program, or nothing.
 func ParseCursor(text string) (c Cursor, t Trail, ok bool) {
-	numbers, begun, marked := strings.Cut(text, begunMark)
-	if b := &t.Begun; marked {
-		if _, err := fmt.Sscanf(begun+"\n", begunFormat+"\n", &b[0].Commit, &b[0].Through, &b[1].Commit, &b[1].Through); err != nil {
-			return Cursor{}, Trail{}, false
-		}
+	numbers, begunOK := CutMarked(text, begunMark, begunFormat, &t.Begun[0].Commit, &t.Begun[0].Through, &t.Begun[1].Commit, &t.Begun[1].Through)
+	numbers, holdersOK := CutMarked(numbers, holdersMark, holdersFormat, &t.Holders[0], &t.Holders[1])
+	if !begunOK || !holdersOK {
+		return Cursor{}, Trail{}, false
 	}
 	numbers, losses, marked := strings.Cut(numbers, lossesMark)
 	if marked {
@@ -110,7 +128,7 @@ func ParseCursor(text string) (c Cursor, t Trail, ok bool) {
 // firstUses has the commit time of each term's first record. Only a region's own log has its terms.
 type firstUses map[zone.Term]event.Millis
 
-func (f firstUses) note(term zone.Term, commit event.Millis) {
+func keepEarliest[T comparable](f map[T]event.Millis, term T, commit event.Millis) {
 	if first, known := f[term]; !known || commit < first {
 		f[term] = commit
 	}
@@ -143,7 +161,7 @@ func (f firstUses) astray(c Cursor, t Trail, losses gaps.List) bool {
 
 // extend returns the Trail of a reader that has gone on to a Cursor. It keeps the terms that this replica has yet to see.
 func (f firstUses) extend(t Trail, c Cursor) Trail {
-	next := Trail{Since: t.Since, Losses: t.Losses, Begun: t.Begun}
+	next := Trail{Since: t.Since, Losses: t.Losses, Begun: t.Begun, Holders: t.Holders}
 	for region := range event.Region(len(c)) {
 		terms := slices.Compact(slices.Sorted(slices.Values(append(t.of(region), f.passed(c, region)...))))
 		for ; len(terms) > trailTerms; terms = terms[1:] {
@@ -159,53 +177,61 @@ func (f firstUses) extend(t Trail, c Cursor) Trail {
 type termIndex struct {
 	mu       sync.Mutex
 	uses     firstUses
+	holders  holders
 	read     extent
 	returned map[extent]bool
 }
 
-func newTermIndex() *termIndex { return &termIndex{uses: firstUses{}, returned: map[extent]bool{}} }
+func newTermIndex() *termIndex {
+	return &termIndex{uses: firstUses{}, holders: holders{}, returned: map[extent]bool{}}
+}
 
 // firstUses reads only what no View has read before.
-func (v View) firstUses() (firstUses, error) {
+func (v View) firstUses() (firstUses, holders, error) {
 	x := v.terms
 	if x == nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for i := range v.segments {
 		if s := &v.segments[i]; s.after(x.read.last) {
-			if err := v.noteTerms(s, x.uses); err != nil {
-				return nil, err
+			if err := v.noteTerms(s, x); err != nil {
+				return nil, nil, err
 			}
 			x.read.join(s.extent)
 		}
 	}
 	for i := range v.returned {
 		if s := &v.returned[i]; !x.returned[s.extent] {
-			if err := v.noteTerms(s, x.uses); err != nil {
-				return nil, err
+			if err := v.noteTerms(s, x); err != nil {
+				return nil, nil, err
 			}
 			x.returned[s.extent] = true
 		}
 	}
 	for _, u := range v.unsaved {
 		if u.after(x.read.last) {
-			if err := eachInSteps([]*leasepb.Step{u.Step}, anyCell, x.uses.noteRecord); err != nil {
-				return nil, err
+			if err := eachInSteps([]*leasepb.Step{u.Step}, anyCell, x.noteRecord); err != nil {
+				return nil, nil, err
 			}
 			x.read.join(u.extent)
 		}
 	}
-	return maps.Clone(x.uses), nil
+	return maps.Clone(x.uses), maps.Clone(x.holders), nil
 }
 
-func (f firstUses) noteRecord(r *Record) { f.note(r.Epoch.ZoneTerm(), r.Commit) }
+func (x *termIndex) noteRecord(r *Record) { x.note(r.Region, r.Epoch, r.Commit) }
+
+func (x *termIndex) note(region event.Region, epoch lease.Epoch, commit event.Millis) {
+	keepEarliest(x.uses, epoch.ZoneTerm(), commit)
+	keepEarliest(x.holders, holder{region, uint32(epoch)}, commit)
+}
 
 // noteTerms needs only the index of a segment that has been rewritten.
-func (v View) noteTerms(s *segment, uses firstUses) error {
+func (v View) noteTerms(s *segment, x *termIndex) error {
 	if s.level == 0 || s.data != nil {
-		return s.each(v.disk, anyCell, uses.noteRecord)
+		return s.each(v.disk, anyCell, x.noteRecord)
 	}
 	index, _, err := s.readIndex(v.disk.Piece(s.ID))
 	if err != nil {
@@ -213,7 +239,7 @@ func (v View) noteTerms(s *segment, uses firstUses) error {
 	}
 	origins, err := unpackOrigins(index)
 	for _, o := range origins {
-		uses.note(o.epoch.ZoneTerm(), o.commit)
+		x.note(o.region, o.epoch, o.commit)
 	}
 	return err
 }

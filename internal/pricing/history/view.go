@@ -200,12 +200,17 @@ type Query struct {
 
 // Next returns the records that follow a Cursor, from at most one segment.
 func (v View) Next(q Query) (Page, error) {
-	uses, err := v.firstUses()
+	uses, holders, err := v.firstUses()
 	if err != nil {
 		return Page{}, err
 	}
 	if uses.astray(q.After, q.Trail, v.Losses) {
 		return Page{}, ErrAstray
+	}
+	for region := range event.Region(len(q.After)) {
+		if holders.replaced(holder{region, q.Trail.Holders[region]}, q.After[region], v.Losses) && q.Trail.Losses != gaps.Digest(v.Losses) && v.reaches(region, q.After) {
+			return Page{}, ErrAstray
+		}
 	}
 	if q.After[0] <= v.Watermarks[0] && q.After[1] <= v.Watermarks[1] { // else a new term may yet begin behind the Cursor
 		q.Trail.Losses = gaps.Digest(v.Losses)
@@ -219,8 +224,18 @@ func (v View) Next(q Query) (Page, error) {
 	}
 	page, err := v.page(q)
 	page.Trail = uses.extend(page.Trail, page.Next)
+	for region := range event.Region(len(q.After)) {
+		if page.Next[region] > q.After[region] {
+			page.Trail.Holders[region], _ = holders.last(region, page.Next[region])
+		}
+	}
 	page.Skipped = resumed && v.base().after(q.After)
 	return page, err
+}
+
+// reaches reports whether the View has all of a region's steps up to a Cursor.
+func (v View) reaches(region event.Region, c Cursor) bool {
+	return v.Watermarks[region] >= c[region] || slices.ContainsFunc(v.parts(c), func(p part) bool { return p.last[region] > c[region] })
 }
 
 func (v View) page(q Query) (Page, error) {
