@@ -86,6 +86,7 @@ func TestAnyFlippedBitOfARunningLogIsMended(t *testing.T) {
 
 func TestDamageCostsNoEntryButTheDamagedOne(t *testing.T) {
 	eachFlip(t, func(disk vfs.FS, l *Log, name string, at int) {
+		l.Close()
 		borrowed := 0
 		for l, _ = open(t, disk); l.Last().Index < 12; l, _ = open(t, disk) { // remnants outlast restarts and writes
 			last, want := l.Last(), entryAt(l.Last().Index+1)
