@@ -3,22 +3,19 @@ package transport
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
-	"strings"
 	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
+	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -170,9 +167,10 @@ func (d decoder) json(data []byte, m proto.Message) error {
 	if len(data) == 0 || quick.JSON(data, d.grid(), schema.MaxEvents, m) {
 		return err
 	}
-	_, isSend := m.(*apiv1.SendRequest)
-	if isSend && oversizedJSON(data) {
-		return schema.ErrTooManyEvents
+	if _, isSend := m.(*apiv1.SendRequest); isSend {
+		if refused := screenSend(data, m); refused != nil {
+			return refused
+		}
 	}
 	err = protojson.Unmarshal(data, m)
 	if err == nil {
@@ -181,7 +179,7 @@ func (d decoder) json(data []byte, m proto.Message) error {
 	if !json.Valid(data) {
 		return schema.Invalid("body", "it is not JSON: %s", complaint(err, true))
 	}
-	if refused := blame(data, m); refused != nil {
+	if refused := blame(gjson.ParseBytes(data), m); refused != nil {
 		return refused
 	}
 	return schema.Invalid("body", "%s", complaint(err, true))
@@ -236,91 +234,31 @@ func decodeQuery(raw string, path map[string]string, req proto.Message) error {
 // notText reports whether a message that held the value could not be marshalled. A body's parser sees to that by itself.
 func notText(value string) bool { return !utf8.ValidString(value) }
 
-// oversizedJSON reports whether there are more objects than a request within the limits can have.
-func oversizedJSON(request []byte) bool {
+// screenSend refuses JSON with more objects, or a longer value, than a send within the limits can have. protojson copies a bad value many times.
+func screenSend(request []byte, m proto.Message) *refusal.Error {
 	const most = 1 + 2*schema.MaxEvents // every event in a batch of its own
-	if bytes.Count(request, []byte("{")) <= most {
-		return false
-	}
-	objects, quoted := 0, false
+	objects, valueStart, longest, quoted := 0, 0, 0, false
 	for i := 0; i < len(request); i++ {
+		longest = max(longest, i-valueStart)
 		switch c := request[i]; {
 		case c == '\\':
 			i++
 		case c == '"':
 			quoted = !quoted
-		case c == '{' && !quoted:
+		case quoted:
+		case c == '{':
 			objects++
+		case c == ',' || c == ':' || c <= ' ':
+			valueStart = i
 		}
 	}
-	return objects > most
-}
-
-// blame finds the field that keeps an object from decoding as m, and names it
-// by its path. protojson gives only a line and a column.
-func blame(object []byte, m proto.Message) *refusal.Error {
-	fields := map[string]json.RawMessage{}
-	reader := json.NewDecoder(bytes.NewReader(object))
-	if open, _ := reader.Token(); open != json.Delim('{') {
+	switch {
+	case objects > most:
+		return schema.ErrTooManyEvents
+	case longest <= maxValueBytes:
 		return nil
+	case !json.Valid(request):
+		return schema.Invalid("body", "it is not JSON")
 	}
-	for len(fields) <= m.ProtoReflect().Descriptor().Fields().Len() && reader.More() { // one more is sure to be unknown
-		var value json.RawMessage
-		name, _ := reader.Token()
-		if reader.Decode(&value) != nil {
-			return nil
-		}
-		fields[fmt.Sprint(name)] = value
-	}
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		field := schema.Field(name, m.ProtoReflect().Descriptor())
-		if field == nil {
-			return schema.Unknown(name, m.ProtoReflect().Descriptor())
-		}
-		alone, _ := json.Marshal(map[string]json.RawMessage{name: fields[name]})
-		if err := protojson.Unmarshal(alone, m); err != nil {
-			if refused := blameElement(field, fields[name], m); refused != nil {
-				return refused
-			}
-			// protojson spells it in camel case.
-			return schema.Invalid(name, "%s", strings.Replace(complaint(err, false), "field "+field.JSONName(), "field "+name, 1))
-		}
-	}
-	return nil
-}
-
-// blameElement looks inside a field of m, if that is a list of messages.
-func blameElement(field protoreflect.FieldDescriptor, list []byte, m proto.Message) *refusal.Error {
-	name, reader := field.TextName(), json.NewDecoder(bytes.NewReader(list))
-	if open, _ := reader.Token(); open != json.Delim('[') || !field.IsList() || field.Message() == nil {
-		return nil
-	}
-	element := m.ProtoReflect().NewField(field).List().NewElement().Message().Interface()
-	for i := 0; reader.More(); i++ {
-		var object json.RawMessage
-		if reader.Decode(&object) != nil {
-			return nil
-		}
-		if err := protojson.Unmarshal(object, element); err != nil {
-			if refused := blame(object, element); refused != nil {
-				return schema.Within(refused, name+"[%d]", i)
-			}
-			return schema.Invalid(fmt.Sprintf("%s[%d]", name, i), "%s", complaint(err, false))
-		}
-	}
-	return nil
-}
-
-var (
-	libraryPrefix = regexp.MustCompile(`^proto:[\s\x{a0}]*`)
-	position      = regexp.MustCompile(`^(syntax error )?\(line \d+:\d+\): `)
-)
-
-// complaint rewords an error of protojson's.
-func complaint(err error, withPosition bool) string {
-	text := libraryPrefix.ReplaceAllString(refusal.Printable(err.Error()), "")
-	if withPosition {
-		return text
-	}
-	return position.ReplaceAllString(text, "")
+	return blame(gjson.ParseBytes(request), m)
 }

@@ -20,6 +20,9 @@ const (
 	BytesPerVisit = 16 << 10
 	// bodyCopies is how many times over a body is in memory while it is decoded.
 	bodyCopies = 3
+	// Only a send's elements are counted before they are decoded. Any other body may be a list of empty ones,
+	// which take listCopies times their size, so that is the charge for what it has beyond usualBodyBytes.
+	listCopies, usualBodyBytes = 56, 64 << 10
 	// AnswerCopies is how many times over an answer is, counted in protobuf, once it is JSON in a buffer that has grown.
 	AnswerCopies = 6
 	// From largeAnswerBytes, encoding it takes a permit.
@@ -347,7 +350,7 @@ func (v *Visit) Read(p []byte) (int, error) {
 	if v.bodyBytes += n; v.bodyBytes > v.bodyLimit {
 		return 0, ConnectError(v.refuse(v.tooLarge()))
 	}
-	if err := v.Hold(n * bodyCopies); err != nil {
+	if err := v.Hold(v.bodyCharge(v.bodyBytes) - v.bodyCharge(v.bodyBytes-n)); err != nil {
 		return 0, ConnectError(v.refuse(err))
 	}
 	if err == io.EOF {
@@ -356,6 +359,14 @@ func (v *Visit) Read(p []byte) (int, error) {
 		}
 	}
 	return n, err
+}
+
+// bodyCharge is the memory that decoding a body of that size may take.
+func (d *door) bodyCharge(size int) int {
+	if d.bodyLimit >= schema.MaxSendBytes {
+		return size * bodyCopies
+	}
+	return size*bodyCopies + max(size-usualBodyBytes, 0)*listCopies
 }
 
 // nextMessage starts the count of a stream's body anew. It gives back what the last message
