@@ -359,3 +359,27 @@ func TestSmallWritesBehindUnansweredOnesBecomeLarge(t *testing.T) {
 		t.Errorf("%d batches took %d requests", cap(acks), sends)
 	}
 }
+
+func TestASlowWatcherIsHandedNoReadThatHasAged(t *testing.T) {
+	ctx, f, c := dial(t, patient)
+	next, stop := iter.Pull2(c.Watch(ctx, 0))
+	defer stop()
+	cells := someCells(10)
+	f.publish(0, 6, 8)
+	f.stream <- &apiv1.Multiplier{Cell: cells[0].String(), Multiplier: 1, Epoch: 5, Version: 1}
+	if m, err, _ := next(); !m.GetPartial() {
+		t.Fatalf("a price with an old watermark came as %v, %v", m, err)
+	}
+	for _, cell := range cells {
+		f.stream <- &apiv1.Multiplier{Cell: cell.String(), Multiplier: 3.4, Epoch: 5, Version: 7}
+	}
+	time.Sleep(200 * time.Millisecond) // so that they are read together
+	next()
+	f.publish(0, 6, 9)
+	time.Sleep(1100 * time.Millisecond)
+	for range cells[1:] {
+		if m, err, _ := next(); m.GetVersion() != 9 {
+			t.Fatalf("the watch gave %v, %v", m, err)
+		}
+	}
+}

@@ -86,6 +86,27 @@ func newMirror(c *Client, o MirrorOptions) *Mirror {
 //
 // It fails with ErrStale, or with Invalid for a cell that is outside the area or of another product.
 func (m *Mirror) Multiplier(cell Cell) (*apiv1.Multiplier, error) {
+	price, err := m.lookUp(cell)
+	if err == nil {
+		m.handOver(cell, price)
+	}
+	return price, err
+}
+
+// handOver keeps the Client's watches and other mirrors from going back from a price. It takes their locks, so m's must be free.
+func (m *Mirror) handOver(cell Cell, price *apiv1.Multiplier) {
+	if price.Epoch == 0 {
+		return
+	}
+	m.client.seen.admit(cell, m.client.partitioner(), stamp{price.Epoch, price.Version}, fromRead)
+	for _, other := range m.client.mirrors.all() {
+		if other != m {
+			other.hear(cell, price)
+		}
+	}
+}
+
+func (m *Mirror) lookUp(cell Cell) (*apiv1.Multiplier, error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if !m.holds(cell) || !m.client.Grid().Holds(cell) {
@@ -95,26 +116,35 @@ func (m *Mirror) Multiplier(cell Cell) (*apiv1.Multiplier, error) {
 }
 
 // Surges returns every cell that is above 1.0, the highest first. It fails as Multiplier does.
-func (m *Mirror) Surges() (surges []*apiv1.Multiplier, _ error) {
+func (m *Mirror) Surges() ([]*apiv1.Multiplier, error) {
+	cells, surges, err := m.surging()
+	for i, cell := range cells {
+		m.handOver(cell, surges[i])
+	}
+	slices.SortFunc(surges, func(a, b *apiv1.Multiplier) int {
+		return cmp.Or(cmp.Compare(b.Multiplier, a.Multiplier), cmp.Compare(a.Cell, b.Cell))
+	})
+	return surges, err
+}
+
+func (m *Mirror) surging() (cells []Cell, surges []*apiv1.Multiplier, _ error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	now := m.now()
 	if err := m.refusal(m.watermark, now); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for cell, p := range m.prices {
 		if p.tenths != parTenths {
 			surge, err := m.present(cell, now)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
+			cells = append(cells, cell)
 			surges = append(surges, surge)
 		}
 	}
-	slices.SortFunc(surges, func(a, b *apiv1.Multiplier) int {
-		return cmp.Or(cmp.Compare(b.Multiplier, a.Multiplier), cmp.Compare(a.Cell, b.Cell))
-	})
-	return surges, nil
+	return cells, surges, nil
 }
 
 // Watermark returns that of the inputs for which the area's prices were last found right. It is zero until one is known.
@@ -159,9 +189,6 @@ func (m *Mirror) present(cell Cell, now Millis) (*apiv1.Multiplier, error) {
 		return nil, err
 	} else if p.tenths == 0 {
 		return nil, &Error{Reason: Unavailable, Message: "the mirror has only an older multiplier than this client has seen, and can't read the cell now"}
-	}
-	if known { // so that no watch of the same Client goes back from it
-		m.client.seen.admit(cell, m.client.partitioner(), p.stamp, fromRead)
 	}
 	price := &apiv1.Multiplier{Cell: cell.String(), Product: m.client.productOf(cell), Multiplier: float64(p.tenths) / 10, Previous: float64(p.previous) / 10,
 		Demand: p.demand, Supply: p.supply, Epoch: p.epoch, Version: p.version, OwnerRegion: m.owners[p.owner].region, OwnerNode: m.owners[p.owner].node,

@@ -185,3 +185,24 @@ func TestAReadElsewhereDoesNotWaitForAMirrorsUpdate(t *testing.T) {
 		t.Error("the read is waiting for the mirror's lock")
 	}
 }
+
+func TestNoMirrorGoesBackFromAnotherOfItsClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ahead := newMirrorRig(t, MirrorOptions{})
+		behind := mirrorRig{newMirror(ahead.client, MirrorOptions{}), t}
+		ahead.client.mirrors.add(behind.Mirror)
+		for _, r := range []mirrorRig{ahead, behind} {
+			r.open()
+			r.row(1, 15, time.Now())
+			r.tell(true)
+		}
+		for i, look := range []func(){func() { ahead.Multiplier(mirroredCell) }, func() { ahead.Surges() }} {
+			version := uint64(2 + i)
+			ahead.row(version, 20, time.Now())
+			look()
+			if m, err := behind.Multiplier(mirroredCell); m.GetVersion() != version {
+				t.Errorf("after version %d from one mirror, the other gives %v, %v", version, m, err)
+			}
+		}
+	})
+}

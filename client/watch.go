@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // surgeLasts is how long after its date a streamed surge is sure to obey every cap that is due.
@@ -102,18 +103,36 @@ func (c *Client) relay(ctx context.Context, received <-chan *apiv1.Multiplier, y
 
 // relayReads yields a read of each cell, and returns the cells that can't be read now. Those may never publish again, so they can't be skipped.
 func (c *Client) relayReads(ctx context.Context, cells []Cell, yield func(*apiv1.Multiplier, error) bool) (failed []Cell, more bool) {
-	prices, err := c.Multipliers(ctx, cells)
-	if err != nil {
-		return cells, true
-	}
-	for i, p := range prices {
-		if p.Err != nil {
-			failed = append(failed, cells[i])
-		} else if c.admit(cells[i], p.Multiplier) && !yield(p.Multiplier, nil) {
-			return nil, false
+	for len(cells) > 0 {
+		began := time.Now()
+		prices, err := c.Multipliers(ctx, cells)
+		if err != nil {
+			return append(failed, cells...), true
 		}
+		ended := time.Now()
+		var aged []Cell
+		for i, p := range prices {
+			switch {
+			case p.Err != nil:
+				failed = append(failed, cells[i])
+			// A slow read's parts differ in age, which only their dates tell.
+			case time.Since(ended) > surgeLasts, ended.Sub(began) > surgeLasts && len(cells) > 1 && isOldSurge(p.Multiplier, p.AsOfMs):
+				aged = append(aged, cells[i])
+			case c.admit(cells[i], p.Multiplier) && !yield(p.Multiplier, nil):
+				return nil, false
+			}
+		}
+		if len(aged) == len(cells) { // the read was too slow, and a smaller one may not be
+			failed = append(failed, aged[len(aged)/2:]...)
+			aged = aged[:len(aged)/2]
+		}
+		cells = aged
 	}
 	return failed, true
+}
+
+func isOldSurge(m *apiv1.Multiplier, dateMs int64) bool {
+	return m.Multiplier > 1 && time.Since(time.UnixMilli(dateMs)) > surgeLasts
 }
 
 func distinct(cells []Cell) []Cell {
@@ -122,9 +141,10 @@ func distinct(cells []Cell) []Cell {
 }
 
 func (c *Client) admitStreamed(cell Cell, m *apiv1.Multiplier) verdict {
-	if m.Multiplier > 1 && time.Since(time.UnixMilli(m.PublishedMs)) > surgeLasts {
+	if isOldSurge(m, m.PublishedMs) {
 		return unsure
 	}
+	m.Partial = m.Partial || time.Since(time.UnixMilli(m.WatermarkMs)) >= timing.Fresh
 	return c.record(cell, m, fromStream)
 }
 

@@ -263,6 +263,7 @@ class Client:
                 unread.setdefault(line["cell"], time.monotonic() + _GATHER)
             elif line and self._admit(line):
                 unread.pop(line["cell"], None)
+                line["partial"] = line["partial"] or time.time() * 1000 - line["watermark_ms"] >= _FRESH_MS
                 yield line
             yield from self._relay_reads(product, unread)
 
@@ -277,12 +278,19 @@ class Client:
             if not worth_retrying(error):
                 raise
             answers = []
+        void = time.monotonic() + _SURGE_LASTS
+        answered = {answer["cell"] for answer in answers}
         for cell in cells:
-            del unread[cell]
-            unread[cell] = time.monotonic() + _SURGE_LASTS
-        for answer in filter(self._admit, answers):
-            del unread[answer["cell"]]
-            yield answer
+            if cell not in answered:
+                _postpone(unread, cell)
+        for answer in answers:
+            if time.monotonic() > void:  # the caller is slow; the rest are still first in unread
+                return
+            if self._admit(answer):
+                del unread[answer["cell"]]
+                yield answer
+            else:
+                _postpone(unread, answer["cell"])
 
     def history(self, cell, from_ms=0, to_ms=0, *, product=""):
         """Reads a cell's "publications" from one time to another, the oldest first, and whether that is "partial".
@@ -486,6 +494,11 @@ class Client:
             elif seed.url not in advertised or (self._pinned and region == self.region):
                 entrances.append(known.get((url, region)) or self._new_entrance(url, region))
         return entrances
+
+
+def _postpone(unread: dict[str, float], cell: str) -> None:
+    del unread[cell]
+    unread[cell] = time.monotonic() + _SURGE_LASTS
 
 
 def _settings(answer: dict) -> dict[str, str]:

@@ -96,7 +96,8 @@ class Mirror:
         with self._locked():
             if not self._holds(index):
                 raise Error("invalid", f"cell: {cell!r} is not in the mirror's area, or is of another resolution")
-            return self._present(index, self._now())
+            price = self._present(index, self._now())
+        return self._hand_over(price)
 
     def surges(self) -> list[dict]:
         """Returns every cell that is above 1.0, the highest first. It fails as multiplier does."""
@@ -104,7 +105,15 @@ class Mirror:
             now = self._now()
             self._check(self._watermark, now)
             surges = [self._present(cell, now) for cell, price in self._prices.items() if price.tenths != _PAR]
-        return sorted(surges, key=lambda m: (-m["multiplier"], m["cell"]))
+        return sorted(map(self._hand_over, surges), key=lambda m: (-m["multiplier"], m["cell"]))
+
+    def _hand_over(self, price: dict) -> dict:
+        """Keeps the client's watches and other mirrors from going back from a price. It takes their locks, so this one's must be free."""
+        if price["epoch"]:
+            self._client._remember(price)
+            for other in self._client._mirrors.copy() - {self}:
+                other._hear(price)
+        return price
 
     def _holds(self, cell: int) -> bool:
         whole = _parent(cell, self._client.resolution) == cell
@@ -135,8 +144,6 @@ class Mirror:
             "published_ms": price.published, "watermark_ms": watermark, "partial": now - watermark >= _FRESH_MS,
             "policy_version": price.policy, "cap": f"{price.cap:016x}" if price.cap else "", "product": self._product,
         }  # fmt: skip
-        if price.epoch:
-            self._client._remember(answer)  # so that no watch of the same client goes back from it
         return answer
 
     def _keep(self, cell: int, price: _Price, followed: bool) -> None:

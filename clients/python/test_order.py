@@ -1,0 +1,57 @@
+"""Tests that need no cluster."""
+
+import copy
+import itertools
+import pickle
+import time
+import unittest
+from unittest import mock
+
+from twinsurge import Client, Error
+from twinsurge._mirror import Mirror, _Price
+
+CELLS = ["892a100d203ffff", "892a100d207ffff", "892a100d20bffff"]
+ROUTES = {"resolution": 9, "regions": [{"name": "east", "nodes": [{"url": "http://east"}]}]}
+
+
+class HandOverTest(unittest.TestCase):
+    def setUp(self):
+        self.multiplier, self.version = 3.0, 1
+        for patch in mock.patch("twinsurge._nodes.Node.call", self.answer), mock.patch.object(Mirror, "_run"), mock.patch.object(Mirror, "_keep_reading"):
+            patch.start()
+            self.addCleanup(patch.stop)
+        self.client = Client("http://east")
+
+    def prices(self, cells):
+        return [dict(cell=cell, product="", multiplier=self.multiplier, epoch=1, version=self.version, published_ms=0) for cell in cells]
+
+    def answer(self, call, _):
+        return ROUTES if call.path == "/v1/routes" else {"multipliers": self.prices(call._request["cells"])}
+
+    def test_a_slow_watcher_is_handed_no_read_that_has_aged(self):
+        with mock.patch("twinsurge._nodes.Node.stream", return_value=itertools.chain(self.prices(CELLS), itertools.repeat(None))):
+            watch = self.client.watch()
+            self.assertEqual(next(watch)["multiplier"], 3)
+            self.multiplier, self.version = 1.0, 2
+            time.sleep(1.1)
+            self.assertEqual([(m["cell"], m["multiplier"]) for m in itertools.islice(watch, 2)], [(cell, 1) for cell in CELLS[1:]])
+
+    def test_no_mirror_goes_back_from_another(self):
+        cell = int(CELLS[0], 16)
+        ahead, behind = mirrors = [Mirror(self.client, "", "", True) for _ in range(2)]
+        for mirror in mirrors:
+            self.client._mirrors.add(mirror)
+            mirror._begin([cell])
+            mirror._keep(cell, _Price(1, 1, 15), True)
+        for version, look in (2, lambda: ahead.multiplier(cell)), (3, ahead.surges):
+            ahead._keep(cell, _Price(1, version, 20), True)
+            look()
+            self.assertEqual(behind.multiplier(cell)["version"], version)
+
+
+class ErrorTest(unittest.TestCase):
+    def test_it_can_leave_a_process(self):
+        error = Error("too_old", "it is", 2, index=3, event={"actor": 1}, field="time_ms", maybe_stored=True)
+        error.refused = [Error("invalid", "so is this")]
+        for again in pickle.loads(pickle.dumps(error)), copy.deepcopy(error):
+            self.assertEqual((str(again), repr(vars(again))), (str(error), repr(vars(error))))
