@@ -57,8 +57,7 @@ func (c *Client) streamLines(ctx context.Context, n *node, req *apiv1.WatchMulti
 	defer cancel()
 	silence := time.AfterFunc(timing.Stuck, cancel)
 	defer silence.Stop()
-	query := url.Values{"zone": {req.Zone}, "area": req.Area, "product": {req.Product}}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/v1/multipliers:watch?"+query.Encode(), nil)
+	request, err := watchRequest(ctx, n.url, req)
 	if err != nil {
 		return false, err
 	}
@@ -68,6 +67,9 @@ func (c *Client) streamLines(ctx context.Context, n *node, req *apiv1.WatchMulti
 		return false, err
 	}
 	defer response.Body.Close()
+	if refused := bareRefusal(n, response); refused != nil {
+		return false, refused
+	}
 	if response.StatusCode != http.StatusOK {
 		return false, restError(response)
 	}
@@ -90,6 +92,19 @@ func (c *Client) streamLines(ctx context.Context, n *node, req *apiv1.WatchMulti
 		}
 	}
 	return heard, errors.Join(lines.Err(), io.EOF)
+}
+
+// watchRequest puts many areas in a body, since proxies refuse a long URL.
+func watchRequest(ctx context.Context, base string, req *apiv1.WatchMultipliersRequest) (*http.Request, error) {
+	const path, longestQuery = "/v1/multipliers:watch", 4 << 10
+	if query := (url.Values{"zone": {req.Zone}, "area": req.Area, "product": {req.Product}}).Encode(); len(query) <= longestQuery {
+		return http.NewRequestWithContext(ctx, http.MethodGet, base+path+"?"+query, nil)
+	}
+	body, err := protojson.Marshal(req)
+	if err != nil {
+		return nil, &Error{Reason: Invalid, Message: err.Error()}
+	}
+	return http.NewRequestWithContext(ctx, http.MethodPost, base+path, bytes.NewReader(body))
 }
 
 // restError returns a refusal over REST in the form that errorFrom reads.

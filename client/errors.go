@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,6 +33,8 @@ const (
 	NotOwner        = refusal.NotOwner
 	// Misdirected comes only from Dial: the URLs are of two clusters, or none is of the one that was stated.
 	Misdirected = refusal.Misdirected
+	// Rejected means that no node answered, and one of the URLs gave a redirect or a 4xx status that no node gives.
+	Rejected Reason = "rejected"
 )
 
 // ErrClosed means that the Client or Producer was closed. A write that ends
@@ -49,6 +52,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// BadEvent is the event for which a batch was refused, if it was for one.
 	BadEvent *BadEvent
+	// MaybeStored says of a write that was refused for good that an attempt at it may have stored events all the same.
+	MaybeStored bool
 
 	silent bool // the node itself gave no answer
 }
@@ -65,6 +70,7 @@ type BadEvent struct {
 
 // blaming returns the error for an event, given a message that starts with its field.
 func (e Error) blaming(bad BadEvent, message string) *Error {
+	e.MaybeStored = bad.MaybeStored
 	bad.Field, _, _ = strings.Cut(message, ":")
 	e.Message, e.BadEvent = fmt.Sprintf("events[%d].%s", bad.Index, message), &bad
 	return &e
@@ -122,7 +128,14 @@ func ReasonOf(err error) Reason {
 
 const longestRetryAfter = time.Minute
 
-// reasonsByCode covers refusals that carry no reason, such as a proxy's.
+func retryAfter(h http.Header) time.Duration {
+	if seconds, err := strconv.ParseFloat(h.Get("Retry-After"), 64); err == nil && seconds > 0 {
+		return time.Duration(min(seconds, longestRetryAfter.Seconds()) * float64(time.Second))
+	}
+	return 0
+}
+
+// reasonsByCode covers the streams that end with no reason.
 var reasonsByCode = map[connect.Code]Reason{
 	connect.CodeInvalidArgument:   Invalid,
 	connect.CodeUnauthenticated:   Unauthenticated,
@@ -140,9 +153,7 @@ func errorFrom(n *node, err error) *Error {
 	if !ok || n.proxied && answer.Code() == connect.CodeUnimplemented { // a path that leads nowhere says nothing of the request
 		return e
 	}
-	if seconds, err := strconv.ParseFloat(answer.Meta().Get("Retry-After"), 64); err == nil && seconds > 0 {
-		e.RetryAfter = time.Duration(min(seconds, longestRetryAfter.Seconds()) * float64(time.Second))
-	}
+	e.RetryAfter = retryAfter(answer.Meta())
 	if reason := answer.Meta().Get("Twinsurge-Reason"); Reason(reason) == Misdirected { // the node that was meant is silent
 		return e
 	} else if reason != "" {

@@ -239,10 +239,13 @@ func resumeRace[T any](ctx context.Context, c *Client, targets []target, wait, h
 				return true
 			}
 			e := t.failed(o.err)
-			if !e.silent || failure.silent { // an answer says more than a silence
+			if e.Reason == Rejected && !t.proxied && !c.isSeed(t.url) {
+				e = e.asSilence()
+			}
+			if !e.silent || failure.silent && failure.Reason != Rejected { // a node's answer says more than a rejection, and that more than a silence
 				from, failure = t, e
 			}
-			return e.Reason != Unavailable
+			return e.Reason != Unavailable && e.Reason != Rejected
 		}}
 	if s.Run(attempts); won {
 		return value, from, nil

@@ -99,7 +99,7 @@ func (s *mirrorStream) run(ctx context.Context) error {
 		} else if served {
 			b = newBackoff()
 		}
-		failure := n.failed(err)
+		failure := c.streamFailed(ctx, n, err)
 		s.failure.Store(failure)
 		pause, again := b.after(failure)
 		if !again {

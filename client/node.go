@@ -56,9 +56,11 @@ func (c *Client) nodeAt(url, region string) *node {
 	over := func(t transport) *http.Client { return caller.InRegion(c.caller.Client(t), region) }
 	calls := over(c.calls)
 	pool := &express.Pool{URL: url, HTTP: calls, Life: c.life}
-	n := &node{url: url, proxied: strings.Count(url, "/") > 2, pool: pool, calls: calls, streams: over(c.streams), lane: lane{window: firstWindow}}
+	n := &node{url: url, proxied: strings.Count(url, "/") > 2, pool: pool, lane: lane{window: firstWindow}}
+	n.calls = over(statusReader{c.calls, n})
+	n.streams = over(statusReader{c.streams, n})
 	if n.proxied {
-		n.calls = over(c.proxied)
+		n.calls = over(statusReader{c.proxied, n})
 		n.streams = n.calls
 	}
 	n.api = sync.OnceValue(func() expressClient {

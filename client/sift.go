@@ -75,6 +75,11 @@ func (p piece) locate(err error) error {
 	if b, ok := blameOf(err); ok && b.index < p.events {
 		return b.refusal.blaming(p.badEvent(b.index, p.unpack()[b.index]), b.problem)
 	}
+	if refused, ok := errors.AsType[*Error](err); ok && p.inDoubt {
+		doubted := *refused
+		doubted.MaybeStored = true
+		return &doubted
+	}
 	return err
 }
 

@@ -159,7 +159,7 @@ func (c *Client) subscribe(ctx context.Context, req *apiv1.WatchMultipliersReque
 		if heard {
 			b = newBackoff()
 		}
-		failure := n.failed(err)
+		failure := c.streamFailed(ctx, n, err)
 		pause, again := b.after(failure)
 		if !again {
 			return failure

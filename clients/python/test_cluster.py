@@ -198,6 +198,24 @@ class ClusterTest(unittest.TestCase):
         east = self.connect("east", pinned=True, timeout=0.5, patience=1)
         self.assertEqual(east.multiplier_at("892a100d277ffff", int(time.time() * 1000))["multiplier"], 1)
 
+    def test_a_thousand_areas_fit_a_read_a_mirror_and_a_watch(self):
+        cell, east = "892a100d2c7ffff", self.connect("east")
+        areas = [cell] + [f"{40.7 + i / 7e4},{-73.9 - i / 7e4}" for i in range(999)]
+        east.read_area(areas)
+        east.mirror(areas).close()
+        with self.assertRaisesRegex(Error, "^too_large: area"):
+            next(east.watch(area=areas + [cell]))
+
+    @unittest.skipUnless(STREAMS, "only streams are shared")
+    def test_a_request_that_ends_a_stream_costs_no_other_its_events(self):
+        client = self.connect("east")
+        huge = [{**request(SPARE, 0), "product": "x" * (17 << 20)}]
+        with ThreadPoolExecutor(1) as pool:
+            refusals = pool.submit(lambda: [self.assertRaisesRegex(Error, "^too_large", client.send, "huge", 0, huge) for _ in range(10)])
+            while not refusals.done():
+                client.send(uuid.uuid4().hex, 0, [request("892a100d2cbffff", 0)])
+            refusals.result()
+
     @unittest.skipUnless(STREAMS, "it compares streams with JSON")
     def test_streams_give_what_json_does(self):
         cell, streaming, plain = "892a100d213ffff", self.connect("east"), self.connect("east", streams=False)

@@ -1,5 +1,6 @@
 """The client: retries, failover, and multipliers that never go back."""
 
+import contextlib
 import numbers
 import random
 import re
@@ -75,6 +76,8 @@ class Client:
         self._caller = caller = Caller(token, ssl_context, cluster)
         self._new_node = lambda url, region=None: (StreamingNode if streams else Node)(url.rstrip("/"), caller, region)
         self._seeds = [self._new_node(url) for url in ([urls] if isinstance(urls, str) else urls)]
+        for seed in self._seeds:
+            seed.given = True
         self._new_entrance = lambda url, region=None: Node(url, caller, region)
         self._nodes = {"east": [], "west": []}
         self._routes_due = 0.0
@@ -220,7 +223,7 @@ class Client:
                 try:
                     return read(region)
                 except Error as error:
-                    if error.reason not in ("not_owner", "unavailable"):
+                    if error.reason not in ("not_owner", "unavailable", "rejected"):
                         raise
                     failures.append(error)
             raise failures[0]
@@ -248,10 +251,11 @@ class Client:
             nodes = [node for region in self._regions(time.monotonic() - served) for node in by_standing(self._nodes[region])]
             try:
                 if nodes:
-                    yield from self._relay(min(nodes, key=Node.suspect).stream(path, _QUIET_STREAM), product, unread)
+                    node = min(nodes, key=Node.suspect)
+                    yield from self._relay(node.stream(path, _QUIET_STREAM), product, unread)
                 served = time.monotonic()
             except Error as error:
-                if not worth_retrying(error):
+                if self._ends_stream(node, error):
                     raise
                 time.sleep(error.retry_after)
             time.sleep(random.uniform(0.05, 0.25))
@@ -394,19 +398,21 @@ class Client:
 
         def from_a_region(failing):
             # It leaves a region at once only if all of its nodes are silent.
-            *others, last = self._regions(failing)
-            for region in others:
+            rejection = None
+            for region in self._regions(failing):
                 try:
                     return self._first_answer(self._nodes[region], call, wait)
                 except Error as error:
-                    if error.reason != "unavailable" or not all(node.suspect() for node in self._nodes[region]):
+                    if error.reason not in ("unavailable", "rejected") or not all(node.suspect() for node in self._nodes[region]):
                         raise
-            return self._first_answer(self._nodes[last], call, wait)
+                    silence = error
+                    rejection = error if error.reason == "rejected" else rejection
+            raise rejection or silence
 
         try:
             return self._retry(from_a_region, began)
         except Error as error:
-            error.maybe_stored = call.attempts > 1  # only an unclear answer leads to another
+            error.maybe_stored = worth_retrying(error) or call.attempts > 1  # only an unclear answer leads to another
             raise
 
     def _retry(self, attempt, began=None):
@@ -440,7 +446,7 @@ class Client:
 
     def _first_answer(self, nodes, call, wait=0):
         failure = Error("unavailable", "no node of the region is known yet")
-        asked = set()
+        asked, rejection = set(), None
         while node := next((node for node in by_standing(nodes) if node not in asked), None):  # each silence may change the order
             asked.add(node)
             try:
@@ -448,10 +454,25 @@ class Client:
                 node.has_answered = True
                 return answer
             except Error as error:
-                if error.reason != "unavailable":
+                if error.reason not in ("unavailable", "rejected"):
                     raise
-                failure = error
-        raise failure
+                if error.reason == "rejected" and node.given:
+                    rejection = error
+                failure = Error("unavailable", error.message) if error.reason == "rejected" else error  # any program may have a dead node's address
+        raise rejection if rejection and all(node.suspect() for node in nodes) else failure
+
+    def _ends_stream(self, node: Node, error: Error) -> bool:
+        """A stream asks one node at a time. Its rejection stands only if the address does lead to the cluster, or if no other does."""
+        if error.reason != "rejected":
+            return not worth_retrying(error)
+        with contextlib.suppress(Error):
+            node.call(Call("/v1/routes"), self._patience)
+            return True
+        try:
+            self._learn_routes()
+        except Error as failure:
+            return failure.reason == "rejected"
+        return False
 
     def _known(self):
         return self._seeds + self._nodes["east"] + self._nodes["west"]
@@ -480,7 +501,7 @@ class Client:
                 nodes = [known.get((n["url"], region["name"])) or self._new_node(n["url"], region["name"]) for n in region["nodes"]]
                 entrances = self._entrances(region["name"], nodes, advertised, known)
                 self._nodes[region["name"]] = nodes + [entrance for entrance in entrances if entrance not in nodes]
-                for entrance in entrances + self._seeds:
+                for entrance in entrances:
                     entrance.given = True
         self._routes_due = time.monotonic() + _ROUTES_LAST
 

@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from ._nodes import Error, Node, by_standing, worth_retrying
+from ._nodes import Error, Node, by_standing
 from ._process import PerProcess
 
 if TYPE_CHECKING:
@@ -211,7 +211,7 @@ class Mirror:
                     served = time.monotonic()
             except Error as error:
                 self._failure = error
-                if not worth_retrying(error):
+                if client._ends_stream(last, error):
                     self._end(error)
                 time.sleep(error.retry_after)
             time.sleep(random.uniform(0.02, 0.1))

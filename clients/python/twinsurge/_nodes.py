@@ -8,14 +8,16 @@ import random
 import threading
 import time
 from typing import Any, Optional
-from urllib.parse import urlsplit
+from urllib.parse import parse_qs, urlencode, urlsplit
 
 from ._process import PerProcess, this_process
 
 _SUSPECT_FOR = 10  # seconds that a silent node stays at the back of the queue
 _STRAGGLERS = 1.0  # seconds for which the other given addresses are awaited, once one has said its cluster
+_LONGEST_PATH = 4096  # proxies refuse twice that
 _MAX_IDLE = 8  # connections kept to each node
-_REASONS = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}  # for a proxy's refusals
+# For the refusals that carry no reason, such as a proxy's. Any other from 300 to 499 is "rejected".
+_REASONS = {401: "unauthenticated", 403: "forbidden", 408: "unavailable", 413: "too_large", 414: "too_large", 429: "overloaded", 431: "too_large"}
 _TEXT_FIELDS = {"product", "cell", "name", "url", "owner_node", "id", "cap", "reason", "next", "rows", "products", "cluster"}  # which may be all digits
 
 
@@ -33,6 +35,9 @@ class Error(Exception):
         self.reason, self.message, self.retry_after = reason, message, retry_after
         self.index, self.event, self.field, self.maybe_stored = index, event, field, maybe_stored
         self.refused = []
+
+    def __reduce__(self) -> tuple:
+        return type(self), (self.reason, self.message), vars(self)
 
 
 def _is_number(field: str, text: str) -> bool:
@@ -63,7 +68,7 @@ def _refusal(response):
         message = json.loads(text)["message"]
     except (ValueError, KeyError, TypeError):
         message = f"status {response.status}: {text[:200]}"
-    reason = response.getheader("Twinsurge-Reason") or _REASONS.get(response.status, "unavailable")
+    reason = response.getheader("Twinsurge-Reason") or _REASONS.get(response.status, "rejected" if 300 <= response.status < 500 else "unavailable")
     wait = response.getheader("Retry-After", "")
     return Error(reason, message, min(int(wait), 60) if wait.isdecimal() else 0)
 
@@ -73,6 +78,9 @@ class Call:
 
     def __init__(self, path, request=None, method=None, streamed=None, *, either_region=False):
         self.either_region = either_region
+        if len(path) > _LONGEST_PATH and "area" in (query := parse_qs(urlsplit(path).query, keep_blank_values=True)):
+            request = {"area": query.pop("area")}
+            path = f"{urlsplit(path).path}?{urlencode(query, doseq=True)}"
         self.path, self._request, self.streamed = path, request, streamed
         self.method = method or ("GET" if request is None else "POST")
         self._body, self.attempts = None, 0
@@ -233,12 +241,14 @@ class Node:
             raise self._silence(f"the node at this address is of cluster {cluster}, not {self._caller.cluster}")
         if response.status == 421:
             raise self._silence(_refusal(response).message)
+        reason = response.getheader("Twinsurge-Reason")
         if response.status == 404 and self._address.path:  # a path that leads nowhere says nothing of the request
             raise self._silence(_refusal(response))
         if response.status != 200:
-            if response.status >= 500 and not response.getheader("Twinsurge-Reason"):  # a proxy's word that the node is silent
+            refusal = _refusal(response)
+            if not reason and refusal.reason in ("unavailable", "rejected"):  # a proxy's word that the node is silent, or another program's answer
                 self._suspect_until = time.monotonic() + _SUSPECT_FOR
-            raise _refusal(response)
+            raise refusal
         return response
 
     def _exchange(self, connection, call):

@@ -42,7 +42,10 @@ class StreamingNode(Node):
             call.attempts += 1
             return stream.ask(message, timeout)
         except (grpc.RpcError, futures.TimeoutError) as cause:
-            raise _refusal(cause) or self._silence(cause) from cause
+            ending = _refusal(cause) or self._silence(cause)
+            if ending.reason not in ("too_large", "invalid"):
+                raise ending from cause
+        return super().call(call, timeout)  # one request has ended the stream, and it may be another thread's
 
     def close(self):
         super().close()

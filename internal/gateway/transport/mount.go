@@ -169,9 +169,15 @@ func (p *Port) mount(method protoreflect.MethodDescriptor, restDoor *door, overC
 			WriteRefusal(w, v.refuse(err))
 		}
 	}
-	p.byPattern[verb+" "+template] = serve
-	if err := p.rest.HandlePath(verb, template, serve); err != nil {
-		panic(fmt.Sprintf("the schema gives %s a bad path: %v", method.FullName(), err))
+	verbs := []string{verb}
+	if verb == http.MethodGet && method.Input().Fields().ByName("area") != nil { // a URL has no room for as many as are allowed
+		verbs = append(verbs, http.MethodPost)
+	}
+	for _, verb := range verbs {
+		p.byPattern[verb+" "+template] = serve
+		if err := p.rest.HandlePath(verb, template, serve); err != nil {
+			panic(fmt.Sprintf("the schema gives %s a bad path: %v", method.FullName(), err))
+		}
 	}
 }
 
