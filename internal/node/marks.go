@@ -44,7 +44,7 @@ func (n *node) openMarks(start time.Time) (release func(clean bool), err error) 
 	if n.RunDir == "" {
 		return func(bool) {}, nil
 	}
-	file, err := n.mapMarks()
+	file, err := n.mapMarks(n.Name)
 	if err != nil && n.RunDir != DefaultRunDir {
 		return nil, fmt.Errorf("--run-dir: %w", err)
 	} else if err != nil {
@@ -61,7 +61,7 @@ func (n *node) openMarks(start time.Time) (release func(clean bool), err error) 
 	}, nil
 }
 
-func (n *node) mapMarks() (*volatile.File, error) {
+func (n *node) mapMarks(name string) (*volatile.File, error) {
 	runDir, err := filepath.Abs(n.RunDir)
 	dataDir, dataErr := filepath.Abs(n.Dir)
 	if err := errors.Join(err, dataErr); err != nil {
@@ -73,7 +73,7 @@ func (n *node) mapMarks() (*volatile.File, error) {
 	if err := os.MkdirAll(runDir, 0o700); err != nil {
 		return nil, err
 	}
-	path := MarksPath(runDir, n.ClusterName.String(), n.Name)
+	path := MarksPath(runDir, n.ClusterName.String(), name)
 	label := sha256.Sum256(fmt.Appendln(nil, marksFormat, n.ClusterName, n.Region, n.Name, n.faults.Boots()))
 	return volatile.Open(path, label[:], event.MaxShards*quorum.MarkBytes)
 }

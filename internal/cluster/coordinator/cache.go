@@ -16,6 +16,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
+	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 // The format is described in docs/formats/view.md.
@@ -83,13 +84,29 @@ func (c *Coordinator) loadCache() error {
 		if owner := view.GetOwner(); owner.GetName() != c.self.Name || owner.GetRegion() != c.self.Region {
 			return fmt.Errorf("%s belongs to node %s of region %s: give this node a data directory of its own",
 				c.cfg.Dir, owner.GetName(), event.Region(owner.GetRegion()))
-		} else if owner.GetFingerprint() != c.cfg.Cluster.DataFingerprint() {
-			return fmt.Errorf("%s was written under other settings: start the node once with the --shards, --ranges, --max-age, --max-ahead, --history, --lease, --zone-home and --ping-life that it had", c.cfg.Dir)
+		} else if err := checkSettings(view, c.cfg.Dir, c.cfg.Cluster); err != nil {
+			return err
 		}
 		err = errors.Join(c.local.apply(view.GetLocal()), c.twin.apply(view.GetTwin()))
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.log.Warn("ignoring the cached plan; it will be fetched again", "error", err)
+	}
+	return nil
+}
+
+// CheckSettings returns the refusal that New would give for a cache that was written under other settings. It changes nothing.
+func CheckSettings(disk vfs.FS, dir string, cluster *settings.Cluster) error {
+	data, _ := readFile(disk, disk.PathJoin(dir, cacheFile))
+	if view, err := decodeView(data); err == nil {
+		return checkSettings(view, dir, cluster)
+	}
+	return nil
+}
+
+func checkSettings(view *pb.CachedView, dir string, cluster *settings.Cluster) error {
+	if view.GetOwner().GetFingerprint() != cluster.DataFingerprint() {
+		return fmt.Errorf("%s was written under other settings: start the node once with the --shards, --ranges, --max-age, --max-ahead, --history, --lease, --zone-home and --ping-life that it had", dir)
 	}
 	return nil
 }
