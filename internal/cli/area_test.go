@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/uber/h3-go/v4"
@@ -35,6 +36,18 @@ func TestACircleHoldsEveryPointInItAndLittleMore(t *testing.T) {
 	for _, bad := range []string{"40,-73", "40,-73,5", "40,-73,5k", "40,-73,-1km", "91,0,1km", "40,-73,NaNm"} {
 		if _, err := parseAreas([]string{bad}, 9); err == nil {
 			t.Errorf("%s was taken", bad)
+		}
+	}
+}
+
+func TestAreasAreComparedAsSetsOfCells(t *testing.T) {
+	const parent, children = "882a100d21fffff", "892a100d203ffff 892a100d207ffff 892a100d20bffff 892a100d20fffff 892a100d213ffff 892a100d217ffff"
+	for areas, same := range map[string]bool{
+		"882A100D21FFFFF " + parent: true, children + " " + parent: true, "892a100d21bffff " + children: true,
+		children: false, "": false, parent + " nonsense": false,
+	} {
+		if sameCells([]string{parent}, strings.Fields(areas)) != same {
+			t.Errorf("%q: want %v", areas, same)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -32,7 +33,8 @@ region that took it, so set it in each with --region.`,
 	areas, product, asJSON := areaFlag(cmd), coveredProductFlag(cmd), jsonFlag(cmd)
 	lasts := cmd.Flags().Duration("for", 0, "end it after this long; left out, it holds until it is lifted")
 	reason := cmd.Flags().String("reason", "", "why, for whoever lists the caps")
-	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+	connection := connectionFlags(cmd)
+	return connection.withClient(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		request := &apiv1.SetCapRequest{Reason: *reason, Product: *product}
 		if request.Max, err = strconv.ParseFloat(args[0], 64); err != nil {
 			return errors.New("MAX must be a multiplier, such as 1.5")
@@ -47,7 +49,10 @@ region that took it, so set it in each with --region.`,
 		if err != nil {
 			return err
 		}
-		warnIfCut(ctx, cmd, c, set.SetIn)
+		defer connection.warnUnlessCrossed(cmd, change{set.SetIn, func(ctx context.Context, there *client.Client) bool {
+			caps, _ := there.CapsByID(ctx, set.Id)
+			return len(caps) > 0
+		}})
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), asInAPI{set})
 		}
@@ -83,20 +88,17 @@ func newCapListCommand() *cobra.Command {
 func newCapLiftCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "lift ID", Short: "End a cap, and let prices climb by steps", Args: cobra.ExactArgs(1),
 		Example: "  twinsurge cap lift 5f0c1d7e9a3b2c41 --dir /tmp/surge"}
-	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		_, err := c.LiftCap(ctx, args[0])
-		return confirmed(cmd, err, "Cap %s is lifted.", args[0])
+	connection := connectionFlags(cmd)
+	return connection.withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if _, err := c.LiftCap(ctx, args[0]); err != nil {
+			return err
+		}
+		defer connection.warnUnlessCrossed(cmd, change{"", func(ctx context.Context, there *client.Client) bool {
+			caps, _ := there.CapsByID(ctx, args[0])
+			return slices.ContainsFunc(caps, func(c *apiv1.Cap) bool { return c.LiftedMs != 0 })
+		}})
+		return confirmed(cmd, nil, "Cap %s is lifted.", args[0])
 	})
-}
-
-// warnIfCut tells an operator who might otherwise take a change to bind both regions.
-func warnIfCut(ctx context.Context, cmd *cobra.Command, c *client.Client, region string) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	anywhere, _ := parsePlace("0,0", c.Resolution())
-	if cells, err := c.Cells(ctx, []client.Cell{anywhere}, client.ReadOptions{}); err != nil || cells[0].Partial {
-		fmt.Fprintf(cmd.ErrOrStderr(), "The regions may be out of touch. Until they are level, this is sure to bind only the zones of %s: use --region to make the change in the other too.\n", region)
-	}
 }
 
 func describeEnd(c *apiv1.Cap) string {

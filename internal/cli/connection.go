@@ -105,7 +105,11 @@ func (c *connection) dial(ctx context.Context, region regionValue) (*client.Clie
 	config.Region, config.Pinned = string(region), region != ""
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	return client.Dial(ctx, config)
+	dialled, err := client.Dial(ctx, config)
+	if err == nil {
+		c.name = dialled.ClusterName() // for any later client
+	}
+	return dialled, err
 }
 
 // cluster returns an operator's way into both regions.
@@ -216,17 +220,21 @@ func withConnection(cmd *cobra.Command, timeout time.Duration, run func(ctx cont
 
 // withClient makes run the work of cmd, with a client of the cluster that the flags name.
 func withClient(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
-	connection, region := connectionFlags(cmd), regionFlag(cmd, "region", "use only this region")
+	return connectionFlags(cmd).withClient(cmd, run)
+}
+
+func (c *connection) withClient(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	region := regionFlag(cmd, "region", "use only this region")
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "stop waiting after this long")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		c, err := connection.dial(ctx, *region)
+		dialled, err := c.dial(ctx, *region)
 		if err != nil {
 			return err
 		}
-		defer c.Close()
-		err = run(ctx, c, args)
+		defer dialled.Close()
+		err = run(ctx, dialled, args)
 		if *region != "" && client.ReasonOf(err) == client.Unavailable {
 			return fmt.Errorf("--region needs an answer from %s, and in a cut the address of a node there: %w", region, err)
 		}

@@ -17,9 +17,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 )
 
-// usualResolution serves for a point of which only the zone matters.
-const usualResolution = 9
-
 func newGetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "get CELL...",

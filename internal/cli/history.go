@@ -137,13 +137,13 @@ It refuses a span that has not ended.`,
 			return fmt.Errorf("the span has not ended: run this again after %s, or leave out --to", dateAndTime(int64(*to)))
 		}
 		e := &export.Export{From: *from, To: cmp.Or(*to, now), OnProgress: exportProgress(cmd)}
-		if e.Zone, err = parseZone(*place); err != nil {
-			return err
-		}
 		if e.Cluster, err = connection.dial(cmd.Context(), *region); err != nil {
 			return err
 		}
 		defer e.Cluster.Close()
+		if e.Zone, err = parseZone(*place, e.Cluster.Resolution()); err != nil {
+			return err
+		}
 		var done export.Progress
 		err = writeWhole(args[0], func(out io.Writer) (err error) {
 			done, err = e.Write(cmd.Context(), out)
@@ -164,15 +164,6 @@ It refuses a span that has not ended.`,
 		return err
 	}
 	return cmd
-}
-
-// parseZone returns the zone of a place, or zero for none.
-func parseZone(place string) (client.Cell, error) {
-	if place == "" {
-		return 0, nil
-	}
-	cell, err := parsePlace(place, usualResolution)
-	return cell.Zone(), err
 }
 
 func exportProgress(cmd *cobra.Command) func(export.Progress) {

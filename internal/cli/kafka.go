@@ -98,7 +98,7 @@ It begins with the oldest in the history, or else where it had stopped. The topi
 		}
 		return nil
 	}, func(ctx context.Context, c connector) error {
-		zone, err := parseZone(*place)
+		zone, err := parseZone(*place, c.cluster.Resolution())
 		if err != nil {
 			return err
 		}

@@ -66,7 +66,7 @@ there is none, it adds one: before all others, or if it is for everywhere, after
 	return editPolicy(cmd, asJSON, func(rules []*apiv1.Rule, resolution int, _ []string) ([]*apiv1.Rule, error) {
 		cells, err := parseAreas(*areas, resolution)
 		r := &apiv1.Rule{Areas: cells, Product: *product}
-		if i := slices.IndexFunc(rules, func(r *apiv1.Rule) bool { return slices.Equal(r.Areas, cells) && r.Product == *product }); i >= 0 {
+		if i := slices.IndexFunc(rules, func(r *apiv1.Rule) bool { return r.Product == *product && sameCells(r.Areas, cells) }); i >= 0 {
 			r = rules[i]
 		} else if len(cells) == 0 {
 			i := slices.IndexFunc(rules, func(r *apiv1.Rule) bool { return len(r.Areas) == 0 && r.Product == "" })
@@ -117,7 +117,8 @@ func newPolicyUnsetCommand() *cobra.Command {
 
 // editPolicy makes cmd read the rules, edit them, and put them back unless someone else was faster.
 func editPolicy(cmd *cobra.Command, asJSON *bool, edit func(rules []*apiv1.Rule, resolution int, args []string) ([]*apiv1.Rule, error)) *cobra.Command {
-	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	connection := connectionFlags(cmd)
+	return connection.withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		policy, err := c.Policy(ctx)
 		if err != nil {
 			return err
@@ -125,7 +126,7 @@ func editPolicy(cmd *cobra.Command, asJSON *bool, edit func(rules []*apiv1.Rule,
 		if policy.Rules, err = edit(policy.Rules, c.Resolution(), args); err != nil {
 			return err
 		}
-		return putPolicy(ctx, cmd, c, policy, *asJSON)
+		return connection.putPolicy(ctx, cmd, c, policy, *asJSON)
 	})
 }
 
@@ -141,7 +142,8 @@ If the file has a version, it is refused unless that is still the one in force.`
 		Args: cobra.ExactArgs(1),
 	}
 	asJSON := jsonFlag(cmd)
-	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	connection := connectionFlags(cmd)
+	return connection.withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		policy, versioned, err := readPolicy(cmd, args[0])
 		if err != nil {
 			return err
@@ -153,7 +155,7 @@ If the file has a version, it is refused unless that is still the one in force.`
 			}
 			policy.Version = current.Version
 		}
-		return putPolicy(ctx, cmd, c, policy, *asJSON)
+		return connection.putPolicy(ctx, cmd, c, policy, *asJSON)
 	})
 }
 
@@ -185,12 +187,15 @@ func readPolicy(cmd *cobra.Command, name string) (policy *apiv1.Policy, versione
 	return policy, has.Version != nil, nil
 }
 
-func putPolicy(ctx context.Context, cmd *cobra.Command, c *client.Client, edited *apiv1.Policy, asJSON bool) error {
-	policy, err := c.PutPolicy(ctx, edited.Version, edited.Rules)
+func (c *connection) putPolicy(ctx context.Context, cmd *cobra.Command, here *client.Client, edited *apiv1.Policy, asJSON bool) error {
+	policy, err := here.PutPolicy(ctx, edited.Version, edited.Rules)
 	if err != nil {
 		return err
 	}
-	warnIfCut(ctx, cmd, c, policy.SetIn)
+	defer c.warnUnlessCrossed(cmd, change{policy.SetIn, func(ctx context.Context, there *client.Client) bool {
+		inForce, err := there.Policy(ctx)
+		return err == nil && inForce.Version == policy.Version
+	}})
 	return printPolicy(cmd.OutOrStdout(), policy, asJSON)
 }
 

@@ -28,10 +28,7 @@ With --area it prints only those of some cells or circles.`,
 	region := regionFlag(cmd, "region", "ask only this region")
 	name, areas := productFlag(cmd), areaFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		zone, err := parseZone(strings.Join(args, ""))
-		if err != nil {
-			return err
-		} else if zone != 0 && len(*areas) > 0 {
+		if len(args) > 0 && len(*areas) > 0 {
 			return errors.New("give either a ZONE or --area, not both")
 		}
 		c, err := connection.dial(cmd.Context(), *region)
@@ -39,6 +36,10 @@ With --area it prints only those of some cells or circles.`,
 			return err
 		}
 		defer c.Close()
+		zone, err := parseZone(strings.Join(args, ""), c.Resolution())
+		if err != nil {
+			return err
+		}
 		product, err := c.Product(*name)
 		if err != nil {
 			return err

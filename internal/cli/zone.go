@@ -35,11 +35,15 @@ that are at home there.`,
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, args []string) error {
 		zone, what := args[0], "every zone at home in "+args[0]
 		if !slices.Contains(regionNames, zone) {
-			cell, err := parsePlace(zone, usualResolution)
+			resolution, err := cluster.Resolution(ctx)
 			if err != nil {
 				return err
 			}
-			zone, what = cell.Zone().String(), "zone "+cell.Zone().String()
+			cell, err := zoneOf(zone, resolution)
+			if err != nil {
+				return err
+			}
+			zone, what = cell.String(), "zone "+cell.String()
 		}
 		return confirmed(cmd, cluster.MoveZone(ctx, zone, to.region(), progressTo(cmd)), "%s prices %s.", to, what)
 	})
