@@ -1446,6 +1446,9 @@ components:
                     type: integer
                     description: The streams of multipliers that it serves.
                     format: uint32
+                unread_credentials:
+                    type: string
+                    description: Why some of its --certs directory is not taken up, if so.
         Policy:
             type: object
             properties:

@@ -254,6 +254,7 @@ func TestAWatchReplacesAnOldSurgeWithARead(t *testing.T) {
 	f.stream <- &apiv1.Multiplier{Cell: someCell.String(), Multiplier: 3.4, Epoch: 5, Version: 7, PublishedMs: old}
 	f.stream <- &apiv1.Multiplier{Cell: other, Multiplier: 1, Epoch: 5, Version: 1, PublishedMs: old}
 	f.stream <- &apiv1.Multiplier{Cell: other, Multiplier: 1.2, Epoch: 5, Version: 2, PublishedMs: time.Now().Add(time.Hour).UnixMilli()}
+	f.stream <- &apiv1.Multiplier{Cell: someCell.String(), Multiplier: 3.5, Epoch: 5, Version: 9, PublishedMs: time.Now().UnixMilli(), VoidMs: &old}
 	for _, version := range []uint64{1, 2} {
 		if m, err, _ := next(); m.GetCell() != other || m.Version != version {
 			t.Fatalf("the watch gave %v, %v", m, err)

@@ -86,13 +86,7 @@ func (s *mirrorStream) run(ctx context.Context) error {
 	c := s.client
 	var last *node
 	for b := newBackoff(); ; {
-		targets := c.plan(anyRoute, b.failing())
-		n := targets[0].node
-		if i := slices.IndexFunc(targets, func(t target) bool { return t.node == last }); i >= 0 {
-			if next := targets[(i+1)%len(targets)]; next.region == targets[0].region && next.trusted() {
-				n = next.node
-			}
-		}
+		n := c.streamerAfter(last, b.failing())
 		served, err := s.follow(ctx, n)
 		if last = n; ctx.Err() != nil {
 			return ErrClosed

@@ -141,7 +141,7 @@ func distinct(cells []Cell) []Cell {
 }
 
 func (c *Client) admitStreamed(cell Cell, m *apiv1.Multiplier) verdict {
-	if isOldSurge(m, m.PublishedMs) {
+	if isOldSurge(m, m.PublishedMs) || m.Multiplier > 1 && m.VoidMs != nil && time.Now().UnixMilli() >= *m.VoidMs {
 		return unsure
 	}
 	m.Partial = m.Partial || time.Since(time.UnixMilli(m.WatermarkMs)) >= timing.Fresh
@@ -150,8 +150,9 @@ func (c *Client) admitStreamed(cell Cell, m *apiv1.Multiplier) verdict {
 
 // subscribe keeps a stream open, at one node after another.
 func (c *Client) subscribe(ctx context.Context, req *apiv1.WatchMultipliersRequest, into chan<- *apiv1.Multiplier) error {
+	var n *node
 	for b := newBackoff(); ; {
-		n := c.plan(anyRoute, b.failing())[0].node
+		n = c.streamerAfter(n, b.failing())
 		heard, err := c.stream(ctx, n, req, into)
 		if ctx.Err() != nil {
 			return c.whyEnded(ctx)
@@ -168,6 +169,17 @@ func (c *Client) subscribe(ctx context.Context, req *apiv1.WatchMultipliersReque
 			return err
 		}
 	}
+}
+
+// streamerAfter returns the node for a stream's next attempt. The last one may answer probes, and yet be cut off from its region.
+func (c *Client) streamerAfter(last *node, failing time.Duration) *node {
+	targets := c.plan(anyRoute, failing)
+	if i := slices.IndexFunc(targets, func(t target) bool { return t.node == last }); i >= 0 {
+		if next := targets[(i+1)%len(targets)]; next.region == targets[0].region && next.trusted() {
+			return next.node
+		}
+	}
+	return targets[0].node
 }
 
 func (c *Client) stream(ctx context.Context, n *node, req *apiv1.WatchMultipliersRequest, into chan<- *apiv1.Multiplier) (heard bool, err error) {

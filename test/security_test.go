@@ -261,6 +261,20 @@ func TestSecuredCluster(t *testing.T) {
 		expect(t, 401, "west-1", token, "/v1/status", "")
 	})
 
+	t.Run("status names a mistake in the file of revocations, whose IDs are obeyed", func(t *testing.T) {
+		made := execute("", "token", "--certs", c.certs, "--scope", "read", "leaver")
+		path := filepath.Join(c.certs, "nodes", "revoked")
+		must(t, os.WriteFile(path, []byte("\ufeffleaver\r\n"+regexp.MustCompile(`ID (\w+)`).FindStringSubmatch(made.stderr)[1]), 0o600))
+		for _, named := range []bool{true, false} {
+			eventually(t, "status follows the file", func() error {
+				code, _, _ := c.ask("west-1", strings.TrimSpace(made.stdout), "/v1/status", "")
+				said := execute("", c.as(admin, "west-1", "status")...)
+				return unless((code == 401) == named && strings.Contains(said.stdout, "revoked, line 1") == named && (said.err != nil) == named, "%d; %v", code, said)
+			})
+			must(t, os.WriteFile(path, nil, 0o600))
+		}
+	})
+
 	t.Run("a revoked token's stream of reads ends, though nothing is asked on it", func(t *testing.T) {
 		made := execute("", "token", "--certs", c.certs, "--scope", "read", "quiet")
 		must(t, made.err)

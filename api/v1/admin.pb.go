@@ -622,9 +622,11 @@ type NodeStatus struct {
 	// wrong now, and "probation" that it was lately slow.
 	Slow string `protobuf:"bytes,312,opt,name=slow,proto3" json:"slow,omitempty"`
 	// The streams of multipliers that it serves.
-	Streams       uint32 `protobuf:"varint,313,opt,name=streams,proto3" json:"streams,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Streams uint32 `protobuf:"varint,313,opt,name=streams,proto3" json:"streams,omitempty"`
+	// Why some of its --certs directory is not taken up, if so.
+	UnreadCredentials string `protobuf:"bytes,320,opt,name=unread_credentials,json=unreadCredentials,proto3" json:"unread_credentials,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -816,6 +818,13 @@ func (x *NodeStatus) GetStreams() uint32 {
 		return x.Streams
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetUnreadCredentials() string {
+	if x != nil {
+		return x.UnreadCredentials
+	}
+	return ""
 }
 
 // A client that has used up its share of something.
@@ -2835,7 +2844,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
-	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xe4\x05\n" +
+	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\x94\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -2866,7 +2875,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\frun_delay_ms\x18\xb7\x02 \x01(\x03R\n" +
 	"runDelayMs\x12\x13\n" +
 	"\x04slow\x18\xb8\x02 \x01(\tR\x04slow\x12\x19\n" +
-	"\astreams\x18\xb9\x02 \x01(\rR\astreamsJ\x04\b\x10\x10\x11\"x\n" +
+	"\astreams\x18\xb9\x02 \x01(\rR\astreams\x12.\n" +
+	"\x12unread_credentials\x18\xc0\x02 \x01(\tR\x11unreadCredentialsJ\x04\b\x10\x10\x11\"x\n" +
 	"\rRefusedClient\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +

@@ -1,6 +1,7 @@
 """The client: retries, failover, and multipliers that never go back."""
 
 import contextlib
+import math
 import numbers
 import random
 import re
@@ -263,7 +264,7 @@ class Client:
     def _relay(self, stream: Iterable[Optional[dict]], product: str, unread: dict[str, float]) -> Iterator[dict]:
         """Yields what is in order. unread has the cells that are owed a read, each with the time to try it, the earliest first."""
         for line in stream:
-            if line and line["multiplier"] > 1 and time.time() - line["published_ms"] / 1000 > _SURGE_LASTS:
+            if line and line["multiplier"] > 1 and time.time() * 1000 >= min(line["published_ms"] + _SURGE_LASTS * 1000, line.get("void_ms", math.inf)):
                 unread.setdefault(line["cell"], time.monotonic() + _GATHER)
             elif line and self._admit(line):
                 unread.pop(line["cell"], None)

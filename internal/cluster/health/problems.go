@@ -80,6 +80,7 @@ func (a *assessment) findProblems() {
 		a.add(degraded, p.What, p.NextStep)
 	}
 	a.checkRecords()
+	a.checkCredentials()
 	a.checkOutdatedFlags()
 }
 
