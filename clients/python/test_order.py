@@ -23,7 +23,7 @@ class HandOverTest(unittest.TestCase):
         self.client = Client("http://east")
 
     def prices(self, cells):
-        return [dict(cell=cell, product="", multiplier=self.multiplier, epoch=1, version=self.version, published_ms=0) for cell in cells]
+        return [{"cell": cell, "product": "", "multiplier": self.multiplier, "epoch": 1, "version": self.version, "published_ms": 0} for cell in cells]
 
     def answer(self, call, _):
         return ROUTES if call.path == "/v1/routes" else {"multipliers": self.prices(call._request["cells"])}
