@@ -72,6 +72,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [api-transport](api-transport.md) | What a request costs, and what carries it |
 | [one-way-in](one-way-in.md) | What plain clients and an idle cluster cost; one failover engine; which tricks still show |
 | [plain-clients](plain-clients.md) | Holding plain clients' writes for the beat, and what their reads cost |
+| [addressed-calls](addressed-calls.md) | How a call names its cluster, and how a caller learns that name |
 | [plain-clients-threads](plain-clients-threads.md) | The roofline for HTTP and gRPC, and what fewer threads, stricter beats and fixed headers save |
 | [one-address](one-address.md) | How commands and clients work through a port forward or a load balancer |
 | [read-tail](read-tail.md) | Where a slow read spends its time on shared machines, and what shortens it |

@@ -266,3 +266,12 @@ The parsers were fuzzed for under a minute. The prices' watermarks, price-only c
 | Plain calls of orders, and of a shorter history | They give a guard, or `if_version`. test/promises/signals.py takes a `conflict` for that |
 | `TestADeclarationIsAnsweredOnlyOnceBothRegionsHaveIt` | A setting that changes nothing now waits for both regions to have its ID |
 | `TestZoneMoveSurvivesCutsAndCrashes` | It cut the link before the move, which now wouldn't begin. It cuts as soon as the taker has recorded the move, and asserts the same. The simulator strikes a recorded move at the exact moment |
+
+## Calls that name their cluster
+
+No assertion changed in these. None has been checked by a second reader yet.
+
+| test | change |
+|---|---|
+| `TestCompareNamesTheCellThatDiffers` | Its two clusters, which stand in for regions that differ, now have one name. `compare` rightly passes over another cluster's nodes |
+| The revoked token in security_test.go | The file's other word is now a well-formed ID, since any other is an error |

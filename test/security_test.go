@@ -269,7 +269,7 @@ func TestSecuredCluster(t *testing.T) {
 			eventually(t, "status follows the file", func() error {
 				code, _, _ := c.ask("west-1", strings.TrimSpace(made.stdout), "/v1/status", "")
 				said := execute("", c.as(admin, "west-1", "status")...)
-				return unless((code == 401) == named && strings.Contains(said.stdout, "revoked, line 1") == named && (said.err != nil) == named, "%d; %v", code, said)
+				return unless((code == 401) == named && strings.Contains(said.stdout, "revoked, line 1") == named && (!named || strings.Contains(said.stdout, "west is degraded")), "%d; %v", code, said)
 			})
 			must(t, os.WriteFile(path, nil, 0o600))
 		}

@@ -139,6 +139,7 @@ func WaitingFor(status *apiv1.Status, nodes []string, lostEntries bool) (shards 
 // once it has caught up. One that still has data starts over first. Zone terms then lie beyond after.
 func (c Cluster) Rebuild(ctx context.Context, lost event.Region, after uint32, progress Progress) error {
 	region, refill := c[lost], c[lost.Twin()].newOrder("")
+	begun := false // the region has dropped data, or been told to
 	return Poll(ctx, progress, func() (string, error) {
 		status, err := region.Status(ctx)
 		if err != nil {
@@ -162,10 +163,15 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, after uint32, p
 				return &apiv1.StartOverRequest{Guard: guard}
 			})
 		}
-		switch paired := pairing["paired"]; {
+		begun = begun || status.NeedsRebuild || pairing["rebuilding"] > 0
+		paired := pairing["paired"]
+		twinLacks := !status.NeedsRebuild && (differ && paired == len(status.Shards) || pairing["twin_lost"] > 0)
+		switch {
 		case err != nil:
 			return setback(err)
-		case !status.NeedsRebuild && (differ && paired == len(status.Shards) || pairing["twin_lost"] > 0):
+		case twinLacks && begun:
+			return "", fmt.Errorf("%s has been emptied, to be refilled from %s, but %[2]s has lost data too; see 'twinsurge status' for what is missing and the next step", lost, lost.Twin())
+		case twinLacks:
 			return "", fmt.Errorf("it is %s that lost data, and this would drop the last copy of it; rebuild %[1]s instead", lost.Twin())
 		case status.NeedsRebuild || paired == 0 || paired < len(status.Shards):
 			return fmt.Sprintf("%d of %d log shards are paired, and %d are being refilled", paired, len(status.Shards), pairing["rebuilding"]), nil

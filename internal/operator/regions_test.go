@@ -105,6 +105,25 @@ func TestARebuildGoesPastAnAbandonedNodeThatIsCutOff(t *testing.T) {
 	})
 }
 
+// outlived is obedient, but its twin turns out to have lost data too.
+type outlived struct{ *obedient }
+
+func (o outlived) StartOver(context.Context, *connect.Request[apiv1.StartOverRequest]) (*connect.Response[apiv1.StartOverResponse], error) {
+	o.status = &apiv1.Status{Shards: []*apiv1.ShardStatus{{Role: "leader", Pairing: "twin_lost"}}}
+	return connect.NewResponse(&apiv1.StartOverResponse{}), nil
+}
+
+func TestARebuildThatFailsSaysWhetherItHasEmptiedTheRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := Cluster{{URLs: []string{"http://node"}, HTTP: &http.Client{Transport: nodesByHost{"node": outlived{dormantNode(apiv1.DormantRefused)}}}}}
+		for _, want := range []string{"east has been emptied", "this would drop"} {
+			if err := cluster.Rebuild(t.Context(), event.East, 0, nil); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("got %v, want %q", err, want)
+			}
+		}
+	})
+}
+
 func TestARebuildThatMustWaitGivesTheSurvivorsReason(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		abandoned, survivor := dormantNode(apiv1.DormantTwin), dormantNode(apiv1.DormantRefused)

@@ -211,7 +211,7 @@ class Mirror:
                     served = time.monotonic()
             except Error as error:
                 self._failure = error
-                if client._ends_stream(last, error):
+                if last and client._ends_stream(last, error):
                     self._end(error)
                 time.sleep(error.retry_after)
             time.sleep(random.uniform(0.02, 0.1))
