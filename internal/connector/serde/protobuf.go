@@ -96,7 +96,7 @@ type fieldPlan struct {
 	number   protowire.Number
 	wireType protowire.Type
 	oneof    protoreflect.OneofDescriptor
-	unread   bool      // so its type may be unknown
+	unknown  bool      // it isn't read, and its type is in a missing import
 	merges   bool      // a message that comes twice is the two merged; of a scalar the last counts
 	defaults bool      // left out, the field still has a value
 	fill     protoFill // of a singular field
@@ -134,7 +134,7 @@ func planField(field protoreflect.FieldDescriptor, want, parent *mapping.Field) 
 		merges: field.Message() != nil, defaults: !field.HasPresence() || field.HasDefault() && field.ContainingOneof() == nil}
 	switch {
 	case want == nil:
-		p.unread = true
+		p.unknown = field.Message() != nil && field.Message().IsPlaceholder() || field.Enum() != nil && field.Enum().IsPlaceholder()
 		p.fill = func(wireValue, mapping.Record) error { return nil }
 	case field.IsMap():
 		p.repeated, err = planMap(field, want)
@@ -175,7 +175,7 @@ func (p *messagePlan) read(data []byte, record mapping.Record) error {
 		for i := range p.fields {
 			if field := &p.fields[i]; field.number != number || field.repeated != nil {
 				continue
-			} else if field.wireType != wireType && !field.unread {
+			} else if field.wireType != wireType && !field.unknown {
 				return errWireType(p.name, number)
 			}
 			p.take(found, i, v)

@@ -201,6 +201,9 @@ func FuzzProtobuf(f *testing.F) {
 	for _, c := range protoCases {
 		f.Add(c.data)
 	}
+	for number := range byte(16) {
+		f.Add([]byte{number<<3 | 5, 0, 0, 0, 0}) // as a fixed32, whatever its type is
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		got, m := found(read, protoPaths, data), dynamicpb.NewMessage(message)
 		if strings.HasPrefix(got, "error") || (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, m) != nil {
