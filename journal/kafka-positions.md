@@ -23,6 +23,6 @@
 
 - A topic that is made again while no source runs for over `--max-age` gets its `--from` again. The claims need a lasting home: a small map in log 0's register, merged as a union and copied by a rebuild.
 - Nothing checks that a mirror's old connector stopped behind the original's. The guide's first step sees to that.
-- A wrong mirror that version 4 had begun to read is admitted at the upgrade.
+- Two topics that version 4 has read stay admitted if one becomes the other's mirror after the upgrade.
 - Two identities from fields that start at the same moment may still both exit.
 - A connector of version 3 that has left no trace (REC-9). Reserving its short names would also refuse version 4's connectors of another Kafka cluster, which send under those names unreserved.

@@ -140,7 +140,7 @@ func TestIdentitiesThatStartInACutWaitAndCountOnce(t *testing.T) {
 	long(t)
 	k := newCopied(t, newCluster(t))
 	k.cluster.Cut()
-	k.add(7, time.Now(), true)
+	k.flags = []string{"--from", "0s"}
 	first, second := k.source(k.right...), k.mirror.source(k.wrong...)
 	for _, source := range []*rideSource{first, second} {
 		eventually(t, "the source has waited for some seconds", func() error {
@@ -149,6 +149,13 @@ func TestIdentitiesThatStartInACutWaitAndCountOnce(t *testing.T) {
 			return unless(regexp.MustCompile(`_waiting_seconds\S* ([6-9]|\d\d)`).MatchString(metrics), "it hasn't")
 		})
 	}
+	eventually(t, "the source has stored its --from", func() error {
+		offsets, err := k.broker.admin.FetchOffsets(t.Context(), "twinsurge-"+k.cluster.name()+"-identities")
+		return unless(len(offsets[k.topic]) > 0, "got %v, %v", offsets, err)
+	})
+	k.add(7, time.Now(), true)
+	first.stop()
+	first = k.source(k.right...)
 	must(t, second.Process.Signal(syscall.SIGSTOP)) // so that it is the later to register, however busy the machine
 	k.cluster.Heal()
 	k.readBy(7, first)

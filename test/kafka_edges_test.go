@@ -271,6 +271,18 @@ func TestTheKafkaSourceCountsEachRecordOnceInNarrowCases(t *testing.T) {
 			hidden.grow()
 			hidden.produce(1, 5)
 			hidden.readBy(15, source)
+
+			// A change of identities can't see how far this group has got.
+			source.stop()
+			source = hidden.source("--group", "elsewhere")
+			hidden.readBy(15, source)
+			source.stop()
+			b.allow(kadm.NewACLs().Topics(hidden.topic, hidden.topic+".dead"), kadm.ACLPatternLiteral, kadm.OpRead)
+			named := hidden.mapping("{from: time_ms, format: unix_ms}\nidentity: {name: hidden, id: actor}")
+			hidden.broker.address = b.secured
+			change := hidden.sourceArgs("--kafka-ca", b.ca, "--kafka-sasl", "plain", "--kafka-user", "app", "--mapping", named, "--replace-identity", "offsets")
+			out, _ = exec.CommandContext(c.patiently(), "env", slices.Concat(args[:2], change)...).CombinedOutput()
+			contains(t, string(out), "needs Describe on it")
 		},
 	})
 }

@@ -102,6 +102,14 @@ func TestAChangeOfIdentitiesCountsEachRecordOnce(t *testing.T) {
 		eventually(t, "records flow", func() error { return unless(old.value(`records_total\{outcome="accepted"`) > 50, "they don't") })
 		old.stop()
 	})
+	stoppedAt, err := k.broker.admin.FetchOffsets(t.Context(), (&pipeline{cluster: c}).group(east))
+	must(t, err)
+	setOffsets := func(offsets kadm.Offsets) {
+		must(t, k.broker.admin.CommitAllOffsets(t.Context(), (&pipeline{cluster: c}).group(east), offsets))
+	}
+	setOffsets(kadm.Offsets{k.topic: {0: {}}})
+	fails(t, "may have sent records beyond its offset", k.sourceArgs(named...)...)
+	setOffsets(stoppedAt.Offsets())
 	original, fromTheStart := k.source(named...), k.source(append(named, "--region", west)...)
 	k.readBy(k.written, original, fromTheStart)
 	fromTheStart.stop()
@@ -123,7 +131,7 @@ func TestAChangeOfIdentitiesCountsEachRecordOnce(t *testing.T) {
 	k.add(1, before, false)
 	k.readBy(k.written, original)
 	fails(t, "give a --from", k.mirror.sourceArgs(renamed...)...)
-	mirror = k.mirror.source(append(renamed, "--region", west, "--from", "0s")...)
+	mirror = k.mirror.source(append(renamed, "--region", west, "--from", "0s", "--distinct-from", renamed[len(renamed)-1])...)
 	k.readBy(k.written, mirror)
 	k.written -= 7
 	k.producers[0], k.topic = k.producers[1], k.mirror.topic

@@ -53,10 +53,10 @@ func TestSendsAdviceFinishesAFileAndCountsNothingTwice(t *testing.T) {
 		"a row is too new": mistimed(cells[1], time.Hour),
 		"a dead letter is mended": func(t *testing.T) {
 			cell, now := cells[2], time.Now()
-			file := fileWith(t, "rides.csv", heading+rows(cell, 1, now.Add(-2*time.Hour))+rows(cell, 9, now))
+			file := fileWith(t, "rides.csv", heading+rows(cell, 1, now.Add(-2*time.Hour))+strings.TrimSpace(rows(cell, 9, now)))
 			first := execute("", "send", file, "--dead-letters", os.DevNull, "--dir", c.dir)
 			counts(t, cell, 9)
-			must(t, os.WriteFile(file, []byte(heading+rows(cell, 10, now)), 0o600))
+			must(t, os.WriteFile(file, []byte(heading+strings.TrimSpace(rows(cell, 10, now))), 0o600))
 			followAdvice(t, first.stderr)
 			counts(t, cell, 10)
 		},
@@ -114,4 +114,9 @@ func TestATokenThatAdmitsAFilesIdentityCanSendIt(t *testing.T) {
 	}
 	contains(t, run(t, under("dispatch/trips")...), "1 events are stored")
 	fails(t, "would count twice", under("dispatch/others")...)
+
+	token = c.token("--scope", "write", "--source-prefix", "dispatch/", "--source-prefix", "file-")
+	file = fileWith(t, "more.csv", fmt.Sprintf("at,cell,id\n%d,%s,2\n", time.Now().UnixMilli(), cells[0]))
+	run(t, c.as(token, "east-1", "send", file, "--mapping", fileWith(t, "m.yaml", copiedMapping))...)
+	fails(t, "would count twice", under("dispatch/trips")...)
 }

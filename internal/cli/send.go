@@ -72,7 +72,9 @@ func newSendCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			load.ClaimPrefix = security.PrefixFor(config.Token, id.Name+"/")
+			if security.PrefixFor(config.Token, trace.DigestSource) == "" { // or else the claims go where every other run looks
+				load.ClaimPrefix = security.PrefixFor(config.Token, id.Name+"/")
+			}
 		}
 		if *deadLetters != "" {
 			letters, err := os.OpenFile(*deadLetters, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -82,7 +84,6 @@ func newSendCommand() *cobra.Command {
 			defer letters.Close()
 			load.DeadLetters = letters
 		}
-		load = load.For(file)
 		if load.Mapping, err = load.KeepNames(cmd.Context(), c, file); err != nil {
 			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
 		}

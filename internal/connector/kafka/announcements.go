@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
 )
@@ -38,4 +40,43 @@ func (s *session) anyUnregistered(ctx context.Context, known []scheme) (bool, er
 		return false, nil
 	}
 	return slices.Contains(made, true), err
+}
+
+// refusedByVersion4 reports whether a record near where that version stopped is claimed under other identities.
+// It claimed the first record of every 10 s of event time, and the last before a pause.
+func (s *session) refusedByVersion4(ctx context.Context, partition int32, offset int64) (bool, error) {
+	const near, bucketMs = 50, 10_000
+	records, err := s.recordsBetween(ctx, partition, max(s.starts[partition], offset-near), offset+maxPollRecords)
+	if err != nil {
+		return false, err
+	}
+	d, err := s.decode(ctx, records, true)
+	if err != nil {
+		return false, err
+	}
+	schemes := []string{byOffsets}
+	if s.decoder.Identity != nil {
+		schemes = nil
+		for _, shape := range s.decoder.Shapes {
+			schemes = append(schemes, s.decoder.Identity.Digest()+shape.Suffix())
+		}
+	}
+	for _, c := range d.shapes {
+		var bucket int64
+		for i, record := range records {
+			e := c.events[i]
+			if c.errs[i] != nil || int64(e.Time)/bucketMs <= bucket && record.Offset > offset+near {
+				continue
+			}
+			bucket = int64(e.Time) / bucketMs
+			content := fmt.Sprintf("%x %x %d %x %d", xxhash.Sum64(record.Key), xxhash.Sum64(record.Value), uint8(e.Kind), uint64(e.Cell), e.Time)
+			state, err := stored.Claim{Source: s.Prefix + "claims", Content: content, Schemes: schemes}.State(ctx, s.Cluster)
+			if client.ReasonOf(err) == client.Forbidden {
+				return false, nil
+			} else if err != nil || state == stored.Contested {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -40,8 +41,8 @@ type groupOffset struct {
 	stamp offsetStamp // zero if a tool has set the offset
 }
 
-// progress returns the offsets of this connector's group, and of any other that has sent the topic to this cluster under the same prefix.
-func (s *session) progress(ctx context.Context) (found []groupOffset, _ error) {
+// progress returns the offsets of this connector's group, of the known ones, and of any other that has sent the topic to this cluster under the same prefix.
+func (s *session) progress(ctx context.Context, known ...string) (found []groupOffset, _ error) {
 	groups, err := visibleOffsets(ctx, s.admin)
 	for name, group := range groups {
 		if !errors.Is(group.Err, kerr.GroupIDNotFound) {
@@ -49,7 +50,7 @@ func (s *session) progress(ctx context.Context) (found []groupOffset, _ error) {
 		}
 		for _, offset := range group.Fetched[s.Topic] {
 			stamp, stamped := stampOf(offset)
-			if offset.At >= 0 && (!stamped && name == s.group || s.isOwn(stamp)) {
+			if offset.At >= 0 && (!stamped && (name == s.group || slices.Contains(known, name)) || s.isOwn(stamp)) {
 				found = append(found, groupOffset{offset.Offset, name, stamp})
 			}
 		}
@@ -76,6 +77,9 @@ func (s *session) findBeginning(ctx context.Context) error {
 	first, readBefore := kept.ByPrefix[s.Prefix]
 	switch {
 	case readBefore:
+		if first.By == "" { // the first connector got no further than to wait
+			s.firstFromMs = s.fromMs()
+		}
 	case read[1]:
 		s.Logger.Warn("the cluster has read this topic, and Kafka has lost the offsets; reading it from its start")
 		return nil
@@ -84,8 +88,10 @@ func (s *session) findBeginning(ctx context.Context) error {
 		return nil
 	default:
 		s.firstFromMs = s.fromMs()
-		s.beginnings, err = s.offsetsAt(ctx, s.firstFromMs)
-		return err
+		if s.beginnings, err = s.offsetsAt(ctx, s.firstFromMs); err != nil || s.firstFromMs == 0 {
+			return err
+		}
+		return s.storeFrom(ctx)
 	}
 	asked, askedErr := s.offsetsAt(ctx, s.fromMs())
 	reached, reachedErr := s.offsetsAt(ctx, first.FromMs)

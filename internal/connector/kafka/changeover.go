@@ -2,10 +2,12 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
@@ -36,20 +38,46 @@ func furthest(progress []groupOffset) map[int32]kgo.EpochOffset {
 }
 
 // findFloors fails unless every connector of the old scheme has stopped, and committed all that it sent.
-func (s *session) findFloors(ctx context.Context) (map[int32]kgo.EpochOffset, error) {
-	progress, err := s.progress(ctx)
+func (s *session) findFloors(ctx context.Context, groups []string) (map[int32]kgo.EpochOffset, error) {
+	progress, err := s.progress(ctx, groups...)
 	if err != nil {
 		return nil, err
 	}
 	for i, r := range progress {
-		if r.stamp.Cluster != "" && !r.stamp.Stopped {
+		stoppedThere := func(other groupOffset) bool {
+			return other.stamp.Stopped && other.Partition == r.Partition && other.At == r.At
+		}
+		if !r.stamp.Stopped && (r.stamp.Cluster != "" || !slices.ContainsFunc(progress, stoppedThere)) {
 			return nil, fmt.Errorf("%w: the group %s may have sent records beyond its offset in partition %d. "+
 				"Run its connector with the earlier mapping, and this release, until it has no lag, and stop it with SIGTERM", errOtherScheme, r.group, r.Partition)
 		} else if r.LeaderEpoch == noEpoch {
 			progress[i].LeaderEpoch = s.epochs[r.Partition]
 		}
+		groups = append(slices.Clip(groups), r.group)
+	}
+	for _, group := range slices.Compact(slices.Sorted(slices.Values(groups))) {
+		if err := s.checkLeft(ctx, group); err != nil {
+			return nil, err
+		}
 	}
 	return furthest(progress), nil
+}
+
+// checkLeft fails unless a group is known to have no member that reads the topic, or stands by for it.
+func (s *session) checkLeft(ctx context.Context, name string) error {
+	if _, err := committed(ctx, s.admin, name, s.Topic); errors.Is(err, kerr.GroupAuthorizationFailed) {
+		return fmt.Errorf("%w: the group %s has read the topic too, and this user needs Describe on it to see how far", errOtherScheme, name)
+	}
+	described, err := s.admin.DescribeGroups(ctx, name)
+	switch group := described[name]; {
+	case err != nil || len(group.Members) == 0:
+		return err
+	case group.State != "Stable": // its members' topics aren't shown
+		return fmt.Errorf("the group %s is rebalancing", name)
+	case slices.Contains(group.JoinTopics(), s.Topic):
+		return fmt.Errorf("%w: a connector of the group %s still runs; stop it with SIGTERM", errOtherScheme, name)
+	}
+	return nil
 }
 
 // findNotBefore returns the time from which a mirror is read under a new scheme, or zero if the topic is the original.
@@ -60,7 +88,7 @@ func (s *session) findNotBefore(ctx context.Context, was scheme) (int64, error) 
 	}
 	for began := time.Now(); ; {
 		state, err := s.originalClaim(was).State(ctx, s.Cluster)
-		mirror := state == stored.Contested && !slices.Contains(s.DistinctFrom, was.String())
+		mirror := state == stored.Contested && (!s.From.IsZero() || !slices.Contains(s.DistinctFrom, was.String()))
 		switch {
 		case err != nil, mirror != s.From.IsZero():
 			return s.fromMs(), err

@@ -59,6 +59,15 @@ func (s *session) findStanding(ctx context.Context) error {
 			s.standing = max(s.standing, inherited)
 		}
 	}
+	for partition, offset := range offsets {
+		if s.standing != inherited {
+			break
+		} else if refused, err := s.refusedByVersion4(ctx, partition, offset.At); err != nil {
+			return err
+		} else if refused {
+			s.standing = unread
+		}
+	}
 	return err
 }
 

@@ -1,10 +1,12 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -23,9 +25,10 @@ type storedSchemes struct {
 
 type storedScheme struct {
 	scheme
-	Reading     int   `json:"reading,omitempty"`       // mendedReading, or zero for version 4's
-	FromMs      int64 `json:"from_ms,omitempty"`       // where the first reading began
-	NotBeforeMs int64 `json:"not_before_ms,omitempty"` // see changeover
+	Reading     int      `json:"reading,omitempty"`       // mendedReading, or zero for version 4's
+	Groups      []string `json:"groups,omitempty"`        // the latest to have read it, which ACLs may hide
+	FromMs      int64    `json:"from_ms,omitempty"`       // where the first reading began
+	NotBeforeMs int64    `json:"not_before_ms,omitempty"` // see changeover
 }
 
 func (s *session) schemeGroup() string { return s.names.store + "-identities" }
@@ -95,16 +98,34 @@ func (s *session) renewScheme(ctx context.Context) error {
 }
 
 func (s *session) storeScheme(ctx context.Context) (update schemeUpdate, _ error) {
-	err := updateGroup(ctx, s.kafka, s.schemeGroup(), func() (offsets kmsg.OffsetCommitRequestTopic, err error) {
-		offsets.Topic, offsets.TopicID = s.Topic, s.life.topic
+	err := s.updateSchemes(ctx, func() (_ map[int32]*storedSchemes, err error) {
 		update, err = s.withOwnScheme(ctx)
-		for partition, kept := range update.byPartition {
+		return update.byPartition, err
+	})
+	return update, err
+}
+
+// storeFrom comes before any wait, after which a restart would count a duration back from a later time.
+func (s *session) storeFrom(ctx context.Context) error {
+	return s.updateSchemes(ctx, func() (map[int32]*storedSchemes, error) {
+		first, all, err := s.loadSchemes(ctx)
+		if _, found := first.ByPrefix[s.Prefix]; !found {
+			first.ByPrefix[s.Prefix] = storedScheme{FromMs: s.firstFromMs}
+		}
+		return all, err
+	})
+}
+
+func (s *session) updateSchemes(ctx context.Context, update func() (map[int32]*storedSchemes, error)) error {
+	return updateGroup(ctx, s.kafka, s.schemeGroup(), func() (kmsg.OffsetCommitRequestTopic, error) {
+		offsets := kmsg.OffsetCommitRequestTopic{Topic: s.Topic, TopicID: s.life.topic}
+		byPartition, err := update()
+		for partition, kept := range byPartition {
 			text, _ := json.Marshal(kept)
 			offsets.Partitions = append(offsets.Partitions, kmsg.OffsetCommitRequestTopicPartition{Partition: partition, Offset: -1, LeaderEpoch: noEpoch, Metadata: new(string(text))})
 		}
 		return offsets, err
 	})
-	return update, err
 }
 
 // withOwnScheme fails if this connector's scheme is at odds with the one that is stored.
@@ -114,10 +135,11 @@ func (s *session) withOwnScheme(ctx context.Context) (schemeUpdate, error) {
 	if err != nil {
 		return update, err
 	}
-	was, claimed := first.ByPrefix[s.Prefix]
+	was := first.ByPrefix[s.Prefix]
+	claimed := was.By != ""
 	floors := map[int32]kgo.EpochOffset{}
 	if !claimed {
-		was = storedScheme{FromMs: s.firstFromMs, NotBeforeMs: s.changeover.notBeforeMs}
+		was = storedScheme{FromMs: cmp.Or(was.FromMs, s.firstFromMs), NotBeforeMs: s.changeover.notBeforeMs}
 		maps.Copy(floors, s.changeover.floors)
 		if was.scheme, err = s.schemeOfOffsets(ctx); err != nil {
 			return update, err
@@ -141,7 +163,7 @@ func (s *session) withOwnScheme(ctx context.Context) (schemeUpdate, error) {
 			"To change over, see 'Changing identities' in docs/guides/kafka.md, and give --replace-identity %[2]s", errOtherScheme, was.scheme, s.scheme)
 	default:
 		next.scheme = s.scheme
-		if floors, err = s.findFloors(ctx); err != nil {
+		if floors, err = s.findFloors(ctx, was.Groups); err != nil {
 			return update, err
 		}
 		if next.NotBeforeMs, err = s.findNotBefore(ctx, was.scheme); err != nil {
@@ -160,8 +182,13 @@ func (s *session) withOwnScheme(ctx context.Context) (schemeUpdate, error) {
 		}
 		all[partition].Floors[s.Prefix] = floor
 	}
+	const maxEarlierGroups = 9 // a broker bounds the metadata
+	listed := slices.Contains(next.Groups, s.group)
+	if !listed {
+		next.Groups = append(next.Groups[max(0, len(next.Groups)-maxEarlierGroups):], s.group)
+	}
 	first.ByPrefix[s.Prefix] = next
-	update.changed = !claimed || next.String() != was.String()
+	update.changed = !listed || !claimed || next.String() != was.String()
 	return update, nil
 }
 

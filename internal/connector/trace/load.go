@@ -9,8 +9,8 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -26,8 +26,8 @@ const (
 	maxPendingBatches = 1 << 15
 	// A replay sends what falls due within this time together.
 	replayStep = 50 * time.Millisecond
-	// digestSource starts a source that is a digest of its file.
-	digestSource = "file-"
+	// DigestSource starts a source that is a digest of its file.
+	DigestSource = "file-"
 )
 
 // Survey describes a file that has been checked. It must be closed.
@@ -135,21 +135,8 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 	return s, err
 }
 
-// For returns l without a Source that is the file's own digest, which shows that the file is whole.
-func (l Load) For(file *io.SectionReader) Load {
-	if !strings.HasPrefix(l.Source, digestSource) {
-		return l
-	}
-	digest := sha256.New()
-	text, err := l.text(file, digest)
-	if err == nil { // Check reports any other
-		_, err = io.Copy(io.Discard, text)
-	}
-	if err == nil && l.Source == l.identity(Survey{Digest: digest.Sum(nil)}) {
-		l.Source = ""
-	}
-	return l
-}
+// ofWholeFile matches a source that was given to a file which had its end, so that it names that file once it is mended too.
+var ofWholeFile = regexp.MustCompile("^" + DigestSource + "[0-9a-f]{24}$")
 
 // text reads a file from its start. The content goes to digest as well, so a file has one identity with gzip and without.
 func (l Load) text(file *io.SectionReader, digest io.Writer) (io.Reader, error) {
@@ -158,7 +145,7 @@ func (l Load) text(file *io.SectionReader, digest io.Writer) (io.Reader, error) 
 		return nil, err
 	}
 	text := textfile.Decode(io.TeeReader(content, digest))
-	if l.Source != "" { // the file may be growing, and what is stored can't be corrected
+	if l.Source != "" && !ofWholeFile.MatchString(l.Source) { // the file may be growing, and what is stored can't be corrected
 		return newFinishedLines(text), nil
 	}
 	return text, nil
@@ -264,7 +251,7 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 
 func (l Load) identity(survey Survey) string {
 	digest := sha256.Sum256(fmt.Appendln(nil, survey.Digest, l.Grid.Resolution, l.Start.UnixMilli(), l.Speed))
-	return fmt.Sprintf("%s%x", digestSource, digest[:12])
+	return fmt.Sprintf("%s%x", DigestSource, digest[:12])
 }
 
 // entry is a record with its seq under either numbering.
