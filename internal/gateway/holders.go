@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -104,7 +105,7 @@ func (r relay) Progress(ctx context.Context, req *connect.Request[relaypb.Progre
 // warrantsHere has the logs confirm this node's warrants, in one round.
 func (g *Gateway) warrantsHere(ctx context.Context, ids []event.Range) []*report {
 	warrants, refused := make([]board.Warrant, len(ids)), make([]error, len(ids))
-	read := confirming.NewRead(g.Cluster)
+	start, read := time.Now(), confirming.NewRead(g.Cluster)
 	for i, id := range ids {
 		if warrants[i], refused[i] = g.Areas.Warrant(id); refused[i] == nil {
 			read.AddLease(id, false, false)
@@ -117,6 +118,7 @@ func (g *Gateway) warrantsHere(ctx context.Context, ids []event.Range) []*report
 	reports := make([]*report, len(ids))
 	for i, id := range ids {
 		w := &warrants[i]
+		w.Now += millis(time.Since(start))
 		if refused[i] == nil && !w.ConfirmedBy(answers.Lease(id), id, g.everywhere, g.Region) {
 			refused[i] = errUnconfirmed
 		}

@@ -342,7 +342,7 @@ func (h *Hub) judge(s *Subscriber, q *Publication, now time.Time) verdict {
 	q.inherit(last.term, last.node)
 	q.inherit(w.Term, w.Node)
 	switch term := q.Epoch.ZoneTerm(); {
-	case q.AsOf < min(s.opened, w.Now-event.Millis(w.answered.Sub(s.openedAt).Milliseconds())): // one wrong clock loses no publication
+	case q.AsOf < min(s.opened, w.timeAt(s.openedAt)): // either clock may be ahead
 		return omit
 	case q.Epoch < lease.EpochOf(term, w.Term) || h.outdated(w.Zones, q.Cell, term):
 		return wait

@@ -49,6 +49,12 @@ func (w *warrant) holds(now time.Time) bool {
 	return age(w.answered, now) < warrantKept && age(w.asked, now).Milliseconds() < int64(w.Until-w.Now)
 }
 
+// timeAt returns about the latest that the holder's time can have been at an earlier moment here.
+func (w *warrant) timeAt(t time.Time) event.Millis {
+	wayBack := min(w.answered.Sub(w.asked), timing.Poll)
+	return w.Now + event.Millis((wayBack - w.answered.Sub(t)).Milliseconds())
+}
+
 // warrant returns one from no earlier round than since, or else nil, and has one asked for. It is called with the hub's lock held.
 func (h *Hub) warrant(r event.Range, region event.Region, since round, now time.Time) *warrant {
 	w := &h.warrants.byRange[r][region]
