@@ -35,6 +35,13 @@ func (b *Board) overruleAll(quotes []numbers) {
 	}
 }
 
+// Returned takes a publication that was lost, and has now joined the history.
+func (b *Board) Returned(q *Quote) {
+	if q.Published > b.overruled[q.Cell].Published {
+		b.overrule(q.numbers)
+	}
+}
+
 func (b *Board) overrule(q numbers) {
 	switch inForce := b.Quote(q.Cell); {
 	case q.Published <= inForce.Published:

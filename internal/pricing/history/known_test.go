@@ -15,7 +15,7 @@ func TestAReaderGetsThePricesThatReturnBehindItsCursor(t *testing.T) {
 	_, cursor := pageAfter(t, resumed.View(), "", 100)
 	returned, _, err := old.View().Recall(event.East, 0, event.Millis(lost.CommitMs), 100)
 	old.must(err)
-	resumed.must(resumed.Return(returned))
+	resumed.must(resumed.Return(returned, ignoreQuote))
 	if all, _ := pageAfter(t, resumed.View(), "", 100); len(all.Records) != 2 {
 		t.Fatalf("the history has %d records", len(all.Records))
 	}

@@ -77,3 +77,5 @@ func TestARecordThatASegmentHasTwiceIsGivenOnce(t *testing.T) {
 		t.Errorf("it is given %d times: %v", given, err)
 	}
 }
+
+func ignoreQuote(*board.Quote) {}

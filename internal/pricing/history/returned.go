@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -47,14 +48,17 @@ func (v View) Recall(region event.Region, after, through event.Millis, limit int
 	return w.finish(), next, err
 }
 
-// Return takes a page that the twin's Recall made. It keeps data.
-func (h *History) Return(data []byte) error {
+// Return takes a page that the twin's Recall made. It keeps data, and passes fn each publication.
+func (h *History) Return(data []byte, fn func(*board.Quote)) error {
 	s := segment{Piece: window.Piece{Size: int64(len(data))}, level: returnedLevel, data: data}
 	err := s.each(nil, anyCell, func(r *Record) {
 		e := extent{from: min(r.Since(), r.Commit), to: max(r.Since(), r.Commit)}
 		e.last[r.Region] = r.Commit
 		if s.join(e); s.first == 0 || r.Commit < s.first {
 			s.first = r.Commit
+		}
+		if !r.Restated {
+			fn(&r.Quote)
 		}
 	})
 	if err == nil && s.first != 0 {

@@ -49,7 +49,7 @@ func loseAndReturn(t *testing.T, seed uint64) {
 		for after := epoch + 10_000; after < whole.now+20; {
 			page, next, err := whole.View().Recall(event.East, after, whole.now+20, limit)
 			if whole.must(err); len(page) > 0 {
-				holed.must(holed.Return(page))
+				holed.must(holed.Return(page, ignoreQuote))
 			}
 			after = next
 		}
@@ -86,7 +86,7 @@ func TestARestatedRecordIsReadOnceThoughItsCopyIsReturned(t *testing.T) {
 	twin.add(&leasepb.Step{Term: 1, CommitMs: int64(epoch + 9000), Body: body})
 	page, _, err := twin.View().Recall(event.East, epoch, epoch+10_000, 10)
 	own.must(err)
-	own.must(own.Return(page))
+	own.must(own.Return(page, ignoreQuote))
 	if got := own.scan(Cursor{}); len(got) != 1 {
 		t.Fatalf("a scan gives %+v", got)
 	}

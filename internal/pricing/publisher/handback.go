@@ -49,11 +49,12 @@ func (p *Publisher) recall(leader actor.Addr, ask *leasepb.Recall) {
 }
 
 // takeBack puts a page that the twin has returned in the history. It changes no price: a claim has followed it.
+// The holder then reaffirms the price of any cell whose history would end on one of those.
 func (r *priced) takeBack(step *leasepb.Step) {
 	if event.Region(step.Region) == r.region {
 		return
 	}
-	if err := r.history.Return(bytes.Clone(step.Returned)); err != nil {
+	if err := r.history.Return(bytes.Clone(step.Returned), r.Board.Returned); err != nil {
 		r.unreadableAt = 2 // they may be of any time
 		r.noteUnreadable(step, err)
 	}

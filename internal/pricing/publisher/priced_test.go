@@ -141,3 +141,17 @@ func TestAStepThatCannotBeReadIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestAReturnedPublicationThatWouldEndACellsHistoryIsContradicted(t *testing.T) {
+	const now = event.Millis(1_800_000_000_000)
+	lost, survivor := loadEastern(t, nil, nil), loadEastern(t, nil, nil)
+	for _, r := range []*priced{lost, survivor} {
+		r.commit(now, r.nextQuote(nthCell(0), 50, now), r.nextQuote(nthCell(1), 50, now))
+	}
+	lost.commit(now+1000, lost.nextQuote(nthCell(0), 15, now+1000))
+	page, _, err := lost.history.View().Recall(event.East, 0, now+1000, 100)
+	survivor.Apply(&leasepb.Step{Region: uint32(event.West), CommitMs: int64(now + 5000), Returned: page})
+	if got := survivor.Contradicted(); err != nil || len(got) != 1 || got[0] != nthCell(0) {
+		t.Errorf("the cells to reaffirm are %v (%v)", got, err)
+	}
+}
