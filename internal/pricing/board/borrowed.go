@@ -21,7 +21,7 @@ func (t *Rings) Borrow(r event.Range, p event.Partitioner, policy uint64) *Rings
 	switch {
 	case policy == 0:
 		t.repay(r, 0)
-		t.reckon()
+		t.reckonFor(r)
 		return nil
 	case policy <= max(t.policies[r], t.inherited) || t.borrowed != nil && policy < t.borrowed.policies[r]:
 		return nil
@@ -33,7 +33,7 @@ func (t *Rings) Borrow(r event.Range, p event.Partitioner, policy uint64) *Rings
 	}
 	t.borrowed.policies[r] = policy
 	t.sources++
-	t.reckon()
+	t.reckonFor(r)
 	return t.borrowed
 }
 
@@ -44,7 +44,7 @@ func (t *Rings) repay(r event.Range, policy uint64) {
 	}
 	t.borrowed.policies[r] = 0
 	t.sources++
-	if slices.Max(t.borrowed.policies) == 0 {
+	if lent := func(policy uint64) bool { return policy != 0 }; !slices.ContainsFunc(t.borrowed.policies[r:], lent) && !slices.ContainsFunc(t.borrowed.policies, lent) {
 		t.borrowed = nil
 	}
 }

@@ -23,6 +23,7 @@ type Rings struct {
 	policies []uint64 // by range: the version of the highest under which it has announced all its targets
 	known    []uint64 // by range: the higher of that and the version of its borrowed targets
 	least    uint64   // of known
+	atLeast  int      // how many of known are that
 	heard    []bool   // by range: it has been Complete since the neighbours' targets last aged
 
 	borrowed *Rings // see Borrow. It is nil unless some range's are under a higher policy than its own
@@ -157,13 +158,32 @@ func (t *Rings) Complete(r event.Range, ranges int, policy uint64) {
 	if t.heard[r] = policy != 0; policy == 0 || t.policies[r] < policy {
 		t.policies[r] = policy
 		t.repay(r, policy)
-		t.reckon()
+		t.reckonFor(r)
 	}
 }
 
 func (t *Rings) extend(ranges int) {
 	t.policies = append(t.policies, make([]uint64, max(ranges-len(t.policies), 0))...)
 	t.heard = append(t.heard, make([]bool, max(ranges-len(t.heard), 0))...)
+}
+
+// reckonFor is reckon after a change of one range's. Each range hears from every other, so a search of them all each time would cost the cube of their number.
+func (t *Rings) reckonFor(r event.Range) {
+	if len(t.known) == len(t.policies) {
+		if t.known[r] == t.least {
+			t.atLeast--
+		}
+		if t.known[r] = t.policies[r]; t.borrowed != nil {
+			t.known[r] = max(t.known[r], t.borrowed.policies[r])
+		}
+		if t.known[r] == t.least {
+			t.atLeast++
+		}
+		if t.atLeast > 0 && t.known[r] >= t.least {
+			return
+		}
+	}
+	t.reckon()
 }
 
 // reckon brings known and least up to date.
@@ -176,6 +196,12 @@ func (t *Rings) reckon() {
 	}
 	if len(t.known) > 0 {
 		t.least = slices.Min(t.known)
+	}
+	t.atLeast = 0
+	for _, policy := range t.known {
+		if policy == t.least {
+			t.atLeast++
+		}
 	}
 	if t.least != 0 {
 		t.Disinherit()

@@ -54,7 +54,8 @@ type holding struct {
 	drafted  look // the first that was made into the step in flight
 	declared bool // it has proposed a feed.Complete since the rings last aged
 
-	obeyed []obeyed // the oldest first
+	completed uint64   // the policy of its last feed.Complete to be committed
+	obeyed    []obeyed // the oldest first
 
 	summarized  uint64 // the policy of its last summary
 	summaryAged bool   // the rings have aged since
@@ -142,6 +143,8 @@ func (r *priced) Apply(step *leasepb.Step) {
 		for n := range own.All {
 			if n.Side == grid.Centre {
 				r.Rings.Set(n.Cell, grid.Centre, rule.Tenths(n.Word))
+			} else if _, policy, ok := n.Completes(); ok && step.Term == r.term {
+				r.completed = policy
 			}
 		}
 		if r.checkedAt = parsed.Watermark; step.Term == r.term {

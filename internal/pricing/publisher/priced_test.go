@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 	"github.com/twinsurge/twinsurge/internal/policy/formula"
@@ -153,5 +154,16 @@ func TestAReturnedPublicationThatWouldEndACellsHistoryIsContradicted(t *testing.
 	survivor.Apply(&leasepb.Step{Region: uint32(event.West), CommitMs: int64(now + 5000), Returned: page})
 	if got := survivor.Contradicted(); err != nil || len(got) != 1 || got[0] != nthCell(0) {
 		t.Errorf("the cells to reaffirm are %v (%v)", got, err)
+	}
+}
+
+// Each goes to every range, so to repeat it at each tick would put a slow feed ever further behind.
+func TestAHolderDeclaresAPolicyOnlyUntilThatIsCommitted(t *testing.T) {
+	r := loadEastern(t, nil, nil)
+	r.premises.book, r.declared = &rule.Book{Version: 7, Smooths: true}, true
+	_, before := r.mustDeclare(0)
+	r.Apply(&leasepb.Step{CommitMs: 1000, Body: new(board.Step).Body(), Notices: feed.Complete(0, 7).Append(nil)})
+	if _, after := r.mustDeclare(0); !before || after {
+		t.Errorf("it must before: %v, and after: %v", before, after)
 	}
 }

@@ -139,14 +139,14 @@ func (p *Publisher) announce(r *priced, a *aim, ring *board.Ring, declaring bool
 }
 
 // mustDeclare reports whether a step must repeat all the range's targets, and end its notices by saying that they are complete.
-// Each holder does so for a new policy until that has come back by the feed, and now and then in case an override has lost it.
+// Each holder does so for a new policy until that is committed, and now and then in case an override has lost it.
 // Once smoothing is off it takes that back, by the policy zero, for a node may never hear that it was.
 func (r *priced) mustDeclare(id event.Range) (policy uint64, must bool) {
 	book, said := r.premises.book, r.Rings.CompleteFor(id)
 	if !book.Smooths {
 		return 0, said != 0
 	}
-	return book.Version, !r.declared || said < book.Version
+	return book.Version, !r.declared || max(said, r.completed) < book.Version
 }
 
 // summary returns all that the range has announced, if the other region should be told: after each new policy, and each Age.
