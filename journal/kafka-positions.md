@@ -15,7 +15,7 @@
 | How is the old scheme's end kept? | As a filter on records, by offset and epoch | Setting offsets, as the guide had operators do: a rewind or a new group undoes it |
 | And in a mirror? | By timestamp, for good | Seeking to `--from`: a mirror that is behind gets older records after the seek |
 | Which topic is the original? | The first to change, which may have no `--from` | Honouring any `--from`: one left from the first start would skip records that nobody reads |
-| A token that admits only `identity.name`, as version 4's guide allows | Any writer may reserve and list pages of `kafka/identities`, and store no event there | Refusing it breaks that guide. A warning leaves the double count. The price: a confined writer could forge claims that make sources exit |
+| A token that admits only `identity.name`, as version 4's guide allows | The source is refused, and names the prefix to add. Any writer may list `kafka/identities`, which `send` needs | That breaks the guide, and the changelog has the step. A warning leaves the double count. Letting any writer reserve there was built and taken back: a confined writer could forge claims that make sources exit, against P58 |
 | A registry for each prefix, or one? | One, since a prefix is no part of an identity from fields | |
 | A topic that version 4 has read | Admitted as it is, if its group has got past the partition's start | Checking it: two sound topics would refuse each other at the upgrade |
 

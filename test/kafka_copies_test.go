@@ -239,7 +239,7 @@ func TestTheLaterTopicStatesThatItIsDistinct(t *testing.T) {
 	k.readBy(5, first)
 }
 
-func TestAKafkaSourceRegistersUnderAnyTokenThatAdmitsItsEvents(t *testing.T) {
+func TestAKafkaSourceNeedsATokenThatLetsItRegister(t *testing.T) {
 	long(t)
 	c := newSecuredCluster(t)
 	b, _ := fakeBroker(t)
@@ -250,13 +250,14 @@ func TestAKafkaSourceRegistersUnderAnyTokenThatAdmitsItsEvents(t *testing.T) {
 		return c.as(c.token(append(prefixes, "--scope", "write")...), "east-1",
 			"kafka", "source", r.topic, "--brokers", b.address, "--source-prefix", "own/", "--metrics-listen", metrics)
 	}
-	fails(t, `begin with "other/" or "more/"`, with("--source-prefix", "other/", "--source-prefix", "more/")...)
-	source := &rideSource{daemon(t, binary, with("--source-prefix", "own/")...), t, metrics}
+	fails(t, "--source-prefix kafka/identities", with("--source-prefix", "own/")...)
+	fails(t, `begin with "other/" or "kafka/identities"`, with("--source-prefix", "other/", "--source-prefix", "kafka/identities")...)
+	source := &rideSource{daemon(t, binary, with("--source-prefix", "own/", "--source-prefix", "kafka/identities")...), t, metrics}
 	source.reports(`records_total\{outcome="accepted"`, 3)
 
-	token := c.token("--scope", "write", "--source-prefix", "rides")
+	token := c.token("--scope", "write", "--source-prefix", "rides", "--source-prefix", "kafka/identities")
 	k := newCopied(t, c.cluster)
 	fails(t, `--distinct-from "offsets"`, c.as(token, "east-1", append(k.right, "kafka", "source", k.topic, "--brokers", k.broker.address)...)...)
-	code, _, _ := c.ask("east-1", token, "/v1/events", oneEventFrom("kafka/identities"))
-	must(t, unless(code == 403, "an event under the source of the claims is answered with %d", code))
+	code, _, _ := c.ask("east-1", c.token("--scope", "write", "--source-prefix", "own/"), "/v1/events", `{"batches": [{"source": "kafka/identities", "first_seq": 1, "reserved": true}]}`)
+	must(t, unless(code == 403, "a claim outside the token's prefixes is answered with %d", code))
 }

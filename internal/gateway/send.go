@@ -12,7 +12,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
-	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -35,8 +34,7 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 	}
 	v := transport.VisitOf(ctx)
 	for b, batch := range req.Batches {
-		claim := batch.GetSource() == security.SharedClaims && len(batch.GetEvents())+len(batch.GetPacked()) == 0
-		if !claim && !v.Grant.MayWriteAs(batch.GetSource()) {
+		if !v.Grant.MayWriteAs(batch.GetSource()) {
 			return nil, refusal.New(refusal.Forbidden, "batches[%d].source: this token may write only as sources that begin with %s", b, v.Grant.QuotedPrefixes())
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
 )
 
@@ -69,7 +70,9 @@ func (s *session) claimScheme(ctx context.Context) error {
 		err = s.findStanding(ctx)
 	}
 	if err == nil {
-		err = s.register(ctx)
+		if err = s.register(ctx); client.ReasonOf(err) == client.Forbidden {
+			return fmt.Errorf("the connector needs a write token that also has --source-prefix %s: %w", registrySource, err)
+		}
 	}
 	if err == nil {
 		err = stored.Store(ctx, s.Cluster, update.claims...)
