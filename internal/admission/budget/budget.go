@@ -23,6 +23,8 @@ const (
 	Totals  // cells that were ever seen
 	Unsaved // bytes of the windows that the next checkpoint frees
 
+	Digests // bytes of one shard's digests of events, which are on its disk: see MayKeepDigests
+
 	Accounts = iota
 	Stores   = int(Totals)
 )
@@ -41,6 +43,10 @@ var alpha = [Stores]float64{Identities: 0.5, Cells: 2, Windows: 2, Disk: 0.5, Ch
 func (s Store) Allowance(r Room, held int64) int64 {
 	return max(0, int64(float64(held+r.Free)*alpha[s]/(1+alpha[s])))
 }
+
+// MayKeepDigests reports whether a client with so many bytes of them on a disk may add more. They stay for as long
+// as identities and can be most of the disk, so they have a larger share than the log: four fifths, for a client alone.
+func MayKeepDigests(disk Room, held int64) bool { return held/4 < disk.Free }
 
 // Amounts has a number for each account.
 type Amounts [Accounts]int64

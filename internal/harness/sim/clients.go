@@ -151,7 +151,7 @@ func (r *run) send(s *source, from, to int, region event.Region) {
 		}
 		r.clients.pending++
 		span := event.NewSpan(s.name, seq, events)
-		span.DigestEach = seq%8 != 0
+		span.DigestEach = seq%8 != 0 && !r.shape.vouching
 		r.attempt(&batch{Span: span, facts: facts, to: r.regions[region], routed: s.routed}, nil)
 	}
 }

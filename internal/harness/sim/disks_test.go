@@ -191,8 +191,9 @@ func TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves(t *testing.T) {
 }
 
 // The east hears its twin all along, and so is not cut off. But nothing of its log can be trimmed.
+// The disks only just hold this traffic without digests. The next test has those.
 func TestARegionMendsAfterAOneWayCutThatOutlastsItsDisks(t *testing.T) {
-	scenario(t, 1, smallDisks, func(r *run, east, _ *region) {
+	scenario(t, 1, func(s *shape) { smallDisks(s); s.vouching = true }, func(r *run, east, _ *region) {
 		for _, n := range east.nodes {
 			n.Disk.Capacity = 400 << 10
 		}

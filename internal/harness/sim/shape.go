@@ -37,6 +37,7 @@ type shape struct {
 	sendEvery  time.Duration
 	resend     float64       // the share of sends that repeat old events
 	repeats    bool          // senders say much the same again, and the feed combines it
+	vouching   bool          // every sender does for its source; otherwise most batches have digests
 	signals    bool          // see declareSomething
 	wildClocks bool          // see jumpManyClocks
 	adrift     bool          // no machine calls its clock synchronised; otherwise all do, right or wrong

@@ -48,8 +48,16 @@ func RecordOf(s *event.Span, accepted event.Region, stamp event.Millis) Record {
 
 var scratchEvents = sync.Pool{New: func() any { return new([]event.Event) }}
 
-func digestsOf(s *event.Span) string {
+// DigestsCost returns the bytes of a span's digests. A single event needs none but its record's.
+func DigestsCost(s *event.Span) int {
 	if !s.DigestEach || s.Count == 1 {
+		return 0
+	}
+	return digestBytes * s.Count
+}
+
+func digestsOf(s *event.Span) string {
+	if DigestsCost(s) == 0 {
 		return ""
 	}
 	scratch := scratchEvents.Get().(*[]event.Event)
@@ -59,7 +67,7 @@ func digestsOf(s *event.Span) string {
 	if err != nil || len(events) != s.Count {
 		panic("dedupe: a span's block was not checked")
 	}
-	digests := make([]byte, 0, digestBytes*s.Count)
+	digests := make([]byte, 0, DigestsCost(s))
 	for i := range events {
 		digests = appendDigest(digests, s.FirstSeq, events, i)
 	}

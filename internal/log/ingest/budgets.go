@@ -197,6 +197,7 @@ var (
 		"send fewer and larger batches, from fewer sources, with seqs that count up")
 	errNoWindows     = refusal.Exhausted("windows", "this client has used up its share of the memory for windows; resend later")
 	errNoDisk        = refusal.New(refusal.DiskFull, "this client has used up its share of the log's disk; resend later, or to the other region")
+	errNoDigests     = refusal.New(refusal.DiskFull, "this client has used up its share of the disk for digests of events; resend later, or vouch for sources that are never reused")
 	errNoCheckpoints = refusal.New(refusal.DiskFull, "this client has used up its share of the disk for checkpoints; resend later")
 )
 
@@ -211,6 +212,8 @@ func (a *accountant) store(e *shardpb.Entry, t *quota, key dedupe.Key, s *event.
 	}
 	switch {
 	case !t.allowsSpan():
+	case dedupe.DigestsCost(s) > 0 && !a.mayKeepDigests(t.client):
+		t.refused = errNoDigests
 	case t.spent(budget.Windows):
 		t.refused = errNoWindows
 	case t.spent(budget.Checkpoints):
@@ -223,10 +226,16 @@ func (a *accountant) store(e *shardpb.Entry, t *quota, key dedupe.Key, s *event.
 	}
 }
 
+// mayKeepDigests takes the client to hold as much in the disk's other logs as in this one.
+func (a *accountant) mayKeepDigests(client admission.Client) bool {
+	return budget.MayKeepDigests(a.Disk.ForEvents, a.Applied.Holdings()[budget.Digests].Held(client)*int64(a.Disk.Replicas))
+}
+
 // record appends a span to an entry's spans, remembers its identities, and charges the quota for both.
 func (a *accountant) record(spans []byte, t *quota, key dedupe.Key, s *event.Span, commit event.Millis) []byte {
 	longer := ledger.AppendSpan(spans, s)
 	t.used.charged[budget.Identities] += int64(a.Applied.Dedupe().Cost(key))
+	t.used.charged[budget.Digests] += int64(dedupe.DigestsCost(s))
 	t.used.charged[budget.Disk] += int64(len(longer) - len(spans))
 	a.Applied.Add(key, s, a.Region, commit)
 	return longer

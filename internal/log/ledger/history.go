@@ -88,7 +88,9 @@ func (h *History) add(c quorum.Committed, at *frontier, e *shardpb.Entry) {
 	h.accepted.Steps += int64(len(e.Steps))
 	h.accepted.Records += int64(proto.Size(register.ForTwinOf(h.region, e.Register)))
 	h.accepted.Weight += int64(WeighAll(spans))
+	h.accepted.Digests += digestBytes(spans)
 	for _, m := range e.Merged {
+		h.accepted.Digests -= digestBytes(m.Fresh) + digestBytes(m.Echoes)
 		h.accepted.Merged += int64(len(m.Fresh) + len(m.Echoes) + WeighSteps(m.Steps))
 	}
 	h.noteClashes(e)
@@ -198,7 +200,7 @@ func (h *History) VolumeAfter(t event.Millis) Volume {
 	if i := h.after(t); i < len(h.lines) {
 		before := h.lines[i].acceptedBefore
 		return Volume{h.accepted.Bytes - before.Bytes, h.accepted.Weight - before.Weight, h.accepted.Merged - before.Merged,
-			h.accepted.Steps - before.Steps, h.accepted.Records - before.Records}
+			h.accepted.Steps - before.Steps, h.accepted.Records - before.Records, h.accepted.Digests - before.Digests}
 	}
 	return Volume{}
 }
@@ -306,6 +308,7 @@ type Volume struct {
 	Merged  int64 // bytes of the twin's spans and steps
 	Steps   int64 // the number of this region's
 	Records int64 // bytes of the caps and policies for the twin
+	Digests int64 // bytes of the digests of this region's events, less those of the twin's
 }
 
 // Shipped returns the bytes that cross the link.

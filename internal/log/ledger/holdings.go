@@ -66,7 +66,7 @@ func (h *Holdings) snapshot() (periods []*shardpb.Holdings) {
 // ForgetCharges follows what leaves each store. Totals never do.
 func (l *Ledger) ForgetCharges() {
 	for store, through := range [budget.Accounts]event.Millis{budget.Identities: l.Horizon(l.cluster), budget.Cells: l.closed - budget.CellLife,
-		budget.Windows: l.closed - budget.EventLife, budget.Disk: l.history.Extent().Trimmed,
+		budget.Digests: l.Horizon(l.cluster), budget.Windows: l.closed - budget.EventLife, budget.Disk: l.history.Extent().Trimmed,
 		budget.Checkpoints: l.closed - Millis(l.cluster.History+savedLife), budget.Unsaved: l.closed - budget.UnsavedLife} {
 		l.holdings[store].Forget(through)
 	}

@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 )
 
 // Spans lie end to end in an entry, packed by hand so that the many readers of
@@ -92,6 +93,14 @@ func WeighAll(spans []byte) (bytes int) {
 		return nil
 	})
 	return max(bytes, len(spans))
+}
+
+func digestBytes(spans []byte) (bytes int64) {
+	_ = EachSpan(spans, func(s *event.Span) error {
+		bytes += int64(dedupe.DigestsCost(s))
+		return nil
+	})
+	return bytes
 }
 
 // ReservationPrefix begins the source of a span that reserves a page of seqs. It is not UTF-8, so no client's source has it.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/ingest"
@@ -153,4 +155,38 @@ func TestALoneSenderIsTakenForAWholeAgeLimitAndACut(t *testing.T) {
 	if bytes := w.leader(east).ledger.Dedupe().Bytes(); bytes > 1<<20 {
 		t.Errorf("the table takes %d bytes", bytes)
 	}
+}
+
+func TestOneClientsDigestsLeaveRoomOnTheDiskForOthers(t *testing.T) {
+	const room = 16 << 20
+	w := newTwins(t, 1, trimsAtOnce, smallBlocks)
+	for _, n := range slices.Concat(w.nodes[:]...) {
+		n.FS = sizedDisk{n.FS, new(w.tuning.DiskReserve + room)}
+	}
+	w.fill(east, "greedy", "disk", func(i int) []event.Span {
+		w.reportCheckpoints(east)
+		w.reportCheckpoints(west)
+		w.Run(time.Second)
+		return []event.Span{digested(span(strconv.Itoa(i), 0, 50_000))}
+	})
+	if free := w.leader(east).disk.ForEvents.Free; free < room/8 || free > room/4 {
+		t.Errorf("%d bytes of %d are left", free, room)
+	}
+	w.wantTaken(east, "modest", digested(span("m", 0, 10_000)))
+}
+
+func TestBothBacklogsFitWithTheirDigestsAfterACutThatFilledBothRegions(t *testing.T) {
+	w, sent := newTwins(t, 1, smallBlocks, func(w *twins) { w.tuning.DiskReserve = 1 << 20 }), 0
+	for _, n := range slices.Concat(w.nodes[:]...) {
+		n.FS = sizedDisk{n.FS, new(w.tuning.DiskReserve + 8<<20)}
+	}
+	w.cut = true
+	for region := range event.Region(2) {
+		for err := error(nil); err == nil; w.Run(100 * time.Millisecond) {
+			sent++
+			_, err = w.try(region, admission.Client(strconv.Itoa(sent)), digested(w.noise(strconv.Itoa(sent))))
+		}
+	}
+	w.cut = false
+	w.settle()
 }

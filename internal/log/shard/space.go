@@ -36,7 +36,7 @@ func (s *Shard) checkDisk() {
 	}
 	logBytes, _, _ := s.log.Bytes(0)
 	backlog := s.history.VolumeAfter(s.ledger.TwinSaw())
-	s.disk.KeptForTwin = int64(s.disk.Replicas) * max(backlog.Bytes-backlog.Merged, 0)
+	s.disk.KeptForTwin = int64(s.disk.Replicas) * max(backlog.Bytes-backlog.Merged+backlog.Digests, 0)
 	s.disk.ForEvents = budget.Room{Used: logBytes, Free: s.disk.Free - s.DiskReserve - s.disk.KeptForTwin}
 	s.group.SetDiskLow(s.disk.ForEvents.Free < 0 || s.trimmedEarly())
 	s.group.SetFree(s.disk.Free)
