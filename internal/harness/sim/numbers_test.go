@@ -136,16 +136,7 @@ func restoreAwayANumber(east, west *region, log event.Shard, inTheCut func(west 
 		n.start()
 	}
 	r.await(r.unhealthy)
-	return cell, func() {
-		west.forfeit()
-		for _, n := range west.nodes {
-			n.Kill()
-		}
-		r.pass(time.Second)
-		putBack()
-		r.pass(10 * time.Second)
-		r.await(r.unhealthy)
-	}
+	return cell, func() { west.returnOn(putBack) }
 }
 
 // hearEverywhere gives the catalog to the nodes that have no feed, as their gateways would.

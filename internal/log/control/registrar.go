@@ -84,10 +84,17 @@ func (r *Registrar) merge(taken, all *registerpb.Records) {
 	}
 }
 
-// MergeTail takes in the records of a life of the twin that is being replaced.
-// A policy that names a lost signal or product is only archived, for the tail's prices.
-func (r *Registrar) MergeTail(theirs *registerpb.Records) {
-	r.merge(catalog.Salvaged(r.draft, theirs, r.Cluster), theirs)
+// MergeTail takes in the records of a life of the twin that is being replaced, or that a rebuild has superseded.
+// A policy that is left out is only archived, for the tail's prices.
+func (r *Registrar) MergeTail(tail *shardpb.Shipment, superseded bool) {
+	theirs := tail.Register
+	if superseded {
+		theirs = catalog.Superseded(r.draft, theirs, r.Region.Twin(), event.Millis(tail.After))
+	}
+	r.merge(catalog.Salvaged(r.draft, theirs, r.Cluster), tail.Register)
+	if tail.Greeting.GetDraining() { // only one log drains, so the two don't outdate each other in turn
+		r.redraft(catalog.Outdate(r.draft, tail.Register), nil)
+	}
 }
 
 // AddArchived takes in earlier records that the twin has lent.
@@ -184,7 +191,12 @@ func (r *Registrar) outcome(w *Request, at register.Stamp) *registerpb.Reply {
 
 // Seal writes the changes since the last entry into the next, whatever its kind.
 func (r *Registrar) Seal(e *shardpb.Entry) {
-	e.Register = r.draft.Since(r.Tip.Register())
+	if e.DropsRegister {
+		r.draft = nil
+		r.archivist.Follow(r.Cluster.ForPolicy())
+	} else {
+		e.Register = r.draft.Since(r.Tip.Register())
+	}
 	e.Archive = r.archivist.TakeChange()
 }
 

@@ -77,6 +77,9 @@ func (f *frontier) advance(e *shardpb.Entry) {
 	if f.StartsOver(e) {
 		*f = frontier{register: f.register}
 	}
+	if e.DropsRegister {
+		f.register = nil
+	}
 	f.closed = max(f.closed, event.Millis(e.Closed))
 	f.twinClosed = event.Millis(e.TwinClosed)
 	f.twinSaw = event.Millis(e.TwinSaw)

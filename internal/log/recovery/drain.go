@@ -128,8 +128,9 @@ func (s *Stage) StartOver(acked event.Millis) *shardpb.Entry {
 	if s.Exchanging() {
 		drainedThrough = acked
 	}
+	e := &shardpb.Entry{Pairing: next, DropsRegister: s.replaysTail()} // or the refilled log would ship what the twin has left out
 	s.endIncarnation(drainedThrough)
-	return &shardpb.Entry{Pairing: next}
+	return e
 }
 
 // endIncarnation forgets what the leader knows of both logs. drainedThrough is as in Life.StartOver.

@@ -92,9 +92,7 @@ func (s *Stage) NextTailRead() *TailRead {
 	from := int64(s.tailStart())
 	read := &TailRead{&shardpb.Shipment{Salvage: s.Rand().Uint64() | 1, After: from, Through: from}, s.Applied.Register().Digest()}
 	read.Shipment.Numbers = s.Applied.Recovery().GetNumbers()
-	if read.digest != s.tail.digest {
-		read.Shipment.Register = s.Applied.Register().Records()
-	}
+	read.Shipment.Register = s.Applied.Register().Records()
 	return read
 }
 

@@ -25,14 +25,18 @@ type incomingTail struct {
 	leftOut uint64
 }
 
+// Supersedes reports whether a greeting is from a log that a rebuild has replaced.
+func (s *Stage) Supersedes(g *shardpb.Greeting) bool { return supersedes(s.Tip.Pairing(), g.GetPairing()) }
+
 // TakeTail returns the entries of a shipment of the twin's tail, as they are to be merged at the offset received.
 // The shipment is not usable if another is being merged, or it is from this log's future.
 // A usable one gives no entries while its names are awaited. Its register may bring those, and the twin sends it again.
 func (s *Stage) TakeTail(from actor.Addr, shipment *shardpb.Shipment, received event.Millis) (entries []*shardpb.Shipped, usable bool) {
-	early := func(e *shardpb.Shipped) bool { return event.Millis(e.Closed)-s.Tip.Closed() > timing.Ahead }
+	latest := int64(s.Tip.Closed() + timing.Ahead)
+	early := shipment.After > latest || slices.ContainsFunc(shipment.Entries, func(e *shardpb.Shipped) bool { return e.Closed > latest })
 	theirs := shipment.Greeting.GetPairing()
 	related := s.Tip.Open() && paired(s.Tip.Pairing(), theirs) || supersedes(s.Tip.Pairing(), theirs)
-	if shipment.Greeting.GetSettings() != s.settings || !related || s.incoming != nil || !ledger.WellFormed(shipment) || slices.ContainsFunc(shipment.Entries, early) {
+	if shipment.Greeting.GetSettings() != s.settings || !related || s.incoming != nil || !ledger.WellFormed(shipment) || early {
 		return nil, false
 	}
 	// Whatever the twin acknowledged since its recorded life was last heard is younger than oldest.

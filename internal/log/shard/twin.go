@@ -116,7 +116,7 @@ func (l *leader) receiveTail(from actor.Addr, tail *shardpb.Shipment) {
 		l.send(l.recovery.AskNames()...)
 	}
 	l.merger.EnqueueTail(entries)
-	l.registrar.MergeTail(tail.Register)
+	l.registrar.MergeTail(tail, l.recovery.Supersedes(tail.Greeting))
 	if tail.Register != nil { // the twin's present life may lack the policies of the life that sent them
 		l.shipper.ResendRegister()
 	}

@@ -13,6 +13,19 @@ import (
 
 // A restore can take a signal or a product back, and disks from before the restore can then return with caps and policies that name it.
 
+// Unconfirmed returns a tail's records, less the policies and the liftings of caps that both regions once had.
+// A register that lacks those has been put back on purpose. The tail's log had crossed the link up to that commit time.
+//
+// Caps that are in force stay, since dropping one could raise a price. The Horizon goes, or it would drop records of another history.
+func Unconfirmed(tail *pb.Records, from event.Region, crossed event.Millis) *pb.Records {
+	confirmed := func(in string, at int64) bool { return in == from.Twin().String() || at <= int64(crossed) }
+	return &pb.Records{
+		Caps:      slices.DeleteFunc(slices.Clone(tail.GetCaps()), func(c *apiv1.Cap) bool { return c.LiftedMs != 0 && confirmed(c.LiftedIn, c.LiftedMs) }),
+		Policies:  slices.DeleteFunc(slices.Clone(tail.GetPolicies()), func(p *apiv1.Policy) bool { return confirmed(p.SetIn, p.CommitMs) }),
+		Agreement: tail.GetAgreement(),
+	}
+}
+
 // WithoutInvalidPolicies returns a tail's records, less the policies that are new to r and that the cluster can't price by.
 func (r *Register) WithoutInvalidPolicies(tail *pb.Records, cluster *rule.Cluster) *pb.Records {
 	valid := slices.DeleteFunc(slices.Clone(tail.Policies), func(p *apiv1.Policy) bool {

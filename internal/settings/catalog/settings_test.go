@@ -68,7 +68,7 @@ func TestAReturningTailBringsBackNoSettingOrMove(t *testing.T) {
 	p.declare(setting(2, "price-history", "3h"))
 	p.declare(moveTo(event.West, 3, 0))
 	p.declare(productNamed("moto"))
-	got := Settings(backup.Merge(Salvaged(backup, p.east.Records(), founding)), founding)
+	got := Settings(backup.Merge(Salvaged(backup, Superseded(backup, p.east.Records(), event.West, p.now), founding)), founding)
 	if got.PriceHistory.Hours() != 2 || got.Moves != nil || len(got.Products) != 1 || got.ChangedAt <= p.now {
 		t.Errorf("the settings are %v as of %d, with the moves %v", got.Values(), got.ChangedAt, got.Moves)
 	}

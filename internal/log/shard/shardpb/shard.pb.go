@@ -166,6 +166,8 @@ type Entry struct {
 	// Caps and policies, from either region.
 	Register *registerpb.Records       `protobuf:"bytes,20,opt,name=register,proto3" json:"register,omitempty"`
 	Archive  *registerpb.ArchiveChange `protobuf:"bytes,23,opt,name=archive,proto3" json:"archive,omitempty"`
+	// The log starts over with an empty register, since the twin has taken all that it will of this one. From cluster version 5.
+	DropsRegister bool `protobuf:"varint,27,opt,name=drops_register,json=dropsRegister,proto3" json:"drops_register,omitempty"`
 	// What clients were charged since the last entry that said.
 	Charges []*Charge `protobuf:"bytes,25,rep,name=charges,proto3" json:"charges,omitempty"`
 	// How far before closed the region's own watermark must stay. From cluster version 3.
@@ -337,6 +339,13 @@ func (x *Entry) GetArchive() *registerpb.ArchiveChange {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *Entry) GetDropsRegister() bool {
+	if x != nil {
+		return x.DropsRegister
+	}
+	return false
 }
 
 func (x *Entry) GetCharges() []*Charge {
@@ -3071,7 +3080,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/guard/guard.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\xf8\b\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/guard/guard.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\x9f\t\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -3092,7 +3101,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\averdict\x18\r \x01(\v2\x19.twinsurge.digest.VerdictR\averdict\x12+\n" +
 	"\x05steps\x18\x10 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x127\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12;\n" +
-	"\aarchive\x18\x17 \x01(\v2!.twinsurge.register.ArchiveChangeR\aarchive\x121\n" +
+	"\aarchive\x18\x17 \x01(\v2!.twinsurge.register.ArchiveChangeR\aarchive\x12%\n" +
+	"\x0edrops_register\x18\x1b \x01(\bR\rdropsRegister\x121\n" +
 	"\acharges\x18\x19 \x03(\v2\x17.twinsurge.shard.ChargeR\acharges\x12\x1c\n" +
 	"\tunvouched\x18( \x01(\x03R\tunvouched\x129\n" +
 	"\n" +

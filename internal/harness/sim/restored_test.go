@@ -1,0 +1,104 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
+// restoreFrom restores the cluster from a backup of this region, as the guide says.
+func (g *region) restoreFrom(backup map[*server]diskCopy) {
+	r := g.run
+	r.ledger.LoseRegion(g.id.Twin(), r.Elapsed())
+	r.disorder()
+	g.forfeit()
+	g.twin().wipe()
+	for _, n := range g.present() {
+		n.restore(backup[n])
+	}
+	r.pass(time.Second)
+	for _, n := range r.nodes() {
+		n.start()
+	}
+	r.await(r.unhealthy)
+}
+
+// returnOn starts the region on disks from before a restore, and waits for its rebuild.
+func (g *region) returnOn(putBack func()) {
+	g.forfeit()
+	for _, n := range g.nodes {
+		n.Kill()
+	}
+	g.run.pass(time.Second)
+	putBack()
+	g.run.pass(10 * time.Second)
+	g.run.await(g.run.unhealthy)
+}
+
+func (g *region) putTarget(target string) {
+	put := errors.New("the policy is not stored")
+	g.putRules(1, func() { put = nil }, &apiv1.Rule{Target: &target})
+	g.run.await(func() error { return put })
+}
+
+func (r *run) wantNoPolicy() {
+	r.pass(time.Second)
+	for _, g := range r.regions {
+		if version := g.status().Shards[0].PolicyVersion; version != 0 {
+			r.fail(fmt.Errorf("policy %d is in force in the %v", version, g.id))
+		}
+	}
+}
+
+func fourRanges(s *shape) {
+	slowClimbsUnwitnessed(s)
+	s.cluster.Ranges = 4
+}
+
+func TestARebuildBringsBackNoPolicyThatWasLeftOut(t *testing.T) {
+	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
+		_, startOldDisks := restoreAwayANumber(east, west, 0, func(west *region) { west.putTarget("1.0 + 0.0 * eta_sum_60") })
+		east.declareBoth("rating")
+		startOldDisks()
+		r.wantNoPolicy()
+	})
+}
+
+func TestOldDisksBringBackNoPolicyThatARestoreTookBack(t *testing.T) {
+	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
+		backup := east.copyEveryDisk()
+		west.putTarget("1.0")
+		r.pass(3 * time.Second)
+		putBack := west.copyDisks()
+		east.restoreFrom(backup)
+		west.returnOn(putBack)
+		r.wantNoPolicy()
+	})
+}
+
+// The second restore is from the later backup, so the old disks have the latest catalog.
+func TestARebuildOfDisksFromBetweenTwoRestoresRenamesNothing(t *testing.T) {
+	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
+		first := east.copyEveryDisk()
+		signal, product := east.declareBoth("eta")
+		r.pass(time.Second)
+		second := east.copyEveryDisk()
+		east.restoreFrom(first)
+		west.declareBoth("rating")
+		r.pass(time.Second)
+		putBack := west.copyDisks()
+		east.restoreFrom(second)
+		west.returnOn(putBack)
+		for _, g := range r.regions {
+			current := g.find(g.replicasOf(r.clients.cells[0])[0]).settings.Current()
+			if current.Signals.Name(signal) != "eta" || current.Products.Name(product) != "eta" {
+				r.fail(fmt.Errorf("the %v has the signals %v and the products %v", g.id, current.Signals, current.Products))
+			}
+		}
+	})
+}
