@@ -2050,6 +2050,9 @@ components:
                 pricing_muted:
                     type: boolean
                     description: The region was wholly down, and has not heard from its twin since.
+                epoch_wait_ms:
+                    type: string
+                    description: 'Soon after a restore: for how much longer no price is given, so that another restore would have higher epochs.'
                 went_back:
                     type: boolean
                     description: The log is refused though it was never overridden, as on an old copy of the disks. From the leader only.

@@ -931,6 +931,8 @@ type ShardStatus struct {
 	Unconfirmed bool `protobuf:"varint,172,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The region was wholly down, and has not heard from its twin since.
 	PricingMuted bool `protobuf:"varint,17,opt,name=pricing_muted,json=pricingMuted,proto3" json:"pricing_muted,omitempty"`
+	// Soon after a restore: for how much longer no price is given, so that another restore would have higher epochs.
+	EpochWaitMs int64 `protobuf:"varint,460,opt,name=epoch_wait_ms,json=epochWaitMs,proto3" json:"epoch_wait_ms,omitempty"`
 	// The log is refused though it was never overridden, as on an old copy of the disks. From the leader only.
 	WentBack bool `protobuf:"varint,151,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	// Why events are being refused, if they are.
@@ -1216,6 +1218,13 @@ func (x *ShardStatus) GetPricingMuted() bool {
 		return x.PricingMuted
 	}
 	return false
+}
+
+func (x *ShardStatus) GetEpochWaitMs() int64 {
+	if x != nil {
+		return x.EpochWaitMs
+	}
+	return 0
 }
 
 func (x *ShardStatus) GetWentBack() bool {
@@ -2881,7 +2890,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xd4\x14\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf9\x14\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2909,7 +2918,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"superseded\x12&\n" +
 	"\x0erebuild_awaits\x18\xab\x01 \x01(\tR\rrebuildAwaits\x12!\n" +
 	"\vunconfirmed\x18\xac\x01 \x01(\bR\vunconfirmed\x12#\n" +
-	"\rpricing_muted\x18\x11 \x01(\bR\fpricingMuted\x12\x1c\n" +
+	"\rpricing_muted\x18\x11 \x01(\bR\fpricingMuted\x12#\n" +
+	"\repoch_wait_ms\x18\xcc\x03 \x01(\x03R\vepochWaitMs\x12\x1c\n" +
 	"\twent_back\x18\x97\x01 \x01(\bR\bwentBack\x12\x1a\n" +
 	"\brefusing\x18\x12 \x01(\tR\brefusing\x12'\n" +
 	"\x0fevents_accepted\x18\x13 \x01(\x04R\x0eeventsAccepted\x12#\n" +

@@ -6,7 +6,6 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
-	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 )
 
 // historyFaults bring a log face to face with another history. They excuse only what the
@@ -59,7 +58,7 @@ func (g *region) restoreAfter(d time.Duration) map[*server]diskCopy {
 	later := g.copyEveryDisk()
 	g.twin().wipe()
 	forget(r.Elapsed())
-	r.prices = r.prices.Restored(zone.RestoreTermAt(r.Now()))
+	r.prices = r.prices.Restored()
 	g.plan, g.plans, g.seat = plans[len(plans)-1], slices.Clip(plans), nil
 	r.clients.spreadTakenBack = r.clients.spreadTakenBack || len(g.plan.Shards) < r.clients.spread
 	g.incarnation, g.restored, g.copied = g.incarnation+1, true, 0

@@ -193,7 +193,7 @@ func (g *region) unhealthy() error {
 			led++
 		}
 		if s.Role == "joining" || len(s.Voters) != len(wish.Nodes) || !slices.Contains(wish.Nodes, s.Node) ||
-			s.Pairing != "paired" || s.Refusing != "" || s.PricingMuted || s.TimeAheadMs+s.ClocksAheadMs+s.TwinAheadMs > 0 {
+			s.Pairing != "paired" || s.Refusing != "" || s.PricingMuted || s.TimeAheadMs+s.ClocksAheadMs+s.TwinAheadMs+s.EpochWaitMs > 0 {
 			problems = append(problems, fmt.Errorf("a log replica is unwell: %v", s))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 )
 
 // restoreFrom restores the cluster from a backup of this region, as the guide says.
@@ -99,6 +100,29 @@ func TestARebuildOfDisksFromBetweenTwoRestoresRenamesNothing(t *testing.T) {
 			if current.Signals.Name(signal) != "eta" || current.Products.Name(product) != "eta" {
 				r.fail(fmt.Errorf("the %v has the signals %v and the products %v", g.id, current.Signals, current.Products))
 			}
+		}
+	})
+}
+
+// Each restart of both regions adds more to the zones' terms than the clock does meanwhile.
+func TestASecondRestorePassesTheEpochsOfQuickRestarts(t *testing.T) {
+	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
+		epoch := func() lease.Epoch {
+			r.await(r.unpriced)
+			return max(east.priced(r.clients.cells[0]), west.priced(r.clients.cells[0]))
+		}
+		backup := east.copyEveryDisk()
+		east.restoreFrom(backup)
+		for range 20 {
+			east.reboot()
+			west.reboot()
+			r.pass(4500 * ms)
+		}
+		before := epoch()
+		r.prices = r.prices.Restored()
+		east.restoreFrom(backup)
+		if after := epoch(); after <= before {
+			r.fail(fmt.Errorf("the zone's term went from %d to %d", before>>32, after>>32))
 		}
 	})
 }

@@ -189,7 +189,7 @@ func (o *Ownership) Confirm(p Pending) (confirmations []ledger.Message) {
 func (o *Ownership) Grant(session uint64, commit event.Millis, muted bool) ledger.Message {
 	node, grant := o.Applied.Ownership().Grant(session)
 	grant.Stamp = int64(commit)
-	grant.Muted = muted
+	grant.Muted = muted || EpochWait(o.Applied.Ownership(), commit) > 0
 	grant.Idle = o.Idle
 	grant.Leap = o.Applied.Leap()
 	if o.handedOver {

@@ -13,7 +13,7 @@ import (
 
 // This file decides when a log's terms rise; ownership/lease/terms.go has by how much. Counters alone keep epochs in order.
 // Where no log has run throughout, the disks may be a backup of any age, so a new term is also no lower than the time of day.
-// A restore clears every such term but another restore's: see zone.RestoreTermAt.
+// A restore clears every such term, and pace.go sees that it clears another restore's.
 
 // NeedsAfter is why a region that has been down refuses a takeover that names no term.
 const NeedsAfter = "this region has been down since it last heard the other, which may have taken over meanwhile; " +
@@ -51,7 +51,7 @@ func (o *Ownership) Greet(g *shardpb.Greeting, s Standing) {
 	g.Held = o.held
 	g.PricedThrough = int64(o.twinThrough)
 	g.Terms = &leasepb.Terms{Ceiling: uint32(max(table.Top(), table.Proposed())), Floor: uint32(table.Floor()),
-		Dormant: s.Dormant, Outage: o.afterOutage(s), Bound: !table.Exempt(), NewLife: !table.MayBorrow(), ArrivedMs: table.Arrived()}
+		Dormant: s.Dormant, Outage: o.afterOutage(s), Bound: !table.Exempt(), NewLife: !table.MayBorrow(), ArrivedMs: table.Arrived(), Unpaced: table.Unpaced()}
 	g.ZonesDigest = table.ZonesDigest()
 	g.ZonesAt = int64(o.zonesAt)
 	if g.ZonesDigest != o.twin.zones {
@@ -107,6 +107,7 @@ func (o *Ownership) keepTerms(e *shardpb.Entry, s Standing) {
 	if o.leases.AwaitsLevel() && o.level(s) {
 		o.change().Level = true
 	}
+	o.keepPace(e)
 }
 
 // nextFloor returns a term beyond any that either log can have used or proposed.
@@ -164,7 +165,7 @@ func (o *Ownership) TakeOver(e *shardpb.Entry, order *shardpb.Order, s Standing)
 	change := o.change()
 	change.TakeOver = true
 	o.leases.CallOffMoves(change)
-	change.After = max(change.After, order.GetAfterTerm())
+	change.After = max(change.After, uint32(o.carried(e, order)))
 	if o.afterOutage(s) && !o.repeats(order) {
 		change.After = max(change.After, uint32(zone.TermAt(event.Millis(e.Closed))))
 	}
@@ -196,7 +197,7 @@ func (o *Ownership) HandOver(order *shardpb.Order, s Standing) {
 
 // RenewForRebuild raises every zone past the terms of a twin that is being replaced.
 func (o *Ownership) RenewForRebuild(e *shardpb.Entry, order *shardpb.Order, s Standing) {
-	after := min(zone.Term(order.GetAfterTerm()), zone.MaxCarried)
+	after := o.carried(e, order)
 	if o.afterOutage(s) {
 		after = max(after, zone.RestoreTermAt(event.Millis(e.Closed)))
 	}

@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/control"
 	"github.com/twinsurge/twinsurge/internal/log/ingest"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/recovery"
@@ -76,6 +77,9 @@ func (s *Shard) publishStatus() {
 	status.Resumed = l.Recovery().GetStage() == recovery.Resumed
 	status.Pairing = phaseNames[l.Pairing().GetPhase()]
 	status.PricingMuted = !s.added() && !s.unmuted && l.Pairing().GetPhase() == shardpb.Phase_PHASE_OPEN
+	if !s.added() && l.Open() {
+		status.EpochWaitMs = control.EpochWait(l.Ownership(), l.Closed()).Milliseconds()
+	}
 	if group.Voter {
 		status.Role = "follower"
 	}

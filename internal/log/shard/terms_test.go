@@ -72,4 +72,7 @@ func TestARestorePassesTheTermThatItIsGiven(t *testing.T) {
 	if !w.insist(east, order, func() bool { return w.leader(east).ledger.Ownership().TopZoneTerm() > after }) {
 		t.Fatalf("the term is %d, and must pass %d", w.leader(east).ledger.Ownership().TopZoneTerm(), after)
 	}
+	if wait := w.leader(east).Status().EpochWaitMs; wait != 0 {
+		t.Errorf("prices wait %d ms for the clock to reach that term", wait)
+	}
 }

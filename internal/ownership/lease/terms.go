@@ -30,19 +30,19 @@ const (
 type counters struct {
 	proposed, floor, life, twinLife, forced zone.Term
 
-	newLife, outage, mustRenew bool
-	downtime                   time.Duration
+	newLife, outage, mustRenew, unpaced bool
+	downtime                            time.Duration
 }
 
 func decodeCounters(pb *leasepb.Counters) counters {
 	return counters{proposed: zone.Term(pb.GetProposed()), floor: zone.Term(pb.GetFloor()), life: zone.Term(pb.GetLife()),
 		twinLife: zone.Term(pb.GetTwinLife()), forced: zone.Term(pb.GetForced()), newLife: pb.GetNewLife(), outage: pb.GetOutage(),
-		mustRenew: pb.GetMustRenew(), downtime: time.Duration(pb.GetDowntimeMs()) * time.Millisecond}
+		mustRenew: pb.GetMustRenew(), unpaced: pb.GetUnpaced(), downtime: time.Duration(pb.GetDowntimeMs()) * time.Millisecond}
 }
 
 func (c *counters) encode() *leasepb.Counters {
 	return &leasepb.Counters{Proposed: uint32(c.proposed), Floor: uint32(c.floor), Life: uint32(c.life), TwinLife: uint32(c.twinLife),
-		Forced: uint32(c.forced), NewLife: c.newLife, Outage: c.outage, MustRenew: c.mustRenew, DowntimeMs: c.downtime.Milliseconds()}
+		Forced: uint32(c.forced), NewLife: c.newLife, Outage: c.outage, MustRenew: c.mustRenew, Unpaced: c.unpaced, DowntimeMs: c.downtime.Milliseconds()}
 }
 
 // Floor returns the highest floor of either log that the other has recorded.
@@ -62,6 +62,9 @@ func (c *counters) AfterOutage() bool { return c.outage }
 
 // MustRenew reports whether this log's next admission has to raise the zones.
 func (c *counters) MustRenew() bool { return c.mustRenew }
+
+// Unpaced reports whether an operator has carried the terms past the clock.
+func (c *counters) Unpaced() bool { return c.unpaced }
 
 // MayBorrow is false from the recording of a new life until the tables are level. Until then the twin
 // may not know the floor, and an operator's takeover there would not clear a term that is counted from it.
@@ -91,6 +94,9 @@ func (t *Table) applyCounters(c *leasepb.Change) {
 	t.newLife = t.newLife || c.Life != 0 || c.TwinLife != 0
 	t.outage = t.outage || c.Opens
 	t.mustRenew = (t.mustRenew || c.MustRenew) && !c.Renew
+	if c.Unpaced != nil {
+		t.unpaced = *c.Unpaced
+	}
 	if c.TwinRebuilt {
 		t.twinLife = 0
 	}

@@ -142,13 +142,15 @@ const TermEvery = time.Second
 const (
 	maxTermAt   Term = 1 << 29
 	restoreBand Term = 1 << 30
+	// RestorePace is how many terms RestoreTermAt gains in each TermEvery. At that pace both bands fill in 2043.
+	RestorePace Term = 4
 )
 
 // TermAt returns the least term, at a time of day, for an admission or a takeover by disks that may be old.
 func TermAt(now event.Millis) Term { return min(SecondsAt(now), maxTermAt) }
 
 // RestoreTermAt returns the least term, at a time of day, for a rebuild from disks that may be a backup.
-func RestoreTermAt(now event.Millis) Term { return restoreBand + SecondsAt(now) }
+func RestoreTermAt(now event.Millis) Term { return restoreBand + RestorePace*TermAt(now) }
 
 // SecondsAt returns the seconds since 2026, as a term.
 func SecondsAt(now event.Millis) Term {

@@ -8,7 +8,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/excuses"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
-	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 )
@@ -80,15 +79,10 @@ func NewPrices(step rule.Tenths) *Prices {
 }
 
 // Restored returns the judge of a cluster that has been put back on a backup, so that prices go on from old ones.
-// Only the clock knows how old the backup is, so an epoch may go back if its zone's term was ahead of the clock's.
-func (p *Prices) Restored(clock zone.Term) *Prices {
+func (p *Prices) Restored() *Prices {
 	next := NewPrices(p.step)
 	next.Excuses = p.Excuses
-	for cell, last := range p.last {
-		if !p.Excuses.Grant("epoch_after_restore", zone.Term(last.Epoch>>32) > clock) {
-			next.last[cell] = last
-		}
-	}
+	next.last = p.last
 	p.Excuses.Grant("price_after_restore", len(p.chains) > 0)
 	next.disorders, next.overrides, next.moves, next.homings = p.disorders, p.overrides, p.moves, p.homings
 	next.owners, next.values, next.takeovers = p.owners, p.values, p.takeovers

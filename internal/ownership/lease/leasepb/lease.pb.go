@@ -649,6 +649,8 @@ type Change struct {
 	Renew bool `protobuf:"varint,23,opt,name=renew,proto3" json:"renew,omitempty"`
 	// Sets that in Counters.
 	MustRenew bool `protobuf:"varint,24,opt,name=must_renew,json=mustRenew,proto3" json:"must_renew,omitempty"`
+	// Replaces that in Counters. From cluster version 5.
+	Unpaced *bool `protobuf:"varint,29,opt,name=unpaced,proto3,oneof" json:"unpaced,omitempty"`
 	// Replaces the table's.
 	Rehomed       *Rehomed `protobuf:"bytes,30,opt,name=rehomed,proto3" json:"rehomed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -853,6 +855,13 @@ func (x *Change) GetMustRenew() bool {
 	return false
 }
 
+func (x *Change) GetUnpaced() bool {
+	if x != nil && x.Unpaced != nil {
+		return *x.Unpaced
+	}
+	return false
+}
+
 func (x *Change) GetRehomed() *Rehomed {
 	if x != nil {
 		return x.Rehomed
@@ -942,7 +951,9 @@ type Counters struct {
 	// Time that the log has no entries for, and whose range terms it has yet to pass over.
 	DowntimeMs int64 `protobuf:"varint,8,opt,name=downtime_ms,json=downtimeMs,proto3" json:"downtime_ms,omitempty"`
 	// Entries that the log has lost unawares may hold zone terms, so its admission must renew the zones.
-	MustRenew     bool `protobuf:"varint,9,opt,name=must_renew,json=mustRenew,proto3" json:"must_renew,omitempty"`
+	MustRenew bool `protobuf:"varint,9,opt,name=must_renew,json=mustRenew,proto3" json:"must_renew,omitempty"`
+	// An operator has carried the terms past the clock, which has yet to catch up. See log/control/pace.go. From cluster version 5.
+	Unpaced       bool `protobuf:"varint,10,opt,name=unpaced,proto3" json:"unpaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1051,13 @@ func (x *Counters) GetMustRenew() bool {
 	return false
 }
 
+func (x *Counters) GetUnpaced() bool {
+	if x != nil {
+		return x.Unpaced
+	}
+	return false
+}
+
 // Terms is what a greeting tells the twin of a log's Counters.
 type Terms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1053,7 +1071,9 @@ type Terms struct {
 	// As in Counters. The twin may have raised the zones to a floor that this log has only recorded.
 	NewLife bool `protobuf:"varint,6,opt,name=new_life,json=newLife,proto3" json:"new_life,omitempty"`
 	// As in Rehomed.
-	ArrivedMs     []int64 `protobuf:"varint,7,rep,packed,name=arrived_ms,json=arrivedMs,proto3" json:"arrived_ms,omitempty"`
+	ArrivedMs []int64 `protobuf:"varint,7,rep,packed,name=arrived_ms,json=arrivedMs,proto3" json:"arrived_ms,omitempty"`
+	// As in Counters.
+	Unpaced       bool `protobuf:"varint,8,opt,name=unpaced,proto3" json:"unpaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1135,6 +1155,13 @@ func (x *Terms) GetArrivedMs() []int64 {
 		return x.ArrivedMs
 	}
 	return nil
+}
+
+func (x *Terms) GetUnpaced() bool {
+	if x != nil {
+		return x.Unpaced
+	}
+	return false
 }
 
 // Stance is how a log stands toward its twin and the witness. See internal/ownership/witness.
@@ -2546,7 +2573,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05steps\x18\x06 \x01(\x04R\x05stepsJ\x04\b\x05\x10\x06\"3\n" +
 	"\x05Zones\x12\x14\n" +
 	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xca\x06\n" +
+	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xf5\x06\n" +
 	"\x06Change\x123\n" +
 	"\bexpiries\x18\x01 \x03(\v2\x17.twinsurge.lease.ExpiryR\bexpiries\x124\n" +
 	"\brenewals\x18\x02 \x03(\v2\x18.twinsurge.lease.RenewalR\brenewals\x120\n" +
@@ -2576,14 +2603,17 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05opens\x18\x16 \x01(\bR\x05opens\x12\x14\n" +
 	"\x05renew\x18\x17 \x01(\bR\x05renew\x12\x1d\n" +
 	"\n" +
-	"must_renew\x18\x18 \x01(\bR\tmustRenew\x122\n" +
-	"\arehomed\x18\x1e \x01(\v2\x18.twinsurge.lease.RehomedR\arehomed\"]\n" +
+	"must_renew\x18\x18 \x01(\bR\tmustRenew\x12\x1d\n" +
+	"\aunpaced\x18\x1d \x01(\bH\x00R\aunpaced\x88\x01\x01\x122\n" +
+	"\arehomed\x18\x1e \x01(\v2\x18.twinsurge.lease.RehomedR\arehomedB\n" +
+	"\n" +
+	"\b_unpaced\"]\n" +
 	"\aRehomed\x12\x14\n" +
 	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x1d\n" +
 	"\n" +
 	"changed_ms\x18\x02 \x01(\x03R\tchangedMs\x12\x1d\n" +
 	"\n" +
-	"arrived_ms\x18\x03 \x03(\x03R\tarrivedMs\"\xf8\x01\n" +
+	"arrived_ms\x18\x03 \x03(\x03R\tarrivedMs\"\x92\x02\n" +
 	"\bCounters\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\rR\bproposed\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\rR\x05floor\x12\x12\n" +
@@ -2595,7 +2625,9 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\vdowntime_ms\x18\b \x01(\x03R\n" +
 	"downtimeMs\x12\x1d\n" +
 	"\n" +
-	"must_renew\x18\t \x01(\bR\tmustRenew\"\xb9\x01\n" +
+	"must_renew\x18\t \x01(\bR\tmustRenew\x12\x18\n" +
+	"\aunpaced\x18\n" +
+	" \x01(\bR\aunpaced\"\xd3\x01\n" +
 	"\x05Terms\x12\x18\n" +
 	"\aceiling\x18\x01 \x01(\rR\aceiling\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\rR\x05floor\x12\x18\n" +
@@ -2604,7 +2636,8 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05bound\x18\x05 \x01(\bR\x05bound\x12\x19\n" +
 	"\bnew_life\x18\x06 \x01(\bR\anewLife\x12\x1d\n" +
 	"\n" +
-	"arrived_ms\x18\a \x03(\x03R\tarrivedMs\"N\n" +
+	"arrived_ms\x18\a \x03(\x03R\tarrivedMs\x12\x18\n" +
+	"\aunpaced\x18\b \x01(\bR\aunpaced\"N\n" +
 	"\x06Stance\x12)\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x15.twinsurge.lease.ModeR\x04mode\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"4\n" +
@@ -2809,6 +2842,7 @@ func file_twinsurge_lease_lease_proto_init() {
 		return
 	}
 	file_twinsurge_lease_lease_proto_msgTypes[0].OneofWrappers = []any{}
+	file_twinsurge_lease_lease_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
