@@ -5,11 +5,14 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
 // restoreFrom restores the cluster from a backup of this region, as the guide says.
@@ -123,6 +126,40 @@ func TestASecondRestorePassesTheEpochsOfQuickRestarts(t *testing.T) {
 		east.restoreFrom(backup)
 		if after := epoch(); after <= before {
 			r.fail(fmt.Errorf("the zone's term went from %d to %d", before>>32, after>>32))
+		}
+	})
+}
+
+func TestOldDisksGiveUpTheEventsOfALogThatARestoreTookBack(t *testing.T) {
+	t.Run("and that is gone", func(t *testing.T) { returnWithALog(t, false) })
+	t.Run("and that was added again", func(t *testing.T) { returnWithALog(t, true) })
+}
+
+func returnWithALog(t *testing.T, addedAgain bool) {
+	scenario(t, 1, func(s *shape) { fourRanges(s); s.cluster.Shards = 1; s.growth = 1 }, func(r *run, east, west *region) {
+		const hugeFare = 1 << 31
+		grow := func() {
+			r.growTo(2)
+			r.settle()
+		}
+		backup, plans := east.copyEveryDisk(), slices.Clip(east.plans)
+		grow()
+		heal := cutRegions(west, 0)
+		cell := r.clients.cells[0]
+		r.fail(west.leaderOf(1).offerEvent(1, event.Event{Time: r.Now(), Cell: cell, Kind: event.TripCompleted, FareCents: hugeFare}))
+		putBack := west.copyDisks()
+		heal()
+		east.plan, east.plans, east.seat = plans[len(plans)-1], plans, nil
+		east.restoreFrom(backup)
+		if addedAgain {
+			grow()
+		}
+		west.returnOn(putBack)
+		for _, g := range r.regions {
+			var got replica.Reading
+			if err := g.find(g.replicasOf(cell)[0]).State.Read(cell, r.Now().Second(), &got); err != nil || got.Shards.ByRegion[event.West].FareCents/hugeFare != 1 {
+				r.fail(fmt.Errorf("the %v has the totals %v (%v)", g.id, got.Shards, err))
+			}
 		}
 	})
 }

@@ -30,7 +30,8 @@ type growth struct {
 	// In an added log.
 	askAt        time.Duration
 	mayPairUntil time.Duration
-	countedBy    event.Millis // a commit time of log 0 by which both regions counted this log; zero if none is known
+	count        *shardpb.ShardCount // the last answer
+	countedBy    event.Millis        // a commit time of log 0 by which both regions counted this log; zero if none is known
 }
 
 func (s *Stage) added() bool { return int(s.Self().Shard) >= s.Cluster.Shards }
@@ -46,6 +47,14 @@ func (s *Stage) mayFound() bool {
 		return s.Uptime() < s.growth.mayPairUntil
 	}
 	return s.Plan.Local.Founding
+}
+
+// takenBack reports whether this log has yet to open, and its twin is one that a restore took back, on disks that have returned.
+// When its turn comes, this log opens alone and supersedes the twin, so that there is a log to take the twin's tail and to refill it.
+func (s *Stage) takenBack(theirs *shardpb.Pairing) bool {
+	count := s.growth.count
+	return count.GetTwinSuperseded() && count.Own <= uint32(s.Self().Shard) && s.Tip.Pairing().Phase == shardpb.Phase_PHASE_PAIRING &&
+		theirs.Phase == shardpb.Phase_PHASE_OPEN && knownRebuild(theirs) < count.RebuiltAt
 }
 
 // AskCount returns an added log's questions to log 0, when they are due. A counted log goes on asking, in case both logs 0 lose the count.
@@ -82,12 +91,13 @@ func (s *Stage) AnswerCount(from actor.Addr, query *shardpb.CountQuery) ledger.M
 	linked := s.Applied.Open() && s.Exchanging() && !s.Draining() &&
 		paired(ours, s.peer.pairing) && s.peer.pairing.Phase == shardpb.Phase_PHASE_OPEN
 	return ledger.Message{To: from, Body: &shardpb.ShardCount{Own: max(ours.GetShards(), uint32(s.Cluster.Shards)), Twin: ours.GetTwinShards(),
-		Closed: int64(s.Applied.Closed()), Linked: linked}}
+		Closed: int64(s.Applied.Closed()), Linked: linked, RebuiltAt: ledger.LastRebuild(ours), TwinSuperseded: supersedes(ours, s.peer.pairing)}}
 }
 
 // HearCount takes log 0's answer.
 func (s *Stage) HearCount(count *shardpb.ShardCount) {
 	self := uint32(s.Self().Shard)
+	s.growth.count = count
 	s.growth.mayPairUntil = 0
 	if count.Own == self && count.Linked {
 		s.growth.mayPairUntil = s.Uptime() + timing.Fresh

@@ -94,6 +94,11 @@ func (l *Life) Survive(f Facts) {
 	if l.state.Stage != Admitted && (!l.state.LatestDisks || l.state.RolledBack) {
 		l.giveUpUnconfirmed(f)
 	}
+	l.BeginAlone()
+}
+
+// BeginAlone admits a life that has no twin to do so.
+func (l *Life) BeginAlone() {
 	l.state = &recoverypb.State{Life: l.state.Life, Stage: Admitted, Minorities: l.state.Minorities, Rollbacks: l.state.Rollbacks, Gaps: l.state.Gaps}
 	l.twin = nil
 }

@@ -113,6 +113,8 @@ func (s *Stage) mismatchWith(theirs *shardpb.Pairing) string {
 	switch {
 	case supersedes(ours, theirs):
 		return TwinLost
+	case s.takenBack(theirs):
+		return BothEmpty
 	case supersedes(theirs, ours),
 		theirs.TwinIncarnation != ours.Incarnation && theirs.Phase != shardpb.Phase_PHASE_PAIRING && (known || !s.Tip.Open()):
 		return Disowned
@@ -129,11 +131,14 @@ func paired(a, b *shardpb.Pairing) bool {
 	return a.GetIncarnation() == b.GetTwinIncarnation() && b.GetIncarnation() == a.GetTwinIncarnation()
 }
 
-// supersedes reports whether a log has been through a rebuild that one of the other region knows nothing of, be it of either region.
+// supersedes reports whether a log comes after a rebuild that one of the other region knows nothing of, be it of either region.
 func supersedes(later, earlier *shardpb.Pairing) bool {
 	return later.GetPhase() == shardpb.Phase_PHASE_OPEN && earlier.GetPhase() == shardpb.Phase_PHASE_OPEN &&
-		(later.TwinIncarnation != earlier.Incarnation || later.Incarnation != earlier.TwinIncarnation) && ledger.LastRebuild(later) > ledger.LastRebuild(earlier)
+		(later.TwinIncarnation != earlier.Incarnation || later.Incarnation != earlier.TwinIncarnation) && knownRebuild(later) > knownRebuild(earlier)
 }
+
+// knownRebuild also counts the rebuilds before a log was added. One of those may be a restore that took back an earlier log of its number.
+func knownRebuild(p *shardpb.Pairing) int64 { return max(ledger.LastRebuild(p), p.AddedAfter) }
 
 // FoundingFailed reports whether the log was refused before its twin ever opened, and holds nothing.
 // A rebuild can't mend that pair: the twin has nothing to refill the log from, and a refused log never admits the twin.
@@ -167,6 +172,10 @@ func (s *Stage) NextPairing() *shardpb.Pairing {
 	switch {
 	case theirs == nil || next.Phase != shardpb.Phase_PHASE_PAIRING:
 		return nil
+	case s.takenBack(theirs) && s.growth.count.Own == uint32(s.Self().Shard):
+		s.life.BeginAlone()
+		return &shardpb.Pairing{Incarnation: next.Incarnation, TwinIncarnation: s.Rand().Uint64() | 1, Phase: shardpb.Phase_PHASE_OPEN,
+			OverrideEra: next.OverrideEra, AddedAfter: s.growth.count.RebuiltAt}
 	case s.peer.mismatch == Disowned && !next.AwaitsRefill:
 		next.AwaitsRefill = true
 		return next
@@ -184,5 +193,6 @@ func (s *Stage) NextPairing() *shardpb.Pairing {
 		s.life.ForgetTwin()
 	}
 	next.TwinIncarnation = theirs.Incarnation
+	next.AddedAfter = max(next.AddedAfter, s.growth.count.GetRebuiltAt(), theirs.AddedAfter)
 	return next
 }

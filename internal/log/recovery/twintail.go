@@ -26,7 +26,9 @@ type incomingTail struct {
 }
 
 // Supersedes reports whether a greeting is from a log that a rebuild has replaced.
-func (s *Stage) Supersedes(g *shardpb.Greeting) bool { return supersedes(s.Tip.Pairing(), g.GetPairing()) }
+func (s *Stage) Supersedes(g *shardpb.Greeting) bool {
+	return supersedes(s.Tip.Pairing(), g.GetPairing())
+}
 
 // TakeTail returns the entries of a shipment of the twin's tail, as they are to be merged at the offset received.
 // The shipment is not usable if another is being merged, or it is from this log's future.

@@ -16,7 +16,10 @@ func (l *leader) commitPairing() {
 	if !l.tip.Open() && l.tip.Pairing() != nil && l.canPropose() && l.recovery.AdvanceUntimed(l.recoveryInputs()) {
 		l.propose(l.begin())
 	}
-	if next := l.recovery.NextPairing(); next != nil && l.canPropose() {
+	if !l.canPropose() {
+		return
+	}
+	if next := l.recovery.NextPairing(); next != nil {
 		p := l.begin()
 		p.Pairing = next
 		l.propose(p)

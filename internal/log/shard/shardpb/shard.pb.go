@@ -1040,7 +1040,9 @@ type Pairing struct {
 	Shards     uint32 `protobuf:"varint,180,opt,name=shards,proto3" json:"shards,omitempty"`
 	TwinShards uint32 `protobuf:"varint,181,opt,name=twin_shards,json=twinShards,proto3" json:"twin_shards,omitempty"`
 	// In an added log: the last of its lives to have heard that both regions count it. No other may accept events.
-	CountedLife   uint64 `protobuf:"fixed64,182,opt,name=counted_life,json=countedLife,proto3" json:"counted_life,omitempty"`
+	CountedLife uint64 `protobuf:"fixed64,182,opt,name=counted_life,json=countedLife,proto3" json:"counted_life,omitempty"`
+	// In an added log: the commit time of the last rebuild of log 0 before this log was founded. From cluster version 5.
+	AddedAfter    int64 `protobuf:"varint,189,opt,name=added_after,json=addedAfter,proto3" json:"added_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,6 +1248,13 @@ func (x *Pairing) GetTwinShards() uint32 {
 func (x *Pairing) GetCountedLife() uint64 {
 	if x != nil {
 		return x.CountedLife
+	}
+	return 0
+}
+
+func (x *Pairing) GetAddedAfter() int64 {
+	if x != nil {
+		return x.AddedAfter
 	}
 	return 0
 }
@@ -2952,9 +2961,13 @@ type ShardCount struct {
 	// A commit time of log 0 by which it had both numbers.
 	Closed int64 `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
 	// Both regions' logs 0 are open, and exchange entries.
-	Linked        bool `protobuf:"varint,4,opt,name=linked,proto3" json:"linked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Linked bool `protobuf:"varint,4,opt,name=linked,proto3" json:"linked,omitempty"`
+	// When either was last rebuilt, or zero.
+	RebuiltAt int64 `protobuf:"varint,5,opt,name=rebuilt_at,json=rebuiltAt,proto3" json:"rebuilt_at,omitempty"`
+	// The other region's log 0 is from before that.
+	TwinSuperseded bool `protobuf:"varint,6,opt,name=twin_superseded,json=twinSuperseded,proto3" json:"twin_superseded,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardCount) Reset() {
@@ -3011,6 +3024,20 @@ func (x *ShardCount) GetClosed() int64 {
 func (x *ShardCount) GetLinked() bool {
 	if x != nil {
 		return x.Linked
+	}
+	return false
+}
+
+func (x *ShardCount) GetRebuiltAt() int64 {
+	if x != nil {
+		return x.RebuiltAt
+	}
+	return 0
+}
+
+func (x *ShardCount) GetTwinSuperseded() bool {
+	if x != nil {
+		return x.TwinSuperseded
 	}
 	return false
 }
@@ -3157,7 +3184,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xde\b\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\x80\t\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -3189,7 +3216,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06shards\x18\xb4\x01 \x01(\rR\x06shards\x12 \n" +
 	"\vtwin_shards\x18\xb5\x01 \x01(\rR\n" +
 	"twinShards\x12\"\n" +
-	"\fcounted_life\x18\xb6\x01 \x01(\x06R\vcountedLifeJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
+	"\fcounted_life\x18\xb6\x01 \x01(\x06R\vcountedLife\x12 \n" +
+	"\vadded_after\x18\xbd\x01 \x01(\x03R\n" +
+	"addedAfterJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\"\xda\x05\n" +
@@ -3350,13 +3379,16 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05reply\x18\x14 \x01(\v2\x19.twinsurge.register.ReplyR\x05reply\"\"\n" +
 	"\n" +
 	"CountQuery\x12\x14\n" +
-	"\x05ready\x18\x01 \x01(\bR\x05ready\"b\n" +
+	"\x05ready\x18\x01 \x01(\bR\x05ready\"\xaa\x01\n" +
 	"\n" +
 	"ShardCount\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\rR\x03own\x12\x12\n" +
 	"\x04twin\x18\x02 \x01(\rR\x04twin\x12\x16\n" +
 	"\x06closed\x18\x03 \x01(\x03R\x06closed\x12\x16\n" +
-	"\x06linked\x18\x04 \x01(\bR\x06linked*R\n" +
+	"\x06linked\x18\x04 \x01(\bR\x06linked\x12\x1d\n" +
+	"\n" +
+	"rebuilt_at\x18\x05 \x01(\x03R\trebuiltAt\x12'\n" +
+	"\x0ftwin_superseded\x18\x06 \x01(\bR\x0etwinSuperseded*R\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PAIRING\x10\x00\x12\x11\n" +
 	"\rPHASE_SEEDING\x10\x01\x12\x13\n" +
