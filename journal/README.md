@@ -40,6 +40,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [dates-after-commits](dates-after-commits.md) | Why a price is dated after its commit, and what `as_of_ms` is |
 | [areas](areas.md) | How a read vouches for the cells that it leaves out, and where a mirror's watermark comes from |
 | [area-omissions](area-omissions.md) | Why areas seemed to lack cells under slow clocks, and how they did lack them at a handover |
+| [restores-and-epochs](restores-and-epochs.md) | Why prices wait for the clock after a restore, and what old disks still need |
 | [terms](terms.md) | Why epochs rise by counters, and what no rule can put in order |
 | [witness](witness.md) | How a region takes over with no operator, by leave of a process with no disk |
 | **The cluster** | |

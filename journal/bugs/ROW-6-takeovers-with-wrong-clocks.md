@@ -13,3 +13,5 @@ A region that has not been down can't have missed a truthful takeover, and [a fi
 If an operator resumes it instead, its epochs are in order only with a right clock, and if no zone term has risen since the copy. [No rule can do without that](../terms.md#what-no-rule-can-do).
 
 **Tests.** `TestTwoTakeoversAreInOrderWhateverTheClocksRead` and `TestARegionOnAnOldSnapshotGivesNoOldEpochThoughItsClocksAreBehind` in internal/harness/sim, and `TestRegionsThatDieInTurnTakeOverInOrder` in test.
+
+**Still open:** old disks in a cluster that has been restored. `TestBothRegionsOfARestoredClusterPassTheirEpochsWhenPutBack` is marked as expected to fail, and [the design](../restores-and-epochs.md#what-is-left) says what it needs.

@@ -45,13 +45,16 @@ func (n *server) offer(log event.Shard) error {
 
 func (n *server) offerEvent(log event.Shard, e event.Event) error {
 	r := n.region.run
-	seq := r.Rand.Uint64()
-	for event.ShardOf("offer", seq, r.shape.cluster.Shards) != log {
+	source, seq := "offer", r.Rand.Uint64()
+	if int(log) >= r.shape.cluster.Shards {
+		source = event.Spread(source, int(log)+1)
+	}
+	for event.ShardOf(source, seq, r.shape.cluster.Shards) != log {
 		seq = r.Rand.Uint64()
 	}
 	unanswered := errors.New("no answer")
 	answer, send := unanswered, r.ledger.Send([]*audit.Fact{r.ledger.Add(e)}, n.Region, log, r.Elapsed())
-	n.Post(n.addr(actor.Log, log), &shard.Append{Spans: []event.Span{event.NewSpan("offer", seq, []event.Event{e})}, Done: func(ack shard.Ack, err error) {
+	n.Post(n.addr(actor.Log, log), &shard.Append{Spans: []event.Span{event.NewSpan(source, seq, []event.Event{e})}, Done: func(ack shard.Ack, err error) {
 		if answer = err; err == nil {
 			send.Ack(ack.Commit, r.Now())
 		}

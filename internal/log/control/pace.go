@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Two restores may start from the same bytes, so only the clock orders them. Strides can outrun it. The rule is therefore:
@@ -43,7 +44,7 @@ func (o *Ownership) keepPace(e *shardpb.Entry) {
 // carried returns the term that an order is to pass.
 func (o *Ownership) carried(e *shardpb.Entry, order *shardpb.Order) zone.Term {
 	after := min(zone.Term(order.GetAfterTerm()), zone.MaxCarried)
-	if lead(after, event.Millis(e.Closed)) > 0 {
+	if lead(after, event.Millis(e.Closed)) > timing.Restart { // a shorter lead is waited out
 		o.change().Unpaced = new(true)
 	}
 	return after
