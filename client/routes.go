@@ -144,6 +144,9 @@ func (c *Client) keepRoutes() {
 
 // meet is one attempt to learn the cluster and its routes from the configured URLs.
 func (c *Client) meet(ctx context.Context) error {
+	if c.cfg.Cluster == "" && len(c.cfg.URLs) == 1 { // nothing can disagree
+		return c.learnRoutes(ctx)
+	}
 	limited, cancel := context.WithTimeout(ctx, raceLimit)
 	defer cancel()
 	switch err := c.caller.Identify(limited, c.calls, c.cfg.URLs, max(slowHedge, c.cfg.Patience)); {

@@ -1,8 +1,11 @@
 """Tests that need no cluster."""
 
 import copy
+import http.server
 import itertools
+import json
 import pickle
+import threading
 import time
 import unittest
 from unittest import mock
@@ -47,6 +50,28 @@ class HandOverTest(unittest.TestCase):
             ahead._keep(cell, _Price(1, version, 20), True)
             look()
             self.assertEqual(behind.multiplier(cell)["version"], version)
+
+
+class UnsignedTest(unittest.TestCase):
+    def test_an_unsigned_ack_counts_only_if_the_routes_there_are_ours(self):
+        answer = {**ROUTES, "cluster": "a" * 16, "commit_ms": 1, "accepted": 1, "duplicates": 0}
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + json.dumps(answer).encode())
+
+            do_POST = do_GET
+
+        with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            self.addCleanup(server.shutdown)
+            url = f"http://127.0.0.1:{server.server_port}"
+            answer["regions"] = [{"name": "east", "nodes": [{"url": url}]}]
+            client = Client(url, pinned=True, timeout=0, patience=60)
+            client.send("s", 0, [{}])
+            answer["cluster"] = "b" * 16
+            self.assertRaisesRegex(Error, "^unavailable.*of cluster bbbb", client.send, "s", 1, [{}])
 
 
 class ErrorTest(unittest.TestCase):

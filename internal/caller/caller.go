@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -20,6 +21,7 @@ import (
 type Caller struct {
 	authorization string
 	cluster       atomic.Pointer[string] // set once
+	unsigned      sync.Map               // the hosts that sign no answer, but are known to be the cluster's
 }
 
 // New returns a Caller of the named cluster or, given no name, of the first that answers. The token may be empty.
@@ -75,7 +77,7 @@ type transport struct {
 }
 
 func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
+	r = r.Clone(t.forgettingHost(r.Context(), r.URL.Host))
 	for _, h := range [...][2]string{{"Authorization", t.authorization}, {apiv1.ClusterHeader, t.Cluster()}, {apiv1.RegionHeader, t.region}} {
 		if h[1] != "" {
 			r.Header.Set(h[0], h[1])
@@ -88,14 +90,17 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.check(answer); err != nil {
+	if err := t.check(r, answer); err != nil {
 		answer.Body.Close()
 		return nil, err
 	}
 	return answer, nil
 }
 
-func (t transport) check(answer *http.Response) error {
+func (t transport) check(r *http.Request, answer *http.Response) error {
+	if answer.Header.Get(apiv1.ClusterHeader) == "" && (answer.StatusCode < 300 || answer.Header.Get("Twinsurge-Reason") != "") {
+		return t.checkUnsigned(r)
+	}
 	if cluster := answer.Header.Get(apiv1.ClusterHeader); !t.Join(cluster) {
 		return fmt.Errorf("the node at this address is of cluster %s, not %s", cluster, t.Cluster())
 	}

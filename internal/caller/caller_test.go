@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,5 +91,33 @@ func TestATokenIsCleanedAndFollowsNoRedirect(t *testing.T) {
 		if _, err := New(token, ""); err == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%q: %v", token, err)
 		}
+	}
+}
+
+func TestAnUnsignedAnswerCountsOnlyIfTheRoutesThereAreOurs(t *testing.T) {
+	var cluster atomic.Value
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/routes" {
+			fmt.Fprintf(w, `{"cluster": %q}`, cluster.Load())
+		}
+	}))
+	defer server.Close()
+	c, _ := New("", "a")
+	connections := new(http.Transport)
+	for _, name := range []string{"a", "b"} {
+		cluster.Store(name)
+		for range 3 {
+			answer, err := c.Client(connections).Post(server.URL+"/v1/events", "", nil)
+			if err == nil {
+				answer.Body.Close()
+			}
+			if (err == nil) != (name == "a") {
+				t.Errorf("from %s: %v", name, err)
+			}
+		}
+		connections = new(http.Transport)
+	}
+	if err := c.Identify(t.Context(), connections, []string{server.URL}, time.Minute); err == nil {
+		t.Error("the other cluster's address was taken for ours")
 	}
 }

@@ -19,14 +19,11 @@ var ErrSilent = errors.New("no node answers")
 // for the others no longer than patience. If the cluster was stated, it fails only if every address is another cluster's.
 func (c *Caller) Identify(ctx context.Context, via http.RoundTripper, urls []string, patience time.Duration) error {
 	stated := c.Cluster()
-	if stated == "" && len(urls) == 1 {
-		return nil // its first answer will tell
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan address, len(urls))
 	for _, url := range urls {
-		go func() { answers <- lookUp(ctx, via, url) }()
+		go func() { answers <- c.lookUp(ctx, via, url) }()
 	}
 	var first, silent address
 	var answered bool
@@ -66,8 +63,7 @@ type address struct {
 
 func (a address) String() string { return fmt.Sprintf("%s is of cluster %s", a.url, a.cluster) }
 
-// lookUp sends no token.
-func lookUp(ctx context.Context, via http.RoundTripper, url string) address {
+func (c *Caller) lookUp(ctx context.Context, via http.RoundTripper, url string) address {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(url, "/")+"/healthz", nil)
 	if err != nil {
 		return address{url: url, err: err}
@@ -78,5 +74,9 @@ func lookUp(ctx context.Context, via http.RoundTripper, url string) address {
 	}
 	defer answer.Body.Close()
 	io.CopyN(io.Discard, answer.Body, 1<<10) // so that a call can have the connection
-	return address{url: url, cluster: answer.Header.Get(apiv1.ClusterHeader)}
+	cluster := answer.Header.Get(apiv1.ClusterHeader)
+	if cluster == "" && answer.StatusCode == http.StatusOK {
+		cluster, err = c.clusterByRoutes(ctx, via, strings.TrimSuffix(url, "/"))
+	}
+	return address{url, cluster, err}
 }

@@ -199,13 +199,23 @@ class Node:
             raise self._silence(cause) from cause
 
     def look_up(self, timeout: float) -> Any:
-        """Returns the cluster at this address, None if the answer names none, or the Error of its silence. It sends no token."""
+        """Returns the cluster at this address, None if the answer names none, or the Error of its silence."""
         try:
             with contextlib.closing(self._connect(timeout)) as connection:
                 connection.request("GET", self._address.path + "/healthz")
-                return connection.getresponse().getheader("Twinsurge-Cluster-Name")
+                response = connection.getresponse()
+                return response.getheader("Twinsurge-Cluster-Name") or (self._cluster_by_routes(timeout) if response.status == 200 else None)
         except (OSError, ValueError, http.client.HTTPException) as cause:
             return self._silence(cause)
+
+    def _cluster_by_routes(self, timeout: float) -> Optional[str]:
+        """A node of version 4 neither refuses a call for another cluster nor signs its answers, but its routes say whose it is."""
+        with contextlib.closing(self._connect(timeout)) as connection:
+            connection.request("GET", self._address.path + "/v1/routes", headers=self._caller.headers(None))
+            text = connection.getresponse().read()
+        with contextlib.suppress(ValueError, AttributeError):  # a proxy's page names none
+            return json.loads(text).get("cluster") or None
+        return None
 
     def stream(self, path, timeout):
         """Yields objects, and None for a mere sign of life, until the stream ends or has given none for timeout."""
@@ -237,11 +247,13 @@ class Node:
         addressed = self._caller.headers(None if call.either_region else self.region)
         connection.request(call.method, self._address.path + call.path, call.body(), {"Content-Type": "application/json", **addressed, **(headers or {})})
         response = connection.getresponse()
-        if not self._caller.join(cluster := response.getheader("Twinsurge-Cluster-Name")):
+        cluster, reason = response.getheader("Twinsurge-Cluster-Name"), response.getheader("Twinsurge-Reason")
+        if not cluster and self._caller.cluster and (response.status == 200 or reason):
+            cluster = connection.cluster = getattr(connection, "cluster", None) or self._cluster_by_routes(connection.timeout)
+        if not self._caller.join(cluster):
             raise self._silence(f"the node at this address is of cluster {cluster}, not {self._caller.cluster}")
         if response.status == 421:
             raise self._silence(_refusal(response).message)
-        reason = response.getheader("Twinsurge-Reason")
         if response.status == 404 and self._address.path:  # a path that leads nowhere says nothing of the request
             raise self._silence(_refusal(response))
         if response.status != 200:
