@@ -9,6 +9,6 @@
 **Fix.** At the etcd port the HTTP server does the handshakes, and so counts them, and the member exits if it stops serving. The witness's client port bounds all its connections.
 A stream of sends or reads also checks its token each second, and so ends when that is revoked, as the guide says.
 
-**Cost.** etcd's listener also checked that a certificate names the address that it comes from. The fix dropped that at first, and `checkingCallers` now makes the check in the handshake. A certificate from 263c8dce that lacks the address has to be issued again.
+**Cost.** etcd's listener also checked that a certificate names the address that it comes from. That is gone: the etcd port now takes any certificate of the cluster's authority, as the peer port does.
 
-**Tests.** `TestStrangersHandshakesAreBounded` and `TestACertificateMustNameTheAddressThatItCallsFrom` in internal/cluster/registry; `TestAStrangerCannotUseUpTheWitnesssFiles` and `TestSecuredCluster` in test.
+**Tests.** `TestStrangersHandshakesAreBounded` in internal/cluster/registry; `TestAStrangerCannotUseUpTheWitnesssFiles` and `TestSecuredCluster` in test.

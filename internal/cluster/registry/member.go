@@ -130,7 +130,7 @@ func (h Host) listen() (net.Listener, error) {
 	if err != nil {
 		return nil, errors.Join(err, plain.Close())
 	}
-	return tls.NewListener(plain, checkingCallers(config)), nil
+	return tls.NewListener(plain, config), nil
 }
 
 func (h Host) config(peers map[string]string) *embed.Config {

@@ -40,13 +40,15 @@ func readRevoked(path string) (map[string]bool, error) {
 	// Appending on Windows adds a mark, or UTF-16, in the middle of a file.
 	lines := strings.Split(strings.NewReplacer("\ufeff", " ", "\x00", "").Replace(string(text)), "\n")
 	for i, line := range lines {
+		inNote := false // an ID is obeyed even there
 		for word := range strings.FieldsSeq(line) {
+			inNote = inNote || word[0] == '#'
 			ids := tokenID.FindAllString(word, -1)
 			for _, id := range ids {
 				revoked[strings.ToUpper(id)] = true
 			}
-			if err == nil && (len(ids) != 1 || ids[0] != word) { // the word isn't quoted, as it may be a whole token
-				err = fmt.Errorf("%s, line %d: a word is not a token's ID, which is 26 letters and digits with nothing around them", path, i+1)
+			if err == nil && !inNote && (len(ids) != 1 || ids[0] != word) { // the word isn't quoted, as it may be a whole token
+				err = fmt.Errorf("%s, line %d: a word is not a token's ID, which is 26 letters and digits with nothing around them; a note starts with #", path, i+1)
 			}
 		}
 	}

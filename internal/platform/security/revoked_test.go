@@ -19,6 +19,7 @@ func TestARevocationHoldsHoweverItsFileWasSaved(t *testing.T) {
 	path := filepath.Join(node.dir, revokedFile)
 	for text, sound := range map[string]bool{
 		"\ufeff" + id + "\r\n": true, "\xff\xfe" + utf16(id+"\r\n"): true, other + "\n" + utf16(id+"\r\n"): true, other + "\n\ufeff" + id: true, strings.ToLower(id): true,
+		id + " # alice, who left": true, "# leavers\n" + id: true, "# leavers\nalice " + id: false,
 		id + ",": false, `"` + id + `"`: false, other + id: false, "caf\xe9\n" + id: false, kept + "\n" + id: false,
 	} {
 		must(0, os.WriteFile(path, nil, 0o600))

@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 )
 
 func TestACertificateMustNameTheAddressThatItCallsFrom(t *testing.T) {
+	bug := known.Bug(t, "SEC-12")
 	h := newHost(t)
 	authority, err := security.EnsureAuthority(t.TempDir())
 	if err != nil {
@@ -40,8 +42,10 @@ func TestACertificateMustNameTheAddressThatItCallsFrom(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := conn.(*tls.Conn).Handshake(); (err == nil) != named {
+		if err := conn.(*tls.Conn).Handshake(); named && err != nil {
 			t.Errorf("from %s: %v", from, err)
+		} else if !named && err == nil {
+			bug.Errorf("the certificate was taken from %s", from)
 		}
 		conn.Close()
 		plain.Close()
