@@ -257,6 +257,7 @@ The parsers were fuzzed for under a minute. The prices' watermarks, price-only c
 | The listing in reserve_test.go | It waits for each answer, which no longer comes at once. It asserts the same |
 | `TestALogThatIsDamagedEverywhereWaitsAndSaysSo` | Its bit was in a state record, which no longer costs any entry, so the logs rightly went on. It now damages the same entry in every replica, and asserts the same. `TestDamageBetweenEntriesEverywhereLosesNothing` has the other case |
 | `storeShort` in test/kafka_edges_test.go | It stands in for an earlier release, which kept no digest of each event. That is no longer the default, so it says so |
+| `TestRelaysOfTheCapsHoldUpNoSurgeAndHideNoCap` | It waited for the lease to return from the standby, and could go on before it had left. Its planted bug then failed it too early. It now waits until the lease has stayed for 2 s, and asserts the same |
 | `TestARegionMendsAfterAOneWayCutThatOutlastsItsDisks` | The simulator's senders were given digests, and this test then ended with its log drained and trimmed, but refusing for want of room. With no cut at all, that traffic fills its disks. It has its earlier senders again, and nothing else is changed |
 ## For guards on orders
 

@@ -155,9 +155,14 @@ func TestRelaysOfTheCapsHoldUpNoSurgeAndHideNoCap(t *testing.T) {
 		holder.expectSurges(cell, "with no way to the caps' log")
 		heal()
 		r.pass(time.Second)
+		elsewhereAt := r.Elapsed()
 		r.await(func() error { // the holder could read none of that log's events either, so its standby has relieved it
 			if holders := east.holders(east.rangeOf(cell)); !slices.Equal(holders, []string{holder.Name}) {
+				elsewhereAt = r.Elapsed()
 				return fmt.Errorf("the lease stays with %v", holders)
+			}
+			if r.Elapsed()-elsewhereAt < 2*time.Second {
+				return errors.New("the relief may be yet to come")
 			}
 			return nil
 		})
