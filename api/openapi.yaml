@@ -899,6 +899,9 @@ components:
                 name:
                     type: string
                     description: Up to 32 letters, digits and _.-
+                expires_ms:
+                    type: string
+                    description: As in UpdateSettingsRequest.
         Batch:
             type: object
             properties:
@@ -1524,6 +1527,9 @@ components:
                     items:
                         type: string
                     description: Any of count, sum, distinct (actors) and last (the value of the latest event; of two at one time, the higher).
+                expires_ms:
+                    type: string
+                    description: As in UpdateSettingsRequest.
         RangeCopy:
             type: object
             properties:

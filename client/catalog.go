@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
@@ -98,7 +97,9 @@ func lookUp[T any](c *Client, field string, find func(Grid) (T, error)) (T, erro
 // DeclareSignal declares a signal that keeps any of "count", "sum", "distinct" and "last". Like AddProduct and UpdateSettings,
 // it needs the admin scope and both regions, and is safe to repeat. It fails with Conflict if the name has another keep.
 func (c *Client) DeclareSignal(ctx context.Context, name string, keep ...string) (*apiv1.Signal, error) {
-	signal, err := askCatalog(ctx, c, apiv1connect.CatalogClient.PutSignal, &apiv1.PutSignalRequest{Name: name, Keep: keep})
+	signal, err := declare(ctx, c, apiv1connect.CatalogClient.PutSignal, func(expires int64) *apiv1.PutSignalRequest {
+		return &apiv1.PutSignalRequest{Name: name, Keep: keep, ExpiresMs: expires}
+	})
 	if err == nil {
 		_, err = c.FreshGrid(ctx)
 	}
@@ -113,7 +114,9 @@ func (c *Client) Signals(ctx context.Context) ([]*apiv1.Signal, error) {
 
 // AddProduct adds a product to the running cluster.
 func (c *Client) AddProduct(ctx context.Context, name string) (*apiv1.Product, error) {
-	product, err := askCatalog(ctx, c, apiv1connect.CatalogClient.AddProduct, &apiv1.AddProductRequest{Name: name})
+	product, err := declare(ctx, c, apiv1connect.CatalogClient.AddProduct, func(expires int64) *apiv1.AddProductRequest {
+		return &apiv1.AddProductRequest{Name: name, ExpiresMs: expires}
+	})
 	if err == nil {
 		_, err = c.FreshGrid(ctx)
 	}
@@ -138,18 +141,23 @@ func (c *Client) UpdateSettings(ctx context.Context, settings map[string]string)
 	if err != nil {
 		return nil, err
 	}
-	return askCatalog(ctx, c, updateSoon, &apiv1.UpdateSettingsRequest{Settings: settings, RequestId: rand.Uint64() | 1, IfVersion: &seen.Version})
+	id := rand.Uint64() | 1
+	return declare(ctx, c, apiv1connect.CatalogClient.UpdateSettings, func(expires int64) *apiv1.UpdateSettingsRequest {
+		return &apiv1.UpdateSettingsRequest{Settings: settings, RequestId: id, IfVersion: &seen.Version, ExpiresMs: expires}
+	})
 }
 
-// updateSoon makes one try, which expires with the call, by the log's own time.
-func updateSoon(api apiv1connect.CatalogClient, ctx context.Context, r *connect.Request[apiv1.UpdateSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
-	current, err := api.GetSettings(ctx, connect.NewRequest(&apiv1.GetSettingsRequest{Dated: true}))
-	if err != nil {
-		return nil, err
+// declare is askCatalog for a change. Each try expires with the call, by the log's own time.
+func declare[Req, Res any](ctx context.Context, c *Client,
+	method func(apiv1connect.CatalogClient, context.Context, *connect.Request[Req]) (*connect.Response[Res], error), request func(expires int64) *Req) (*Res, error) {
+	try := func(api apiv1connect.CatalogClient, ctx context.Context, dated *connect.Request[apiv1.GetSettingsRequest]) (*connect.Response[Res], error) {
+		current, err := api.GetSettings(ctx, dated)
+		if err != nil {
+			return nil, err
+		}
+		return method(api, ctx, connect.NewRequest(request(current.Msg.GetNowMs()+timing.TryLasts(ctx).Milliseconds())))
 	}
-	request := proto.CloneOf(r.Msg)
-	request.ExpiresMs = current.Msg.GetNowMs() + timing.TryLasts(ctx).Milliseconds()
-	return api.UpdateSettings(ctx, connect.NewRequest(request))
+	return askCatalog(ctx, c, try, &apiv1.GetSettingsRequest{Dated: true})
 }
 
 func askCatalog[Req, Res any](ctx context.Context, c *Client,

@@ -33,8 +33,8 @@ A repeat that comes after the state has moved on, or after 30 s, gets a refusal 
 
 ## Orders that no such log carries out
 
-Settings and moves are checked by log 0 as it proposes them, against a version or a time of its own. `node remove` names the plan's version, and the planner refuses it if a node has joined since: comparing for equality would starve it in a rescale. It doesn't expire.
-`init` expires by the clock of the node that takes it, since there is no log yet. A signal, a product and a policy don't expire.
+Declarations and moves are checked by log 0 as it proposes them, against a version or a time of its own. `node remove` names the plan's version, and the planner refuses it if a node has joined since: comparing for equality would starve it in a rescale. It doesn't expire.
+`init` expires by the clock of the node that takes it, since there is no log yet. A policy doesn't expire.
 
 ## The witness
 

@@ -267,6 +267,8 @@ The parsers were fuzzed for under a minute. The prices' watermarks, price-only c
 | The simulator's and chaos's takeovers, and `TestATakeoverClearsOneThatTheWitnessAllowed` | They give that word, and so do just what they did |
 | Plain calls of orders, and of a shorter history | They give a guard, or `if_version`. test/promises/signals.py takes a `conflict` for that |
 | `TestADeclarationIsAnsweredOnlyOnceBothRegionsHaveIt` | A setting that changes nothing now waits for both regions to have its ID |
+| `false_takeover` and `survivor_on_latest_disks` | With a witness, they stop it for each takeover |
+| ORD-104's script | `TestResumedRegionsNeverBothPriceAZone` wants no price after the resume, and still fails on two owners |
 | `TestZoneMoveSurvivesCutsAndCrashes` | It cut the link before the move, which now wouldn't begin. It cuts as soon as the taker has recorded the move, and asserts the same. The simulator strikes a recorded move at the exact moment |
 
 ## Calls that name their cluster

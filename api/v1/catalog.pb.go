@@ -27,7 +27,9 @@ type PutSignalRequest struct {
 	// A letter, and then up to 31 letters, digits and underscores.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Any of count, sum, distinct (actors) and last (the value of the latest event; of two at one time, the higher).
-	Keep          []string `protobuf:"bytes,2,rep,name=keep,proto3" json:"keep,omitempty"`
+	Keep []string `protobuf:"bytes,2,rep,name=keep,proto3" json:"keep,omitempty"`
+	// As in UpdateSettingsRequest.
+	ExpiresMs     int64 `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *PutSignalRequest) GetKeep() []string {
 		return x.Keep
 	}
 	return nil
+}
+
+func (x *PutSignalRequest) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
 }
 
 type Signal struct {
@@ -246,7 +255,9 @@ func (x *ListSignalsResponse) GetSignals() []*Signal {
 type AddProductRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 32 letters, digits and _.-
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in UpdateSettingsRequest.
+	ExpiresMs     int64 `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +297,13 @@ func (x *AddProductRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *AddProductRequest) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
 }
 
 type Product struct {
@@ -656,10 +674,12 @@ var File_twinsurge_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_twinsurge_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1atwinsurge/v1/catalog.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\":\n" +
+	"\x1atwinsurge/v1/catalog.proto\x12\ftwinsurge.v1\x1a\x1cgoogle/api/annotations.proto\"Y\n" +
 	"\x10PutSignalRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\tR\x04keep\"\x93\x01\n" +
+	"\x04keep\x18\x02 \x03(\tR\x04keep\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\"\x93\x01\n" +
 	"\x06Signal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04keep\x18\x02 \x03(\tR\x04keep\x12\x16\n" +
@@ -669,9 +689,11 @@ const file_twinsurge_v1_catalog_proto_rawDesc = "" +
 	"\x06set_in\x18\x06 \x01(\tR\x05setIn\"\x14\n" +
 	"\x12ListSignalsRequest\"E\n" +
 	"\x13ListSignalsResponse\x12.\n" +
-	"\asignals\x18\x01 \x03(\v2\x14.twinsurge.v1.SignalR\asignals\"'\n" +
+	"\asignals\x18\x01 \x03(\v2\x14.twinsurge.v1.SignalR\asignals\"F\n" +
 	"\x11AddProductRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x80\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\"\x80\x01\n" +
 	"\aProduct\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1b\n" +

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ type order struct {
 	Region
 	guard   *guardpb.Guard
 	expires time.Time // the last try
+	refused error     // the last try whose guard was good
 }
 
 // newOrder takes the guard of the status that the operator has seen, or "".
@@ -41,7 +43,10 @@ func give[Request, Response any](ctx context.Context, o *order, call method[Requ
 	if answer, ok := errors.AsType[*connect.Error](err); ok && answer.Meta().Get("Twinsurge-Reason") == string(refusal.TooOld) {
 		ways := o.ways() // the status may be from a node that is cut off from the leaders
 		o.Region = o.at(slices.Concat(ways[1:], ways[:1])...)
-		return nil, errors.New("a log had no leader, or the order was too long on its way")
+		return nil, cmp.Or(o.refused, errors.New("a log had no leader, or the order was too long on its way"))
+	}
+	if o.refused = err; final(err) {
+		o.refused = nil
 	}
 	return response, err
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -84,7 +86,10 @@ func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest,
 		return &apiv1.AbandonReplicasRequest{Nodes: what.Nodes, LostEntries: what.LostEntries, Guard: guard}
 	}
 	return o.poll(ctx, progress, func() (string, error) {
-		if _, err := give(ctx, o, node.AbandonReplicas, request); err != nil {
+		if _, err := give(ctx, o, node.AbandonReplicas, request); connect.CodeOf(err) == connect.CodeAborted && !ordered.IsZero() {
+			o.guard = nil // the order has been begun, and the operator's word holds until the command ends
+			return "a replica has restarted", nil
+		} else if err != nil {
 			return r.unfinishedAbandon(ctx, err)
 		}
 		if ordered.IsZero() {

@@ -139,3 +139,26 @@ func TestARebuildThatMustWaitGivesTheSurvivorsReason(t *testing.T) {
 		}
 	})
 }
+
+// restarting refuses the second try of an abandon, as a replica does that has restarted since the first.
+type restarting struct {
+	*obedient
+	tries int
+}
+
+func (n *restarting) AbandonReplicas(ctx context.Context, r *connect.Request[apiv1.AbandonReplicasRequest]) (*connect.Response[apiv1.AbandonReplicasResponse], error) {
+	if n.tries++; n.tries == 2 {
+		return nil, connect.NewError(connect.CodeAborted, errors.New("it did nothing"))
+	}
+	return n.obedient.AbandonReplicas(ctx, r)
+}
+
+func TestAnAbandonThatHasBegunOutlastsARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := nodesByHost{"survivor": &restarting{obedient: dormantNode(apiv1.DormantTwin)}}
+		region := Region{URLs: []string{"http://survivor"}, HTTP: &http.Client{Transport: nodes}}
+		if err := region.Abandon(t.Context(), &apiv1.AbandonReplicasRequest{Nodes: []string{"east-3"}}, nil); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

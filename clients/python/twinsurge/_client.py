@@ -350,7 +350,7 @@ class Client:
 
         Like add_product and update_settings, it needs the admin scope and both regions, and is safe to repeat.
         """
-        return self._ask(f"/v1/signals/{quote(name, safe='')}", {"keep": [keep] if isinstance(keep, str) else list(keep)}, method="PUT")
+        return self._declare(f"/v1/signals/{quote(name, safe='')}", {"keep": [keep] if isinstance(keep, str) else list(keep)}, "PUT")
 
     def signals(self) -> list:
         """Lists the signals that are declared."""
@@ -358,7 +358,7 @@ class Client:
 
     def add_product(self, name: str) -> dict:
         """Adds a product to the running cluster."""
-        return self._ask("/v1/products", {"name": name})
+        return self._declare("/v1/products", {"name": name}, "POST")
 
     def products(self) -> list:
         """Lists the products, besides the default one."""
@@ -374,10 +374,15 @@ class Client:
         It fails with "conflict" if another caller changes one of them meanwhile.
         """
         began = time.monotonic()
-        seen = self._ask("/v1/settings?dated=true", began=began)
+        version = self._ask("/v1/settings", began=began)["version"]
+        return _settings(self._declare("/v1/settings", {"settings": settings, "request_id": secrets.randbits(64), "if_version": version}, "PATCH", began))
+
+    def _declare(self, path: str, request: dict, method: str, began: Optional[float] = None) -> dict:
+        """Makes a change that expires with the call, by the log's own time."""
+        began = time.monotonic() if began is None else began
+        now_ms = int(self._ask("/v1/settings?dated=true", began=began)["now_ms"])
         left = min(began + self._timeout - time.monotonic(), 3600)  # the timeout may be endless
-        request = {"settings": settings, "request_id": secrets.randbits(64), "if_version": seen["version"], "expires_ms": int(seen["now_ms"]) + int(1000 * left)}
-        return _settings(self._ask("/v1/settings", request, method="PATCH", began=began))
+        return self._ask(path, {**request, "expires_ms": now_ms + int(1000 * left)}, method=method, began=began)
 
     def _admit(self, multiplier):
         if not self._remember(multiplier):

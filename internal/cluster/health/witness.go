@@ -11,7 +11,8 @@ func (a *assessment) checkWitness() {
 	twin := a.Region.Twin()
 	if silent, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Unsupported && !s.PricingMuted }); silent != nil {
 		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as neither %s nor the witness answers, and %[2]s may have taken over", named, twin),
-			fmt.Sprintf("restore the link to either; or, only if %s is dead, stop the witness, and `twinsurge region takeover --witness-stopped`", twin))
+			fmt.Sprintf("restore the link to either; or stop the witness, and run `twinsurge region resume %s --witness-stopped` if %s has taken nothing over, "+
+				"or `twinsurge region takeover --witness-stopped` only if it is dead", a.Region, twin))
 	}
 	if borrowed, named := a.shardsWhere((*apiv1.ShardStatus).GetBorrowedZones); borrowed != nil {
 		a.add(degraded, fmt.Sprintf("%s: the zones of %s are priced here, as it was silent", named, twin),

@@ -196,16 +196,59 @@ func TestNoLogTakesOverWhileAnotherAwaitsAVoter(t *testing.T) {
 	scenario(t, 1, func(s *shape) { calmRegions(6, 6)(s); s.cluster.Shards = 2 }, func(r *run, east, west *region) {
 		r.pass(30 * time.Second)
 		defer losePowerEverywhere(west, 0)()
-		losePowerEverywhere(east, 0)()
-		r.pass(20 * time.Second)
-		voter := east.find(east.plan.Shards[1].Nodes[2])
-		defer voter.hold()()
-		voter.Kill()
-		var outcome error
-		n := east.leaderOf(0)
-		n.Post(n.addr(actor.Orders, 0), &shard.Command{Order: east.guarded(takeOverOrder), Timeout: 4 * orderTimeout, Done: func(err error) { outcome = err }})
-		if r.pass(5 * orderTimeout); outcome == nil || east.status().Shards[0].KeepsTwinZones {
+		if outcome := east.takeOverAsAVoterDies(0); outcome == nil || east.status().Shards[0].KeepsTwinZones {
 			r.fail(fmt.Errorf("the takeover ended with %v, and log 0 has obeyed it", outcome))
 		}
 	})
+}
+
+// Its marks prove that it is exempt, but not that it still has its zones.
+func TestNoOrderToARegionThatHasCrashedGoesPastTheWitness(t *testing.T) {
+	for _, order := range []*shardpb.Order{resumeOrder, {What: takeOverOrder.What, AfterTerm: new(uint32)}} {
+		scenario(t, 1, calmWithWitness, func(r *run, east, west *region) {
+			r.pass(15 * time.Second)
+			r.awaitWitness()
+			west.recordMove(zone.AllOf(west.id), false)
+			r.pass(5 * time.Second)
+			defer cutRegions(east, 0)()
+			r.pass(6 * time.Second)
+			var releases []func()
+			for _, n := range east.nodes {
+				releases = append(releases, n.hold())
+				n.Kill()
+			}
+			r.fail(west.tryOrder(takeOverOrder))
+			defer isolate(east, 0)()
+			for _, release := range releases {
+				release()
+			}
+			r.pass(8 * time.Second)
+			_ = east.tryOrder(order) // it may be refused
+			r.expectOneOwner(3 * time.Second)
+		})
+	}
+}
+
+func TestAVoterThatDiesDuringATakeoverLeavesNoLogOut(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(6, 6)(s); s.cluster.Shards = 2 }, func(r *run, east, west *region) {
+		r.pass(30 * time.Second)
+		defer losePowerEverywhere(west, 0)()
+		if outcome := east.takeOverAsAVoterDies(400 * ms); outcome != nil {
+			r.fail(fmt.Errorf("the takeover ended with %v", outcome))
+		}
+	})
+}
+
+// takeOverAsAVoterDies restarts a region whose twin is dead, and kills a voter of log 1 so long into a takeover.
+func (g *region) takeOverAsAVoterDies(after time.Duration) (outcome error) {
+	r := g.run
+	losePowerEverywhere(g, 0)()
+	r.pass(20 * time.Second)
+	voter, n := g.find(g.plan.Shards[1].Nodes[2]), g.leaderOf(0)
+	defer voter.hold()()
+	r.After(after, voter.Kill)
+	g.toldToTakeOver = true
+	n.Post(n.addr(actor.Orders, 0), &shard.Command{Order: g.guarded(takeOverOrder), Timeout: 4 * orderTimeout, Done: func(err error) { outcome = err }})
+	r.pass(5 * orderTimeout)
+	return outcome
 }

@@ -88,3 +88,20 @@ func TestAMoveThatIsHeldUpIsNamedAndThenFinished(t *testing.T) {
 		giver.twin().awaitPrice(crowded)
 	})
 }
+
+func TestAMoveOfAFoundingHomeLeavesAMovedZoneWhereItIs(t *testing.T) {
+	showBug(t, "ORD-303", "has left", calmRegions(3, 6), func(r *run, _, _ *region) {
+		z := crowded.Zone()
+		founding := r.regions[r.shape.cluster.Home(z)]
+		home := founding.twin()
+		home.recordMove(zone.AllOf(home.id), false)
+		home.record(&registerpb.Declaration{What: &registerpb.Declaration_Settings{Settings: &apiv1.UpdateSettingsRequest{
+			Settings: map[string]string{"zone-home": fmt.Sprint(z, "=", home.id)}, RequestId: 1}}})
+		founding.recordMove(z, false)
+		r.pass(5 * time.Second)
+		founding.recordMove(zone.AllOf(founding.id), false)
+		if r.pass(10 * time.Second); home.priced(crowded) == 0 {
+			r.fail(errors.New("the zone has left"))
+		}
+	})
+}

@@ -85,6 +85,10 @@ func (o *Ownership) GoesByClock(order *shardpb.Order, s Standing) bool {
 
 // Done reports whether an order has had its whole effect.
 func (o *Ownership) Done(order *Order) bool {
+	// A follower learns that the region may publish only from a running leader. One that took its place at once would need the order again.
+	if (order.GetTakeOver() || order.GetResumePricing()) && o.Applied.Closed() <= order.proposedAt+timing.Lagging {
+		return false
+	}
 	return order.committed && o.settled(order.Order) && (!order.GetTakeOver() || o.claimedSince(order.proposedAt))
 }
 

@@ -173,8 +173,7 @@ func (r *Registrar) outcome(w *Request, at register.Stamp) *registerpb.Reply {
 		return reply
 	}
 	r.timedOut[w.order.Id] = w.came
-	d := w.order.GetRegister().GetDeclare()
-	if expires := cmp.Or(d.GetSettings().GetExpiresMs(), d.GetMove().GetExpiresMs()); expires != 0 && expires <= int64(w.came) {
+	if catalog.Expired(w.order.GetRegister().GetDeclare(), w.came) {
 		return &registerpb.Reply{Reason: string(catalog.ErrExpired.Reason), Message: catalog.ErrExpired.Message}
 	}
 	if !r.numbers.complete && needsNumber(w.order.GetRegister()) {

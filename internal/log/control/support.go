@@ -37,7 +37,7 @@ func (o *Ownership) witnessObjection(s Standing) string {
 	switch {
 	case s.Dormant:
 		return NeedsWitnessStopped
-	case !o.leases.TwinOwnsAny() && !o.leases.WouldLearn(o.unapplied()) && o.support.Left(o.leases, o.Uptime()) > 0:
+	case !s.Muted && !o.leases.TwinOwnsAny() && !o.leases.WouldLearn(o.unapplied()) && o.support.Left(o.leases, o.Uptime()) > 0:
 		return ""
 	case o.support.MayBeLetTakeOver(o.leases, o.Uptime()):
 		return awaitsWitness
@@ -105,6 +105,9 @@ func (o *Ownership) DecideSupport(e *shardpb.Entry, s Standing, now time.Duratio
 // shorten ends a grant's lease no later than the region's support.
 func (o *Ownership) shorten(grant *leasepb.Grant) {
 	short := o.Cluster.Lease - o.support.Left(o.Applied.Ownership(), o.Uptime())
+	if grant.Muted && o.config.HasWitness { // an exemption may end as the region is resumed
+		short = o.Cluster.Lease
+	}
 	grant.ShortMs = uint32((max(short, 0) + time.Millisecond - 1) / time.Millisecond)
 }
 

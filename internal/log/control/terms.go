@@ -152,7 +152,7 @@ func (o *Ownership) Resume(e *shardpb.Entry, order *shardpb.Order, s Standing) {
 	e.Pricing = true
 	if !o.heedsWitness(order) {
 		o.byOperator = true
-	} else if s.Dormant {
+	} else if s.Dormant || s.Muted {
 		o.support.DoubtExemption()
 	}
 	if s.Dormant || s.Muted {
@@ -164,8 +164,8 @@ func (o *Ownership) Resume(e *shardpb.Entry, order *shardpb.Order, s Standing) {
 func (o *Ownership) TakeOver(e *shardpb.Entry, order *shardpb.Order, s Standing) {
 	change := o.change()
 	change.TakeOver = true
-	o.leases.CallOffMoves(change)
 	change.After = max(change.After, uint32(o.carried(e, order)))
+	o.leases.CallOffMoves(change, event.Millis(e.Closed))
 	if o.afterOutage(s) && !o.repeats(order) {
 		change.After = max(change.After, uint32(zone.TermAt(event.Millis(e.Closed))))
 	}

@@ -58,8 +58,11 @@ func Parse(text string) (*pb.Guard, error) {
 }
 
 // Renew returns the guard for another try of an order. It has the clocks of the latest guard, and each state as the first saw it.
-// first may be nil.
+// Either may be nil.
 func Renew(first, latest *pb.Guard, lasts time.Duration) *pb.Guard {
+	if latest == nil {
+		return first
+	}
 	g := &pb.Guard{ReadMs: latest.GetReadMs()}
 	proto.Merge(g, first)
 	g.LastsMs = lasts.Milliseconds()

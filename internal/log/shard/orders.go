@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/log/control"
 	"github.com/twinsurge/twinsurge/internal/log/guard"
@@ -50,9 +51,10 @@ func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 	default:
 		outcome.Refused = l.objection(msg)
 		if outcome.Refused == "" && l.ripe(msg) && l.prepareResume(msg) {
-			outcome.Ready = !l.awaitsClocks(msg)
+			given := l.env.Uptime() - time.Duration(msg.AgeMs)*time.Millisecond
+			outcome.Ready = l.due(&control.Order{Order: msg, Came: given})
 			if !msg.GetTakeOver() || !msg.Unready { // or a takeover that fails would have taken some of the cells
-				l.orders.Add(msg, l.env.Uptime())
+				l.orders.Add(msg, given)
 			}
 		}
 	}
@@ -75,7 +77,11 @@ func (l *leader) objection(order *shardpb.Order) string {
 
 func (l *leader) lifeObjection(order *shardpb.Order) string {
 	if recovery.Opens(order) {
-		if err := l.recovery.MayOpen(order, l.recoveryInputs()); err != nil {
+		in := l.recoveryInputs()
+		if l.resumeIndex != 0 && l.group.AllVotersHave(l.resumeIndex) {
+			in.SilentVoters = nil // they have recorded it, and other logs may have gone ahead
+		}
+		if err := l.recovery.MayOpen(order, in); err != nil {
 			return err.Error()
 		}
 	} else if l.recovery.Dormant() && order.GetAbandon() == nil {
@@ -120,11 +126,7 @@ func (l *leader) due(o *control.Order) bool {
 	if o.GetTakeOver() && l.heldFarBack() {
 		from = max(from, l.twinClock.lastFreeAt+agreementLasts)
 	}
-	return !byClock || !l.awaitsClocks(o.Order) && l.env.Uptime()-from >= zone.TermEvery+timing.Skew
-}
-
-func (l *leader) awaitsClocks(order *shardpb.Order) bool {
-	return l.ownership.GoesByClock(order, l.standing()) && (l.timeHeldBack() || l.leapUnconfirmed())
+	return !byClock || !l.timeHeldBack() && !l.leapUnconfirmed() && l.env.Uptime()-from >= zone.TermEvery+timing.Skew
 }
 
 // carryOutOrders puts the orders that are due in an entry.

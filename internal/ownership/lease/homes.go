@@ -109,12 +109,10 @@ func (t *Table) Finished(at event.Millis) bool {
 	return len(t.Arrived()) > 0 && slices.Min(t.Arrived()) >= int64(at)
 }
 
-// CallOffMoves has a takeover prevail over the moves that it finds unfinished.
-func (t *Table) CallOffMoves(c *leasepb.Change) {
-	if moves := t.cluster.Current().Moves; len(moves) > 0 && !t.Finished(moves[len(moves)-1].At) {
-		at := int64(moves[len(moves)-1].At)
-		c.Rehomed = &leasepb.Rehomed{Zones: t.rehomed.GetZones(), ChangedMs: t.rehomed.GetChangedMs(), ArrivedMs: []int64{at, at}}
-	}
+// CallOffMoves has a takeover at a commit time prevail over all earlier moves, also those that only the twin has recorded.
+func (t *Table) CallOffMoves(c *leasepb.Change, commit event.Millis) {
+	at := slices.Max(append([]int64{int64(commit), int64(t.cluster.Current().ChangedAt)}, t.Arrived()...))
+	c.Rehomed = &leasepb.Rehomed{Zones: t.rehomed.GetZones(), ChangedMs: t.rehomed.GetChangedMs(), ArrivedMs: []int64{at, at}}
 }
 
 // lacks is Keeps for the twin.

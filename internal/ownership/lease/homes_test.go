@@ -61,3 +61,19 @@ func TestAZoneGoesWithItsNewHome(t *testing.T) {
 	rehome(2, east)
 	expect("once its home has changed back", east)
 }
+
+func TestATakeoverCallsOffAMoveThatItHasNotHeardOf(t *testing.T) {
+	founding := settings.Default()
+	cluster := founding.ForNode()
+	table, takeover := NewTable(event.East, cluster, nil), &leasepb.Change{TakeOver: true}
+	table.CallOffMoves(takeover, 20)
+	table.Apply(takeover, 0)
+	for _, at := range []event.Millis{10, 30} {
+		amended, _ := founding.Amended(settings.Changes{At: at, Moves: []settings.Move{{Zone: someZone, To: event.West, At: at}}})
+		cluster.Hear(amended)
+		change := new(leasepb.Change)
+		if table.Rehome(change, nil); (change.HandOver != nil) != (at > 20) {
+			t.Errorf("a move at %d makes the change %v", at, change)
+		}
+	}
+}

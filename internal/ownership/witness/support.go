@@ -163,7 +163,7 @@ func (s *Support) MayBeLetTakeOver(table *lease.Table, now time.Duration) bool {
 	return bound(s.twinStance) && table.MayBorrow() && s.HasWitness && now-s.witness.askedAt < s.Period
 }
 
-// DoubtExemption has an exempt region ask again. The disks of a dormant log may be from before the region last bound itself.
+// DoubtExemption has an exempt region ask again. One that was down may have been taken over, or be on disks from before it last bound itself.
 func (s *Support) DoubtExemption() { s.doubts = true }
 
 // lacks waits half a period, so that the other supporter can be asked for an exemption in the rest.

@@ -2,6 +2,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -84,6 +85,9 @@ func Propose(r *register.Register, requests []*pb.Request, inUse *pb.Numbers, fo
 		if n := len(next.Moves); n > 0 && next.Moves[n-1].CommitMs == next.CommitMs || changed && request.GetDeclare().GetMove() != nil {
 			break
 		}
+		if Expired(request.GetDeclare(), at.Commit) {
+			continue
+		}
 		before := next.SetBy
 		next.SetBy = request.By
 		// One that is refused for the sake of another here learns of that from Outcome, once the other is agreed.
@@ -101,6 +105,12 @@ func Propose(r *register.Register, requests []*pb.Request, inUse *pb.Numbers, fo
 		next.LastChange = &apiv1.Settings{Version: next.LastChange.Version + 1, CommitMs: next.CommitMs, SetBy: next.SetBy, SetIn: next.SetIn}
 	}
 	return r.Propose(next)
+}
+
+// Expired reports whether a declaration may no longer be proposed at a commit time.
+func Expired(d *pb.Declaration, at event.Millis) bool {
+	expires := cmp.Or(d.GetSignal().GetExpiresMs(), d.GetProduct().GetExpiresMs(), d.GetSettings().GetExpiresMs(), d.GetMove().GetExpiresMs())
+	return expires != 0 && expires <= int64(at)
 }
 
 // LastChange returns the version and the author of a Catalog as the API shows them, for the caller to keep.

@@ -87,3 +87,11 @@ func TestALateCopyOfAMoveUndoesNoLaterOne(t *testing.T) {
 		t.Errorf("the copies got %q and %q, and left %v", repeat, unseen, c)
 	}
 }
+
+func TestADeclarationThatHasExpiredIsNotProposed(t *testing.T) {
+	p, product, signal := new(pair), productNamed("moto"), signalNamed("eta", "sum")
+	product.GetProduct().ExpiresMs, signal.GetSignal().ExpiresMs = 500, 500
+	if p.declare(product) == "" || p.declare(signal) == "" || p.east.Catalog() != nil {
+		t.Errorf("the catalog is %v", p.east.Catalog())
+	}
+}
