@@ -88,3 +88,33 @@ func TestInACutEachRegionIsReachedThroughItsOwnAddress(t *testing.T) {
 		t.Error(ack, err)
 	}
 }
+
+func TestAGivenNodeThatFailsProbesIsReadAgainOnceItGivesRoutes(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	f := newFakeCluster()
+	f.onlyHTTP.Store(true)
+	f.each(0, (*fakeNode).kill)
+	f.each(1, (*fakeNode).kill)
+	node := f.regions[0][0].server.Config.Handler
+	var down atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if down.Load() || r.URL.Path == "/healthz" {
+			w.WriteHeader(http.StatusBadGateway)
+		} else {
+			node.ServeHTTP(w, r)
+		}
+	}))
+	defer proxy.Close()
+	f.each(0, func(n *fakeNode) { n.server = proxy })
+	c := must(client.Dial(ctx, client.Config{URLs: []string{proxy.URL}, Pinned: true}))
+	defer c.Close()
+	down.Store(true)
+	brief, end := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer end()
+	c.Cell(brief, someCell, client.ReadOptions{})
+	down.Store(false)
+	if _, err := c.Cell(ctx, someCell, client.ReadOptions{}); err != nil {
+		t.Error(err)
+	}
+}

@@ -220,6 +220,9 @@ func (c *Client) adopt(routes *apiv1.Routes, informant *node) bool {
 	if next.own == nil {
 		return false
 	}
+	if own := routes.Regions[0].Name; advertisedIn(routes, informant.url) == own { // a configured URL is kept apart from the node at it
+		c.nodeAt(informant.url, own).Heard()
+	}
 	_ = c.extendGrid(routes) // the calls that depend on a changed number fail, and the others still need routes
 	c.table.Store(&next)
 	c.forgetNodesOutside(next.own, next.twin)

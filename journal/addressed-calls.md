@@ -16,3 +16,4 @@ The commands don't read `TWINSURGE_CLUSTER`, but for `init`: a shell that has it
 **A node is a URL and a region.** After a restore the same URL can be in both regions' routes, so both libraries keep their nodes by the pair.
 
 **What failed.** The header was first called `Twinsurge-Cluster`. The peer protocol sends one of that name for version 3's sake, so every call that was passed to the twin was refused.
+And once a configured URL was kept apart from the node at it, its routes no longer showed that node to be alive. One whose `/healthz` failed was then never read again, which hung a test of `bench` under the race detector.
