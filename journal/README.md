@@ -164,8 +164,6 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [separate-machines-third](runs/separate-machines-third.md) | The same, after the throttles and wide reads were mended |
 | [separate-machines-fourth](runs/separate-machines-fourth.md) | The same with full windows; 200 machines, grown and founded |
 | [three-failures](runs/three-failures.md) | The concert, the ten-minute cut and the paused owner at the full load, on separate machines |
-| [separate-machines-fourth](runs/separate-machines-fourth.md) | The same at c499f8b3, with full windows |
-| [three-failures](runs/three-failures.md) | A concert, a ten-minute cut and a paused owner at the full load, on separate machines |
 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
 and [certificates and tokens](../docs/guides/security.md).
