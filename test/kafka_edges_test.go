@@ -154,16 +154,16 @@ func TestTheKafkaSourceCountsEachRecordOnceInNarrowCases(t *testing.T) {
 				b, _ := fakeBroker(t)
 				r := newRides(t, c, b, 1)
 				b.set(r.topic, "retention.ms", "-1")
-				decided := 2
+				decided, prompt := 2, ", prompt: true"
 				if upgraded {
 					r.committedByEarlierRelease(0)
-					decided = 1
+					decided, prompt = 1, "" // its mapping is unchanged
 				}
 				first := time.Date(2025, time.November, 2, 5, 30, 0, 0, time.UTC)
 				for _, after := range []time.Duration{0, 30 * time.Minute, time.Hour} {
 					r.write([]*kgo.Record{{Topic: r.topic, Timestamp: first.Add(after), Value: []byte(`{"at": "2025-11-02 01:30", "actor": 1, "cell": "` + r.cell + `"}`)}})
 				}
-				source := r.source("--mapping", r.mapping(`{from: at, format: "%F %R", zone: America/New_York, prompt: true}`))
+				source := r.source("--mapping", r.mapping(`{from: at, format: "%F %R", zone: America/New_York`+prompt+"}"))
 				source.reports(`records_total\{outcome="too_old"`, decided)
 				source.reports(`records_total\{outcome="invalid"`, 3-decided)
 				if !upgraded {

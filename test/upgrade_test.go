@@ -237,7 +237,7 @@ func TestAnEarlierReleaseIsUpgradedARegionAtATime(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"1-cut", "2-cut", "3-calm", "3-cut", "3-rebuilt", "4-cut", "4-rebuilt"} {
 		t.Run(name, func(t *testing.T) {
-			if name != "4-cut" {
+			if name != "3-cut" && name != "4-cut" {
 				long(t)
 			}
 			t.Parallel()
@@ -245,9 +245,13 @@ func TestAnEarlierReleaseIsUpgradedARegionAtATime(t *testing.T) {
 			u.setClocksBack()
 			stop := u.answerAsOld(east)
 			u.start(u.names(west)...)
+			theirs := "3 or earlier"
+			if u.Version > 3 {
+				theirs = fmt.Sprint(u.Version)
+			}
 			eventually(t, "status says why the east is not heard", func() error {
 				o := execute("", "status", "--region", west, "--dir", u.dir)
-				return unless(strings.Contains(o.stdout, fmt.Sprint("old-node runs cluster version ", max(u.Version, 3))), "it says %s", o)
+				return unless(strings.Contains(o.stdout, "old-node runs cluster version "+theirs+","), "it says %s", o)
 			})
 			stopReading := u.watchPrices(west)
 			eventually(t, "the west resumes", func() error {

@@ -107,7 +107,7 @@ func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
 func (n *node) withoutLogs() *node {
 	p := *n.world.view[n.Region]
 	p.Shards = slices.Repeat([]plan.Shard{{Nodes: p.Shards[0].Nodes[:2]}}, len(p.Shards))
-	n.SetView(&plan.View{Local: &p, Twin: n.world.view[n.Region.Twin()]})
+	n.SetView(&plan.View{Local: &p})
 	return n
 }
 

@@ -9,6 +9,7 @@ import concurrent.futures
 import itertools
 import math
 import random
+import re
 import time
 
 from rig import HOMES, REGIONS, Stuck, child, now, twin
@@ -35,6 +36,10 @@ def misfits(got, sure, unsure):
     return [(keep, value, allowed[keep]) for keep, value in got.items() if int(value) not in allowed[keep]]
 
 
+def hours_of(settings):
+    return int(settings["price-history"].split("h")[0])
+
+
 class Signals:
     flags = ()
 
@@ -44,6 +49,7 @@ class Signals:
         self.priced = [child(area, 1, n, 0, 0, 0) for area in AREAS for n in range(4)]
         self.signals, self.products = {}, [""]  # a signal has its keep, and the time when that was acknowledged
         self.changes = []  # of the price history: (hours, when asked, when acknowledged)
+        self.conflicts = []  # (hours that were read, when that was asked, when the change was refused)
         self.pool, self.tally = concurrent.futures.ThreadPoolExecutor(16), collections.Counter()
         self.made_at = {}  # each publication's watermark, by cell and version
 
@@ -61,6 +67,7 @@ class Signals:
             self.insist("PUT", "/v1/signals/" + name, {"keep": KEEPS})
             self.signals[name] = set(KEEPS), now()
         self.policy_ms = int(self.insist("PUT", "/v1/policy", {"rules": [{"areas": [child(area, 1) for area in AREAS], "target": TARGET}]})["commit_ms"])
+        self.first_read = now(), self.insist("GET", "/v1/settings", None)
         run.spawn(self.declare)
         for region, work in itertools.product(REGIONS, (self.send, self.read, self.change_settings)):
             run.spawn(work, region)
@@ -76,11 +83,11 @@ class Signals:
         code, answer, t0, t1 = self.run.call(self.run.pick(region), method, path, body, 5)
         self.run.expect(code in (0, 200, 429, 503) or code == 409 and (method == "PUT" or "if_version" in body), "P77", "change_refused", f"{path} {body}: {code} {answer}")
         self.tally[f"{method} {code}"] += 1
-        return code, t0, t1
+        return code, answer, t0, t1
 
     def put_signal(self, region, name, keep):
         known = self.signals.get(name)
-        code, _, t1 = self.change(region, "PUT", "/v1/signals/" + name, {"keep": list(keep)})
+        code, *_, t1 = self.change(region, "PUT", "/v1/signals/" + name, {"keep": list(keep)})
         self.run.expect(code != 409 or not known or known[0] != keep, "P77", "repeat_refused", name)
         if code == 200:
             self.run.expect(self.signals.setdefault(name, (keep, t1))[0] == keep, "P77", "two_keeps", f"{name}: {keep} and {self.signals[name]}")
@@ -111,12 +118,21 @@ class Signals:
             self.run.expect(code in (0, 400, 429, 503), "P75", "undeclared_taken", str(code))
 
     def change_settings(self, region):
+        read_at, seen = self.first_read
         for hours in itertools.count(2 + REGIONS.index(region), 2):
             if not self.going(random.uniform(6, 14)):
                 return
-            seen = self.run.call(self.run.pick(region), "GET", "/v1/settings", timeout=5)[1].get("version", 0)
-            code, t0, t1 = self.change(region, "PATCH", "/v1/settings", {"if_version": seen, "settings": {"price-history": f"{hours}h", "history": f"{15 + hours % 7 * 5}m"}})
-            self.changes.append((hours, t0, t1 if code == 200 else math.inf))
+            code, answer, t0, _ = self.run.call(self.run.pick(region), "GET", "/v1/settings", timeout=5)
+            if code == 200:
+                read_at, seen = t0, answer
+            version = int(seen.get("version", 0))
+            code, answer, t0, t1 = self.change(region, "PATCH", "/v1/settings", {"if_version": version, "settings": {"price-history": f"{hours}h", "history": f"{15 + hours % 7 * 5}m"}})
+            if code == 409:
+                present = re.search(r"are at (\d+)", answer["message"])
+                self.run.expect(present and int(present[1]) > version, "P77", "change_refused", f"at version {version}: {answer}")
+                self.conflicts.append((hours_of(seen["settings"]), read_at, t1))
+            else:
+                self.changes.append((hours, t0, t1 if code == 200 else math.inf))
 
     # Events and reads.
 
@@ -185,9 +201,15 @@ class Signals:
         if hasattr(self.run, "histories"):  # the scenario reached its end
             self.judge_catalogs()
             self.judge_inputs()
+        self.judge_conflicts()
         self.judge_reads()
         self.judge_prices()
         print(f"       judged {len(self.reads)} readings of {sum(map(len, self.events.values()))} events, {len(self.signals)} signals and {len(self.products)} products: {dict(sorted(self.tally.items()))}")
+
+    def judge_conflicts(self):
+        for seen, read_at, refused_at in self.conflicts:
+            between = any(hours != seen and t0 < refused_at and t1 > read_at for hours, t0, t1 in self.changes)
+            self.run.expect(between, "P77", "change_refused", f"a conflict, though no change came after the read of {seen}h")
 
     def judge_catalogs(self):
         run, catalogs = self.run, {}
@@ -202,7 +224,7 @@ class Signals:
         run.expect(set(self.products[1:]) <= {p["name"] for p in products}, "P77", "product_lost", f"{products}, not {self.products}")
         if acknowledged := [t0 for _, t0, t1 in self.changes if t1 < math.inf]:
             possible = [hours for hours, _, t1 in self.changes if t1 > max(acknowledged)]
-            run.expect(int(settings["price-history"].split("h")[0]) in possible, "P77", "setting_lost", f"{settings['price-history']}, not one of {possible}")
+            run.expect(hours_of(settings) in possible, "P77", "setting_lost", f"{settings['price-history']}, not one of {possible}")
 
     def judge_reads(self):
         for name, t0, t1, cell, c in self.reads:

@@ -103,23 +103,35 @@ func TestATypedValueMeansWhatItsTextDoes(t *testing.T) {
 	}
 }
 
-// Earlier releases asked gjson for each path.
+func byKeys(object, path string) gjson.Result {
+	found := gjson.Parse(object)
+	for key := range strings.SplitSeq(path, ".") {
+		found = found.Map()[key]
+	}
+	return found
+}
+
+// Earlier releases asked gjson for each path. Where a query finds no scalar, the path is now a list of keys.
 func FuzzOnePassFindsWhatGJSONDoes(f *testing.F) {
-	paths := []string{"a", "a.b", "a.b.c", "a.0", "a.1.b", "a.01", `x\.y.z`, "a.#", "a.#.b", "a.b*", "é.b c", "k:v"}
+	queries := []string{"a.01", "a.#", "a.#.b", "a.b*"}
+	paths := append([]string{"a", "a.b", "a.b.c", "a.0", "a.1.b", `x\.y.z`, "é.b c", "k:v"}, queries...)
 	reader := NewJSONReader(paths)
 	for _, object := range []string{`{"a": {"b": {"c": 1}, "0": 2, "01": 3, "#": 4}}`, `{"a": [1, {"b": "\u0041"}], "x.y": {"z": null}}`, `{"a": "{\"b\": 1}", "é": {"b c": 1}, "k:v": 1}`, `{"a": {}, "a": {"b": 1}}`} {
 		f.Add(object)
 	}
+	f.Add(`{"a": {"bb": [], "b*": 1}}`)
 	f.Fuzz(func(t *testing.T, object string) {
 		record := make(Record, len(paths))
-		if err := reader.Read([]byte(object), record); err != nil && !IsDoubt(err) {
+		err := reader.Read([]byte(object), record)
+		if err != nil && !IsDoubt(err) {
 			return
 		}
 		for slot, path := range paths {
-			if want := valueOf(gjson.Get(object, path)); record[slot] != want {
-				if slices.Contains(reader.queries, slot) && (want.Missing() || gjson.Get(object, path).Type == gjson.JSON) {
-					continue // which made no event's field
-				}
+			found := gjson.Get(object, path)
+			if err == nil && slices.Contains(queries, path) && (found.Type == gjson.Null || found.Type == gjson.JSON) {
+				found = byKeys(object, path)
+			}
+			if want := valueOf(found); record[slot] != want {
 				t.Errorf("%s is %q, want %q", path, &record[slot], &want)
 			}
 		}
