@@ -8,7 +8,8 @@ A record that version 4 has stored would then count again, or clash between the 
 | what | how its reading is known | stored |
 |---|---|---|
 | A topic | It is mended only if version 5 was the first to read it, or has changed its identities | `reading: 5` in its stored scheme and its offsets' metadata. Version 4 drops the field if it writes there, which is right |
-| A mirror, or a file of copies | It follows a topic that has the same identity | The claim `reading 4 of DIGEST`, which that topic's connectors renew |
+| A mirror, or a file of copies | It follows a topic that has the same identity | The claim `reading 4 of DIGEST`, which that topic's connectors renew, or the scheme that version 4's own announce |
+| A new topic whose records version 4 sent from a file | As a file by its fields | Nothing |
 | A file by its places | The reading that gives the stored batches' digests | Nothing |
 | A file by its fields | A record keeps its old name if the cluster has that page of that source. One that is refused is tried with its old content | Nothing |
 
@@ -19,5 +20,5 @@ A record that version 4 has stored would then count again, or clash between the 
 
 **Cost.** A file under an identity is read once more, with one question for each page whose name differs.
 
-**What is left.** Copies count twice if the two spellings differ, and version 5 first reads a mirror before any connector of its original is upgraded, or a topic within `--max-age` of version 4 sending its records from a file.
+**What is left.** Copies count twice if the two spellings differ, and a program of version 4 sends them after version 5 has. Once that connector is upgraded, the other stops.
 `7` and `7.000` are still two names, and so are a typed time and its number.

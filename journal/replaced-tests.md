@@ -279,3 +279,4 @@ No assertion changed in these. None has been checked by a second reader yet.
 |---|---|
 | `TestCompareNamesTheCellThatDiffers` | Its two clusters, which stand in for regions that differ, now have one name. `compare` rightly passes over another cluster's nodes |
 | The revoked token in security_test.go | The file's other word is now a well-formed ID, since any other is an error |
+| `TestTheSinkGoesByItsTopic` | It waits for the sink's bookmark before the stop, since only that tells what an emptied topic had held. The assertion is the same |

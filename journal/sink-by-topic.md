@@ -6,12 +6,14 @@
 |---|---|
 | Stamp each cursor with the topic's ID, the zone and every partition's end | Exact, and a start stays quick. But each record grows with the partitions. Worth doing if starts prove slow |
 | **Scan the whole history at each start, and write what is later than each cell's last record** | Chosen. It stores nothing, and removes the three cases. The cursor is kept only to report a gap, or a history that doesn't continue the topic. The nodes refuse one of another zone |
-| Keep the progress in a consumer group | It would outlast retention, but sinks have no rights to groups |
+| **Also keep the progress in a consumer group** | Rejected at first, as sinks have no rights to groups. Added when starts did prove slow (PRICE-306), and an empty topic couldn't say what it had held (PRICE-301). It is optional: without it the row above applies |
 
 A running sink starts over if a record takes an offset that it has seen, or a partition's end falls. Each record names its cluster.
 
+**The bookmark** has each partition's end at one moment, and the least watermark that the ranges had been written up to. If no partition is shorter now, all before the cursor of a record below those ends is in the topic.
+
 **Retention.** Nothing later than a partition's first record was removed from it. Of the earlier publications of a cell without records, only the last is written: it can't be below any that a consumer has seen.
 
-**Cost.** A start reads `--price-history` of publications. That has not been measured at the full load. Surging cells are reviewed every 4 s and not every 30 (EDGE-5).
+**Cost.** A start without a bookmark reads `--price-history` of publications: 11 to 13 s for 1.15 million. A stop takes up to 2 s more, and 5 s without Kafka. Surging cells are reviewed every 4 s and not every 30 (EDGE-5).
 
-**What is left.** If a cell's next record is written past a loss before the sink notices, the lost ones stay out, so that versions only rise. With a topic that has expired whole, what was published while the sink was down is cut to each cell's last, and logged.
+**What is left.** If a cell's next record is written past a loss before the sink notices, the lost ones stay out, so that versions only rise. A topic that has expired whole gets again what was written past the bookmark's watermark.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -55,11 +56,22 @@ func TestTheSinkGoesByItsTopic(t *testing.T) {
 	fails(t, "needs an empty topic", args("foreign")...)
 
 	seen, before := surge("expired")
-	must(t, expiring.Process.Signal(syscall.SIGTERM))
-	must(t, expiring.Wait())
-	_, err := p.broker.admin.DeleteRecords(t.Context(), kadm.Offsets{"expired": {0: {At: int64(len(seen))}}})
-	must(t, err)
-	sink("expired")
+	eventually(t, "the sink has noted its progress", func() error {
+		offsets, _ := p.broker.admin.FetchOffsets(t.Context(), "twinsurge-sink-expired")
+		var noted struct {
+			Ms int64 `json:"through_ms"`
+		}
+		err := json.Unmarshal([]byte(offsets["expired"][0].Metadata), &noted)
+		return unless(noted.Ms > seen[len(seen)-1].Timestamp.UnixMilli(), "it is at %d (%v)", noted.Ms, err)
+	})
+	expire := func() {
+		must(t, expiring.Process.Signal(syscall.SIGTERM))
+		must(t, expiring.Wait())
+		_, err := p.broker.admin.DeleteRecords(t.Context(), kadm.Offsets{"expired": {0: {At: -1}}})
+		must(t, err)
+	}
+	expire()
+	expiring = sink("expired")
 	_, versions = surge("expired")
 	must(t, unless(slices.Min(versions) >= slices.Max(before), "after retention the topic gets the versions %v", versions))
 
@@ -69,4 +81,12 @@ func TestTheSinkGoesByItsTopic(t *testing.T) {
 	p.broker.start()
 	_, versions = surge("cut")
 	must(t, unless(slices.Equal(versions[:min(len(versions), len(whole))], whole[:min(len(versions), len(whole))]), "after a loss the topic has the versions %v of %v", versions, whole))
+
+	expire()
+	r.cell = "892a1072893ffff"
+	r.produce(0, 3000)
+	_, whole = surge("cut")
+	sink("expired")
+	_, versions = surge("expired")
+	must(t, unless(len(versions) >= len(whole), "of what was published while its sink was stopped, an expired topic gets %v of %v", versions, whole))
 }

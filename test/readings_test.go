@@ -62,17 +62,33 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 				source.stop()
 			}
 			fails(t, `--distinct-from "version-4"`, mirror.sourceArgs("--mapping", fileWith(t, "m.yaml", plain), "--source-prefix", r.topic+"/")...)
+			early := begin(t) // a mirror that is ahead of its original, whose connector has yet to be upgraded
+			early.cell, early.timeMs, early.flags = other.cell, other.timeMs, other.flags
+			write(early, 0, 5)
+			ahead := early.source("--distinct-from", "version-4")
+			early.readBy(5, ahead)
 			for _, r := range []*rides{r, other} {
 				write(r, 3, 9)
 				source := r.source()
 				r.readBy(9, source)
 				source.reports(`records_total\{outcome="duplicate"`, 2)
 			}
+			write(early, 1<<30, 1<<30+1)
+			early.counted(10)
+			c.run("send", fileWith(t, "late.ndjson", lines(other, 1<<30, 1<<30+2)), "--mapping", other.flags[1], "--region", east)
+			other.counted(11)
 			mirror.cell, mirror.timeMs, mirror.flags = r.cell, r.timeMs, r.flags
 			write(mirror, 0, 11)
 			mirror.readBy(11, mirror.source("--distinct-from", "parcels"))
 			c.run("send", fileWith(t, "copies.ndjson", lines(r, 0, 12)), "--mapping", r.flags[1], "--region", east)
 			r.counted(12)
+
+			exported, trips := begin(t), named("trips")
+			must(t, daemon(t, old, "send", fileWith(t, "trips.ndjson", lines(exported, 0, 5)), "--dir", c.dir, "--mapping", trips, "--region", east).Wait())
+			write(exported, 0, 7)
+			source := exported.source("--mapping", trips, "--distinct-from", "parcels", "--distinct-from", "rides")
+			exported.readBy(7, source)
+			source.reports(`records_total\{outcome="duplicate"`, 5)
 		},
 	})
 }

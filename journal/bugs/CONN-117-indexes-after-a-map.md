@@ -8,6 +8,6 @@
 
 **Fix.** Only messages that the schema spells out are, and a spelt-out entry now parses. No real serializer was tried: one that counts by descriptor, with a registry that hides the entry, would now be misread.
 
-**Cost.** It also changes topics that version 4 began.
+**Cost.** A topic that version 4 began keeps the old numbering, and the old enum defaults, until its identities are changed: its stored events may not change. `TestATopicThatVersion4BeganKeepsItsProtobuf` shows that.
 
 **Test.** `TestSchemasAreReadAsTheirSpecificationsSay`.

@@ -16,22 +16,44 @@ import (
 // unregistered is the name by which --distinct-from knows every scheme that only connectors of version 4 have used.
 const unregistered = "version-4"
 
+const announcedBits = 24
+
+func announcedBit(scheme scheme, i int) int {
+	sum := sha256.Sum256([]byte(scheme.String()))
+	return int(binary.BigEndian.Uint32(sum[:]) >> i & 1)
+}
+
+func (s *session) bitClaim(i, value int) stored.Claim {
+	return stored.Claim{Source: s.Prefix + "claims", Content: fmt.Sprintf(`"schemes" bit %d is %d`, i, value)}
+}
+
+// announcedByVersion4 reports whether such a connector may lately have sent records under this one's scheme.
+func (s *session) announcedByVersion4(ctx context.Context) (bool, error) {
+	var bits []stored.Claim
+	for i := range announcedBits {
+		bits = append(bits, s.bitClaim(i, announcedBit(s.scheme, i)))
+	}
+	made, err := stored.WhichMade(ctx, s.Cluster, bits...)
+	if client.ReasonOf(err) == client.Forbidden { // nor could that version announce, under this token
+		return false, nil
+	}
+	return !slices.Contains(made, false), err
+}
+
 // anyUnregistered reports whether such a connector has lately sent records under another scheme than these.
 // That version reserves a page for each bit of a hash of its scheme, so another shows as a bit that none of these has.
 func (s *session) anyUnregistered(ctx context.Context, known []scheme) (bool, error) {
-	const announcedBits = 24
 	var explained [announcedBits][2]bool
 	for _, scheme := range known {
-		sum := sha256.Sum256([]byte(scheme.String()))
 		for i := range explained {
-			explained[i][binary.BigEndian.Uint32(sum[:])>>i&1] = true
+			explained[i][announcedBit(scheme, i)] = true
 		}
 	}
 	var others []stored.Claim
 	for i, values := range explained {
 		for value, found := range values {
 			if !found {
-				others = append(others, stored.Claim{Source: s.Prefix + "claims", Content: fmt.Sprintf(`"schemes" bit %d is %d`, i, value)})
+				others = append(others, s.bitClaim(i, value))
 			}
 		}
 	}

@@ -24,6 +24,8 @@ type Encoding struct {
 	Registry *sr.Client       // or nil
 	// SchemaFile has the schema of Avro or Protobuf values without framing, and Message names one of Protobuf's.
 	SchemaFile, Message string
+
+	version4 bool // see serde.Selection
 }
 
 // The places of a mapping that are not in a record's value.
@@ -57,6 +59,9 @@ func (e Encoding) decoder() (_ *decoder, err error) {
 	if e.Mapping == nil {
 		d.Mapping = mapping.Native()
 	}
+	if e.version4 {
+		d.Mapping = d.AsVersion4()
+	}
 	valuePaths := make([]string, len(d.Paths()))
 	keyPaths := make([]string, len(d.Paths()))
 	var wholeValue, wholeKey []int
@@ -76,7 +81,7 @@ func (e Encoding) decoder() (_ *decoder, err error) {
 			valuePaths[slot] = path
 		}
 	}
-	values := d.selection(valuePaths, wholeValue)
+	values := d.selection(valuePaths, wholeValue, e.version4)
 	if e.Mapping == nil {
 		values.JSON = d.JSON()
 	}
@@ -85,14 +90,14 @@ func (e Encoding) decoder() (_ *decoder, err error) {
 	if d.value.plain, err = e.plainValues(values); err != nil {
 		return nil, err
 	}
-	if keys := d.selection(keyPaths, wholeKey); wholeKey != nil || keys.Root.Within != nil {
+	if keys := d.selection(keyPaths, wholeKey, e.version4); wholeKey != nil || keys.Root.Within != nil {
 		d.key, err = e.keys(keys)
 	}
 	return d, err
 }
 
-func (d *decoder) selection(paths []string, whole []int) serde.Selection {
-	return serde.Selection{Root: mapping.Field{Slots: whole, Within: mapping.FieldsOf(paths)}, JSON: mapping.NewJSONReader(paths), CheckName: d.CheckName}
+func (d *decoder) selection(paths []string, whole []int, version4 bool) serde.Selection {
+	return serde.Selection{Root: mapping.Field{Slots: whole, Within: mapping.FieldsOf(paths)}, JSON: mapping.NewJSONReader(paths), CheckName: d.CheckName, Version4: version4}
 }
 
 func (e Encoding) registryFor(want serde.Selection) *serde.Registry {

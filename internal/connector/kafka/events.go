@@ -23,6 +23,7 @@ type decoded struct {
 	// These are the records' own identities, if the mapping has those.
 	sources []string
 	seqs    []uint64
+	former  []string // the source that version 4 gave a record, if that is another
 
 	sourcesExpected int
 }
@@ -79,6 +80,7 @@ func (d *decoder) decode(records []*kgo.Record, grid event.Grid, byTimestamp boo
 	}
 	if d.Identity != nil {
 		out.sources = make([]string, len(records))
+		out.former = make([]string, len(records))
 		out.seqs = make([]uint64, len(records))
 	}
 	if d.Identity != nil && d.Identity.ID != nil {
@@ -159,6 +161,11 @@ func (w *worker) identify(i int) (err error) {
 		}
 	}
 	w.out.sources[i] = source
+	if err == nil {
+		if w.source = w.Identity.Version4Source(w.values, w.source); string(w.source) != source {
+			w.out.former[i] = string(w.source)
+		}
+	}
 	return err
 }
 

@@ -5,8 +5,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -20,13 +20,18 @@ var errCutShort = fmt.Errorf("the topic has lost records that it had taken: %w",
 type extent struct {
 	firstMs         map[int32]int64 // the timestamp of each partition's first record
 	newestMs        int64
-	expiredBeforeMs int64 // retention has removed no record that was written later
+	expiredBeforeMs int64    // retention has removed no record that was written later
+	found           bookmark // at the start
+	whole           bool     // the topic has been given all that found says, and lost no end
 
-	mu   sync.Mutex
-	ends map[int32]int64 // each partition has been this long
+	mu        sync.Mutex
+	ends      map[int32]int64 // each partition has been this long
+	throughMs []int64         // by range: see bookmark
 }
 
-func newExtent() *extent { return &extent{firstMs: map[int32]int64{}, ends: map[int32]int64{}} }
+func newExtent(ranges int) *extent {
+	return &extent{firstMs: map[int32]int64{}, ends: map[int32]int64{}, throughMs: make([]int64, ranges)}
+}
 
 // read is for the records that the topic has at the start.
 func (e *extent) read(record *kgo.Record) {
@@ -40,11 +45,38 @@ func (e *extent) read(record *kgo.Record) {
 func (e *extent) findExpiry(ctx context.Context, kafka *kgo.Client, topic string) error {
 	starts, err := kadm.NewClient(kafka).ListStartOffsets(ctx, topic)
 	for partition, start := range starts[topic] {
-		if start.Offset > 0 {
-			e.expiredBeforeMs = max(e.expiredBeforeMs, cmp.Or(e.firstMs[partition], e.newestMs, time.Now().UnixMilli()))
+		if e.ends[partition] = max(e.ends[partition], start.Offset); start.Offset > 0 {
+			e.expiredBeforeMs = max(e.expiredBeforeMs, cmp.Or(e.firstMs[partition], e.newestMs, e.found.ThroughMs))
 		}
 	}
+	if e.found.ThroughMs > 0 {
+		e.expiredBeforeMs = min(e.expiredBeforeMs, e.found.ThroughMs)
+	}
 	return cmp.Or(err, starts.Error())
+}
+
+// resume goes on from the bookmark, unless a partition has become shorter than that says.
+func (e *extent) resume() {
+	for partition, end := range e.found.ends {
+		if e.ends[partition] < end {
+			return
+		}
+	}
+	e.whole = e.found.ThroughMs > 0
+	e.throughMs = slices.Repeat([]int64{e.found.ThroughMs}, len(e.throughMs))
+}
+
+// reached notes that all of a range's history has been written, up to its watermark.
+func (e *extent) reached(r int, watermarkMs int64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.throughMs[r] = watermarkMs
+}
+
+func (e *extent) bookmark() bookmark {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return bookmark{ThroughMs: slices.Min(e.throughMs), ends: maps.Clone(e.ends)}
 }
 
 // wrote fails for a record that has taken the offset of an earlier one.

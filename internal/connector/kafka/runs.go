@@ -48,6 +48,9 @@ func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run
 	if err := s.register(ctx); err != nil {
 		return nil, nil, err
 	}
+	if err := s.keepNames(ctx, d); err != nil {
+		return nil, nil, err
+	}
 	for n, shape := range s.decoder.Shapes {
 		var more []run
 		if s.decoder.Identity != nil {

@@ -37,6 +37,7 @@ type session struct {
 	beginnings  map[int32]int64
 	firstFromMs int64 // Source.From, if this is the cluster's first reading of the topic
 	changeover  changeover
+	began       time.Time
 	reading     int          // see storedScheme
 	decoder     *decoder     // the Source's, under that reading
 	partitions  atomic.Int32 // how many the topic has
@@ -60,7 +61,7 @@ func (source *Source) runSession(ctx context.Context) error {
 		return err
 	}
 	defer kafka.Close()
-	s := &session{Source: source, cluster: source.Cluster.ClusterName(), kafka: kafka, admin: kadm.NewClient(kafka), positions: newPositions(),
+	s := &session{Source: source, cluster: source.Cluster.ClusterName(), kafka: kafka, admin: kadm.NewClient(kafka), positions: newPositions(), began: time.Now(),
 		letters: newWriter(source.Kafka, source.DeadLetters, source.Logger)}
 	defer s.letters.close()
 	s.useReading(0) // to compare the topic with what earlier releases have stored

@@ -20,8 +20,8 @@ import (
 // Sink writes every publication to a topic, keyed by cell and product.
 //
 // It pages through each range's history, and goes on to a page only once Kafka has the last.
-// At each start it goes through the whole history, and writes what is later than the topic's last record of each cell.
-// No cursor could say that, as a topic may lose any partition's end. With one Sink to a topic, a cell's (epoch, version) only rises.
+// It writes what is later than the topic's last record of each cell. A start goes on from the records' cursors if a bookmark
+// shows that the topic has all before those, and else through the whole history. With one Sink to a topic, a cell's (epoch, version) only rises.
 type Sink struct {
 	Kafka   []kgo.Opt
 	Cluster *client.Client
@@ -39,12 +39,14 @@ type Sink struct {
 	ranges []position
 	gaps   gapReporter
 	extent *extent
+	cut    bool // the topic lost records under the last fill, and may have grown again since
 }
 
 // position is how far one range has been written.
 type position struct {
 	cursor      string           // that the latest record in the topic was read with
 	publishedMs int64            // of that record
+	marked      string           // as cursor, among the records that the bookmark covers
 	written     map[string]stamp // by key, so that writing needs no product looked up
 }
 
@@ -68,7 +70,7 @@ func (s *Sink) fill(ctx context.Context) (err error) {
 	defer s.kafka.Close()
 	s.writer = newWriter(s.Kafka, s.Topic, s.Logger)
 	defer s.writer.close()
-	s.extent = newExtent()
+	s.extent = newExtent(s.Cluster.Ranges())
 	s.writer.wrote = s.extent.wrote
 	s.ranges = nil
 	s.meters.cells.Set(0)
@@ -78,8 +80,16 @@ func (s *Sink) fill(ctx context.Context) (err error) {
 	if err := whenReady(ctx, s.Logger, func() error { return s.recallAll(ctx) }); err != nil {
 		return err
 	}
+	if !s.cut {
+		s.extent.resume()
+	}
+	if s.extent.found.ThroughMs > 0 && !s.extent.whole { // or it would seem right once the topic has grown
+		_ = s.saveBookmark(ctx, s.extent.bookmark()) // keepBookmark tries again
+	}
 	s.Logger.Info("writing", "topic", s.Topic)
-	followers, ctx := errgroup.WithContext(ctx)
+	untilStop := ctx
+	followers, ctx := errgroup.WithContext(context.WithoutCancel(ctx))
+	followers.Go(func() error { return s.awaitStop(ctx, untilStop) })
 	for r := range s.ranges {
 		followers.Go(func() error { return s.follow(ctx, r) })
 	}
@@ -93,7 +103,12 @@ func (s *Sink) fill(ctx context.Context) (err error) {
 		}
 		return ctx.Err()
 	})
-	return followers.Wait()
+	followers.Go(func() error { return s.keepBookmark(ctx) })
+	err = followers.Wait()
+	if s.cut = errors.Is(err, errStartOver); !s.cut {
+		_ = s.saveBookmark(context.WithoutCancel(ctx), s.extent.bookmark()) // an earlier one is right too
+	}
+	return err
 }
 
 // recallAll reads what the topic has. It may be repeated, as a record that it has seen is no news.
@@ -103,6 +118,7 @@ func (s *Sink) recallAll(ctx context.Context) error {
 		return err
 	}
 	s.life = lifeOf(metadata, s.Topic)
+	s.extent.found = s.loadBookmark(ctx)
 	var other string
 	var failure error
 	if err := replay(ctx, s.kafka, s.Topic, func(record *kgo.Record) {
@@ -145,6 +161,9 @@ func (s *Sink) recall(record *kgo.Record) error {
 	}
 	if p := &s.ranges[s.Cluster.RangeOf(cell)]; s.advance(p, &m) && m.PublishedMs >= p.publishedMs {
 		p.cursor, p.publishedMs = headerOf(record, "cursor"), m.PublishedMs
+		if record.Offset < s.extent.found.ends[record.Partition] {
+			p.marked = p.cursor
+		}
 	}
 	return nil
 }
@@ -177,13 +196,18 @@ func (s *Sink) follow(ctx context.Context, r int) error {
 	p, review := &s.ranges[r], new(review)
 	expired := expiry{beforeMs: s.extent.expiredBeforeMs, last: map[string]*apiv1.ScanHistoryResponse_Record{}}
 	skipping := false
+	settledMs := s.extent.bookmark().ThroughMs // until the sink has caught up, what expires up to then is no new loss
 	scan := func(cursor string, limit uint32) (*apiv1.ScanHistoryResponse, error) {
 		page, err := s.Cluster.ScanHistory(ctx, &apiv1.ScanHistoryRequest{Range: uint32(r), Cursor: cursor, Zone: s.zone(), Limit: limit})
-		if page.GetSkipped() && !skipping {
+		if cursor == "" {
+			settledMs = max(settledMs, page.GetFromMs(), p.publishedMs)
+		}
+		skipped := page.GetSkipped() && page.FromMs > settledMs
+		if skipped && !skipping {
 			s.meters.gaps.Inc()
 			s.Logger.Warn("publications expired before they were written; going on from the prices that were in force then", "range", r, "until_ms", page.FromMs)
 		}
-		skipping = page.GetSkipped()
+		skipping = skipped
 		s.gaps.report(page.GetGaps())
 		return page, err
 	}
@@ -195,7 +219,11 @@ func (s *Sink) follow(ctx context.Context, r int) error {
 			return err
 		}
 	}
-	for cursor := ""; ; {
+	var cursor string
+	if s.extent.whole {
+		cursor = p.marked
+	}
+	for {
 		page, err := scan(cursor, 0)
 		if err != nil {
 			return err
@@ -206,6 +234,8 @@ func (s *Sink) follow(ctx context.Context, r int) error {
 		}
 		err = s.write(ctx, p, records, cursor)
 		if cursor = page.Cursor; err == nil && !page.More {
+			s.extent.reached(r, page.WatermarkMs)
+			settledMs = 0
 			err = cmp.Or(s.write(ctx, p, review.endedSurges(ctx, s.Cluster, p, page.FromMs), cursor), pause(ctx, s.Every))
 		}
 		if err != nil {

@@ -40,10 +40,11 @@ type Source struct {
 	// WithoutTwin is the user's word that the other region, while it is cut off, reads none of the topic's records under other identities.
 	WithoutTwin bool
 
-	decoder *decoder
-	scheme  scheme
-	meters  *sourceMeters
-	current atomic.Pointer[session] // nil until the first knows its topic
+	decoder  *decoder
+	decoder4 *decoder // for what version 4 began
+	scheme   scheme
+	meters   *sourceMeters
+	current  atomic.Pointer[session] // nil until the first knows its topic
 }
 
 // Register must come before Run. It needs no other field, so a source that can't reach the cluster yet has metrics too.
@@ -54,6 +55,11 @@ func (s *Source) Register(metrics prometheus.Registerer) {
 // Check refuses settings that are at odds. It needs no cluster, and must come before Run.
 func (s *Source) Check() (err error) {
 	if s.decoder, err = s.Encoding.decoder(); err != nil {
+		return err
+	}
+	former := s.Encoding
+	former.version4 = true
+	if s.decoder4, err = former.decoder(); err != nil {
 		return err
 	}
 	s.scheme = s.decoder.scheme()

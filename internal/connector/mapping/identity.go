@@ -87,6 +87,12 @@ func (id *Identity) Of(record Record, buffer []byte) (source []byte, seq uint64,
 	return id.spelt(record, buffer, spelling)
 }
 
+// Version4Source returns the source that version 4 gave a record for which Of has succeeded.
+func (id *Identity) Version4Source(record Record, buffer []byte) []byte {
+	source, _, _ := id.spelt(record, buffer, version4Spelling)
+	return source
+}
+
 // Events' identities depend on this function: it may never change.
 func (id *Identity) spelt(record Record, buffer []byte, spell func(*Value, string) string) (source []byte, seq uint64, err error) {
 	source = append(buffer[:0], id.Name...)

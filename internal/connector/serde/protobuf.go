@@ -21,7 +21,7 @@ type messageTree struct {
 
 func treesOf(messages protoreflect.MessageDescriptors, declared func(protoreflect.MessageDescriptor) bool, want Selection) (trees []messageTree) {
 	for i := range messages.Len() {
-		if !declared(messages.Get(i)) {
+		if !want.Version4 && !declared(messages.Get(i)) {
 			continue
 		}
 		read, err := newMessageReader(messages.Get(i), want)

@@ -36,6 +36,8 @@ type protoLinker struct {
 	source func(path string) (text string, found bool)
 	files  protoregistry.Files
 	begun  []string
+
+	version4 bool // see Selection
 }
 
 func (l *protoLinker) compile(path, text string) (protoreflect.FileDescriptor, error) {
@@ -43,6 +45,9 @@ func (l *protoLinker) compile(path, text string) (protoreflect.FileDescriptor, e
 	parsed, err := parseProto(path, text)
 	if err != nil {
 		return nil, err
+	}
+	if !l.version4 {
+		keepEnumDefaults(parsed.MessageType)
 	}
 	for _, imported := range parsed.Dependency {
 		if err := l.link(imported); err != nil {
@@ -94,7 +99,6 @@ func parseProto(path, text string) (*descriptorpb.FileDescriptorProto, error) {
 		return nil, err
 	}
 	_, err = options.InterpretUnlinkedOptions(parsed)
-	keepEnumDefaults(parsed.FileDescriptorProto().MessageType)
 	return parsed.FileDescriptorProto(), err
 }
 
@@ -126,7 +130,7 @@ func loadProtobuf(path, text, message string, want Selection) (Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	linker := protoLinker{source: func(imported string) (string, bool) {
+	linker := protoLinker{version4: want.Version4, source: func(imported string) (string, bool) {
 		for dir := path; dir != filepath.Dir(dir); {
 			dir = filepath.Dir(dir)
 			if text, err := textfile.ReadFile(filepath.Join(dir, imported)); err == nil {

@@ -201,7 +201,7 @@ func (c *closure) reader(format sr.SchemaType, want Selection) (Reader, error) {
 	case sr.TypeAvro:
 		return newAvroReader(c.texts, want)
 	}
-	linker := protoLinker{source: func(path string) (string, bool) {
+	linker := protoLinker{version4: want.Version4, source: func(path string) (string, bool) {
 		i := slices.Index(c.names, path)
 		return c.texts[max(i, 0)], i >= 0
 	}}

@@ -26,6 +26,8 @@ type Selection struct {
 	CheckName func(string) error
 	// Found, if set, is told the number or position of each field of the outermost record.
 	Found func(name string, number int)
+	// Version4 reads Protobuf as that version did: it numbers a map's entry among the messages, and ignores an enum's default.
+	Version4 bool
 }
 
 func (s Selection) meet(name string, number int) error {

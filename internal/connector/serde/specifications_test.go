@@ -50,3 +50,14 @@ func TestAConditionTakesATypesAliasAndAFloatAtItsBound(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestATopicThatVersion4BeganKeepsItsProtobuf(t *testing.T) {
+	want := selecting("n")
+	want.Version4 = true
+	const schema = `syntax = "proto2"; enum S { LIVE = 1; DRAFT = 2; }
+  message E { map<string, string> tags = 1; message A { optional S n = 1 [default = DRAFT]; } message B {} }`
+	read := must((&closure{names: []string{"s"}, texts: []string{schema}}).reader(sr.TypeProtobuf, want))
+	if got := found(read, "n", []byte("\x04\x00\x02")); got != "whole=E.A" {
+		t.Error(got)
+	}
+}

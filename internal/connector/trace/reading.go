@@ -3,23 +3,11 @@ package trace
 import (
 	"context"
 	"io"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
-	"github.com/twinsurge/twinsurge/internal/event"
 )
-
-const maxQuestionsAtOnce = 32
-
-// namedPage is one page of a source's seqs.
-type namedPage struct {
-	source string
-	page   uint64
-}
 
 // KeepNames returns the mapping under which the file's records have the identities that version 4 has given to any copies. It comes before Check.
 func (l Load) KeepNames(ctx context.Context, c *client.Client, file *io.SectionReader) (*mapping.Mapping, error) {
@@ -29,29 +17,13 @@ func (l Load) KeepNames(ctx context.Context, c *client.Client, file *io.SectionR
 	if kept, err := stored.Version4Claim(l.Mapping.Identity).Made(ctx, c); kept || err != nil {
 		return l.Mapping.AsVersion4(), err
 	}
-	var taken sync.Map
-	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(maxQuestionsAtOnce)
-	for old := range l.respelt(file) {
-		for _, shape := range l.Mapping.Shapes {
-			asking.Go(func() error {
-				listed, err := c.ListBatches(ctx, old.source+shape.Suffix(), old.page)
-				if len(listed.GetBatches()) > 0 {
-					taken.Store(old, true)
-				}
-				return err
-			})
-		}
-	}
-	return l.Mapping.Keeping(func(source []byte, seq uint64) bool {
-		_, found := taken.Load(namedPage{string(source), seq >> event.PageBits})
-		return found
-	}), asking.Wait()
+	begun, err := stored.Begun(ctx, c, l.Mapping.Shapes, l.respelt(file))
+	return l.Mapping.Keeping(func(source []byte, seq uint64) bool { return begun[stored.PageOf(string(source), seq)] }), err
 }
 
 // respelt returns where version 4 would have put the records that now have other names. It leaves any error for Check to report.
-func (l Load) respelt(file *io.SectionReader) map[namedPage]bool {
-	pages := map[namedPage]bool{}
+func (l Load) respelt(file *io.SectionReader) map[stored.Page]bool {
+	pages := map[stored.Page]bool{}
 	text, err := l.text(file, io.Discard)
 	if err != nil {
 		return nil
@@ -66,7 +38,7 @@ func (l Load) respelt(file *io.SectionReader) map[namedPage]bool {
 		var seq uint64
 		old, seq, err = former.Of(raw.values, old)
 		if now, _, _ = l.Mapping.Identity.Of(raw.values, now); err == nil && string(old) != string(now) {
-			pages[namedPage{string(old), seq >> event.PageBits}] = true
+			pages[stored.PageOf(string(old), seq)] = true
 		}
 	}
 }
