@@ -259,6 +259,7 @@ The parsers were fuzzed for under a minute. The prices' watermarks, price-only c
 | `storeShort` in test/kafka_edges_test.go | It stands in for an earlier release, which kept no digest of each event. That is no longer the default, so it says so |
 | `TestRelaysOfTheCapsHoldUpNoSurgeAndHideNoCap` | It waited for the lease to return from the standby, and could go on before it had left. Its planted bug then failed it too early. It now waits until the lease has stayed for 2 s, and asserts the same |
 | `TestARegionMendsAfterAOneWayCutThatOutlastsItsDisks` | The simulator's senders were given digests, and this test then ended with its log drained and trimmed, but refusing for want of room. With no cut at all, that traffic fills its disks. It has its earlier senders again, and nothing else is changed |
+
 ## For guards on orders
 
 | test | change |
@@ -280,3 +281,31 @@ No assertion changed in these. None has been checked by a second reader yet.
 | `TestCompareNamesTheCellThatDiffers` | Its two clusters, which stand in for regions that differ, now have one name. `compare` rightly passes over another cluster's nodes |
 | The revoked token in security_test.go | The file's other word is now a well-formed ID, since any other is an error |
 | `TestTheSinkGoesByItsTopic` | It waits for the sink's bookmark before the stop, since only that tells what an emptied topic had held. The assertion is the same |
+
+## The second readings of version 5
+
+Three readings, each apart from the changes, asked whether a changed test is as strict as before. They read the tests, and didn't run them. The check of the disks gave no verdict on those of [scrubbing and listings](#with-scrubbing-and-listings).
+
+| test | verdict | what was done |
+|---|---|---|
+| test/promises/signals.py | **Weaker.** Any 409 passed, and a failed read gave `if_version` 0 | A conflict must name a later version, and another change must have been possible between the read and the refusal. A refused change may not end in force. After a failed read it gives the last version that it read |
+| `false_takeover`, with a witness | **Missed.** Its takeover would be refused | It stops the witness and says so, since 74df196d. It held in a run |
+| `survivor_on_latest_disks`, with a witness | **Missed.** It said `--witness-stopped` of a running witness | The same |
+| The hour that repeats | **Weaker** in the upgraded case, which got `time.prompt`. The unit test is as strict | That case has its old mapping again |
+| `FuzzOnePassFindsWhatGJSONDoes` | **Weaker.** It passed any value where a query found nothing, an object or a list | There the value must be just what the keys lead to, and a reader that drops it now fails. It can't be gjson's again, which was USER-115: `@group` finds an object. So a condition on a query's list, as in `a.#.b`, now finds it missing. No document offered that syntax |
+| `withoutLogs` in the gateway's tests | The assertions are as strict, but a node without the twin's plan is no longer covered | It never was: `SetView` keeps the twin's plan if it is given none. The helper has its old text again, and its tests pass |
+| `TestAnEarlierReleaseIsUpgradedARegionAtATime` | Apart from these readings, its twin of version 3 was thought lost | It still ran, but only among the long tests, and without the words "or earlier". It is among the short ones again, with those words |
+| `TestRegionsThatDieInTurnTakeOverInOrder`; serde_test.go's missing schema | Stricter | |
+| `witness_both_die`, `upgrade`, plain calls with a guard, `TestADeclarationIsAnswered…` | As strict | |
+| The simulator's and chaos's takeovers, `TestATakeoverClearsOne…` | As strict, but no random takeover tries the new refusal | Left. `TestWithAWitnessAMistakenTakeoverIsRefused` has it |
+| `TestZoneMoveSurvivesCutsAndCrashes` | Weaker alone, as the cut races the handover. Fair beside the simulator's "a recorded move" | Left |
+| `TestResumedRegionsNeverBothPriceAZone` | As strict, but it runs only on request | CI asks for those, by `make test-slow` |
+| `TestALateCopyOfAnyCallDoesNoHarm`, which is new | It can't see ORD-306, and its abandon and rebuild meet no log that would obey | `TestADeclarationThatHasExpiredIsNotProposed` has the first. The second is left |
+| Identities that start in a cut | As strict, by two readings. The new case doesn't try the 10 s of giving way | Left |
+| The upgraded cluster in a cut | As strict, by two readings. It no longer covers a start without the flag | Left |
+| A Kafka source's token | As strict for counting, by two readings. One noted that its refusal was dropped | 060369a9 changed it again, after both |
+| The stray word in `revoked` | That tolerance is gone | [CONN-305](bugs/CONN-305-a-note-in-revoked.md) |
+| The spelling of numbers | As strict in quotes. Without them it changed on purpose | |
+| The hub's tests; the history's cursors | As strict | |
+| `--any-source`, pings and polls | Mechanical | |
+| Those of dae97814, fa5f6a9b, 13edecdf, 128156a3, 22159c00 and 2bec4487 | Only additions | |
