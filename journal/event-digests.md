@@ -32,7 +32,7 @@ The table of identities is in memory, is at most 2 GiB a log, and is copied whol
 | Writes | 8 MB a second for each copy, in 8 files, beside the log's 22 (computed) |
 | Memory | About 1 MiB a replica for the open block, and 4 bytes for each run |
 | CPU | Each replica unpacks and hashes each event: 13 to 30 ns on busy cores, or under 0.2 cores a region |
-| A rebuild | Each replica takes up to 2 MB a second from the twin, until it has all that has not expired |
+| A rebuild | It [waits for them](bugs/LOG-303-rebuild-ends-without-digests.md). Other fetches take up to 2 MB a second from the twin |
 
 `TestALoneSenderIsTakenForAWholeAgeLimitAndACut` sends 4.2M events, or 17 MB of digests, to a table that may take 4 MiB. None is refused, and the table ends under 1 MiB. It has not been run at the full load.
 

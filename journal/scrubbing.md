@@ -15,7 +15,7 @@ The kernel is first told to drop the file's pages. Otherwise a quiet log, which 
 | Write over the damaged record | Small | A write to part of an unreadable page fails, and a torn one damages its neighbours |
 | **Replace the segment by a copy with the holes filled** | The replica goes on voting. One peer is enough | State records differ between replicas, so a damaged one becomes a filler. A later state always follows, or the disk is merely older |
 
-Stopping remains for a snapshot, since replicas trim at different entries and the state at ours is no longer in memory. It waits until most of the others say that they vote.
+A snapshot can't come from a peer, since replicas trim at different entries. At first the replica simply stopped, which [could stop them all](bugs/LOG-301-scrub-stops-replicas-together.md). It now writes the snapshot again from memory, and stops only as a last resort, beside sound peers.
 
 ## Entries beyond damage
 

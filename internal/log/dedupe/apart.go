@@ -85,10 +85,11 @@ func (t *Table) Resolve(r Record, firstSeq uint64, events []event.Event) (Record
 }
 
 // ResolveAll is Resolve for all that a span overlaps. Of the records that it covers and differs from, only the first few are
-// read. Without their Digests the others have all their events refused, where some would have been duplicates.
+// read. The span is refused by then, and a refusal names only its first reused seqs.
 func (t *Table) ResolveAll(overlaps []Record, firstSeq uint64, events []event.Event) error {
 	const mostWork = 64 << 10
 	until := t.work + mostWork
+	slices.SortStableFunc(overlaps, func(a, b Record) int { return int(a.First) - int(b.First) })
 	for i, r := range overlaps {
 		from, to := r.Within(firstSeq, len(events))
 		covered := r.Size() == to-from
@@ -96,7 +97,7 @@ func (t *Table) ResolveAll(overlaps []Record, firstSeq uint64, events []event.Ev
 			continue
 		}
 		var err error
-		if overlaps[i], err = t.Resolve(r, firstSeq, events); err != nil && !covered {
+		if overlaps[i], err = t.Resolve(r, firstSeq, events); err != nil {
 			return err
 		}
 	}

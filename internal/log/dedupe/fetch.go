@@ -89,11 +89,14 @@ func (k *Keeper) Take(from actor.Addr, answer *dedupepb.Digests) {
 		return
 	}
 	k.asking, k.askAgain = false, 0
-	if from.Region != k.env.Self().Region {
+	if from.Region != k.env.Self().Region && !k.Hurry {
 		k.askAgain = k.env.Uptime() + time.Duration(len(answer.Digests))*(time.Second/twinBytesPerSecond)
 	}
 	k.helped[from] = len(answer.Digests) > 0
 	if (whole || len(k.toAsk) == 0 && !k.silent) && slices.Contains(k.lacking, k.wanted) {
+		if !whole {
+			k.env.Logger().Warn("no replica of either region has the digests of some events; a reuse of their identities may pass for a duplicate")
+		}
 		k.wanted.annex.held.Store(new(string(k.digests)))
 		k.table.noteHeld(k.wanted)
 		k.lacking = slices.DeleteFunc(k.lacking, func(b *block) bool { return b == k.wanted })

@@ -20,6 +20,9 @@ const (
 // Keeper makes a replica's Shelf hold what its Table needs: it saves new annexes, deletes those that have expired,
 // reads the rest again and again, and fetches those that are missing (fetch.go). It is used by the replica's actor.
 type Keeper struct {
+	// Hurry lifts the limit on what is fetched from the twin, while a rebuild waits for that.
+	Hurry bool
+
 	env   actor.Env
 	shelf *Shelf
 

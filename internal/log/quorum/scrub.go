@@ -12,7 +12,8 @@ import (
 )
 
 // A replica reads all its files again, in passes. It mends a damaged segment with the others' entries, and goes on
-// voting meanwhile. What it can't mend so, it has refilled by stopping, once the log can do without it.
+// voting meanwhile. What it can't mend so, it has refilled by stopping, once the log can do without it and the others
+// have just found their own snapshots sound. A damaged snapshot is first left to the owner, who may Trim to write another.
 
 const (
 	scrubEvery          = 10 * time.Second // at most, a pass begins
@@ -29,7 +30,7 @@ type scrubber struct {
 
 	// While the first of the checks waits to be mended:
 	askUntil time.Duration
-	spent    []string // the voters that have no more of what it lacks
+	spent    []string // the sound voters that have no more of what it lacks
 }
 
 func (g *Group) scrub() {
@@ -66,6 +67,9 @@ func (g *Group) check(c *wal.Check) {
 		case c.Damaged:
 			g.env.Logger().Warn("a file of the log is damaged on this disk", "file", c.Name)
 			s.askUntil, s.spent = now+timing.Stuck, nil
+			if c.OfSnapshot() {
+				s.restUntil = s.askUntil
+			}
 			for _, node := range g.others(g.wish.Nodes, g.roster.nodes(true)) {
 				g.askForCopies(node, c)
 			}
@@ -83,10 +87,10 @@ func (g *Group) mend(c *wal.Check) {
 	g.background(func() { err = c.Mend() }, func() {
 		s.busy, s.checks = false, s.checks[1:]
 		switch {
-		case err == nil:
-			g.env.Logger().Info("mended a file of the log", "file", c.Name)
 		case errors.Is(err, durable.ErrHalfDone), errors.Is(err, wal.ErrDamaged) && g.log.Flawed() && len(s.spent) > g.size()/2:
 			g.fail(err)
+		case err == nil || !g.log.Flawed():
+			g.env.Logger().Info("mended a file of the log", "file", c.Name)
 		default:
 			g.env.Logger().Warn("could not yet mend a file of the log", "file", c.Name, "error", err)
 		}
@@ -114,6 +118,10 @@ func (g *Group) receiveLack(from string, lack *quorumpb.Lack) {
 				}
 			}
 		}
+		if checks := g.log.Checks(); len(answer.Entries) == 0 && len(checks) > 0 && checks[0].OfSnapshot() {
+			answer.Votes = answer.Votes && checks[0].Read() == nil
+		}
+		answer.Votes = answer.Votes && !g.log.Flawed()
 	}, func() {
 		if !g.stopped() {
 			g.send(from, &quorumpb.Envelope{Body: &quorumpb.Envelope_Copies{Copies: answer}})

@@ -72,15 +72,32 @@ func TestDamageThatNobodyCanMendIsReportedAndStopsNothing(t *testing.T) {
 	})
 }
 
-func TestAReplicaWithADamagedSnapshotStopsToBeRefilled(t *testing.T) {
-	eachSeed(t, func(w *trio) {
-		w.writeSeveral()
-		w.a.Trim(w.a.TrimPoint(), func(to io.Writer) error {
+func (w *trio) spoilSnapshots(diaries ...*diary) {
+	w.writeSeveral()
+	for _, d := range diaries {
+		d.Trim(d.TrimPoint(), func(to io.Writer) error {
 			_, err := io.WriteString(to, "the state")
 			return err
 		}, func() {})
-		w.Run(time.Second)
-		w.spoil(w.a, "the state")
+	}
+	w.Run(time.Second)
+	for _, d := range diaries {
+		w.spoil(d, "the state")
+	}
+}
+
+func TestNoReplicaStopsForARefillFromSnapshotsThatAreDamagedToo(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.spoilSnapshots(w.a, w.b)
+		if w.Run(time.Minute); w.a.stopped() || w.b.stopped() || !w.a.Status().Damaged {
+			w.t.Fatal("one has stopped, or reports no damage")
+		}
+	})
+}
+
+func TestAReplicaWithADamagedSnapshotStopsToBeRefilled(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.spoilSnapshots(w.a)
 		if !w.RunUntil(30*time.Second, w.a.stopped) {
 			w.t.Fatal("it goes on")
 		}

@@ -22,6 +22,7 @@ func (s *Shard) tendDigests() {
 	for _, node := range s.twinReplicas() {
 		peers = append(peers, s.twinAt(node))
 	}
+	s.digests.Hurry = s.leader != nil && !s.ledger.Open()
 	s.digests.Tend(s.ledger.Dedupe(), max(s.ledger.Closed(), s.ledger.Seeded()), peers)
 }
 

@@ -98,6 +98,9 @@ func TestDigestsThatARegionLacksComeFromItsTwinAndNothingIsGuessedMeanwhile(t *t
 	if ack, err := w.answer(east, []event.Span{changedSpan(3, 13, 7, otherActor)}); err != ingest.ErrFetchingDigests {
 		t.Fatalf("a changed part got %+v, %v", ack, err)
 	}
+	if ack, err := w.answer(east, []event.Span{changedSpan(0, 1000, 7, otherActor)}); err != ingest.ErrFetchingDigests {
+		t.Fatalf("a whole batch with one event changed got %+v, %v", ack, err)
+	}
 	if ack, err := w.answer(east, []event.Span{span("s", 0, 2000)}); err != nil || ack.Duplicates != 2000 {
 		t.Fatalf("whole batches got %+v, %v", ack, err)
 	}

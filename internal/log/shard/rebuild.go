@@ -53,7 +53,7 @@ func (l *leader) commitCopies() {
 		l.mergeEntry(p, theirs)
 		l.propose(p)
 	}
-	if p := l.begin(); l.canPropose() && l.recovery.EndShadowing(p.Entry, l.now(), l.recoveryInputs()) {
+	if p := l.begin(); l.canPropose() && l.digests.LackingBytes() == 0 && l.recovery.EndShadowing(p.Entry, l.now(), l.recoveryInputs()) {
 		l.propose(p)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe/dedupepb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
@@ -44,4 +45,28 @@ func TestARebuiltRegionFetchesItsTwinsDigests(t *testing.T) {
 	w.refill(east)
 	w.awaitDigests()
 	w.wantPartsJudgedRightly(east)
+}
+
+func TestARebuildDoesNotEndWithoutTheDigests(t *testing.T) {
+	w, withheld := shelved(t), true
+	w.Lose = func(_, _ actor.Addr, msg proto.Message) bool {
+		_, digests := msg.(*dedupepb.Digests)
+		return digests && withheld
+	}
+	w.wipe(east)
+	w.Run(5 * time.Second)
+	w.insist(west, &shardpb.Order{Id: 1, What: &shardpb.Order_RebuildTwin{RebuildTwin: true}}, w.inPhase(east, shardpb.Phase_PHASE_SHADOWING))
+	for _, withheld = range []bool{true, false} {
+		for range 120 {
+			for _, n := range w.nodes[east] {
+				if n.leader != nil {
+					w.reportCheckpointsTo(n.leader)
+				}
+			}
+			w.Run(500 * time.Millisecond)
+		}
+		if open := w.inPhase(east, shardpb.Phase_PHASE_OPEN)(); open == withheld {
+			t.Fatalf("the digests are withheld: %v; the log is open: %v", withheld, open)
+		}
+	}
 }

@@ -79,7 +79,7 @@ func (s *Shard) trim() {
 		return
 	}
 	to := s.marks[0]
-	if !s.worthTrimming(to) {
+	if !s.worthTrimming(to) && !s.log.Flawed() { // a trim replaces a damaged snapshot
 		return
 	}
 	view := s.ledger.Dedupe().View()

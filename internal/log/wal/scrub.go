@@ -48,6 +48,9 @@ func (l *Log) Flawed() bool {
 	return l.snapshot.flawed || slices.ContainsFunc(l.segments, func(s *segment) bool { return s.flawed })
 }
 
+// OfSnapshot reports whether the file is the snapshot.
+func (c *Check) OfSnapshot() bool { return c.segment == nil }
+
 // Read blocks on the disk. An error says nothing about the file.
 func (c *Check) Read() error {
 	if c.segment == nil {

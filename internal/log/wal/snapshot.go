@@ -38,6 +38,9 @@ type snapshotFile struct {
 func (l *Log) Compact(index uint64, encode func(io.Writer) error) func() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if head := l.snapshot.snapshotHead; l.snapshot.flawed && head.Base == l.base && index == l.base.Index { // the same again
+		return func() error { return l.writeSnapshot(head, encode) }
+	}
 	s := l.slot(index)
 	if s == nil || s.in == nil {
 		return nil

@@ -520,7 +520,7 @@ func (x *Lack) GetEntries() []*Copy {
 type Copies struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Copy                `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// It is a voter, and has a leader.
+	// It is a voter, has a leader, and knows of no damage of its own. With no entries, it has just read its snapshot.
 	Votes         bool `protobuf:"varint,2,opt,name=votes,proto3" json:"votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
