@@ -220,8 +220,10 @@ func (c *Client) adopt(routes *apiv1.Routes, informant *node) bool {
 	if next.own == nil {
 		return false
 	}
-	if own := routes.Regions[0].Name; advertisedIn(routes, informant.url) == own { // a configured URL is kept apart from the node at it
-		c.nodeAt(informant.url, own).Heard()
+	for _, n := range slices.Concat(next.own.nodes, cmp.Or(next.twin, next.own).nodes) {
+		if n.url == informant.url { // a configured URL is kept apart from the node at it
+			n.Heard()
+		}
 	}
 	_ = c.extendGrid(routes) // the calls that depend on a changed number fail, and the others still need routes
 	c.table.Store(&next)
