@@ -102,9 +102,13 @@ func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *eve
 	var givenUp [2]bool
 	defer func() { g.Admission.Memory.Give(transport.ClientIn(ctx), held) }()
 	var unconfirmed []event.Range
-	for outdated := f.Ranges(); ; {
+	for outdated, first := f.Ranges(), true; ; first = false {
 		if len(outdated) > 0 {
+			start := time.Now()
 			snapshots, size, err := g.snapshot(ctx, f, outdated, area, product)
+			if !first {
+				waited += time.Since(start)
+			}
 			g.Admission.Memory.Give(transport.ClientIn(ctx), min(size, held)) // they replace some that are charged
 			held = max(held, size)
 			for i := 0; i < len(outdated) && err == nil; i++ {

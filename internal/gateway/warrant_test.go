@@ -26,7 +26,7 @@ type heard struct {
 
 // listen opens a stream of testCell's zone, and returns a function that waits for some seconds and takes what has come.
 func (n *node) listen(ctx context.Context, t *testing.T, query string) func() heard {
-	req, _ := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/v1/multipliers:watch?zone="+testCell.Zone().String()+query, nil)
+	req, _ := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/v1/multipliers:watch?area="+testCell.Zone().String()+query, nil)
 	res, err := n.world.browser.Do(req)
 	if err != nil || res.StatusCode != http.StatusOK {
 		t.Fatal(res, err)
@@ -124,6 +124,30 @@ func TestInACutAStreamGivesNoPriceOfTheTwinsAndSaysSo(t *testing.T) {
 		w.cut.Store(false)
 		if got := plain(); len(got.prices) != 1 || !follower().ended {
 			t.Errorf("after the heal the plain stream has %+v, and the other must end", got)
+		}
+	})
+}
+
+// PRICE-305. The east has given a zone up, and the west has yet to hear of it.
+func TestAMoveThatACutHoldsUpHidesNoOtherZoneFromASnapshot(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w, a := newAreaWorld(t)
+		var moving event.Cell
+		for _, cell := range cellsAround(5000) {
+			const thirdDigit = 36
+			if cell ^= 1 << thirdDigit; cell.Zone() != testCell.Zone() && w.cluster.RangeOf(cell) == w.cluster.RangeOf(testCell) {
+				moving = cell
+			}
+		}
+		w.nodes[0][1].publish(w.eastsPublication(testCell, 1, 20), w.eastsPublication(moving, 1, 30))
+		w.set(func() { a.amend = func(given *board.Warrant) { given.Zones = zone.Table{moving.Zone(): 2} } })
+		w.cut.Store(true)
+		follower := w.nodes[0][0].listen(t.Context(), t, "&snapshot=true&area="+moving.Zone().String())
+		if got := follower(); len(got.prices) != 1 || got.prices[0].Cell != testCell.String() || got.unconfirmed != "west" || got.ended {
+			t.Errorf("in the cut: %+v", got)
+		}
+		if w.cut.Store(false); !follower().ended {
+			t.Error("the stream outlasts the heal")
 		}
 	})
 }

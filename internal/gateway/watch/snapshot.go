@@ -50,6 +50,9 @@ func (f *Follower) Snapshot(r event.Range, givenUp [2]bool) (steps []Step, stand
 	f.waiting = true
 	now := time.Now()
 	for region := range event.Region(2) {
+		if givenUp[region.Twin()] && f.dropHandedOver(r, &at.snapshot[region], now) {
+			at.withheld[region.Twin()] = true
+		}
 		if lacking[region] = f.judge(r, at.snapshot[region:][:1], now) != give; !lacking[region] || givenUp[region] {
 			continue
 		} else if f.hub.warrant(r, region, at.snapshot[region].since, now) != nil {
@@ -61,8 +64,8 @@ func (f *Follower) Snapshot(r event.Range, givenUp [2]bool) (steps []Step, stand
 	if standing != Given {
 		return nil, standing
 	}
-	at.withheld = lacking
 	for region, step := range at.snapshot {
+		at.withheld[region] = at.withheld[region] || lacking[region]
 		if at.given = at.given || len(step.picked) > 0; len(step.picked) > 0 && !lacking[region] {
 			step.watermark = f.vouched(r, event.Region(region))
 			steps = append(steps, step)
@@ -70,6 +73,25 @@ func (f *Follower) Snapshot(r event.Range, givenUp [2]bool) (steps []Step, stand
 	}
 	clear(at.snapshot[:])
 	return steps, Given
+}
+
+// dropHandedOver takes out a step's rows of the zones that its region has given up, and reports whether it had any.
+func (f *Follower) dropHandedOver(r event.Range, s *Step, now time.Time) bool {
+	if len(s.picked) == 0 {
+		return false
+	}
+	w := f.hub.warrant(r, s.head.Region, s.since, now)
+	if w == nil || !f.changedHands(s, w.Zones) {
+		return false
+	}
+	kept := s.picked[:0:0]
+	for _, row := range s.picked {
+		if !f.hub.outdated(w.Zones, row.cell, s.zoneTerm(row)) {
+			kept = append(kept, row)
+		}
+	}
+	s.picked = kept
+	return true
 }
 
 // Withholds reports whether the snapshot lacked surges that a region prices.
