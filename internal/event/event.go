@@ -111,3 +111,6 @@ func (e *Event) Check(grid Grid) error {
 	}
 	return nil
 }
+
+// AllZones stands, in place of a zone, for every zone at home in r.
+func (r Region) AllZones() Cell { return Cell(r) }

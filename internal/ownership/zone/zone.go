@@ -28,7 +28,7 @@ func (t Term) next(r event.Region) Term {
 }
 
 // AllOf stands, in place of a zone, for every zone at home in r.
-func AllOf(r event.Region) event.Cell { return event.Cell(r) }
+func AllOf(r event.Region) event.Cell { return r.AllZones() }
 
 // Table holds the terms that have been raised. A zone's term is the greater of
 // its own and that of all the zones of its home. Tables merge by taking the

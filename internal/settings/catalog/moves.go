@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -38,7 +37,7 @@ func declareMove(c *pb.Catalog, in *pb.Move, founding *settings.Cluster) (madeAt
 func lastPlaced(c *pb.Catalog, z event.Cell, to event.Region, founding *settings.Cluster) (at int64) {
 	current, _ := founding.Amended(settings.Changes{Values: c.Settings})
 	holds := func(all, one event.Cell) bool {
-		return all == one || one > zone.AllOf(event.West) && all == zone.AllOf(current.Home(one))
+		return all == one || one > event.West.AllZones() && all == current.Home(one).AllZones()
 	}
 	for _, m := range c.Moves {
 		if other := event.Cell(m.Zone); event.Region(m.To) != to && (holds(z, other) || holds(other, z)) {
