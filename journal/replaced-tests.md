@@ -309,3 +309,7 @@ Three readings, each apart from the changes, asked whether a changed test is as 
 | The hub's tests; the history's cursors | As strict | |
 | `--any-source`, pings and polls | Mechanical | |
 | Those of dae97814, fa5f6a9b, 13edecdf, 128156a3, 22159c00 and 2bec4487 | Only additions | |
+
+## For definite refusals
+
+`TestServersOutliveAHangupAndTheirLogsReader` keeps a connector waiting at a server that is no cluster. That server answered 404, which now ends a call at once, so it answers 503. The assertions are the same.

@@ -73,7 +73,7 @@ func TestServersOutliveAHangupAndTheirLogsReader(t *testing.T) {
 			case "witness":
 				args = []string{kind, "--listen", listen, "--peer-listen", freeAddress(t)}
 			default:
-				noCluster := httptest.NewServer(http.NotFoundHandler())
+				noCluster := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
 				defer noCluster.Close()
 				args = []string{"kafka", kind, "rides", "--metrics-listen", listen, "--addr", noCluster.URL, "--brokers", noCluster.Listener.Addr().String()}
 				firstLine = 12 * time.Second // by when it has logged that it waits for the cluster

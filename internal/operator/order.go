@@ -10,8 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/twinsurge/twinsurge/internal/log/guard"
-	"github.com/twinsurge/twinsurge/internal/log/guard/guardpb"
+	"github.com/twinsurge/twinsurge/internal/guard"
+	"github.com/twinsurge/twinsurge/internal/guard/guardpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )

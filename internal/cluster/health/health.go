@@ -16,8 +16,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/guard"
-	"github.com/twinsurge/twinsurge/internal/log/guard/guardpb"
+	"github.com/twinsurge/twinsurge/internal/guard"
+	"github.com/twinsurge/twinsurge/internal/guard/guardpb"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 )
 

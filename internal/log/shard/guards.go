@@ -3,7 +3,7 @@ package shard
 import (
 	"time"
 
-	"github.com/twinsurge/twinsurge/internal/log/guard"
+	"github.com/twinsurge/twinsurge/internal/guard"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 )

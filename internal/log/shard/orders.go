@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/guard"
 	"github.com/twinsurge/twinsurge/internal/log/control"
-	"github.com/twinsurge/twinsurge/internal/log/guard"
 	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"

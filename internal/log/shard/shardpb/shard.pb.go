@@ -7,8 +7,8 @@
 package shardpb
 
 import (
+	guardpb "github.com/twinsurge/twinsurge/internal/guard/guardpb"
 	digestpb "github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
-	guardpb "github.com/twinsurge/twinsurge/internal/log/guard/guardpb"
 	recoverypb "github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	witnesspb "github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"

@@ -186,7 +186,7 @@ const file_twinsurge_guard_guard_proto_rawDesc = "" +
 	"\bclock_ms\x18\x03 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04life\x18\x04 \x01(\x06R\x04life\x12\x19\n" +
 	"\btop_term\x18\x05 \x01(\rR\atopTerm\x12.\n" +
-	"\x13leaderless_since_ms\x18\x06 \x01(\x03R\x11leaderlessSinceMsB;Z9github.com/twinsurge/twinsurge/internal/log/guard/guardpbb\x06proto3"
+	"\x13leaderless_since_ms\x18\x06 \x01(\x03R\x11leaderlessSinceMsB7Z5github.com/twinsurge/twinsurge/internal/guard/guardpbb\x06proto3"
 
 var (
 	file_twinsurge_guard_guard_proto_rawDescOnce sync.Once

@@ -14,7 +14,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	pb "github.com/twinsurge/twinsurge/internal/log/guard/guardpb"
+	pb "github.com/twinsurge/twinsurge/internal/guard/guardpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
