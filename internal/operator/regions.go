@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -87,8 +88,8 @@ func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest,
 	}
 	return o.poll(ctx, progress, func() (string, error) {
 		if _, err := give(ctx, o, node.AbandonReplicas, request); connect.CodeOf(err) == connect.CodeAborted && !ordered.IsZero() {
-			o.guard = nil // the order has been begun, and the operator's word holds until the command ends
-			return "a replica has restarted", nil
+			return "", errors.New("the abandon was begun, but a replica has restarted since, so it is not given again; " +
+				"see 'twinsurge status', and repeat the command only if a log still waits for a node that is gone for good")
 		} else if err != nil {
 			return r.unfinishedAbandon(ctx, err)
 		}

@@ -153,12 +153,14 @@ func (n *restarting) AbandonReplicas(ctx context.Context, r *connect.Request[api
 	return n.obedient.AbandonReplicas(ctx, r)
 }
 
-func TestAnAbandonThatHasBegunOutlastsARestart(t *testing.T) {
+// ORD-307 and ORD-402.
+func TestAnAbandonThatHasBegunEndsAtARestartAndSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		nodes := nodesByHost{"survivor": &restarting{obedient: dormantNode(apiv1.DormantTwin)}}
-		region := Region{URLs: []string{"http://survivor"}, HTTP: &http.Client{Transport: nodes}}
-		if err := region.Abandon(t.Context(), &apiv1.AbandonReplicasRequest{Nodes: []string{"east-3"}}, nil); err != nil {
-			t.Fatal(err)
+		survivor := &restarting{obedient: dormantNode(apiv1.DormantTwin)}
+		region := Region{URLs: []string{"http://survivor"}, HTTP: &http.Client{Transport: nodesByHost{"survivor": survivor}}}
+		err := region.Abandon(t.Context(), &apiv1.AbandonReplicasRequest{Nodes: []string{"east-3"}}, nil)
+		if err == nil || !strings.Contains(err.Error(), "was begun") || survivor.tries != 2 {
+			t.Fatalf("after %d tries: %v", survivor.tries, err)
 		}
 	})
 }

@@ -3,5 +3,5 @@
 - **Found by** the check of the fixes to orders, on real processes.
 - **Showed as** a command that failed 9 s into its 30, after a survivor had restarted.
 - **Cause.** It repeats the order under its first guard, and passed the refusal on.
-- **Fix.** Once the order has been taken, the command goes on under a new guard. The operator's word holds until it ends.
-- **Test.** `TestAnAbandonThatHasBegunOutlastsARestart`.
+- **Fix.** The command says that the abandon was begun, and how to go on. Going on under a new guard was tried first, and caused ORD-402.
+- **Test.** `TestAnAbandonThatHasBegunEndsAtARestartAndSaysSo`.

@@ -42,7 +42,9 @@ type Steady struct {
 	peers      map[string]reading
 	inStep     time.Duration // when most peers last agreed with us; zero if never
 	vouchUntil time.Duration
-	seconded   bool // both regions have told our time at once
+	adjustedAt time.Duration
+	wokeAt     time.Duration // when the node last ran again after a pause; zero if never
+	seconded   bool          // both regions have told our time at once
 	evidence
 }
 
@@ -110,6 +112,10 @@ func (c *Steady) Adjust() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, wall, steady := c.uptime(), c.offsetOf(c.wall()), time.Duration(c.offset.Load())
+	if c.adjustedAt != 0 && now-c.adjustedAt >= agreement {
+		c.wokeAt = now
+	}
+	c.adjustedAt = now
 	maps.DeleteFunc(c.peers, func(_ string, r reading) bool { return now-r.at > remembered })
 	offsets := []time.Duration{wall}
 	for _, r := range c.peers {
@@ -126,6 +132,7 @@ func (c *Steady) Adjust() {
 			c.inStep = now
 		}
 	case allAgree(c.offsets(false, wall), steady): // nor does being heard first
+	case step < 0 && agree(steady, wall) && c.wokeAt != 0 && now-c.wokeAt <= 2*remembered: // the readings may have waited out the pause
 	case c.inStep == 0 || stood > patience:
 		c.inStep, steady = now, median
 	case step < 0 && c.unopposed(median, wall) && c.corrects(steady, median, now):

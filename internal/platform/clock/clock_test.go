@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -143,6 +144,27 @@ func TestOneRightClockAndTheOtherRegionOutvoteTwoThatStartedAhead(t *testing.T) 
 	b := newBench([6]time.Duration{time.Hour, time.Hour})
 	b.remotes = 3
 	b.expect(t, time.Second, 0)
+}
+
+// ORD-401. What waited in the node's sockets makes every peer and sender look slow by the pause.
+func TestAPausedNodeDoesNotStepBackByWhatWaitedForIt(t *testing.T) {
+	for _, pause := range []time.Duration{12 * time.Second, 2 * patience} {
+		b := newBench([6]time.Duration{})
+		b.remotes = 3
+		b.expect(t, time.Second, 0)
+		sent := b.machine(1)
+		b.uptime += pause
+		for i := 1; i < 6; i++ {
+			b.Observe(fmt.Sprint(i), sent, i >= 3)
+		}
+		b.Stamped(event.Millis(sent.UnixMilli()))
+		for range 100 {
+			b.uptime += timing.Heartbeat
+			if b.Adjust(); b.offBy() != 0 {
+				t.Fatalf("after a pause of %v the clock is off by %v", pause, b.offBy())
+			}
+		}
+	}
 }
 
 func TestRivalsAreTheTimesOfTheMachineAndOfARegion(t *testing.T) {
