@@ -59,6 +59,15 @@ func TestSendsAdviceFinishesAFileAndCountsNothingTwice(t *testing.T) {
 			must(t, os.WriteFile(file, []byte(heading+strings.TrimSpace(rows(cell, 10, now))), 0o600))
 			followAdvice(t, first.stderr)
 			counts(t, cell, 10)
+
+			// The file grows, and its writer is half way through the last actor.
+			grown := heading + strings.TrimSpace(rows(cell, 11, now))
+			must(t, os.WriteFile(file, []byte(grown), 0o600))
+			followAdvice(t, first.stderr)
+			counts(t, cell, 10)
+			must(t, os.WriteFile(file, []byte(grown+"5\n"), 0o600))
+			followAdvice(t, first.stderr)
+			counts(t, cell, 11)
 		},
 		"a replay began before the age limit": func(t *testing.T) {
 			cell, then := cells[3], time.UnixMilli(1700000000000)

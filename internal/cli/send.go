@@ -84,6 +84,9 @@ func newSendCommand() *cobra.Command {
 			defer letters.Close()
 			load.DeadLetters = letters
 		}
+		if load.Whole, err = load.IsWhole(cmd.Context(), c, file); err != nil {
+			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
+		}
 		if load.Mapping, err = load.KeepNames(cmd.Context(), c, file); err != nil {
 			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
 		}

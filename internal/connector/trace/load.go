@@ -9,7 +9,6 @@ import (
 	"io"
 	"iter"
 	"maps"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -135,9 +134,6 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 	return s, err
 }
 
-// ofWholeFile matches a source that was given to a file which had its end, so that it names that file once it is mended too.
-var ofWholeFile = regexp.MustCompile("^" + DigestSource + "[0-9a-f]{24}$")
-
 // text reads a file from its start. The content goes to digest as well, so a file has one identity with gzip and without.
 func (l Load) text(file *io.SectionReader, digest io.Writer) (io.Reader, error) {
 	content, err := textfile.Unpack(io.NewSectionReader(file, 0, file.Size()))
@@ -145,7 +141,7 @@ func (l Load) text(file *io.SectionReader, digest io.Writer) (io.Reader, error) 
 		return nil, err
 	}
 	text := textfile.Decode(io.TeeReader(content, digest))
-	if l.Source != "" && !ofWholeFile.MatchString(l.Source) { // the file may be growing, and what is stored can't be corrected
+	if l.Source != "" && !l.Whole { // the file may be growing, and what is stored can't be corrected
 		return newFinishedLines(text), nil
 	}
 	return text, nil
@@ -158,6 +154,7 @@ func (l Load) text(file *io.SectionReader, digest io.Writer) (io.Reader, error) 
 type Load struct {
 	Source      string // if empty, a digest of the file, the resolution, Start and Speed
 	ClaimPrefix string // starts that digest if the records carry their identities, so that a token admits the file's claims
+	Whole       bool   // the last line needs no newline, even with a Source: see IsWhole
 	Mapping     *mapping.Mapping
 	DeadLetters io.Writer // if set, it takes each Misfit as a line of JSON, and the rest are sent
 	Grid        event.Grid
