@@ -109,6 +109,9 @@ func TestAChangeOfIdentitiesCountsEachRecordOnce(t *testing.T) {
 	}
 	setOffsets(kadm.Offsets{k.topic: {0: {}}})
 	fails(t, "may have sent records beyond its offset", k.sourceArgs(named...)...)
+	_, err = k.broker.admin.DeleteGroup(t.Context(), (&pipeline{cluster: c}).group(east))
+	must(t, err)
+	fails(t, "its offsets were deleted", k.sourceArgs(named...)...)
 	setOffsets(stoppedAt.Offsets())
 	original, fromTheStart := k.source(named...), k.source(append(named, "--region", west)...)
 	k.readBy(k.written, original, fromTheStart)

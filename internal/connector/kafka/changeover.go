@@ -59,6 +59,10 @@ func (s *session) findFloors(ctx context.Context, groups []string) (map[int32]kg
 		if err := s.checkLeft(ctx, group); err != nil {
 			return nil, err
 		}
+		if !slices.ContainsFunc(progress, func(r groupOffset) bool { return r.group == group }) {
+			return nil, fmt.Errorf("%w: the group %s has read the topic, and its offsets were deleted or have expired. "+
+				"Run a connector with --group %[2]s and the earlier mapping until it has no lag, and stop it with SIGTERM", errOtherScheme, group)
+		}
 	}
 	return furthest(progress), nil
 }
