@@ -1,5 +1,5 @@
 # Everything here but "console" needs only Go and a C compiler.
-.PHONY: build demo test-packages test test-all test-slow race race-packages race-simulated race-clusters lint links generate proto kernels reference console
+.PHONY: build demo test-packages test test-all test-slow test-open-bugs race race-packages race-simulated race-clusters lint links generate proto kernels reference console
 
 # The end-to-end tests run by themselves, since each starts six or more nodes, and
 # never from the cache, which knows nothing of the binary that they build.
@@ -27,6 +27,10 @@ test-all: test-packages
 # The end-to-end tests that begin with onRequest, which take minutes each. They need scripts/get-kafka.
 test-slow:
 	TWINSURGE_SLOW=1 go test -count=1 -timeout 40m ./test -run "^($$(grep -h -B1 'onRequest(t)' test/*.go | grep -oE 'Test\w+' | paste -sd '|' -))$$"
+
+# The scripts that show open bugs, each expected to fail. BUGS picks some by their IDs.
+test-open-bugs: build
+	TWINSURGE_OPEN_BUGS=$(CURDIR)/bin/twinsurge go test -count=1 -v -parallel 4 -timeout 2h ./test/openbugs -run 'TestOpenBugs/$(BUGS)'
 
 # Those of test-all, with the race detector in the tests and in the nodes that they start.
 race: race-packages race-simulated race-clusters

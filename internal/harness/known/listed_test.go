@@ -31,6 +31,12 @@ func TestOpenBugsAreListed(t *testing.T) {
 			t.Errorf("%s is in docs/known-issues.md, but no test is marked with it", id)
 		}
 	}
+	scripts, _ := fs.Glob(repository, "test/openbugs/*/[A-Z]*-[0-9]*")
+	for _, script := range scripts {
+		if !strings.Contains(issues, script) {
+			t.Errorf("docs/known-issues.md has no link to %s", script)
+		}
+	}
 	files, _ := fs.Glob(repository, "journal/bugs/*.md")
 	for _, file := range files {
 		id, text := fileOfBug.FindStringSubmatch(file), read(t, file)
