@@ -30,7 +30,7 @@ test-slow:
 
 # The scripts that show open bugs, each expected to fail. BUGS picks some by their IDs.
 test-open-bugs: build
-	TWINSURGE_OPEN_BUGS=$(CURDIR)/bin/twinsurge go test -count=1 -v -parallel 4 -timeout 2h ./test/openbugs -run 'TestOpenBugs/$(BUGS)'
+	TWINSURGE_OPEN_BUGS=$(CURDIR)/bin/twinsurge go test -count=1 -v -parallel 4 -timeout 2h ./test/openbugs -run 'TestOpenBugs/($(BUGS))'
 
 # Those of test-all, with the race detector in the tests and in the nodes that they start.
 race: race-packages race-simulated race-clusters

@@ -143,6 +143,8 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [promises-seventh](runs/promises-seventh.md) | The verdict on each promise, with passive standbys, signals and live changes |
 | [promises-eighth](runs/promises-eighth.md) | The verdict on each promise, with added logs, digests and the new admission control |
 | [long-checks](runs/long-checks.md) | 53,500 seeds and the hours of chaos, with each failure |
+| [promises-tenth](runs/promises-tenth.md) | The verdict on each promise at 43efeeb6, with gaps judged |
+| [checks-of-version-5](runs/checks-of-version-5.md) | What each check of the fixes found, the seeds, and what the fixes cost |
 | [promises-ninth](runs/promises-ninth.md) | The verdict on each promise at 6dc3156d, with upgrades, installs, full disks, Kafka and both clients |
 | [last-faults](runs/last-faults.md) | Chaos and the simulator, after the last fixes |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What the fixes since 03d6772 cost in CPU |

@@ -178,3 +178,53 @@ Each was in committed code. "Rereading" is a separate reading of the code, by it
 | gateway's tests | The fake state ended a request's turn from another goroutine, which is a data race. Many tests took a busy machine for a cut or an overload. | CI, and eight copies at once under `-race` | ef5984d, 01f2d17, e73bac9 |
 | client's tests | A fake node of another test could take a killed one's port, and answer for it. | twelve copies at once | 45512b1 |
 | client's tests | The hedges' tests passed with no hedging, or with no hedges earned back: after 10 s a race gives up on a frozen node anyway. | planting both | each read now has 9 s |
+
+## Found just after 263c8dce
+
+43efeeb6 has the work that followed 263c8dce, as one commit, since only its tree was kept. So the journal names some commits of that work which the history lacks, such as 6dc3156d.
+It was sorted by file. Three changes for speed went to [a patch](patches/prefetch-and-fixed-headers.patch). [The sorting of connections](connection-triage.md) stays, as part of FLOOD-8's fix: it changes who waits.
+The scripts of REC-11, REC-17, REC-20, PROM-103, LOG-101 and LEAD-101 hold with that work, in one run each.
+
+Of its ten failing seeds, 1013006231, 1512003311 and 513009294 are mended. 1513007445 and 521000017 pass with no fix, so their causes remain.
+Two that were untraced are stuck in an added log. In 1513015790 one replica reports lost entries and another is empty, as in 513009214. In 513013785 the east's log has paired, and the west's replicas are empty and never elect a leader.
+
+| bug | | state |
+|---|---|---|
+| [FLOOD-10](bugs/FLOOD-10-an-ordinary-client-is-refused.md) | An ordinary client's reads are refused beside a greedy one | Open |
+| [FLOOD-11](bugs/FLOOD-11-reads-cost-a-busy-cpu-its-intake.md) | A flood of reads costs nodes that share a busy CPU their intake | Open |
+| [FLOOD-12](bugs/FLOOD-12-a-stall-passes-slowly.md) | The backlog of a stall is taken at less than the capacity | Open |
+| [FLOOD-13](bugs/FLOOD-13-a-sudden-load-on-small-machines.md) | 24 one-core machines take a sudden load slowly, and less of a double one | Open |
+| [FLOOD-8](bugs/FLOOD-8-a-crash-in-a-flood.md) | A region that crashes in a flood pauses for over 5 s | Open |
+| [FLOOD-9](bugs/FLOOD-9-refusals-take-what-reads-had.md) | Refusing HTTP/1.1 reads takes the CPU that answers had, and then that of events | Open |
+| [JUDGE-11](bugs/JUDGE-11-a-spell-noted-late.md) | A spell of wrong clocks was noted late | Fixed |
+| [JUDGE-12](bugs/JUDGE-12-no-wipe-beside-an-overridden-twin.md) | The simulated operator wipes no region beside a twin that was overridden | Fixed |
+| [JUDGE-13](bugs/JUDGE-13-a-lost-order-to-start-over.md) | The simulated operator takes a region for emptied that never was | Fixed |
+| [JUDGE-14](bugs/JUDGE-14-old-disks-resumed-under-a-slow-leader.md) | Old disks were resumed under a slow leader | Fixed |
+| [JUDGE-15](bugs/JUDGE-15-the-total-is-not-set-again.md) | The simulated operator doesn't set the total of logs again | Fixed |
+| [JUDGE-16](bugs/JUDGE-16-recovery-is-timed-during-an-outage.md) | A recovery overran its limit, half of which nodes were kept down for | Open: its seed failed, and nothing was changed |
+| [JUDGE-17](bugs/JUDGE-17-the-fill-of-one-source-never-ends.md) | The benchmark's fill doesn't end with one large source | Open |
+| [JUDGE-18](bugs/JUDGE-18-two-histories-left-unsettled.md) | The simulated operator leaves two histories unsettled | Open: its seed failed, and nothing was changed |
+| [JUDGE-19](bugs/JUDGE-19-a-duplicate-acknowledged-in-a-gap.md) | A read lacks a duplicate that was acknowledged in its gap | Open: its seed failed, and nothing was changed |
+| [LOG-44](bugs/LOG-44-accepted-copies-count-twice-in-silence.md) | Accepted copies could count twice, and no read said so | Fixed |
+| [LOG-45](bugs/LOG-45-a-cursor-of-a-wrong-time-skips.md) | A cursor of a wrong time can skip publications | Fixed |
+| [LOG-50](bugs/LOG-50-a-watermark-of-zero-in-a-cut.md) | A log that is counted with nothing merged leaves a watermark of zero | Open |
+| [LOG-51](bugs/LOG-51-a-forgotten-copy-behind-another-history.md) | a range stayed down behind checkpoints of another history | Fixed |
+| [LOG-52](bugs/LOG-52-a-checkpoint-of-logs-that-a-restore-took-back.md) | A rebuild waits for a checkpoint of logs that a restore took back | Fixed |
+| [LOG-55](bugs/LOG-55-an-added-logs-founder-stays-astray.md) | A founder of an added log stays astray | Fixed |
+| [LOG-56](bugs/LOG-56-a-rebuild-beside-two-histories.md) | A rebuild beside two histories stops the region | Open |
+| [LOG-57](bugs/LOG-57-keepers-copy-another-historys-checkpoint.md) | Keepers copy a checkpoint of another history over their own | Open |
+| [LOG-58](bugs/LOG-58-a-later-unopened-stray-waits.md) | A later stray of an added log waits, though it never opened | Open |
+| [PRICE-30](bugs/PRICE-30-a-tail-from-before-a-restore-lacks-its-names.md) | a tail from before a restore didn't know its own names | Fixed |
+| [PRICE-35](bugs/PRICE-35-slow-disks-make-answers-partial.md) | Slow disks on every node make moving prices wait, and answers partial | Open |
+| [PRICE-36](bugs/PRICE-36-partial-in-calm-on-360-machines.md) | On 360 machines, one multiplier in 800 was partial | Open |
+| [PRICE-39](bugs/PRICE-39-a-tail-meets-a-declaration-under-way.md) | a returning tail met a declaration that was under way | Fixed |
+| [PRICE-40](bugs/PRICE-40-a-slow-override-hides-lost-prices.md) | an override under a slow clock hid a loss of prices | Fixed |
+| [PRICE-41](bugs/PRICE-41-a-replica-skips-a-slow-resume.md) | a replica skipped the prices of a log that was resumed under slow clocks | Fixed |
+| [PROM-30](bugs/PROM-30-the-feed-keeps-entries-of-a-lost-history.md) | The feed keeps entries of a history that has lost | Fixed |
+| [PROM-31](bugs/PROM-31-a-stream-goes-on-in-another-history.md) | A stream goes on in another history | Fixed |
+| [PROM-32](bugs/PROM-32-a-holder-trusts-a-dormant-logs-time.md) | A holder trusts a dormant log's time | Fixed |
+| [ROW-27](bugs/ROW-27-stalls-in-calm.md) | Acks of seconds at the full load, with nothing broken | Open |
+| [STATE-46](bugs/STATE-46-no-node-has-cpu-to-count.md) | Watermarks age while every node is short of CPU | Open |
+| [STATE-47](bugs/STATE-47-a-busy-region-catches-up-slowly.md) | A busy region that was down catches up slowly, or not at all | Open |
+| [STATE-48](bugs/STATE-48-dozens-of-nodes-at-once.md) | Dozens of nodes that join three busy ones pause acks and prices | Open |
+| [STATE-49](bugs/STATE-49-a-tail-crashes-a-node-without-a-plan.md) | Another node's tail crashed a node that had no plan | Fixed |
