@@ -174,8 +174,10 @@ func (s *Stage) NextPairing() *shardpb.Pairing {
 		return nil
 	case s.takenBack(theirs) && s.growth.count.Own == uint32(s.Self().Shard):
 		s.life.BeginAlone()
-		return &shardpb.Pairing{Incarnation: next.Incarnation, TwinIncarnation: s.Rand().Uint64() | 1, Phase: shardpb.Phase_PHASE_OPEN,
-			OverrideEra: next.OverrideEra, AddedAfter: s.growth.count.RebuiltAt}
+		next.TwinIncarnation = s.Rand().Uint64() | 1
+		next.Phase = shardpb.Phase_PHASE_OPEN
+		next.AddedAfter = s.growth.count.RebuiltAt
+		return next
 	case s.peer.mismatch == Disowned && !next.AwaitsRefill:
 		next.AwaitsRefill = true
 		return next

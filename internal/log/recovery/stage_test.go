@@ -218,3 +218,25 @@ type renumbered struct {
 }
 
 func (e renumbered) Self() actor.Addr { return e.Env.Self().Sibling(actor.Log, e.shard) }
+
+func TestALogThatOldDisksHaveDisownedStillOpensAlone(t *testing.T) {
+	log := ledgertest.Empty(t, event.East)
+	east := &leader{NewStage(log.View, Origin{Life: 50}, ledger.Elections{}), log}
+	step := func() *shardpb.Pairing {
+		e := log.Next()
+		e.Pairing = east.NextPairing()
+		east.Seal(e)
+		log.Append(t, e)
+		return east.Tip.Pairing()
+	}
+	step()
+	old := admitted(t, event.West)
+	old.greet(east)
+	if p := step(); !p.AwaitsRefill {
+		t.Fatalf("the log isn't disowned: %v", p)
+	}
+	east.HearCount(&shardpb.ShardCount{Own: uint32(east.Self().Shard), RebuiltAt: 100, TwinSuperseded: true})
+	if p := step(); !supersedes(p, old.Tip.Pairing()) {
+		t.Fatalf("the log doesn't supersede its twin: %v", p)
+	}
+}
