@@ -17,8 +17,14 @@ import (
 // crossed is as in register.Unconfirmed. Settings and moves have always crossed, since both regions agree on them.
 func Superseded(r *register.Register, tail *pb.Records, from event.Region, crossed event.Millis) *pb.Records {
 	rest := register.Unconfirmed(tail, from, crossed)
-	if theirs := rest.Agreement.GetAgreed(); theirs.GetCommitMs() > r.Catalog().GetCommitMs() && theirs.CommitMs != r.Proposal().GetCommitMs() {
-		rest.Agreement = &pb.Agreement{Agreed: withNamesOf(theirs, r.Catalog()), Settled: tail.Agreement.Settled}
+	switch theirs, ours := rest.Agreement.GetAgreed(), r.Catalog(); {
+	case r.Proposal() == nil && extends(theirs, ours) && !extends(ours, theirs): // ours may be the later one, by moves and settings
+		next := withNamesOf(theirs, ours)
+		next.Version = max(next.Version, ours.GetVersion()+1)
+		next.CommitMs = max(next.CommitMs, ours.GetCommitMs()+1)
+		rest.Agreement = &pb.Agreement{Agreed: next, Settled: tail.Agreement.Settled}
+	case theirs.GetCommitMs() > ours.GetCommitMs() && theirs.CommitMs != r.Proposal().GetCommitMs():
+		rest.Agreement = &pb.Agreement{Agreed: withNamesOf(theirs, ours), Settled: tail.Agreement.Settled}
 	}
 	return rest
 }

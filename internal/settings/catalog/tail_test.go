@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
 func TestASupersededLogBringsOnlyThePoliciesAndLiftingsThatNeverCrossed(t *testing.T) {
@@ -34,5 +35,31 @@ func TestOutdatingATailLosesNoDeclarationThatTheTwinHasAgreedTo(t *testing.T) {
 	east = east.Merge(west.Records()).Agree(event.East)
 	if c := east.Catalog(); c.CommitMs <= 20 || len(c.Signals) != 1 || c.Signals[0].Name != "eta" || !east.MayPropose() {
 		t.Errorf("the catalog is %v", c)
+	}
+}
+
+func TestAReturningTailBringsItsNamesAfterLaterMoves(t *testing.T) {
+	for _, moves := range []uint64{1, 2, 3} { // fewer versions than the tail has, as many, and more
+		old, founding := new(pair), new(settings.Default())
+		old.declare(productNamed("moto"))
+		old.declare(productNamed("xl"))
+		restored := &pair{now: old.now + 1000}
+		for id := range moves {
+			restored.declare(moveTo(event.West, id+1, 0))
+		}
+		salvage := func(r *register.Register) *register.Register {
+			return r.Merge(Salvaged(r, Superseded(r, old.west.Records(), event.West, old.now), founding))
+		}
+		east := salvage(restored.east)
+		was, is := restored.east.Catalog(), east.Catalog()
+		if len(is.Products) != 2 || len(is.Moves) != int(moves) || is.Version <= was.Version || is.CommitMs <= was.CommitMs {
+			t.Fatalf("after %d moves, the catalog went from %v to %v", moves, was, is)
+		}
+		if again := salvage(east).Catalog(); again != is {
+			t.Errorf("after %d moves, a repeat of the tail left %v", moves, again)
+		}
+		if !east.Agree(event.East).Agree(event.West).MayPropose() {
+			t.Errorf("after %d moves, the catalog never settles", moves)
+		}
 	}
 }
