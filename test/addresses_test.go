@@ -97,7 +97,11 @@ for streams in False, bool(importlib.util.find_spec("grpc")):
 		contains(t, run(t, "compare", "--addr", address+","+live, "--cluster", ours), "The regions agree")
 
 		priced := cells[1+round]
-		c.gather(priced, "RIDE_REQUEST", 50)
+		riders := gathering(priced, "RIDE_REQUEST", 50)
+		eventually(t, "the riders are taken", func() error {
+			_, err := postEvents(live, riders) // this call names no cluster, so the heir would take it too
+			return err
+		})
 		eventually(t, "the sink goes on", func() error { return unless(topic()[priced].Version > 0, "it doesn't") })
 		if heir.cluster == other {
 			var list struct{ Caps []any }

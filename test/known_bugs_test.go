@@ -25,11 +25,15 @@ func (c *cluster) totalsSoFar(cell string) counts {
 
 // gather sends the east an event of one kind for each of so many new people.
 func (c *cluster) gather(cell, kind string, people int) {
+	c.send(new(ledger), east, gathering(cell, kind, people))
+}
+
+func gathering(cell, kind string, people int) batch {
 	b := randomBatch(people, cell)
 	for i := range b.Events {
 		b.Events[i] = event{TimeMs: time.Now().UnixMilli(), Cell: cell, Kind: kind, Actor: rand.Uint64()}
 	}
-	c.send(new(ledger), east, b)
+	return b
 }
 
 // plainPipeline runs the test in parallel with others, on a broker and a cluster of its own.
