@@ -313,3 +313,11 @@ Three readings, each apart from the changes, asked whether a changed test is as 
 ## For definite refusals
 
 `TestServersOutliveAHangupAndTheirLogsReader` keeps a connector waiting at a server that is no cluster. That server answered 404, which now ends a call at once, so it answers 503. The assertions are the same.
+
+## The last reading of version 5's first fixes
+
+| test | verdict |
+|---|---|
+| `TestTheSinkGoesByItsTopic` | **Weaker**: it waits for the bookmark before it stops the sink. A sink without one is now a known issue with a marked test, under CONN-118 |
+| The dead node's address | It retried any error of its send. It now fails at a definite one again |
+| The hangup's, the registering token's, the abandon's, the one-way cut's, `compare`'s, those of 7d00f122, and the plant of REC-62 | As strict, or stricter. No test has a connector meet a 404 now |

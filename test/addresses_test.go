@@ -100,6 +100,9 @@ for streams in False, bool(importlib.util.find_spec("grpc")):
 		riders := gathering(priced, "RIDE_REQUEST", 50)
 		eventually(t, "the riders are taken", func() error {
 			_, err := postEvents(live, riders) // this call names no cluster, so the heir would take it too
+			if !worthRetrying(err) {
+				must(t, err)
+			}
 			return err
 		})
 		eventually(t, "the sink goes on", func() error { return unless(topic()[priced].Version > 0, "it doesn't") })

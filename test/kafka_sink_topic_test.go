@@ -14,6 +14,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 func TestTheSinkGoesByItsTopic(t *testing.T) {
@@ -25,19 +27,7 @@ func TestTheSinkGoesByItsTopic(t *testing.T) {
 		return []string{"kafka", "sink", topic, "--brokers", p.broker.address, "--dir", p.dir}
 	}
 	sink := func(topic string) *exec.Cmd { return daemon(t, binary, args(topic)...) }
-	// surge waits until the topic has the cell at its highest price, and returns its records.
-	surge := func(topic string) (records []*kgo.Record, versions []int) {
-		all := p.broker.follow(topic)
-		eventually(t, topic+" has the surge", func() error {
-			records = slices.DeleteFunc(slices.Clone(all()), func(record *kgo.Record) bool { return string(record.Key) != r.cell })
-			return unless(len(records) > 0 && strings.Contains(strings.ReplaceAll(string(records[len(records)-1].Value), " ", ""), `"multiplier":5`), "it has %d records", len(records))
-		})
-		for _, record := range records {
-			version, _ := strconv.Atoi(header(record, "version"))
-			versions = append(versions, version)
-		}
-		return records, versions
-	}
+	surge := func(topic string) ([]*kgo.Record, []int) { return p.awaitSurge(topic, r.cell) }
 	sink("cut")
 	expiring := sink("expired")
 	r.produce(0, 3000)
@@ -89,4 +79,41 @@ func TestTheSinkGoesByItsTopic(t *testing.T) {
 	sink("expired")
 	_, versions = surge("expired")
 	must(t, unless(len(versions) >= len(whole), "of what was published while its sink was stopped, an expired topic gets %v of %v", versions, whole))
+}
+
+// awaitSurge waits until the topic has the cell at its highest price, and returns its records.
+func (p *pipeline) awaitSurge(topic, cell string) (records []*kgo.Record, versions []int) {
+	all := p.broker.follow(topic)
+	eventually(p.cluster.t, topic+" has the surge", func() error {
+		records = slices.DeleteFunc(slices.Clone(all()), func(record *kgo.Record) bool { return string(record.Key) != cell })
+		return unless(len(records) > 0 && strings.Contains(strings.ReplaceAll(string(records[len(records)-1].Value), " ", ""), `"multiplier":5`), "it has %d records", len(records))
+	})
+	for _, record := range records {
+		version, _ := strconv.Atoi(header(record, "version"))
+		versions = append(versions, version)
+	}
+	return records, versions
+}
+
+func TestASinkWithNoBookmarkRepeatsNothingOnAnExpiredTopic(t *testing.T) {
+	p := plainPipeline(t)
+	bug := known.ByChance(t, "CONN-118")
+	r := newRides(t, p.cluster, p.broker, 1)
+	r.cell = "892a100d67bffff"
+	p.broker.create(1, "prices")
+	args := []string{"kafka", "sink", "prices", "--brokers", p.broker.address, "--dir", p.dir}
+	sink := daemon(t, binary, args...)
+	r.produce(0, 3000)
+	r.source()
+	_, before := p.awaitSurge("prices", r.cell)
+	must(t, sink.Process.Kill())
+	sink.Wait()
+	_, err := p.broker.admin.DeleteGroups(t.Context(), "twinsurge-sink-prices")
+	must(t, err)
+	_, err = p.broker.admin.DeleteRecords(t.Context(), kadm.Offsets{"prices": {0: {At: -1}}})
+	must(t, err)
+	daemon(t, binary, args...)
+	if _, after := p.awaitSurge("prices", r.cell); slices.Min(after) < slices.Max(before) {
+		bug.Errorf("after retention the topic gets the versions %v", after)
+	}
 }

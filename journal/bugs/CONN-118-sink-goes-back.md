@@ -11,3 +11,5 @@
 **Cost.** A cell's last publication may be repeated.
 
 **Test.** `TestTheSinkGoesByItsTopic`.
+
+**Open.** On a wholly expired topic, the sink repeats what its bookmark doesn't cover, since it might otherwise drop publications (PRICE-301). `TestASinkWithNoBookmarkRepeatsNothingOnAnExpiredTopic` shows that.

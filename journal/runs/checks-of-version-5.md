@@ -25,6 +25,10 @@ There, under the race detector, a node took 9.5 to 10.8 s to hand over, of 15 al
 `TestADeadNodesAddressGoesToAnotherClusterAndThenToTheOtherRegion` was one of those four, and failed again in the next whole run under the race detector, as its only failure. Load was the wrong guess.
 The test sent its riders by a plain call to any address of the east, so one time in three the other cluster took them, and the sink had no price to write. They now go to a live node. The assertions are the same.
 
+## Seeds
+
+10,000 fresh seeds passed at dd54a9d1: 2,500 each from 31000000, 531000000, 1031000000 and 1531000000. Six older seeds [failed when last run](../bugs.md#found-just-after-263c8dce), before most of the fixes.
+
 ## What the fixes cost
 
 263c8dce and dd54a9d1 ran in turn on a virtual EPYC with 32 cores, with both ways in at once, on 16 cores each. Every recount was right.
