@@ -65,7 +65,8 @@ func isPlain(m *apiv1.Multiplier) bool {
 		}
 	}
 	return needsNoExponent(m.Multiplier) && needsNoExponent(m.Previous) &&
-		needsNoEscape(m.Cell) && needsNoEscape(m.OwnerRegion) && needsNoEscape(m.OwnerNode) && needsNoEscape(m.Cap) && needsNoEscape(m.Product) && needsNoEscape(m.GetUnconfirmedRegion())
+		needsNoEscape(m.Cell) && needsNoEscape(m.OwnerRegion) && needsNoEscape(m.OwnerNode) && needsNoEscape(m.Cap) && needsNoEscape(m.Product) &&
+		needsNoEscape(m.GetUnconfirmedRegion()) && needsNoEscape(m.Gap.GetRegion())
 }
 
 func allPlain(list []*apiv1.Multiplier, refused []*apiv1.Refused) bool {
