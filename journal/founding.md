@@ -23,7 +23,7 @@ the state in which a node "takes no part", and the moving keys in a user's etcd 
 
 ## What is left
 
-`init` is the operator's word that the cluster is new. If it is run while every volume of both regions is unmounted, it founds a second cluster under the same name: no node can know better.
+`init` is the operator's word that the cluster is new. If it is run while every volume of both regions is unmounted, and no machine has [a note of the first](bugs/STATE-1-boot-without-volumes.md#a-second-init), it founds a second cluster under the same name.
 Likewise `region rebuild` is the word that the nodes which don't answer have lost their disks. Status names them first.
 
 ## Wrong guesses

@@ -67,6 +67,12 @@ func TestOnlyInitFoundsACluster(t *testing.T) {
 	must(t, os.Rename(filepath.Join(c.dir, "data"), volumes))
 	c.start(all...)
 	c.waitsForInit(name)
+	config, err := os.UserConfigDir()
+	must(t, err)
+	operatorsNote := filepath.Join(config, "twinsurge", "founded."+name)
+	fails(t, operatorsNote, "init", "--cluster", name, "--addr", c.any(east))
+	must(t, os.Remove(operatorsNote))
+	fails(t, "mount the volumes", "init", "--cluster", name, "--addr", c.any(east))
 	for _, region := range regions {
 		c.kill(c.names(region)...)
 		for _, n := range c.names(region) {

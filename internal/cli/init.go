@@ -25,8 +25,9 @@ They wait. Then run init once, at any node: it founds the cluster when both regi
 and returns when events are taken. If it is interrupted, run it again.
 If any node has data, it changes nothing and fails.
 
-Never run it from a start-up script. Nodes whose volumes aren't mounted look like
-new ones, and only you can tell the difference.`,
+A name is founded once. Each node and this command note that in ~/.config/twinsurge,
+so init also fails while the volumes aren't mounted. New machines have no such note,
+so never run it from a start-up script.`,
 		Example: `  twinsurge init --new-name
   twinsurge init --cluster c41f09a7be52d638 --addr https://east-1.example.com:7600`,
 		Args: cobra.NoArgs,
@@ -44,6 +45,10 @@ new ones, and only you can tell the difference.`,
 		}
 		if name == 0 {
 			return errors.New("say which cluster to found, with --cluster NAME; 'twinsurge init --new-name' draws a name")
+		}
+		note := identity.Note{Cluster: name}
+		if path := note.Find(); path != "" {
+			return errors.New(identity.FoundedBefore(name, path))
 		}
 		connection.name = name.String()
 		config, err := connection.config()
@@ -70,6 +75,9 @@ new ones, and only you can tell the difference.`,
 		}
 		if err := region.AwaitPaired(ctx, progress); err != nil {
 			return fmt.Errorf("the cluster is founded, but takes no events yet; see 'twinsurge status': %w", err)
+		}
+		if err := note.Save(); err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "This machine keeps no note of the founding: %v\n", err)
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Cluster %s is founded.\n", name)
 		return nil

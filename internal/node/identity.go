@@ -58,6 +58,21 @@ func hasData(dir string) bool {
 	return len(logs)+len(checkpoints) > 0
 }
 
+// foundingNote says where an earlier process of this node has noted the founding, or returns "".
+func (c *Config) foundingNote() string {
+	if path := (identity.Note{Cluster: c.ClusterName, Node: c.Name}).Find(); path != "" {
+		return path + " on " + c.Name
+	}
+	return ""
+}
+
+// noteFounding comes before the node follows its first plan, and so before it takes any event.
+func (n *node) noteFounding() {
+	if err := (identity.Note{Cluster: n.ClusterName, Node: n.Name}).Save(); err != nil {
+		n.logger.Warn("without its volume, this node couldn't refuse a second 'twinsurge init'; set XDG_CONFIG_HOME to a directory on another disk", "error", err)
+	}
+}
+
 // storedName returns zero for a directory that has none yet.
 func storedName(disk vfs.FS, dir string) (name identity.Name, err error) {
 	files, err := disk.List(dir)

@@ -31,3 +31,25 @@ A witness keeps nothing on disk, an etcd of one's own is optional, and a node ha
 It now stops the node first, as the runbook says. The real API did allow the same loss: see [ROW-7](ROW-7-abandon-beside-a-running-log.md).
 
 **Tests.** The scenario `both_regions_without_volumes`, the simulator's fault "boot without volumes", `TestTwoLateVolumesLoseNothing`, and `TestABootOnEmptyDisksLosesNothingOnceTheRealOnesAreBack` and its neighbours in `internal/log/shard/histories_test.go`.
+
+## A second `init`
+
+**Found** in a review of the recorded limits, and shown on real nodes. With every volume unmounted, `init` founded the name again. Its 7 acknowledged events were gone once the volumes returned, with no gap.
+
+**Cause.** Nothing outside the data directories said that the name had been founded.
+
+**Fix.** Each node, and the command, [notes the founding](../../docs/formats/identity.md#notes-of-the-founding) in its user's configuration directory. One note anywhere refuses `init`.
+
+| option | why not |
+|---|---|
+| A note beside the marks | A reboot erases it, and a reboot is how volumes go missing |
+| A note beside the data directory | It is often on the same volume |
+| `init` draws a part of the name | Every node would need a second change of flags |
+| The name bears its date, and expires | It would refuse a name that was drawn ahead of time, and still allow the loss on the first day |
+
+**What is left.** If every node and the operator are on new machines, or have nowhere to write, each process has the very inputs of a first founding, which must succeed. No fix is possible there.
+A pod of the Kubernetes manifests has nowhere to write, and warns, but doesn't start without its volume.
+
+**Cost.** An empty file on each machine. To start a cluster over takes a new name.
+
+**Tests.** `TestOnlyInitFoundsACluster` and `TestOneNodesNoteOfAFoundingStopsInit`.

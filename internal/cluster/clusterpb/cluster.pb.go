@@ -204,7 +204,9 @@ type FoundResponse struct {
 	// An empty region's planner has answered, which hears all its nodes.
 	FromPlanner bool `protobuf:"varint,4,opt,name=from_planner,json=fromPlanner,proto3" json:"from_planner,omitempty"`
 	// The other region's members, by the last plan that this node had of it.
-	TwinMembers   []*Member `protobuf:"bytes,5,rep,name=twin_members,json=twinMembers,proto3" json:"twin_members,omitempty"`
+	TwinMembers []*Member `protobuf:"bytes,5,rep,name=twin_members,json=twinMembers,proto3" json:"twin_members,omitempty"`
+	// In an empty region: as in SyncRequest, of any node.
+	FoundingNote  string `protobuf:"bytes,20,opt,name=founding_note,json=foundingNote,proto3" json:"founding_note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *FoundResponse) GetTwinMembers() []*Member {
 		return x.TwinMembers
 	}
 	return nil
+}
+
+func (x *FoundResponse) GetFoundingNote() string {
+	if x != nil {
+		return x.FoundingNote
+	}
+	return ""
 }
 
 // The settings that a node insists on, by the names of their flags.
@@ -813,7 +822,9 @@ type SyncRequest struct {
 	// A node of the other region that called it lately.
 	TwinAddr string `protobuf:"bytes,9,opt,name=twin_addr,json=twinAddr,proto3" json:"twin_addr,omitempty"`
 	// Its directory had logs or checkpoints when it started.
-	HasData       bool `protobuf:"varint,10,opt,name=has_data,json=hasData,proto3" json:"has_data,omitempty"`
+	HasData bool `protobuf:"varint,10,opt,name=has_data,json=hasData,proto3" json:"has_data,omitempty"`
+	// Where it had noted, before it started, that the cluster is founded.
+	FoundingNote  string `protobuf:"bytes,20,opt,name=founding_note,json=foundingNote,proto3" json:"founding_note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +927,13 @@ func (x *SyncRequest) GetHasData() bool {
 		return x.HasData
 	}
 	return false
+}
+
+func (x *SyncRequest) GetFoundingNote() string {
+	if x != nil {
+		return x.FoundingNote
+	}
+	return ""
 }
 
 type SyncResponse struct {
@@ -1991,13 +2009,14 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x12\n" +
 	"\x04twin\x18\x02 \x01(\bR\x04twin\x12.\n" +
 	"\x05order\x18\x03 \x01(\x0e2\x18.twinsurge.cluster.OrderR\x05order\x12\x1c\n" +
-	"\tforwarded\x18\x04 \x01(\bR\tforwarded\"\xd1\x01\n" +
+	"\tforwarded\x18\x04 \x01(\bR\tforwarded\"\xf6\x01\n" +
 	"\rFoundResponse\x12.\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x18.twinsurge.cluster.StageR\x05stage\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1b\n" +
 	"\tnot_ready\x18\x03 \x01(\tR\bnotReady\x12!\n" +
 	"\ffrom_planner\x18\x04 \x01(\bR\vfromPlanner\x12<\n" +
-	"\ftwin_members\x18\x05 \x03(\v2\x19.twinsurge.cluster.MemberR\vtwinMembers\"\xbe\x01\n" +
+	"\ftwin_members\x18\x05 \x03(\v2\x19.twinsurge.cluster.MemberR\vtwinMembers\x12#\n" +
+	"\rfounding_note\x18\x14 \x01(\tR\ffoundingNote\"\xbe\x01\n" +
 	"\vDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12H\n" +
 	"\binsisted\x18\x02 \x03(\v2,.twinsurge.cluster.Declaration.InsistedEntryR\binsisted\x12\x14\n" +
@@ -2044,7 +2063,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x0f \x01(\tR\n" +
 	"unreadable\x12#\n" +
-	"\rlost_products\x18\x10 \x03(\tR\flostProducts\"\xe3\x02\n" +
+	"\rlost_products\x18\x10 \x03(\tR\flostProducts\"\x88\x03\n" +
 	"\vSyncRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x121\n" +
 	"\x06report\x18\x02 \x01(\v2\x19.twinsurge.cluster.ReportR\x06report\x12.\n" +
@@ -2056,7 +2075,8 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x05seeds\x18\b \x03(\tR\x05seeds\x12\x1b\n" +
 	"\ttwin_addr\x18\t \x01(\tR\btwinAddr\x12\x19\n" +
 	"\bhas_data\x18\n" +
-	" \x01(\bR\ahasData\"\xe2\x02\n" +
+	" \x01(\bR\ahasData\x12#\n" +
+	"\rfounding_note\x18\x14 \x01(\tR\ffoundingNote\"\xe2\x02\n" +
 	"\fSyncResponse\x124\n" +
 	"\aplanner\x18\x01 \x01(\v2\x1a.twinsurge.cluster.PlannerR\aplanner\x12.\n" +
 	"\x05local\x18\x02 \x01(\v2\x18.twinsurge.cluster.DeltaR\x05local\x12,\n" +

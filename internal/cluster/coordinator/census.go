@@ -160,6 +160,16 @@ func (s *census) dataHolder() string {
 	return ""
 }
 
+// foundingNote returns that of any node, or "".
+func (s *census) foundingNote() string {
+	for _, r := range s.fresh(0) {
+		if r.FoundingNote != "" {
+			return r.FoundingNote
+		}
+	}
+	return ""
+}
+
 func (s *census) remove(current *plan.Plan, name string) (*plan.Plan, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

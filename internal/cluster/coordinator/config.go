@@ -42,6 +42,8 @@ type Config struct {
 
 	Guard   *identity.Guard // has the cluster's name
 	HasData bool            // the node's directory has logs or checkpoints
+	// FoundingNote says where the node had an identity.Note when it started, or is empty.
+	FoundingNote string
 
 	Join   []string // peer addresses in this region; may include this node's
 	Twin   []string // WAN addresses in the other region

@@ -101,7 +101,8 @@ func (t *term) obey(ctx context.Context, order pb.Order) *pb.FoundResponse {
 		roll = t.callRoll(ctx)
 	}
 	notReady := roll.notReady
-	founds := order == pb.Order_ORDER_FOUND && roll.first != nil && roll.holder == ""
+	note := t.census.foundingNote()
+	founds := order == pb.Order_ORDER_FOUND && roll.first != nil && roll.holder == "" && note == ""
 	if founds || order == pb.Order_ORDER_REFILL && roll.lost {
 		roll.first.Founding = founds
 		if err := t.publishFirst(ctx, roll.first); err != nil {
@@ -114,7 +115,7 @@ func (t *term) obey(ctx context.Context, order pb.Order) *pb.FoundResponse {
 	if roll.holder != "" {
 		return &pb.FoundResponse{Node: roll.holder, Stage: pb.Stage_STAGE_ESTABLISHED}
 	}
-	return &pb.FoundResponse{Node: t.planner.Name, FromPlanner: true, NotReady: notReady}
+	return &pb.FoundResponse{Node: t.planner.Name, FromPlanner: true, NotReady: notReady, FoundingNote: note}
 }
 
 // publishFirst does nothing if a plan has turned up since the roll call.

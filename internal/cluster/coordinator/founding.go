@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -18,7 +19,7 @@ import (
 // make no plan, and therefore run no log, until an operator says which it is. This file carries the
 // operator's two orders to the empty region's planner, and firstplan.go obeys them.
 
-// Init founds the cluster, if both regions answer and are empty. A call that founds one region
+// Init founds the cluster, if both regions answer and are empty, and no node has a note of a founding. A call that founds one region
 // and then fails is completed by the next. Its errors are refusals.
 func (c *Coordinator) Init(ctx context.Context, name string) error {
 	if own := c.guard.Badge(); own.Cluster.String() != name {
@@ -33,13 +34,16 @@ func (c *Coordinator) Init(ctx context.Context, name string) error {
 			return refusal.New(refusal.Conflict, "cluster %s is already founded, and %s has data of it, so nothing was changed; "+
 				"if the cluster isn't working, 'twinsurge status' says what to do", name, answer.Node)
 		}
-		notReady = cmp.Or(notReady, checkReady(region, answer))
+		if answer.FoundingNote != "" {
+			return c.checkReady(region, answer)
+		}
+		notReady = cmp.Or(notReady, c.checkReady(region, answer))
 	}
 	if notReady != nil {
 		return notReady
 	}
 	for i, region := range regions {
-		if err := checkReady(region, c.askRegion(ctx, region, addrs[i], pb.Order_ORDER_FOUND)); err != nil {
+		if err := c.checkReady(region, c.askRegion(ctx, region, addrs[i], pb.Order_ORDER_FOUND)); err != nil {
 			return err
 		}
 	}
@@ -63,7 +67,10 @@ func (c *Coordinator) TwinURL(ctx context.Context) string {
 	}, func(url string) bool { return url != "" })...)
 }
 
-func checkReady(region event.Region, answer *pb.FoundResponse) error {
+func (c *Coordinator) checkReady(region event.Region, answer *pb.FoundResponse) error {
+	if answer.FoundingNote != "" {
+		return refusal.New(refusal.Conflict, "%s", identity.FoundedBefore(c.guard.Badge().Cluster, answer.FoundingNote))
+	}
 	if answer.NotReady == "" {
 		return nil
 	}

@@ -205,3 +205,16 @@ func TestWipedSeedsRejoinARegionThatHasGoneOnWithoutThem(t *testing.T) {
 	}
 	c.east.awaitWhole(c.east.nodes...)
 }
+
+func TestOneNodesNoteOfAFoundingStopsInit(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, func(cfg *Config) {
+		if cfg.Self.Name == "west-3" {
+			cfg.FoundingNote = "a file on west-3"
+		}
+	})
+	all := c.nodes()
+	start(all...)
+	c.east.nodes[0].awaitRefusal(c.east.name, refusal.Conflict, "a file on west-3")
+	expectNoPlan(t, all...)
+}

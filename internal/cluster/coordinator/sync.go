@@ -69,6 +69,7 @@ func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled boo
 	timeout := 2 * planner.Interval(len(local.members()))
 	if local.plan == nil { // hundreds may be asking for a whole plan at once
 		request.Seeds, timeout = c.cfg.Join, timing.Stuck
+		request.FoundingNote = c.cfg.FoundingNote
 	}
 	reply, err := call(ctx, timeout, c.peer(target.GetAddr()).Sync, request)
 	if err != nil {

@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -65,7 +66,10 @@ func (l *layout) checkData() error {
 }
 
 // environment names the cluster. Config.Binary may be an earlier release, which has no such flag.
-func (l *layout) environment() []string { return []string{node.ClusterVariable + "=" + l.Cluster} }
+// It also keeps each identity.Note in the cluster's directory.
+func (l *layout) environment() []string {
+	return []string{node.ClusterVariable + "=" + l.Cluster, "XDG_CONFIG_HOME=" + filepath.Join(l.dir, "config")}
+}
 
 // Name returns the cluster's name, or "" if its directories don't tell. The nodes' flags may give another than the layout does.
 func (r Remote) Name() string {
