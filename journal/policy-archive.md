@@ -33,8 +33,9 @@ The history can name a policy for 135 minutes, so the limit is 64 MiB.
 
 ## What is left
 
-- Bounded memory, never refusing a cap or a small policy, and never forgetting can't all hold. At first the last gave way, at 160 MiB, with only an error in the log. That lost in silence what can't be replaced, so now the second does.
-  Every policy is refused from 72 MiB. From 80 MiB ended caps stay in the register, whose own limit then refuses new ones. Caps go last, as they are for emergencies. Two full archives from a cut come to about 160 MiB, as before.
+- Bounded memory, never refusing a cap or a small policy, and never forgetting can't all hold. At first the last gave way, at 160 MiB, with only an error in the log. That lost in silence what can't be replaced, so next the second did:
+  every policy was refused from 72 MiB, and caps soon after 80. That took away a cap in a long fault, when it is most needed. Now the first gives way. Only an operator's caps and small policies add to a full archive, and 640 of the largest caps take 160 MiB.
+  A file of its own would not bound the memory by itself, as a log's snapshot holds the archive, and is read whole. It was not built.
 - Nothing is dropped while the twin is away, so in a long cut large policies are refused in the end. The worst policy every minute gets there within minutes, as it runs close to the limit.
 - A price travels in its range's shard, and its policy in shard 0. In a drain the price may come first, and the lookup is `unavailable` until the policy has; a cap is not found until then.
 - What an earlier release has already dropped is gone.

@@ -2,7 +2,6 @@ package register
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -78,8 +77,6 @@ func (r *Register) setCap(in *apiv1.SetCapRequest, by string, at Stamp) (*apiv1.
 			time.UnixMilli(c.UntilMs).UTC().Format(time.RFC3339))
 	case inForce+proto.Size(c) > maxCapBytes:
 		return nil, refusal.New(refusal.TooLarge, "the caps in force may take %d MiB in all: lift some, or use fewer and coarser areas", maxCapBytes>>20)
-	case past > 2*maxCapBytes && at.ArchiveBytes >= noCapArchiveBytes:
-		return nil, archiveFull(at, "caps can only be lifted")
 	case past > 2*maxCapBytes:
 		return nil, refusal.New(refusal.TooLarge, "too many caps have ended since the other region was last heard from: restore the link, or lower max in the policy instead")
 	}
@@ -101,7 +98,7 @@ func (r *Register) capBytes(at event.Millis) (inForce, past int) {
 // Merely deleting a lifted cap would let a twin that has missed the lifting bring it back.
 func (r *Register) forgetEnded(at Stamp) *Register {
 	_, past := r.capBytes(at.Commit)
-	if past <= maxCapBytes || at.ArchiveBytes >= noCapArchiveBytes {
+	if past <= maxCapBytes {
 		return r
 	}
 	h := &pb.Horizon{Kept: map[string]int64{}}
@@ -155,11 +152,8 @@ func (r *Register) putPolicy(in *apiv1.PutPolicyRequest, by string, at Stamp) (*
 	if in.IfVersion != nil && *in.IfVersion != current.Version {
 		return nil, refusal.New(refusal.Conflict, "if_version: the policy is at version %d in %s, not %d; read it again, and make your change to that", current.Version, at.Region, *in.IfVersion)
 	}
-	if at.ArchiveBytes >= noPolicyArchiveBytes {
-		return nil, archiveFull(at, "set a cap")
-	}
 	if at.ArchiveBytes >= fullArchiveBytes && proto.Size(&apiv1.Policy{Rules: in.Rules}) > smallPolicyBytes {
-		return nil, archiveFull(at, fmt.Sprintf("set a cap or put a policy of at most %d KiB", smallPolicyBytes>>10))
+		return nil, archiveFull(at)
 	}
 	// Going by the time makes the later of two concurrent policies win, and uses no
 	// number again after a region has lost entries. The last bit is the region.
@@ -176,9 +170,9 @@ func sameRules(a, b []*apiv1.Rule) bool {
 	return proto.Equal(&apiv1.Policy{Rules: a}, &apiv1.Policy{Rules: b})
 }
 
-func archiveFull(at Stamp, advice string) *refusal.Error {
+func archiveFull(at Stamp) *refusal.Error {
 	return refusal.New(refusal.TooLarge, "the earlier policies and caps that kept prices may name take %d MiB, which is the limit; room returns as those prices "+
-		"leave the history, which needs both regions. Until then, %s", at.ArchiveBytes>>20, advice)
+		"leave the history, which needs both regions. Until then, set a cap or put a policy of at most %d KiB", at.ArchiveBytes>>20, smallPolicyBytes>>10)
 }
 
 // commitOf returns the commit time of a policy that is stored now. From then on a watermark vouches for it, and a cell that it

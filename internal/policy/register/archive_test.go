@@ -123,7 +123,7 @@ func TestAnUnnamedRecordIsDroppedOnlyOnceEveryRangeAndTheTwinHaveGoneOn(t *testi
 	}
 }
 
-func TestAFullArchiveRefusesLargePoliciesFirstAndForgetsNothingNamed(t *testing.T) {
+func TestAFullArchiveRefusesOnlyLargePoliciesAndForgetsNothingNamed(t *testing.T) {
 	k, named := newKeeper(), new(pb.Names)
 	fill := func(bytes int) {
 		for version := uint64(len(named.Policies)); k.archive.bytes <= bytes; named.Policies = append(named.Policies, version) {
@@ -145,22 +145,15 @@ func TestAFullArchiveRefusesLargePoliciesFirstAndForgetsNothingNamed(t *testing.
 			t.Errorf("%v got %s", urgent, reply.Message)
 		}
 	}
-	fill(noPolicyArchiveBytes)
-	if reply := k.amend(putPolicy(4, nil, &apiv1.Rule{Max: new(1.4)})); reply.Reason != string(refusal.TooLarge) {
-		t.Errorf("past the second limit, a small policy got %q", reply.Reason)
+	fill(3 * fullArchiveBytes)
+	if reply := k.amend(putPolicy(4, nil, &apiv1.Rule{Max: new(1.4)})); reply.Reason != "" {
+		t.Errorf("a small policy got %s", reply.Message)
 	}
-	fill(2*noCapArchiveBytes + 1<<20) // as after a cut in which each region filled its own
-	before := k.Bytes()
-	var reply *pb.Reply
-	taken := uint64(0)
-	for ; taken < 1000; taken++ {
-		id := CapID(2 + taken)
-		if reply = k.amend(setCap(&apiv1.SetCapRequest{Id: id, Max: 1, Areas: slices.Repeat([]string{cell}, 1000), UntilMs: int64(k.now + 2)})); reply.Reason != "" {
-			break
+	for n := range uint64(400) {
+		if reply := k.amend(setCap(&apiv1.SetCapRequest{Id: CapID(2 + n), Max: 1, Areas: slices.Repeat([]string{cell}, 1000), UntilMs: int64(k.now + 2)})); reply.Reason != "" {
+			t.Fatalf("after %d caps, one got %s", n, reply.Message)
 		}
-	}
-	if taken < 100 || !strings.Contains(reply.Message, "kept prices") || k.Bytes() != before {
-		t.Errorf("%d caps added %d bytes to the archive, and the last got %q", taken, k.Bytes()-before, reply.Message)
+		named.Caps = append(named.Caps, 2+n)
 	}
 	if reply := k.amend(&pb.Request{Call: &pb.Request_LiftCap{LiftCap: &apiv1.LiftCapRequest{Id: CapID(1)}}}); reply.Reason != "" {
 		t.Errorf("lifting a cap got %s", reply.Message)

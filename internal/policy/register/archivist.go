@@ -17,10 +17,6 @@ import (
 const (
 	// From this size of the Archive on, only policies of up to smallPolicyBytes are taken.
 	fullArchiveBytes, smallPolicyBytes = 64 << 20, 4 << 10
-	// From these sizes on no policy is taken, and no ended cap leaves the Register, which then comes to refuse caps.
-	// Each region may fill its Archive in a cut, so one can reach twice the size.
-	noPolicyArchiveBytes = 72 << 20
-	noCapArchiveBytes    = 80 << 20
 
 	// A page has at most so many bytes of heads, and bodies that take so many once parsed.
 	maxPageHeadBytes, maxPageParsedBytes = 4 << 20, 8 << 20
