@@ -9,6 +9,6 @@ The gap's end can't tell: it spans the new publications too. Nor can the cursor'
 
 **Cost.** A sound cursor is refused if a lease moved twice within the gap, and only the second holder's steps were lost. A cursor of an earlier release gains the check with its next publication.
 
-**Not covered.** The lost holder's prices may return from old disks before the reader does. Its term is then known, and the reader has only the gap, as in [REC-15](REC-15-prices-return-behind-a-cursor.md).
+**If the lost holder's prices return** from old disks before the reader does, its term is known. The reader is then given what it passed over, by the fix of [REC-15](REC-15-prices-return-behind-a-cursor.md).
 
 **Test.** `TestACursorIsRefusedIfAResumedRegionHasPublishedBehindIt` in internal/pricing/history.

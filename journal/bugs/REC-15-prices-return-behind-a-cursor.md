@@ -1,12 +1,20 @@
 # REC-15: Prices that return behind a cursor never reach its reader
 
-**Open.**
-
 **How it shows.** A review of the record of limits found it. A region is resumed on old disks, and its lost prices later join the history at their own commit times. A scan that has passed those lists the gap, and never gives them.
 
 **Cause.** A cursor is a commit time of each region, and says nothing of the order in which a replica got its records.
 
-**What was considered.** Nothing was built. A cursor could carry the latest returned commit time that it has seen, and be given the returned records behind it. But only one region holds them as returned pages, and a cursor must mean the same in both.
-A reader may also have had them from the other region, and would get them twice. A fix needs both regions to store when a record joined the history.
+**Fix.** What a replica lacks of one holder's steps is always their end, and each life of a log has its own range terms. So a cursor keeps how far it has read each holder, and is given the rest of those before it goes on (`history/progress.go`).
+That means the same in both regions, and nothing new is stored. A reader that had the prices from the other region doesn't get them again.
 
-**Test.** `TestAReaderGetsThePricesThatReturnBehindItsCursor` in internal/pricing/history.
+| not chosen | why |
+|---|---|
+| Carry the latest returned commit time | Only one region holds the records as returned pages |
+| Store when a record joined the history | That differs by replica |
+| Refuse the cursor | Every reader would start again after each rebuild |
+
+**Cost.** About 20 bytes of a cursor for each holder within `--price-history`.
+
+**What is left.** A cursor keeps 32 holders of each region, and an earlier release's has none. Behind those, a reader has only the gap. The Kafka sink is given the late prices, but writes none below a cell's last, since versions only rise in its topic.
+
+**Test.** `TestAReaderGetsThePricesThatReturnBehindItsCursor` in internal/pricing/history. As a marked test it gave the lost step and a later one the same term, which no log does. It now uses two, and also asks that each publication comes once.

@@ -36,8 +36,8 @@ type Trail struct {
 	// Losses is the gaps.Digest of the View.Losses that the Cursor has been checked against.
 	Losses uint32
 	Begun  [2]Begun // by region
-	// Holders has, by region, the range's term in the last step that was passed, or zero.
-	Holders [2]uint32
+
+	progress [2]progress // by region
 }
 
 // Begun is the step after a Cursor, if a page has ended within it.
@@ -46,8 +46,8 @@ type Begun struct {
 	Through event.Cell
 }
 
-// holdersMark is followed by a Trail's Holders, unless both are zero.
-const holdersMark, holdersFormat = "-h", "%d.%d"
+// progressMarks are each followed by a region's progress, unless the Cursor says as much.
+var progressMarks = [2]string{"-e", "-w"}
 
 // begunMark is followed by a Trail's Begun, unless both are zero.
 const begunMark, begunFormat = "-p", "%d.%d.%d.%d"
@@ -75,8 +75,10 @@ func FormatCursor(c Cursor, t Trail) string {
 	if t.Losses != 0 {
 		text = fmt.Appendf(text, "%s%d", lossesMark, t.Losses)
 	}
-	if t.Holders != [2]uint32{} {
-		text = fmt.Appendf(text, holdersMark+holdersFormat, t.Holders[0], t.Holders[1])
+	for region, p := range t.progress {
+		if len(p.places) > 0 || p.settled != 0 && p.settled != c[region] {
+			text = p.appendTo(append(text, progressMarks[region]...))
+		}
 	}
 	if b := t.Begun; b != [2]Begun{} {
 		text = fmt.Appendf(text, begunMark+begunFormat, b[0].Commit, uint64(b[0].Through), b[1].Commit, uint64(b[1].Through))
@@ -87,19 +89,27 @@ func FormatCursor(c Cursor, t Trail) string {
 // CutMarked scans the end of a cursor from a mark on, if it has that mark, and returns the rest.
 func CutMarked(cursor, mark, format string, into ...any) (rest string, ok bool) {
 	rest, end, marked := strings.Cut(cursor, mark)
-	if !marked {
-		return rest, true
-	}
-	_, err := fmt.Sscanf(end+"\n", format+"\n", into...)
-	return rest, err == nil
+	return rest, !marked || scanWhole(end, format, into...)
+}
+
+func scanWhole(text, format string, into ...any) bool {
+	_, err := fmt.Sscanf(text+"\n", format+"\n", into...)
+	return err == nil
 }
 
 // ParseCursor takes what FormatCursor gave, or an older program, or nothing.
 func ParseCursor(text string) (c Cursor, t Trail, ok bool) {
 	numbers, begunOK := CutMarked(text, begunMark, begunFormat, &t.Begun[0].Commit, &t.Begun[0].Through, &t.Begun[1].Commit, &t.Begun[1].Through)
-	numbers, holdersOK := CutMarked(numbers, holdersMark, holdersFormat, &t.Holders[0], &t.Holders[1])
-	if !begunOK || !holdersOK {
+	if !begunOK {
 		return Cursor{}, Trail{}, false
+	}
+	for region, mark := range slices.Backward(progressMarks[:]) {
+		if rest, end, marked := strings.Cut(numbers, mark); marked {
+			if t.progress[region], ok = parseProgress(end); !ok {
+				return Cursor{}, Trail{}, false
+			}
+			numbers = rest
+		}
 	}
 	numbers, losses, marked := strings.Cut(numbers, lossesMark)
 	if marked {
@@ -161,7 +171,7 @@ func (f firstUses) astray(c Cursor, t Trail, losses gaps.List) bool {
 
 // extend returns the Trail of a reader that has gone on to a Cursor. It keeps the terms that this replica has yet to see.
 func (f firstUses) extend(t Trail, c Cursor) Trail {
-	next := Trail{Since: t.Since, Losses: t.Losses, Begun: t.Begun, Holders: t.Holders}
+	next := Trail{Since: t.Since, Losses: t.Losses, Begun: t.Begun, progress: t.progress}
 	for region := range event.Region(len(c)) {
 		terms := slices.Compact(slices.Sorted(slices.Values(append(t.of(region), f.passed(c, region)...))))
 		for ; len(terms) > trailTerms; terms = terms[1:] {
@@ -179,11 +189,11 @@ type termIndex struct {
 	uses     firstUses
 	holders  holders
 	read     extent
-	returned map[extent]bool
+	returned map[extent]holders
 }
 
 func newTermIndex() *termIndex {
-	return &termIndex{uses: firstUses{}, holders: holders{}, returned: map[extent]bool{}}
+	return &termIndex{uses: firstUses{}, holders: holders{}, returned: map[extent]holders{}}
 }
 
 // firstUses reads only what no View has read before.
@@ -196,40 +206,70 @@ func (v View) firstUses() (firstUses, holders, error) {
 	defer x.mu.Unlock()
 	for i := range v.segments {
 		if s := &v.segments[i]; s.after(x.read.last) {
-			if err := v.noteTerms(s, x); err != nil {
+			if err := v.noteTerms(s, notes{x.uses, x.holders}); err != nil {
 				return nil, nil, err
 			}
 			x.read.join(s.extent)
 		}
 	}
 	for i := range v.returned {
-		if s := &v.returned[i]; !x.returned[s.extent] {
-			if err := v.noteTerms(s, x); err != nil {
+		if s := &v.returned[i]; x.returned[s.extent] == nil {
+			page := holders{}
+			if err := v.noteTerms(s, notes{x.uses, page}); err != nil {
 				return nil, nil, err
 			}
-			x.returned[s.extent] = true
+			x.returned[s.extent] = page
 		}
 	}
 	for _, u := range v.unsaved {
 		if u.after(x.read.last) {
-			if err := eachInSteps([]*leasepb.Step{u.Step}, anyCell, x.noteRecord); err != nil {
+			if err := eachInSteps([]*leasepb.Step{u.Step}, anyCell, notes{x.uses, x.holders}.noteRecord); err != nil {
 				return nil, nil, err
 			}
 			x.read.join(u.extent)
 		}
 	}
-	return maps.Clone(x.uses), maps.Clone(x.holders), nil
+	return maps.Clone(x.uses), x.holdersOf(v), nil
 }
 
-func (x *termIndex) noteRecord(r *Record) { x.note(r.Region, r.Epoch, r.Commit) }
+// holdersOf leaves out what only later Views have.
+func (x *termIndex) holdersOf(v View) holders {
+	var own extent
+	for i := range v.segments {
+		own.join(v.segments[i].extent)
+	}
+	for i := range v.unsaved {
+		own.join(v.unsaved[i].extent)
+	}
+	hs := holders{}
+	for h, t := range x.holders {
+		if end := own.last[h.region]; t.first <= end {
+			hs[h] = tenure{t.first, min(t.last, end)}
+		}
+	}
+	for i := range v.returned {
+		for h, t := range x.returned[v.returned[i].extent] {
+			hs.note(h, t)
+		}
+	}
+	return hs
+}
 
-func (x *termIndex) note(region event.Region, epoch lease.Epoch, commit event.Millis) {
+// notes is where the terms of some records go.
+type notes struct {
+	uses    firstUses
+	holders holders
+}
+
+func (x notes) noteRecord(r *Record) { x.note(r.Region, r.Epoch, r.Commit) }
+
+func (x notes) note(region event.Region, epoch lease.Epoch, commit event.Millis) {
 	keepEarliest(x.uses, epoch.ZoneTerm(), commit)
-	keepEarliest(x.holders, holder{region, uint32(epoch)}, commit)
+	x.holders.note(holder{region, uint32(epoch)}, tenure{commit, commit})
 }
 
 // noteTerms needs only the index of a segment that has been rewritten.
-func (v View) noteTerms(s *segment, x *termIndex) error {
+func (v View) noteTerms(s *segment, x notes) error {
 	if s.level == 0 || s.data != nil {
 		return s.each(v.disk, anyCell, x.noteRecord)
 	}

@@ -196,6 +196,9 @@ type Query struct {
 	From, To event.Millis // of Since, both included
 	Zone     event.Cell   // or zero for all
 	Limit    int          // a Page also ends at board.MaxPageBytes
+
+	only    *holder      // if set, just its records
+	through event.Millis // up to this commit time
 }
 
 // Next returns the records that follow a Cursor, from at most one segment.
@@ -208,9 +211,15 @@ func (v View) Next(q Query) (Page, error) {
 		return Page{}, ErrAstray
 	}
 	for region := range event.Region(len(q.After)) {
-		if holders.replaced(holder{region, q.Trail.Holders[region]}, q.After[region], v.Losses) && q.Trail.Losses != gaps.Digest(v.Losses) && v.reaches(region, q.After) {
+		if holders.replaced(holder{region, q.Trail.progress[region].lastTerm()}, q.After[region], v.Losses) && q.Trail.Losses != gaps.Digest(v.Losses) && v.reaches(region, q.After) {
 			return Page{}, ErrAstray
 		}
+		if p := &q.Trail.progress[region]; p.isZero() { // an older program's
+			p.settled = q.After[region]
+		}
+	}
+	if h, found := holders.overtaken(&q); found {
+		return v.catchUp(q, h, holders[h])
 	}
 	if q.After[0] <= v.Watermarks[0] && q.After[1] <= v.Watermarks[1] { // else a new term may yet begin behind the Cursor
 		q.Trail.Losses = gaps.Digest(v.Losses)
@@ -225,9 +234,7 @@ func (v View) Next(q Query) (Page, error) {
 	page, err := v.page(q)
 	page.Trail = uses.extend(page.Trail, page.Next)
 	for region := range event.Region(len(q.After)) {
-		if page.Next[region] > q.After[region] {
-			page.Trail.Holders[region], _ = holders.last(region, page.Next[region])
-		}
+		page.Trail.progress[region].advance(holders, region, page.Next[region], v.base().last[region])
 	}
 	page.Skipped = resumed && v.base().after(q.After)
 	return page, err
@@ -266,6 +273,9 @@ func inPageOrder(a, b *Record) int {
 }
 
 func (q *Query) wants(r *Record) bool {
+	if q.only != nil && (*q.only != holder{r.Region, uint32(r.Epoch)} || r.Commit > q.through) {
+		return false
+	}
 	begun := q.Trail.Begun[r.Region]
 	return !r.isClaim() && r.Commit > q.After[r.Region] && (r.Commit != begun.Commit || r.Cell > begun.Through) &&
 		q.From <= r.Since() && r.Since() <= q.To && (q.Zone == 0 || r.Cell.Zone() == q.Zone)
