@@ -1516,6 +1516,9 @@ components:
                 request_id:
                     type: string
                     description: A random number makes the call safe to repeat. Left out, the node draws one.
+                expires_ms:
+                    type: string
+                    description: Unless zero, the policy is not stored from this time on, by the clock of Settings.now_ms.
         PutSignalRequest:
             type: object
             properties:
@@ -1679,6 +1682,9 @@ components:
                 guard:
                     type: string
                     description: From Status. Required.
+                now_ms:
+                    type: string
+                    description: The caller's own clock, read after the guard. Unless it is zero, a restore is refused if the nodes' clocks are over 2 s from this.
         RebuildTwinResponse:
             type: object
             properties: {}
@@ -1715,6 +1721,9 @@ components:
                 plan_version:
                     type: string
                     description: From Status. Unless it is zero, no node that has joined since is removed.
+                expires_ms:
+                    type: string
+                    description: Unless zero, nothing is removed from this time on, by the clock of the region's planner.
         RemoveNodeResponse:
             type: object
             properties: {}
@@ -1732,6 +1741,9 @@ components:
                 witness_stopped:
                     type: boolean
                     description: Also the word that the cluster's witness is stopped or dead. Without it, a region that has a witness gives no price until that or the twin supports it.
+                now_ms:
+                    type: string
+                    description: The caller's own clock, read after the guard. Unless it is zero, a dormant log opens only once its time has reached this, and refuses if it is over 2 s behind.
         ResumePricingResponse:
             type: object
             properties: {}
@@ -2439,6 +2451,9 @@ components:
                 witness_stopped:
                     type: boolean
                     description: Also the word that the cluster's witness is stopped or dead. Without it, a region that has a witness only keeps the zones that the witness has given it.
+                now_ms:
+                    type: string
+                    description: The caller's own clock, read after the guard. Unless it is zero, a dormant log opens only once its time has reached this, and refuses if it is over 2 s behind.
         TakeOverResponse:
             type: object
             properties:

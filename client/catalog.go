@@ -143,21 +143,33 @@ func (c *Client) UpdateSettings(ctx context.Context, settings map[string]string)
 	}
 	id := rand.Uint64() | 1
 	return declare(ctx, c, apiv1connect.CatalogClient.UpdateSettings, func(expires int64) *apiv1.UpdateSettingsRequest {
+		if expires == 0 {
+			return &apiv1.UpdateSettingsRequest{Settings: settings, RequestId: id}
+		}
 		return &apiv1.UpdateSettingsRequest{Settings: settings, RequestId: id, IfVersion: &seen.Version, ExpiresMs: expires}
 	})
 }
 
-// declare is askCatalog for a change. Each try expires with the call, by the log's own time.
+// declare is askExpiring for the catalog.
 func declare[Req, Res any](ctx context.Context, c *Client,
 	method func(apiv1connect.CatalogClient, context.Context, *connect.Request[Req]) (*connect.Response[Res], error), request func(expires int64) *Req) (*Res, error) {
-	try := func(api apiv1connect.CatalogClient, ctx context.Context, dated *connect.Request[apiv1.GetSettingsRequest]) (*connect.Response[Res], error) {
-		current, err := api.GetSettings(ctx, dated)
-		if err != nil {
+	return askExpiring(ctx, c, func(ctx context.Context, n *node, expires int64) (*connect.Response[Res], error) {
+		return method(apiv1connect.NewCatalogClient(n.calls, n.url, uncompressed), ctx, connect.NewRequest(request(expires)))
+	})
+}
+
+// askExpiring is ask for a change. Each try expires with the call, by the log's own time.
+// A region that has yet to be upgraded takes no guards, and expires is then zero.
+func askExpiring[Res any](ctx context.Context, c *Client, try func(ctx context.Context, n *node, expires int64) (*connect.Response[Res], error)) (*Res, error) {
+	return ask(ctx, c, anyRoute, 0, func(ctx context.Context, n *node) (*Res, error) {
+		current, err := message(apiv1connect.NewCatalogClient(n.calls, n.url, uncompressed).GetSettings(ctx, connect.NewRequest(&apiv1.GetSettingsRequest{Dated: true})))
+		if connect.CodeOf(err) == connect.CodeInvalidArgument {
+			return message(try(ctx, n, 0))
+		} else if err != nil {
 			return nil, err
 		}
-		return method(api, ctx, connect.NewRequest(request(current.Msg.GetNowMs()+timing.TryLasts(ctx).Milliseconds())))
-	}
-	return askCatalog(ctx, c, try, &apiv1.GetSettingsRequest{Dated: true})
+		return message(try(ctx, n, current.GetNowMs()+timing.TryLasts(ctx).Milliseconds()))
+	})
 }
 
 func askCatalog[Req, Res any](ctx context.Context, c *Client,

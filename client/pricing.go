@@ -67,8 +67,11 @@ func (c *Client) Policies(ctx context.Context) ([]*apiv1.Policy, error) {
 // PutPolicy replaces the rules of the policy that has that version, and needs the
 // admin scope. It fails with Conflict if another has been put since.
 func (c *Client) PutPolicy(ctx context.Context, ifVersion uint64, rules []*apiv1.Rule) (*apiv1.Policy, error) {
-	request := &apiv1.PutPolicyRequest{IfVersion: &ifVersion, Rules: rules, RequestId: rand.Uint64() | 1}
-	return askPricing(ctx, c, apiv1connect.PricingClient.PutPolicy, request)
+	id := rand.Uint64() | 1
+	return askExpiring(ctx, c, func(ctx context.Context, n *node, expires int64) (*connect.Response[apiv1.Policy], error) {
+		request := &apiv1.PutPolicyRequest{IfVersion: &ifVersion, Rules: rules, RequestId: id, ExpiresMs: expires}
+		return apiv1connect.NewPricingClient(n.calls, n.url, uncompressed).PutPolicy(ctx, connect.NewRequest(request))
+	})
 }
 
 // Status returns what one node knows of its region. It has the cluster's settings, which rules fall back on.

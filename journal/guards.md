@@ -13,7 +13,7 @@ That lost acknowledged events ([ORD-106](bugs/ORD-106-an-old-abandon-is-obeyed-l
 | A deadline that the node checks | The order also waits in the leader's list (ORD-103). It would compare the operator's clock with the node's. |
 | Remember the IDs of orders in the log | A new stored format. It says nothing of an order that was never begun, and a log with no leader can store nothing. |
 | Compare a digest of the whole state | A takeover by the witness, a change of stance or an election would refuse an urgent order. |
-| **A guard from status, with the state that matters and each log's own clock** | Chosen. Nothing is stored, and no two clocks are compared. |
+| **A guard from status, with the state that matters and each log's own clock** | Chosen. The check needs nothing stored, and no two clocks are compared. |
 
 ## What a log checks
 
@@ -29,12 +29,12 @@ Each checks in the entry that would carry the order out, and also when it takes 
 A command reads status before it asks for consent. Each try keeps those states, and takes fresh clocks.
 A rebuild is the exception: its loop decides anew from each status whether one is needed, and takes that status's guard.
 
-A repeat that comes after the state has moved on, or after 30 s, gets a refusal and not the first answer. That is the price of storing nothing.
+A log remembers its last 64 takeovers, resumes and rebuilds, by the time of the guard's first status, and gives a repeat the first answer. A repeat of an abandon is answered by a log that runs, and one of a start-over is refused, as its log was emptied.
 
 ## Orders that no such log carries out
 
-Declarations and moves are checked by log 0 as it proposes them, against a version or a time of its own. `node remove` names the plan's version, and the planner refuses it if a node has joined since: comparing for equality would starve it in a rescale. It doesn't expire.
-`init` expires by the clock of the node that takes it, since there is no log yet. A policy doesn't expire.
+Declarations and moves are checked by log 0 as it proposes them, against a version or a time of its own. `node remove` names the plan's version, and the planner refuses it if a node has joined since: comparing for equality would starve it in a rescale. It expires by the planner's clock.
+`init` expires by the clock of the node that takes it, since there is no log yet. A policy expires as a declaration does.
 
 ## The witness
 

@@ -269,6 +269,10 @@ The parsers were fuzzed for under a minute. The prices' watermarks, price-only c
 | Plain calls of orders, and of a shorter history | They give a guard, or `if_version`. test/promises/signals.py takes a `conflict` for that |
 | `TestADeclarationIsAnsweredOnlyOnceBothRegionsHaveIt` | A setting that changes nothing now waits for both regions to have its ID |
 | `false_takeover` and `survivor_on_latest_disks` | With a witness, they stop it for each takeover |
+| `TestASecondRestorePassesTheEpochsOfQuickRestarts` | The restores' band is back at one term a second (OP-301), so its 20 restarts hold prices up for longer than it waited. It first waits for as long as status says, and asserts the same. Not yet checked by a second reader |
+| `TestATakeoverIsNotRepeatedOnceTheTwinHasItsZonesBack` | The repeat of what was done now gets its first answer. An order from the same state that was never begun must get the `conflict`, and neither may make a second owner. Not yet checked by a second reader |
+| ORD-101's script | Its set-up resumes with a voter paused, which is now refused. `TestALateResumeDoesNotUndoTheWitness` holds the copy in a proxy instead. Not yet checked by a second reader |
+| PRICE-112's control | It shortens a history without `if_version`, which is now refused. `TestALateCopyOfASettingShortensNoHistory` has both the script's case and the control's. Not yet checked by a second reader |
 | ORD-104's script | `TestResumedRegionsNeverBothPriceAZone` wants no price after the resume, and still fails on two owners |
 | `TestZoneMoveSurvivesCutsAndCrashes` | It cut the link before the move, which now wouldn't begin. It cuts as soon as the taker has recorded the move, and asserts the same. The simulator strikes a recorded move at the exact moment |
 

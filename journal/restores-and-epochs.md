@@ -16,26 +16,39 @@ Only the last was built.
 | Each raise waits for the clock | Admissions, both takeovers, handovers and rebuilds would each need the wait, and a dormant log refuses events too. |
 | **A grant is muted while its zones' terms are ahead** | Chosen. It is one rule in one place, and holds up only prices. |
 
-The band also gains four a second, so a stride is paid for in 8 s and not 32. It now fills in 2043, like the lower one, and not in 2094. From then on a second restore needs `--after`.
-A restore's rebuild takes 30 s, which pays for the first 120 terms. On real processes, four restarts of both regions straight after one took 37 s to be healthy, against 25 s before. A cluster that was never restored never waits.
+A first version also had the band gain four a second, so that a stride was paid for in 8 s and not 32. That put it ahead of version 4's restores ([OP-301](bugs/OP-301-going-back-lowers-epochs.md)), and was undone.
+A cluster that was never restored never waits.
 
 A term from `--after` may be years ahead, and must not stop prices. Exempting any large lead would not do: prices would stop on the day that the lead became small.
 So a log records that its terms are *unpaced*, tells its twin, and clears that once the clock has caught up. Until then a restore needs `--after` again, as it always did.
 
+## Old disks in a restored cluster
+
+Its admissions and takeovers went by counters alone, since the clock's terms lie in the lower band. Now, where no log has run throughout, they take the restores' bound. No price is given above that bound, so old disks pass every epoch, however quick the restarts were.
+
+That alone would let one restart under clocks that are ahead [spoil the next restore](terms.md#a-band-for-restores). So a leap that no sender has confirmed pays for no term. The restore's own leap does, or an idle cluster would never be healthy after one.
+
+The cost is in prices after a restart of both regions. The second log to propose strides over the first, which the clock pays for in about half a minute. An idle cluster waits for its first event, or for as long as it was down.
+
+## The operator's clock
+
+Two restores from one backup, or two resumes of one copy, differ only in something outside the disks.
+
+| outside store | why not, or why |
+|---|---|
+| A file at the witness, with bounds on terms and times | Most clusters have no witness. |
+| A file on each machine, outside the data directory | A restore may be on new machines, and a container has no such place. |
+| A token from status, required by each order | After a disaster nobody has it, so everyone would give the word that it is lost. |
+| Senders' times | Old disks may open with no sender, and a late one looks like a clock that is ahead. |
+| **The clock of the machine that gives the order** | Chosen. It is always there, and the operator need do nothing. |
+
+A dormant log opens by an order only once its time has reached the giver's, and refuses if it is over 2 s behind. A restore also refuses if it is over 2 s ahead. `--latest-disks` waives the check, since present disks need no clock.
+
 ## What is left
 
-| case | what no disk knows |
+| case | why |
 |---|---|
-| [REC-13](bugs/REC-13-a-restore-under-earlier-clocks.md): a restore under earlier clocks | The first restore's terms |
-| REC-13: a takeover by `--after` that is lost with its disks | That takeover's term |
-| [ROW-6](bugs/ROW-6-takeovers-with-wrong-clocks.md): old disks that are resumed, that return under wrong clocks, or that return in a restored cluster | The terms and commit times since the copy |
-
-Admissions could take their lower bound from the restores' band. That would mend the restored cluster, but one restart under clocks that are ahead would again [spoil the next restore](terms.md#a-band-for-restores).
-Each of these runs looks from the inside like a harmless one, so the fix must be a store outside both regions. None of this is built:
-
-- **The store** is a file at the witness: the cluster's name, and for each founding log a bound on zone terms, range terms and commit times. It goes by the name, since a restore changes the incarnations. It is synced before the witness answers.
-- **The protocol.** `Ask` gains the bounds that a log wants, some strides and an hour ahead, and `Answer` those that are stored. A log commits the answer in its `Counters`, and `EpochWait` mutes a grant beyond it, so that a lost witness stops nothing for a while.
-- **A life that no running twin vouches for** first reads the bounds, and opens above them. A resume can't raise a zone's term, [or it would pass a takeover](terms.md#what-no-rule-can-do), so it is refused if the bounds are later than those on its disks.
-- **With no witness,** status prints the bounds as one token, which `--after` takes for every log. The orders would need it or the word that it is lost, so only that word could take an epoch back.
-
-The new fields are optional, and earlier logs would read as having no bounds. The witness's messages would need a new version of the protocol.
+| The operator's clock shares the nodes' error, as on a node itself, or a plain call gives no `now_ms` | Every input is then that of a harmless run at the earlier time. `--after` still orders restores. |
+| A resume of old disks, in a cut, after zone terms have risen | [No rule can do it](terms.md#what-no-rule-can-do). |
+| A takeover by `--after` that is lost with its disks | No disk that is left has heard of the term. |
+| [ROW-6](bugs/ROW-6-takeovers-with-wrong-clocks.md): a cluster that was never restored, put back just after quick restarts | Pacing the lower band too would mend it. Every cluster would then lack prices for up to a minute after each restart of both regions, against about 4 s. That was not built. |

@@ -42,7 +42,7 @@ That lower bound let a wrong clock into every restart of both regions. In `both_
 | **Two bands** | An admission or a takeover counts at most 2^29 seconds, and a restore begins at 2^30. So a restore clears them under any clocks. |
 
 What is left is one restore against another. Both can start from the same bytes, so only the clock or the operator can order them, and `region rebuild --after` is for when the clock was wrong.
-The cost: once a cluster has been restored, its admissions and takeovers go by counters alone, as in the first option. The lower band fills in 2043, with the same effect.
+A restored cluster's admissions and takeovers [go by the upper band](restores-and-epochs.md). The lower band fills in 2043, and then goes by counters alone.
 
 ## What no rule can do
 

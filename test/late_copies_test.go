@@ -37,7 +37,6 @@ func changingCalls() (calls []string) {
 	return calls
 }
 
-// The test stands in for a proxy that has kept a copy of each call, and delivers it on a connection that stays open.
 func TestALateCopyOfAnyCallDoesNoHarm(t *testing.T) {
 	long(t)
 	type body = map[string]any
@@ -80,6 +79,10 @@ func TestALateCopyOfAnyCallDoesNoHarm(t *testing.T) {
 			t.Errorf("no copy of %s is held back", call)
 		}
 	}
+	copies := map[string]heldCopy{}
+	for call, request := range held {
+		copies[call] = holdBack(t, call, request)
+	}
 
 	c.start(c.names(west)...)
 	c.run("zone", "move", west, "--to", west)
@@ -117,9 +120,8 @@ func TestALateCopyOfAnyCallDoesNoHarm(t *testing.T) {
 	release := func(when string) {
 		time.Sleep(2 * time.Second) // for status to catch up
 		before := state()
-		for call, request := range held {
-			err := ask(call, request)
-			t.Logf("%s, %s got %v", when, call, err)
+		for call, late := range copies {
+			t.Logf("%s, %s got %s", when, call, late.letGo(t, url))
 		}
 		time.Sleep(2 * time.Second)
 		if after := state(); after != before {
@@ -127,6 +129,10 @@ func TestALateCopyOfAnyCallDoesNoHarm(t *testing.T) {
 		}
 	}
 	release("after later changes")
+	eventually(t, "the takeover's copy gets the first answer", func() error {
+		answer := copies["Admin/TakeOver"].letGo(t, url)
+		return unless(strings.HasPrefix(answer, "200"), "it got %s", answer)
+	})
 	c.Cut()
 	c.kill(c.names(east)...)
 	c.start(c.names(east)...)
@@ -154,4 +160,83 @@ func TestResumedRegionsNeverBothPriceAZone(t *testing.T) {
 	h.awaitOwner(east, regions...)
 	load.stop()
 	h.check()
+}
+
+// The east restarts in a cut, and is rightly resumed. Later it is cut off from everyone, and a copy of that order arrives.
+func TestALateResumeDoesNotUndoTheWitness(t *testing.T) {
+	onRequest(t)
+	c, _, load, h := withRecordedTides(t, true, east, west)
+	c.waitUntilHealthy()
+	c.Cut()
+	time.Sleep(2 * lease) // for the east to be exempt
+	c.cutPower(c.names(east)...)
+	c.start(c.names(east)...)
+	url, order := c.Node("east-1").URL, map[string]any{}
+	eventually(t, "the east is resumed", func() error {
+		order["guard"] = guardAt(url)
+		return post(url+"/v1/region:resume", order, new(any))
+	})
+	late := holdBack(t, "Admin/ResumePricing", order)
+	h.awaitOwner(east, east)
+	c.Heal()
+	c.waitUntilHealthy()
+	for _, region := range regions {
+		eventually(t, "the witness is ready", func() error {
+			var s struct{ Witness string }
+			err := get(c.any(region)+"/v1/status", &s)
+			return unless(s.Witness == "ready", "it is %q: %v", s.Witness, err)
+		})
+	}
+	c.Cut()
+	must(t, c.CutFromWitness(east))
+	h.awaitOwner(west, west)
+	t.Log("the copy got", late.letGo(t, url))
+	h.wantNoPrice(c, east)
+	c.Heal()
+	must(t, c.HealWitness(east))
+	h.awaitOwner(east, regions...)
+	load.stop()
+	h.check()
+}
+
+// The first request shortens the history, and the second sets it to what it is.
+func TestALateCopyOfASettingShortensNoHistory(t *testing.T) {
+	c := newCluster(t)
+	url := c.Node("east-1").URL
+	var seen struct {
+		Version  string
+		Settings map[string]string
+	}
+	read := func() { eventually(t, "the settings are read", func() error { return get(url+"/v1/settings", &seen) }) }
+	c.run("settings", "set", "--price-history", "6s")
+	var copies []heldCopy
+	for id := 1; id <= 2; id++ {
+		request := map[string]any{"settings": map[string]string{"price-history": "5s"}, "request_id": id}
+		if read(); id == 1 {
+			request["if_version"] = seen.Version
+		}
+		copies = append(copies, holdBack(t, "Catalog/UpdateSettings", request))
+		eventually(t, "the history is set", func() error { return post(url+"/twinsurge.v1.Catalog/UpdateSettings", request, new(any)) })
+	}
+	c.run("settings", "set", "--price-history", "72h")
+	for _, late := range copies {
+		eventually(t, "the copy is answered", func() error {
+			answer := late.letGo(t, url)
+			return unless(strings.HasPrefix(answer, "200"), "it got %s", answer)
+		})
+		read()
+		contains(t, seen.Settings["price-history"], "72h")
+	}
+}
+
+func TestTheCommandsOrderARegionThatHasYetToBeUpgraded(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c := &cluster{t: t, dir: clusterDir(t), binary: buildCommit(t, "263c8dce"), nodes: 4}
+	c.launch("--zone-home", zone+"=east")
+	c.run("zone", "move", zone, "--to", west)
+	c.run("settings", "set", "--price-history", "72h")
+	c.run("product", "add", "moto")
+	c.run("policy", "set", "--max", "3")
+	c.run("node", "remove", "east-4")
 }

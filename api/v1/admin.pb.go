@@ -1924,7 +1924,9 @@ type RemoveNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// From Status. Unless it is zero, no node that has joined since is removed.
-	PlanVersion   uint64 `protobuf:"varint,2,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
+	PlanVersion uint64 `protobuf:"varint,2,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
+	// Unless zero, nothing is removed from this time on, by the clock of the region's planner.
+	ExpiresMs     int64 `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1969,6 +1971,13 @@ func (x *RemoveNodeRequest) GetName() string {
 func (x *RemoveNodeRequest) GetPlanVersion() uint64 {
 	if x != nil {
 		return x.PlanVersion
+	}
+	return 0
+}
+
+func (x *RemoveNodeRequest) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
 	}
 	return 0
 }
@@ -2135,8 +2144,10 @@ type TakeOverRequest struct {
 	Guard string `protobuf:"bytes,2,opt,name=guard,proto3" json:"guard,omitempty"`
 	// Also the word that the cluster's witness is stopped or dead. Without it, a region that has a witness only keeps the zones that the witness has given it.
 	WitnessStopped bool `protobuf:"varint,3,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The caller's own clock, read after the guard. Unless it is zero, a dormant log opens only once its time has reached this, and refuses if it is over 2 s behind.
+	NowMs         int64 `protobuf:"varint,4,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TakeOverRequest) Reset() {
@@ -2188,6 +2199,13 @@ func (x *TakeOverRequest) GetWitnessStopped() bool {
 		return x.WitnessStopped
 	}
 	return false
+}
+
+func (x *TakeOverRequest) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
 }
 
 type TakeOverResponse struct {
@@ -2244,8 +2262,10 @@ type ResumePricingRequest struct {
 	Guard string `protobuf:"bytes,2,opt,name=guard,proto3" json:"guard,omitempty"`
 	// Also the word that the cluster's witness is stopped or dead. Without it, a region that has a witness gives no price until that or the twin supports it.
 	WitnessStopped bool `protobuf:"varint,3,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The caller's own clock, read after the guard. Unless it is zero, a dormant log opens only once its time has reached this, and refuses if it is over 2 s behind.
+	NowMs         int64 `protobuf:"varint,4,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResumePricingRequest) Reset() {
@@ -2297,6 +2317,13 @@ func (x *ResumePricingRequest) GetWitnessStopped() bool {
 		return x.WitnessStopped
 	}
 	return false
+}
+
+func (x *ResumePricingRequest) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
 }
 
 type ResumePricingResponse struct {
@@ -2421,7 +2448,9 @@ type RebuildTwinRequest struct {
 	// For a restore: a term that the epochs must pass, if an earlier restore went by clocks that were ahead. See ShardStatus.top_term.
 	AfterTerm uint32 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
 	// From Status. Required.
-	Guard         string `protobuf:"bytes,2,opt,name=guard,proto3" json:"guard,omitempty"`
+	Guard string `protobuf:"bytes,2,opt,name=guard,proto3" json:"guard,omitempty"`
+	// The caller's own clock, read after the guard. Unless it is zero, a restore is refused if the nodes' clocks are over 2 s from this.
+	NowMs         int64 `protobuf:"varint,10,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2468,6 +2497,13 @@ func (x *RebuildTwinRequest) GetGuard() string {
 		return x.Guard
 	}
 	return ""
+}
+
+func (x *RebuildTwinRequest) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
 }
 
 type RebuildTwinResponse struct {
@@ -3010,10 +3046,12 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"on_standby\x18\x14 \x01(\bR\tonStandby\x12#\n" +
 	"\rhistory_bytes\x182 \x01(\x04R\fhistoryBytes\x12,\n" +
 	"\x12history_expired_ms\x183 \x01(\x03R\x10historyExpiredMs\x12\x15\n" +
-	"\x05reads\x18\xb6\x02 \x01(\x04R\x05reads\"J\n" +
+	"\x05reads\x18\xb6\x02 \x01(\x04R\x05reads\"i\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fplan_version\x18\x02 \x01(\x04R\vplanVersion\"\x14\n" +
+	"\fplan_version\x18\x02 \x01(\x04R\vplanVersion\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\"\x14\n" +
 	"\x12RemoveNodeResponse\"~\n" +
 	"\x0fMoveZoneRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x1d\n" +
@@ -3023,27 +3061,31 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\x04 \x01(\x03R\texpiresMs\"&\n" +
 	"\x10MoveZoneResponse\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done\"\x83\x01\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\"\x9a\x01\n" +
 	"\x0fTakeOverRequest\x12\"\n" +
 	"\n" +
 	"after_term\x18\x01 \x01(\rH\x00R\tafterTerm\x88\x01\x01\x12\x14\n" +
 	"\x05guard\x18\x02 \x01(\tR\x05guard\x12'\n" +
-	"\x0fwitness_stopped\x18\x03 \x01(\bR\x0ewitnessStoppedB\r\n" +
+	"\x0fwitness_stopped\x18\x03 \x01(\bR\x0ewitnessStopped\x12\x15\n" +
+	"\x06now_ms\x18\x04 \x01(\x03R\x05nowMsB\r\n" +
 	"\v_after_term\"&\n" +
 	"\x10TakeOverResponse\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\rR\x04term\"x\n" +
+	"\x04term\x18\x01 \x01(\rR\x04term\"\x8f\x01\n" +
 	"\x14ResumePricingRequest\x12!\n" +
 	"\flatest_disks\x18\x01 \x01(\bR\vlatestDisks\x12\x14\n" +
 	"\x05guard\x18\x02 \x01(\tR\x05guard\x12'\n" +
-	"\x0fwitness_stopped\x18\x03 \x01(\bR\x0ewitnessStopped\"\x17\n" +
+	"\x0fwitness_stopped\x18\x03 \x01(\bR\x0ewitnessStopped\x12\x15\n" +
+	"\x06now_ms\x18\x04 \x01(\x03R\x05nowMs\"\x17\n" +
 	"\x15ResumePricingResponse\"(\n" +
 	"\x10StartOverRequest\x12\x14\n" +
 	"\x05guard\x18\x01 \x01(\tR\x05guard\"\x13\n" +
-	"\x11StartOverResponse\"I\n" +
+	"\x11StartOverResponse\"`\n" +
 	"\x12RebuildTwinRequest\x12\x1d\n" +
 	"\n" +
 	"after_term\x18\x01 \x01(\rR\tafterTerm\x12\x14\n" +
-	"\x05guard\x18\x02 \x01(\tR\x05guard\"\x15\n" +
+	"\x05guard\x18\x02 \x01(\tR\x05guard\x12\x15\n" +
+	"\x06now_ms\x18\n" +
+	" \x01(\x03R\x05nowMs\"\x15\n" +
 	"\x13RebuildTwinResponse\"y\n" +
 	"\x16AbandonReplicasRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12!\n" +

@@ -734,7 +734,9 @@ type PutPolicyRequest struct {
 	IfVersion *uint64 `protobuf:"varint,1,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	Rules     []*Rule `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
 	// A random number makes the call safe to repeat. Left out, the node draws one.
-	RequestId     uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Unless zero, the policy is not stored from this time on, by the clock of Settings.now_ms.
+	ExpiresMs     int64 `protobuf:"varint,4,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +788,13 @@ func (x *PutPolicyRequest) GetRules() []*Rule {
 func (x *PutPolicyRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
+	}
+	return 0
+}
+
+func (x *PutPolicyRequest) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
 	}
 	return 0
 }
@@ -953,13 +962,15 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\x10GetPolicyRequest\x12\x1d\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\x8e\x01\n" +
+	"\b_version\"\xad\x01\n" +
 	"\x10PutPolicyRequest\x12\"\n" +
 	"\n" +
 	"if_version\x18\x01 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.twinsurge.v1.RuleR\x05rules\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x04R\trequestIdB\r\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x04 \x01(\x03R\texpiresMsB\r\n" +
 	"\v_if_version\"\x15\n" +
 	"\x13ListPoliciesRequest\"y\n" +
 	"\x14ListPoliciesResponse\x120\n" +

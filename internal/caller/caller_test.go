@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -120,4 +121,27 @@ func TestAnUnsignedAnswerCountsOnlyIfTheRoutesThereAreOurs(t *testing.T) {
 	if err := c.Identify(t.Context(), connections, []string{server.URL}, time.Minute); err == nil {
 		t.Error("the other cluster's address was taken for ours")
 	}
+}
+
+// slowHost delays the answers of host a.
+type slowHost struct{ byHost }
+
+func (s slowHost) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host == "a" {
+		select {
+		case <-time.After(2 * time.Second):
+		case <-r.Context().Done():
+			return nil, r.Context().Err()
+		}
+	}
+	return s.byHost.RoundTrip(r)
+}
+
+func TestOneQuickAddressDoesNotOutrunTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := New("", "")
+		if err := c.Identify(t.Context(), slowHost{}, []string{"http://a", "http://a", "http://b"}, time.Second); err == nil {
+			t.Errorf("cluster %s was adopted", c.Cluster())
+		}
+	})
 }

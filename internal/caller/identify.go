@@ -16,7 +16,8 @@ import (
 var ErrSilent = errors.New("no node answers")
 
 // Identify learns the cluster from the addresses that a user gave, and fails if they disagree. After the first answer it waits
-// for the others no longer than patience. If the cluster was stated, it fails only if every address is another cluster's.
+// for the others no longer than patience, or three times that while they are the more: a few may all have gone to another cluster.
+// If the cluster was stated, it fails only if every address is another cluster's.
 func (c *Caller) Identify(ctx context.Context, via http.RoundTripper, urls []string, patience time.Duration) error {
 	stated := c.Cluster()
 	ctx, cancel := context.WithCancel(ctx)
@@ -26,8 +27,11 @@ func (c *Caller) Identify(ctx context.Context, via http.RoundTripper, urls []str
 		go func() { answers <- c.lookUp(ctx, via, url) }()
 	}
 	var first, silent address
-	var answered bool
-	for range urls {
+	var answered int
+	for heard := range urls {
+		if answered >= len(urls)-heard {
+			defer time.AfterFunc(patience, cancel).Stop()
+		}
 		a := <-answers
 		switch {
 		case a.err != nil:
@@ -40,13 +44,12 @@ func (c *Caller) Identify(ctx context.Context, via http.RoundTripper, urls []str
 		case stated == "" && a.cluster != "" && a.cluster != first.cluster:
 			return fmt.Errorf("the addresses are of two clusters: %v, and %v; leave one out, or state the cluster", first, a)
 		}
-		if !answered {
-			answered = true
-			defer time.AfterFunc(patience, cancel).Stop()
+		if answered++; answered == 1 {
+			defer time.AfterFunc(3*patience, cancel).Stop()
 		}
 	}
 	switch {
-	case !answered:
+	case answered == 0:
 		return fmt.Errorf("%w: %s: %w", ErrSilent, silent.url, silent.err)
 	case stated != "" && silent.err == nil:
 		return fmt.Errorf("no address is of cluster %s: %v", stated, first)

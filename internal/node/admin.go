@@ -19,6 +19,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings/catalog"
@@ -43,7 +44,7 @@ func (a admin) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetStatus
 
 func (a admin) InitCluster(ctx context.Context, r *connect.Request[apiv1.InitClusterRequest]) (*connect.Response[apiv1.InitClusterResponse], error) {
 	if r.Msg.ExpiresMs != 0 && time.Now().UnixMilli() >= r.Msg.ExpiresMs {
-		return nil, catalog.ErrExpired
+		return nil, register.ErrExpired
 	}
 	return respond(&apiv1.InitClusterResponse{}, a.node.coordinator.Init(ctx, r.Msg.Cluster))
 }
@@ -53,7 +54,7 @@ func (a admin) FindTwin(ctx context.Context, _ *connect.Request[apiv1.FindTwinRe
 }
 
 func (a admin) RemoveNode(ctx context.Context, r *connect.Request[apiv1.RemoveNodeRequest]) (*connect.Response[apiv1.RemoveNodeResponse], error) {
-	return respond(&apiv1.RemoveNodeResponse{}, a.node.coordinator.Remove(ctx, r.Msg.Name, r.Msg.PlanVersion))
+	return respond(&apiv1.RemoveNodeResponse{}, a.node.coordinator.Remove(ctx, r.Msg))
 }
 
 func (a admin) MoveZone(ctx context.Context, r *connect.Request[apiv1.MoveZoneRequest]) (*connect.Response[apiv1.MoveZoneResponse], error) {
@@ -92,7 +93,7 @@ func (a admin) TakeOver(_ context.Context, r *connect.Request[apiv1.TakeOverRequ
 		return nil, refusal.New(refusal.Invalid, "after_term must be the term that a takeover returned")
 	}
 	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_TakeOver{TakeOver: true}, AfterTerm: r.Msg.AfterTerm, WitnessStopped: r.Msg.WitnessStopped}}
-	if err := a.guarded(r.Msg.Guard, command); err != nil {
+	if err := a.guarded(r.Msg, command); err != nil {
 		return nil, err
 	}
 	return connect.NewResponse(&apiv1.TakeOverResponse{Term: command.Term}), nil
@@ -100,7 +101,7 @@ func (a admin) TakeOver(_ context.Context, r *connect.Request[apiv1.TakeOverRequ
 
 func (a admin) ResumePricing(_ context.Context, r *connect.Request[apiv1.ResumePricingRequest]) (*connect.Response[apiv1.ResumePricingResponse], error) {
 	order := &shardpb.Order{What: &shardpb.Order_ResumePricing{ResumePricing: true}, LatestDisks: r.Msg.LatestDisks, WitnessStopped: r.Msg.WitnessStopped}
-	return respond(&apiv1.ResumePricingResponse{}, a.order(r.Msg.Guard, order))
+	return respond(&apiv1.ResumePricingResponse{}, a.order(r.Msg, order))
 }
 
 func (a admin) StartOver(ctx context.Context, r *connect.Request[apiv1.StartOverRequest]) (*connect.Response[apiv1.StartOverResponse], error) {
@@ -109,10 +110,10 @@ func (a admin) StartOver(ctx context.Context, r *connect.Request[apiv1.StartOver
 		err = refusal.New(refusal.Unavailable, "status doesn't say that this region needs a rebuild")
 	}
 	if err == nil {
-		err = a.order(r.Msg.Guard, &shardpb.Order{What: &shardpb.Order_Drain{Drain: true}})
+		err = a.order(r.Msg, &shardpb.Order{What: &shardpb.Order_Drain{Drain: true}})
 	}
 	if err == nil {
-		err = a.order(r.Msg.Guard, &shardpb.Order{What: &shardpb.Order_StartOver{StartOver: true}})
+		err = a.order(r.Msg, &shardpb.Order{What: &shardpb.Order_StartOver{StartOver: true}})
 	}
 	return respond(&apiv1.StartOverResponse{}, err)
 }
@@ -121,11 +122,11 @@ func (a admin) RebuildTwin(ctx context.Context, r *connect.Request[apiv1.Rebuild
 	if zone.Term(r.Msg.AfterTerm) > zone.MaxCarried {
 		return nil, refusal.New(refusal.Invalid, "after_term must be a term that status gave")
 	}
-	if err := a.order(r.Msg.Guard, &shardpb.Order{What: &shardpb.Order_CheckGuard{CheckGuard: true}}); err != nil {
+	if err := a.order(r.Msg, &shardpb.Order{What: &shardpb.Order_CheckGuard{CheckGuard: true}}); err != nil {
 		return nil, err
 	}
 	a.node.coordinator.PrepareRefill(ctx)
-	return respond(&apiv1.RebuildTwinResponse{}, a.order(r.Msg.Guard, &shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}, AfterTerm: &r.Msg.AfterTerm}))
+	return respond(&apiv1.RebuildTwinResponse{}, a.order(r.Msg, &shardpb.Order{What: &shardpb.Order_RebuildTwin{RebuildTwin: true}, AfterTerm: &r.Msg.AfterTerm}))
 }
 
 func (a admin) AbandonReplicas(ctx context.Context, r *connect.Request[apiv1.AbandonReplicasRequest]) (*connect.Response[apiv1.AbandonReplicasResponse], error) {
@@ -138,21 +139,27 @@ func (a admin) AbandonReplicas(ctx context.Context, r *connect.Request[apiv1.Aba
 	}
 	if stopped { // logs that run give up nothing
 		what := &shardpb.Abandonment{Names: r.Msg.Nodes, LostEntries: r.Msg.LostEntries}
-		err = a.order(r.Msg.Guard, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: what}})
+		err = a.order(r.Msg, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: what}})
 	} else if r.Msg.LostEntries {
-		err = a.order(r.Msg.Guard, &shardpb.Order{What: &shardpb.Order_AcceptStrayed{AcceptStrayed: true}})
+		err = a.order(r.Msg, &shardpb.Order{What: &shardpb.Order_AcceptStrayed{AcceptStrayed: true}})
 	}
 	return respond(&apiv1.AbandonReplicasResponse{}, err)
 }
 
+// guardedRequest is a call that carries a guard. Those that can open a log also have their caller's clock.
+type guardedRequest interface{ GetGuard() string }
+
 // order has every shard of the region carry out an order.
-func (a admin) order(guard string, order *shardpb.Order) error {
-	return a.guarded(guard, &shard.Command{Order: order})
+func (a admin) order(r guardedRequest, order *shardpb.Order) error {
+	return a.guarded(r, &shard.Command{Order: order})
 }
 
-func (a admin) guarded(text string, c *shard.Command) (err error) {
-	if c.Order.Guard, err = guard.Parse(text); err != nil {
+func (a admin) guarded(r guardedRequest, c *shard.Command) (err error) {
+	if c.Order.Guard, err = guard.Parse(r.GetGuard()); err != nil {
 		return err
+	}
+	if dated, ok := r.(interface{ GetNowMs() int64 }); ok {
+		c.Order.Guard.GiverMs = dated.GetNowMs()
 	}
 	return a.node.command(c)
 }

@@ -27,7 +27,11 @@ func initSoon(n node, ctx context.Context, r *connect.Request[apiv1.InitClusterR
 	if err != nil {
 		return nil, err
 	}
-	return n.InitCluster(ctx, connect.NewRequest(&apiv1.InitClusterRequest{Cluster: r.Msg.Cluster, ExpiresMs: status.Msg.NowMs + timing.TryLasts(ctx).Milliseconds()}))
+	request := &apiv1.InitClusterRequest{Cluster: r.Msg.Cluster}
+	if status.Header().Get(apiv1.ClusterHeader) != "" { // or else the node has yet to be upgraded
+		request.ExpiresMs = status.Msg.NowMs + timing.TryLasts(ctx).Milliseconds()
+	}
+	return n.InitCluster(ctx, connect.NewRequest(request))
 }
 
 // AlreadyFounded reports whether Init was refused because a node has data.

@@ -73,3 +73,11 @@ func (o *order) poll(ctx context.Context, progress Progress, check func() (waiti
 	}
 	return fmt.Errorf("%w. The order has expired, so no log will begin it. Some may have carried it out already: see 'twinsurge status'", err)
 }
+
+// clockBeside returns this machine's time, for a region that takes guards.
+func clockBeside(guard string) int64 {
+	if guard == "" {
+		return 0
+	}
+	return time.Now().UnixMilli()
+}

@@ -22,19 +22,24 @@ func (c Cluster) MoveZone(ctx context.Context, zone string, to event.Region, pro
 	var given int64
 	fate := "The move was not ordered"
 	err := Poll(ctx, progress, func() (string, error) {
-		current, err := ask(ctx, giver, node.GetSettings, &apiv1.GetSettingsRequest{Dated: true})
-		if err != nil {
+		request := &apiv1.MoveZoneRequest{Zone: zone}
+		if current, err := ask(ctx, giver, node.GetSettings, &apiv1.GetSettingsRequest{Dated: true}); err == nil {
+			if given == 0 {
+				given, fate = current.GetNowMs(), "If the move was recorded all the same, the logs will finish it, and 'twinsurge status' names it until then"
+			}
+			request.RequestId, request.GivenMs, request.ExpiresMs = id, given, current.GetNowMs()+timing.TryLasts(ctx).Milliseconds()
+		} else if connect.CodeOf(err) == connect.CodeInvalidArgument { // the region has yet to be upgraded, and takes no guards
+			fate = "Some logs may have moved the zone, so repeat the command"
+		} else {
 			return setback(err)
 		}
-		if given == 0 {
-			given, fate = current.GetNowMs(), "If the move was recorded all the same, the logs will finish it, and 'twinsurge status' names it until then"
-		}
-		response, err := askWithin(ctx, timing.SlowCall, giver, node.MoveZone,
-			&apiv1.MoveZoneRequest{Zone: zone, RequestId: id, GivenMs: given, ExpiresMs: current.GetNowMs() + timing.TryLasts(ctx).Milliseconds()})
+		response, err := askWithin(ctx, timing.SlowCall, giver, node.MoveZone, request)
 		if err != nil || response.Done {
 			return setback(err)
 		}
-		fate = "The move is recorded, so the logs will finish it unasked"
+		if request.RequestId != 0 {
+			fate = "The move is recorded, so the logs will finish it unasked"
+		}
 		return fmt.Sprintf("%s is handing over to %s, for which every log must run in both, and catch up over the link", to.Twin(), to), nil
 	})
 	if err != nil && ctx.Err() != nil {
@@ -48,7 +53,7 @@ func (c Cluster) MoveZone(ctx context.Context, zone string, to event.Region, pro
 // As in the next two, the request's Guard is that of the status which the operator has seen, and may be left out.
 func (r Region) TakeOver(ctx context.Context, what *apiv1.TakeOverRequest, progress Progress) (term uint32, err error) {
 	response, err := insist(ctx, r.newOrder(what.Guard), progress, node.TakeOver, func(guard string) *apiv1.TakeOverRequest {
-		return &apiv1.TakeOverRequest{AfterTerm: what.AfterTerm, WitnessStopped: what.WitnessStopped, Guard: guard}
+		return &apiv1.TakeOverRequest{AfterTerm: what.AfterTerm, WitnessStopped: what.WitnessStopped, Guard: guard, NowMs: clockBeside(guard)}
 	})
 	return response.GetTerm(), err
 }
@@ -57,7 +62,7 @@ func (r Region) TakeOver(ctx context.Context, what *apiv1.TakeOverRequest, progr
 // the word that its twin took nothing over meanwhile, and perhaps that its disks are the latest.
 func (r Region) ResumePricing(ctx context.Context, what *apiv1.ResumePricingRequest, progress Progress) error {
 	_, err := insist(ctx, r.newOrder(what.Guard), progress, node.ResumePricing, func(guard string) *apiv1.ResumePricingRequest {
-		return &apiv1.ResumePricingRequest{LatestDisks: what.LatestDisks, WitnessStopped: what.WitnessStopped, Guard: guard}
+		return &apiv1.ResumePricingRequest{LatestDisks: what.LatestDisks, WitnessStopped: what.WitnessStopped, Guard: guard, NowMs: clockBeside(guard)}
 	})
 	return err
 }
@@ -162,7 +167,7 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, after uint32, p
 		if status.NeedsRebuild && Emptied(status) {
 			refill.guard = nil // each try is decided anew, by this status
 			_, err = give(ctx, refill, node.RebuildTwin, func(guard string) *apiv1.RebuildTwinRequest {
-				return &apiv1.RebuildTwinRequest{AfterTerm: after, Guard: guard}
+				return &apiv1.RebuildTwinRequest{AfterTerm: after, Guard: guard, NowMs: clockBeside(guard)}
 			})
 		} else if status.NeedsRebuild {
 			_, err = give(ctx, region.upIn(status).newOrder(status.Guard), node.StartOver, func(guard string) *apiv1.StartOverRequest {

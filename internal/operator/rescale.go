@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // StillJoining says what keeps new nodes from carrying their share, or returns
@@ -59,7 +60,11 @@ func (r Region) RemoveNode(ctx context.Context, name string, progress Progress) 
 		case leaving == nil && ordered:
 			return "", nil
 		case !leaving.GetDraining():
-			_, err := ask(ctx, r, node.RemoveNode, &apiv1.RemoveNodeRequest{Name: name, PlanVersion: status.PlanVersion})
+			request := &apiv1.RemoveNodeRequest{Name: name}
+			if status.Guard != "" { // or else the region has yet to be upgraded
+				request.PlanVersion, request.ExpiresMs = status.PlanVersion, status.NowMs+timing.TryLasts(ctx).Milliseconds()
+			}
+			_, err := ask(ctx, r, node.RemoveNode, request)
 			if leaving == nil && connect.CodeOf(err) == connect.CodeInvalidArgument {
 				return "", fmt.Errorf("%w: %w", ErrNoSuchNode, err)
 			} else if err != nil {

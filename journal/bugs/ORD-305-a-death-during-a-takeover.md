@@ -3,6 +3,6 @@
 - **Found by** the check of the fixes to orders, on real processes.
 - **Showed as** 18 of 24 cells taken by a command that failed.
 - **Cause.** A log said that it was ready, and then waited 1.25 s for the clock. In that time it could find a voter silent, and refuse.
-- **Fix.** That wait comes first, and a voter that has recorded the order may fall silent. **Partly open:** a leader that is lost in the 0.1 s between two rounds can still leave a log out, if the command then fails. Status names that, and nothing finishes it unasked.
+- **Fix.** That wait comes first, and a voter that has recorded the order may fall silent. A leader that is lost between two rounds is [ORD-405](ORD-405-a-takeover-is-left-half-done.md).
 - **Also.** The earlier takeover made `TestTwoTakeoversAreInOrderWhateverTheClocksRead` fail: the leader handed over 50 ms after it, and its successor stayed muted though the order was done. An order that opens a log is now done only a quarter of a second of entries later.
 - **Test.** `TestAVoterThatDiesDuringATakeoverLeavesNoLogOut`.

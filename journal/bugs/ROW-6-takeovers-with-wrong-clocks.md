@@ -14,4 +14,6 @@ If an operator resumes it instead, its epochs are in order only with a right clo
 
 **Tests.** `TestTwoTakeoversAreInOrderWhateverTheClocksRead` and `TestARegionOnAnOldSnapshotGivesNoOldEpochThoughItsClocksAreBehind` in internal/harness/sim, and `TestRegionsThatDieInTurnTakeOverInOrder` in test.
 
-**Still open:** old disks in a cluster that has been restored. `TestBothRegionsOfARestoredClusterPassTheirEpochsWhenPutBack` is marked as expected to fail, and [the design](../restores-and-epochs.md#what-is-left) says what it needs.
+**Old disks in a restored cluster** went by counters alone, and now [go by the restores' clock](../restores-and-epochs.md#old-disks-in-a-restored-cluster). The tests are `TestBothRegionsOfARestoredClusterPassTheirEpochsWhenPutBack` and `TestClocksThatSendersContradictPayForNoTerm`.
+
+**Still open:** in a cluster that was never restored, both regions put back just after quick restarts of both. `TestBothRegionsPassTheEpochsOfQuickRestartsWhenPutBack` is marked, and [the design](../restores-and-epochs.md#what-is-left) says what a fix would cost.

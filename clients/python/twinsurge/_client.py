@@ -343,7 +343,7 @@ class Client:
 
     def put_policy(self, if_version, rules):
         """Replaces the rules, and returns the new policy. It needs the admin scope, and fails with "conflict" if another has been put since."""
-        return self._ask("/v1/policy", {"if_version": if_version, "rules": rules, "request_id": secrets.randbits(64)}, method="PUT")
+        return self._declare("/v1/policy", {"if_version": if_version, "rules": rules, "request_id": secrets.randbits(64)}, "PUT")
 
     def declare_signal(self, name: str, keep: Iterable[str]) -> dict:
         """Declares a signal that keeps any of "count", "sum", "distinct" and "last". Its events have signal and value in place of kind.
@@ -380,7 +380,14 @@ class Client:
     def _declare(self, path: str, request: dict, method: str, began: Optional[float] = None) -> dict:
         """Makes a change that expires with the call, by the log's own time."""
         began = time.monotonic() if began is None else began
-        now_ms = int(self._ask("/v1/settings?dated=true", began=began)["now_ms"])
+        try:
+            now_ms = int(self._ask("/v1/settings?dated=true", began=began)["now_ms"])
+        except Error as error:
+            if error.reason != "invalid":
+                raise
+            # The region has yet to be upgraded, and takes no guards but a policy's version.
+            plain = {key: value for key, value in request.items() if key != "if_version" or "rules" in request}
+            return self._ask(path, plain, method=method, began=began)
         left = min(began + self._timeout - time.monotonic(), 3600)  # the timeout may be endless
         return self._ask(path, {**request, "expires_ms": now_ms + int(1000 * left)}, method=method, began=began)
 

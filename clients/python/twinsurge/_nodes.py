@@ -13,7 +13,7 @@ from urllib.parse import parse_qs, urlencode, urlsplit
 from ._process import PerProcess, this_process
 
 _SUSPECT_FOR = 10  # seconds that a silent node stays at the back of the queue
-_STRAGGLERS = 1.0  # seconds for which the other given addresses are awaited, once one has said its cluster
+_STRAGGLERS = 1.0  # seconds for which the other given addresses are awaited, once as many have answered
 _LONGEST_PATH = 4096  # proxies refuse twice that
 _MAX_IDLE = 8  # connections kept to each node
 # For the refusals that carry no reason, such as a proxy's. Any other from 300 to 499 is "rejected".
@@ -142,8 +142,10 @@ class Caller:
         for node in given:
             threading.Thread(target=lambda node=node: answers.put((node.url, node.look_up(timeout))), daemon=True).start()
         named: list[tuple[str, str]] = []
-        deadline, silence = None, None
-        for _ in given:
+        deadline, silence, answered = None, None, 0
+        for heard in range(len(given)):
+            if deadline and answered >= len(given) - heard:
+                deadline = min(deadline, time.monotonic() + _STRAGGLERS)
             try:
                 url, cluster = answers.get(timeout=deadline and max(deadline - time.monotonic(), 0))
             except queue.Empty:
@@ -153,9 +155,10 @@ class Caller:
                 continue
             if stated and cluster in (stated, None):
                 return
-            deadline = deadline or time.monotonic() + _STRAGGLERS
+            answered += 1
+            deadline = deadline or time.monotonic() + 3 * _STRAGGLERS  # a few may all have gone to another cluster
             named += [(cluster, url)] if cluster else []
-        if silence and not deadline:
+        if silence and not answered:
             raise silence
         found = ", and ".join(f"{url} is of cluster {cluster}" for cluster, url in dict(named).items())
         if stated and len(named) == len(given):

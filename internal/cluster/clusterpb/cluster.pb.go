@@ -1328,6 +1328,7 @@ type RemoveRequest struct {
 	Have  *Stamp                 `protobuf:"bytes,3,opt,name=have,proto3" json:"have,omitempty"`
 	// As in twinsurge.v1.RemoveNodeRequest.
 	PlanVersion   uint64 `protobuf:"varint,10,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
+	ExpiresMs     int64  `protobuf:"varint,11,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1386,6 +1387,13 @@ func (x *RemoveRequest) GetHave() *Stamp {
 func (x *RemoveRequest) GetPlanVersion() uint64 {
 	if x != nil {
 		return x.PlanVersion
+	}
+	return 0
+}
+
+func (x *RemoveRequest) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
 	}
 	return 0
 }
@@ -2114,13 +2122,15 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	" \x01(\tR\btwinAddr\x1a;\n" +
 	"\rDisputesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\b\x10\t\"\xa3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\b\x10\t\"\xc2\x01\n" +
 	"\rRemoveRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
 	"\x04have\x18\x03 \x01(\v2\x18.twinsurge.cluster.StampR\x04have\x12!\n" +
 	"\fplan_version\x18\n" +
-	" \x01(\x04R\vplanVersion\"@\n" +
+	" \x01(\x04R\vplanVersion\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\v \x01(\x03R\texpiresMs\"@\n" +
 	"\x0eRemoveResponse\x12.\n" +
 	"\x05delta\x18\x01 \x01(\v2\x18.twinsurge.cluster.DeltaR\x05delta\"M\n" +
 	"\x05Stamp\x12\x18\n" +

@@ -177,7 +177,7 @@ func TestALateNodeBringsALaterPlan(t *testing.T) {
 	late, removed := r.prepare(founders[0].addr), r.prepare(founders[0].addr)
 	start(late, removed)
 	r.awaitWhole(r.nodes...)
-	if err := late.Remove(t.Context(), removed.name, 0); err != nil { // which no planner could work out again
+	if err := late.Remove(t.Context(), &apiv1.RemoveNodeRequest{Name: removed.name}); err != nil { // which no planner could work out again
 		t.Fatal(err)
 	}
 	r.awaitWhole(r.nodes[:4]...)
@@ -307,7 +307,7 @@ func TestRemovingThePlanner(t *testing.T) {
 	r := runningRegion(t, 4)
 	leaving, others := split(r.nodes)
 	rollBack := leaving.snapshot()
-	if err := others[0].Remove(t.Context(), leaving.name, 0); err != nil {
+	if err := others[0].Remove(t.Context(), &apiv1.RemoveNodeRequest{Name: leaving.name}); err != nil {
 		t.Fatal(err)
 	}
 	wantRemoved := func() {
@@ -324,7 +324,7 @@ func TestRemovingThePlanner(t *testing.T) {
 	wantRemoved()
 
 	for name, want := range map[string]refusal.Reason{leaving.name: "", others[0].name: refusal.Invalid, "nobody": refusal.Invalid} {
-		if err := others[1].Remove(t.Context(), name, 0); refusal.ReasonOf(err) != want {
+		if err := others[1].Remove(t.Context(), &apiv1.RemoveNodeRequest{Name: name}); refusal.ReasonOf(err) != want {
 			t.Errorf("removing %s: %v", name, err)
 		}
 	}
@@ -332,8 +332,11 @@ func TestRemovingThePlanner(t *testing.T) {
 	leaving.wipe()
 	start(leaving)
 	r.awaitWhole(r.nodes...)
-	if err := others[1].Remove(t.Context(), leaving.name, seen); err == nil {
+	if err := others[1].Remove(t.Context(), &apiv1.RemoveNodeRequest{Name: leaving.name, PlanVersion: seen}); err == nil {
 		t.Error("a late copy of the order removes the new node of that name")
+	}
+	if err := others[1].Remove(t.Context(), &apiv1.RemoveNodeRequest{Name: leaving.name, ExpiresMs: time.Now().UnixMilli()}); err == nil {
+		t.Error("an order that has expired removes a node")
 	}
 }
 

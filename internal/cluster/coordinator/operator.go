@@ -78,13 +78,14 @@ func (c *Coordinator) inspectRegion(ctx context.Context, local edition) []*pb.In
 	}, nil), c.inspect(false))
 }
 
-// Remove starts draining a node that has been a member since a version of the plan, or for zero any. Its errors are refusals.
-func (c *Coordinator) Remove(ctx context.Context, name string, seen uint64) error {
+// Remove starts draining a node if the request's conditions hold. Its errors are refusals.
+func (c *Coordinator) Remove(ctx context.Context, what *apiv1.RemoveNodeRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.SlowCall)
 	defer cancel()
 	for {
 		if p, _ := c.knownPlanner(); p != nil {
-			reply, err := call(ctx, timing.SlowCall/3, c.peer(p.Addr).Remove, &pb.RemoveRequest{From: c.self, Name: name, PlanVersion: seen, Have: c.local.latest().stamp})
+			reply, err := call(ctx, timing.SlowCall/3, c.peer(p.Addr).Remove, &pb.RemoveRequest{From: c.self, Name: what.Name, PlanVersion: what.PlanVersion,
+				ExpiresMs: what.ExpiresMs, Have: c.local.latest().stamp})
 			if err == nil {
 				if c.local.latest().plan != nil {
 					_ = c.local.apply(reply.Delta) // so that Status shows it at once; the next report would too
@@ -94,7 +95,7 @@ func (c *Coordinator) Remove(ctx context.Context, name string, seen uint64) erro
 			if e, ok := errors.AsType[*connect.Error](err); ok && e.Code() == connect.CodeInvalidArgument {
 				return refusal.New(refusal.Invalid, "%s", e.Message())
 			} else if ok && e.Code() == connect.CodeAborted {
-				return errJoinedSince
+				return refusal.New(refusal.Unavailable, "%s", e.Message())
 			}
 		}
 		if !pause(ctx, timing.Poll, nil) {

@@ -176,7 +176,7 @@ func (s service) Remove(ctx context.Context, r *connect.Request[pb.RemoveRequest
 	if err != nil {
 		return nil, err
 	}
-	if err := t.remove(ctx, r.Msg.Name, r.Msg.PlanVersion); err == errJoinedSince {
+	if err := t.remove(ctx, r.Msg); err == errJoinedSince || err == errExpired {
 		return nil, connect.NewError(connect.CodeAborted, err)
 	} else if refusal.ReasonOf(err) == refusal.Invalid {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/cluster/registry"
-	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -169,19 +169,25 @@ func mostlyDown(p *plan.Plan) bool {
 	return 2*down > len(p.Members)
 }
 
-var errJoinedSince = refusal.New(refusal.Unavailable, "plan_version: a node may have joined since then, so nothing was removed; read status again")
+var (
+	errExpired     = errors.New("expires_ms: that time has passed by the planner's clock, so nothing was removed; read status again")
+	errJoinedSince = errors.New("plan_version: a node may have joined since then, so nothing was removed; read status again")
+)
 
-func (t *term) remove(ctx context.Context, name string, seen uint64) error {
+func (t *term) remove(ctx context.Context, r *pb.RemoveRequest) error {
 	t.publishing.Lock()
 	defer t.publishing.Unlock()
 	current := t.c.local.latest().plan
 	if current == nil {
 		return errNoPlan
 	}
-	if seen != 0 && seen < cmp.Or(t.membersSince, current.Version) {
+	if r.ExpiresMs != 0 && time.Now().UnixMilli() >= r.ExpiresMs {
+		return errExpired
+	}
+	if seen := r.PlanVersion; seen != 0 && seen < cmp.Or(t.membersSince, current.Version) {
 		return errJoinedSince
 	}
-	next, err := t.census.remove(current, name)
+	next, err := t.census.remove(current, r.Name)
 	if err != nil {
 		return err
 	}

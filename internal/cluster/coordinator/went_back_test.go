@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -18,7 +19,7 @@ func (r *testRegion) replaceAndGoBack(beforeStopping func()) (founders []*testNo
 	newcomer := r.prepare(founders[0].addr)
 	start(newcomer)
 	r.awaitWhole(r.nodes...)
-	if err := newcomer.Remove(r.t.Context(), founders[2].name, 0); err != nil {
+	if err := newcomer.Remove(r.t.Context(), &apiv1.RemoveNodeRequest{Name: founders[2].name}); err != nil {
 		r.t.Fatal(err)
 	}
 	r.awaitWhole(founders[0], founders[1], newcomer)

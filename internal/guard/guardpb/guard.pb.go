@@ -27,8 +27,12 @@ type Guard struct {
 	// The time of the first status that it was taken from.
 	ReadMs int64 `protobuf:"varint,1,opt,name=read_ms,json=readMs,proto3" json:"read_ms,omitempty"`
 	// For how long after each clock_ms the order may be begun.
-	LastsMs       int64      `protobuf:"varint,2,opt,name=lasts_ms,json=lastsMs,proto3" json:"lasts_ms,omitempty"`
-	Replicas      []*Replica `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	LastsMs  int64      `protobuf:"varint,2,opt,name=lasts_ms,json=lastsMs,proto3" json:"lasts_ms,omitempty"`
+	Replicas []*Replica `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The giver's own clock as it sent this try, or zero.
+	GiverMs int64 `protobuf:"varint,4,opt,name=giver_ms,json=giverMs,proto3" json:"giver_ms,omitempty"`
+	// Another log has carried the order out.
+	Begun         bool `protobuf:"varint,5,opt,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +86,20 @@ func (x *Guard) GetReplicas() []*Replica {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *Guard) GetGiverMs() int64 {
+	if x != nil {
+		return x.GiverMs
+	}
+	return 0
+}
+
+func (x *Guard) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
 }
 
 // Replica is a log's leader, or a replica of a log that has none.
@@ -175,11 +193,13 @@ var File_twinsurge_guard_guard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_guard_guard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/guard/guard.proto\x12\x0ftwinsurge.guard\"q\n" +
+	"\x1btwinsurge/guard/guard.proto\x12\x0ftwinsurge.guard\"\xa2\x01\n" +
 	"\x05Guard\x12\x17\n" +
 	"\aread_ms\x18\x01 \x01(\x03R\x06readMs\x12\x19\n" +
 	"\blasts_ms\x18\x02 \x01(\x03R\alastsMs\x124\n" +
-	"\breplicas\x18\x03 \x03(\v2\x18.twinsurge.guard.ReplicaR\breplicas\"\xad\x01\n" +
+	"\breplicas\x18\x03 \x03(\v2\x18.twinsurge.guard.ReplicaR\breplicas\x12\x19\n" +
+	"\bgiver_ms\x18\x04 \x01(\x03R\agiverMs\x12\x14\n" +
+	"\x05begun\x18\x05 \x01(\bR\x05begun\"\xad\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x19\n" +

@@ -23,6 +23,7 @@ import (
 func (g *region) guarded(order *shardpb.Order) *shardpb.Order {
 	seen, err := guard.Parse(g.status().GetGuard())
 	g.run.fail(err)
+	seen.ReadMs = int64(g.run.Now()) // the simulated status has no date
 	order = proto.CloneOf(order)
 	order.Guard = guard.Renew(order.Guard, seen, guard.Lasts)
 	return order
@@ -59,6 +60,8 @@ func TestATakeoverIsNotRepeatedOnceTheTwinHasItsZonesBack(t *testing.T) {
 		restore := losePowerEverywhere(west, 0)
 		r.pass(3 * time.Second)
 		order := east.guarded(takeOverOrder)
+		r.pass(time.Second)
+		neverBegun := east.guarded(takeOverOrder)
 		r.fail(east.tryOrder(order))
 		r.fail(east.tryOrder(order))
 		restore()
@@ -67,7 +70,8 @@ func TestATakeoverIsNotRepeatedOnceTheTwinHasItsZonesBack(t *testing.T) {
 			return east.tryOrder(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(zone.AllOf(west.id))}})
 		})
 		defer cutRegions(east, 0)()
-		east.expectRefusal(east.guarded(order), refusal.Conflict) // a retry, with new clocks
+		east.expectRefusal(east.guarded(neverBegun), refusal.Conflict) // a retry, with new clocks
+		r.fail(east.tryOrder(east.guarded(order)))
 		r.expectOneOwner(time.Second)
 	})
 }
@@ -251,4 +255,67 @@ func (g *region) takeOverAsAVoterDies(after time.Duration) (outcome error) {
 	n.Post(n.addr(actor.Orders, 0), &shard.Command{Order: g.guarded(takeOverOrder), Timeout: 4 * orderTimeout, Done: func(err error) { outcome = err }})
 	r.pass(5 * orderTimeout)
 	return outcome
+}
+
+// The order reaches log 0 alone, as if the node that gave it had died. Then that log's leader dies too.
+func TestATakeoverThatOneLogHasBegunIsFinishedUnasked(t *testing.T) {
+	scenario(t, 2, func(s *shape) { calmRegions(3, 6)(s); s.cluster.Shards = 3 }, func(r *run, east, west *region) {
+		r.pass(10 * time.Second)
+		defer losePowerEverywhere(west, 0)()
+		r.pass(5 * time.Second)
+		east.toldToTakeOver = true
+		n := east.leaderOf(0)
+		n.Post(n.addr(actor.Log, 0), east.guarded(takeOverOrder))
+		r.pass(400 * ms)
+		n.Kill()
+		n.start()
+		r.pass(15 * time.Second)
+		for _, s := range east.status().GetShards() {
+			if !s.KeepsTwinZones {
+				r.fail(fmt.Errorf("log %d has not taken over", s.Shard))
+			}
+		}
+	})
+}
+
+func TestARegionWhoseDisksAllHangIsTakenOver(t *testing.T) {
+	witnessScenario(t, func(r *run, east, west *region) {
+		for _, n := range west.nodes {
+			n.Disk.Latency = 24 * time.Hour
+		}
+		r.pass(10 * time.Second)
+		for _, cell := range r.clients.cells {
+			if east.priced(cell) == 0 {
+				r.fail(fmt.Errorf("the east has no price for %v", cell))
+			}
+		}
+		for _, n := range west.nodes {
+			n.Disk.Latency = r.shape.disk
+		}
+		losePowerEverywhere(west, 0)()
+	})
+}
+
+func TestALateRepeatOfATakeoverGetsTheFirstAnswer(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 6), func(r *run, east, west *region) {
+		restart := losePowerEverywhere(west, 0)
+		r.pass(5 * time.Second)
+		east.toldToTakeOver = true
+		order := east.guarded(takeOverOrder)
+		give := func() uint32 {
+			command, n := &shard.Command{Order: proto.CloneOf(order), Timeout: orderTimeout, Done: r.fail}, east.leaderOf(0)
+			n.Post(n.addr(actor.Orders, 0), command)
+			r.pass(2 * orderTimeout)
+			return command.Term
+		}
+		first := give()
+		restart()
+		r.await(r.unhealthy)
+		east.recordMove(zone.AllOf(west.id), false)
+		losePowerEverywhere(east, 0)()
+		r.pass(guard.Lasts)
+		if again := give(); again != first || east.status().GetShards()[0].KeepsTwinZones {
+			r.fail(fmt.Errorf("the takeover gave term %d, and its repeat %d", first, again))
+		}
+	})
 }

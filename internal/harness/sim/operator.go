@@ -202,6 +202,9 @@ func (g *region) order(order *shardpb.Order, done func(error)) {
 			g.run.prices.Move()
 		}
 		command := &shard.Command{Order: proto.CloneOf(order), Timeout: orderTimeout, Done: done}
+		if g.run.prepareOrder != nil {
+			command.Order = g.run.prepareOrder(g, command.Order)
+		}
 		if order == takeOverOrder {
 			g.run.carryTerm(command)
 		}

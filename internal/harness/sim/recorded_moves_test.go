@@ -90,7 +90,7 @@ func TestAMoveThatIsHeldUpIsNamedAndThenFinished(t *testing.T) {
 }
 
 func TestAMoveOfAFoundingHomeLeavesAMovedZoneWhereItIs(t *testing.T) {
-	showBug(t, "ORD-303", "has left", calmRegions(3, 6), func(r *run, _, _ *region) {
+	scenario(t, 3, calmRegions(3, 6), func(r *run, _, _ *region) {
 		z := crowded.Zone()
 		founding := r.regions[r.shape.cluster.Home(z)]
 		home := founding.twin()

@@ -11,8 +11,6 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
-	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
@@ -104,73 +102,6 @@ func TestARebuildOfDisksFromBetweenTwoRestoresRenamesNothing(t *testing.T) {
 			if current.Signals.Name(signal) != "eta" || current.Products.Name(product) != "eta" {
 				r.fail(fmt.Errorf("the %v has the signals %v and the products %v", g.id, current.Signals, current.Products))
 			}
-		}
-	})
-}
-
-func (r *run) awaitEpoch() lease.Epoch {
-	r.await(r.unpriced)
-	return max(r.regions[event.East].priced(r.clients.cells[0]), r.regions[event.West].priced(r.clients.cells[0]))
-}
-
-func TestBothRegionsOfARestoredClusterPassTheirEpochsWhenPutBack(t *testing.T) {
-	bug := known.Bug(t, "ROW-6")
-	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
-		restart := func() lease.Epoch {
-			east.reboot()
-			west.reboot()
-			r.await(r.unhealthy)
-			return r.awaitEpoch()
-		}
-		east.restoreFrom(east.copyEveryDisk())
-		putBack := []func(){east.copyDisks(), west.copyDisks()}
-		restart()
-		restart()
-		before := restart()
-		r.prices = r.prices.Restored()
-		r.disorder()
-		for _, g := range r.regions {
-			r.ledger.LoseRegion(g.id, r.Elapsed())
-			g.forfeit()
-			putBack[g.id]()
-		}
-		if after := restart(); 0 < after && after < before {
-			bug.Fatalf("the zone's term went from %d to %d", before>>32, after>>32)
-		}
-	})
-}
-
-func TestASecondRestorePassesTheFirstUnderEarlierClocks(t *testing.T) {
-	bug := known.Bug(t, "REC-13")
-	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
-		backup := east.copyEveryDisk()
-		r.pass(2 * time.Minute)
-		east.restoreFrom(backup)
-		before := r.awaitEpoch()
-		east.moveClocks(-2 * time.Minute)
-		west.moveClocks(-2 * time.Minute)
-		east.restoreFrom(backup)
-		if after := r.awaitEpoch(); 0 < after && after < before {
-			bug.Fatalf("the zone's term went from %d to %d", before>>32, after>>32)
-		}
-	})
-}
-
-// Each restart of both regions adds more to the zones' terms than the clock does meanwhile.
-func TestASecondRestorePassesTheEpochsOfQuickRestarts(t *testing.T) {
-	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
-		backup := east.copyEveryDisk()
-		east.restoreFrom(backup)
-		for range 20 {
-			east.reboot()
-			west.reboot()
-			r.pass(4500 * ms)
-		}
-		before := r.awaitEpoch()
-		r.prices = r.prices.Restored()
-		east.restoreFrom(backup)
-		if after := r.awaitEpoch(); after <= before {
-			r.fail(fmt.Errorf("the zone's term went from %d to %d", before>>32, after>>32))
 		}
 	})
 }

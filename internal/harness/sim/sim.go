@@ -20,6 +20,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/excuses"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -56,12 +57,14 @@ type run struct {
 	excuses        excuses.Tally // but for those of the ledger and the prices
 	clients        clients
 	storm          storm
-	lastTakeover   uint32              // the term that it printed
-	outOfTime      bool                // see attendClocks
-	paused         bool                // some machine has been, with its clocks
-	falseWord      bool                // an operator has given one, at some time
-	healthyAt      *replica.Watermarks // see noteAgreement
-	err            error
+	lastTakeover   uint32 // the term that it printed
+	// prepareOrder, if set, adds to each order what a command would.
+	prepareOrder func(*region, *shardpb.Order) *shardpb.Order
+	outOfTime    bool                // see attendClocks
+	paused       bool                // some machine has been, with its clocks
+	falseWord    bool                // an operator has given one, at some time
+	healthyAt    *replica.Watermarks // see noteAgreement
+	err          error
 }
 
 // From FirstPassiveSeed on, standbys are passive. Earlier seeds replay as they always have.

@@ -1,13 +1,17 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -56,6 +60,24 @@ func (all Orders) Committed(e *shardpb.Entry) {
 	for _, o := range all {
 		o.committed = o.committed || !o.Waiting() && o.proposedAt == event.Millis(e.Closed)
 	}
+}
+
+// keyOf is the same for every try of a guarded order, as those keep the time of their first status.
+func keyOf(order *shardpb.Order) uint64 {
+	return xxhash.Sum64String(fmt.Sprint(order.Guard.GetReadMs(), order.GetTakeOver(), order.GetResumePricing(), order.GetRebuildTwin() || order.GetCheckGuard(),
+		order.GetAfterTerm(), order.LatestDisks, order.WitnessStopped))
+}
+
+// Remember notes in the next entry that it carries an order out.
+func (o *Ownership) Remember(order *shardpb.Order) {
+	if order.Guard != nil && order.GetAbandon() == nil {
+		o.change().Obeyed = append(o.change().Obeyed, keyOf(order))
+	}
+}
+
+// Recall returns the term with which a guarded order was answered, if it has been carried out.
+func (o *Ownership) Recall(order *shardpb.Order) (_ zone.Term, found bool) {
+	return o.Applied.Ownership().Obeyed(keyOf(order))
 }
 
 // Objection returns why the zones' terms don't allow an order, or "".

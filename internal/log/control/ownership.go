@@ -148,6 +148,7 @@ func (o *Ownership) Seal(e *shardpb.Entry, elections ledger.Elections, now, sinc
 	}
 	if o.gathered != nil {
 		e.Ownership = o.gathered
+		e.Ownership.SparesMoved = len(e.Ownership.HandOver) > 0
 		e.Ownership.Overrides = elections.Unclean
 		e.Ownership.OverrideEra = elections.Era
 		zones := o.leases.ZonesDigest()
@@ -189,7 +190,7 @@ func (o *Ownership) Confirm(p Pending) (confirmations []ledger.Message) {
 func (o *Ownership) Grant(session uint64, commit event.Millis, muted bool) ledger.Message {
 	node, grant := o.Applied.Ownership().Grant(session)
 	grant.Stamp = int64(commit)
-	grant.Muted = muted || EpochWait(o.Applied.Ownership(), commit) > 0
+	grant.Muted = muted || EpochWait(o.Applied) > 0
 	grant.Idle = o.Idle
 	grant.Leap = o.Applied.Leap()
 	if o.handedOver {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -11,7 +12,8 @@ import (
 )
 
 // Two restores may start from the same bytes, so only the clock orders them. Strides can outrun it. The rule is therefore:
-// no price is given under a zone term until a restore would pass that term. See journal/restores-and-epochs.md.
+// no price is given under a zone term until a restore would pass that term. Old disks of a restored cluster go by the same clock, and so pass it too.
+// See journal/restores-and-epochs.md.
 //
 // A term that an operator has carried over from wrong clocks may be years ahead. It is unpaced, and the next restore must be given it too.
 
@@ -21,20 +23,36 @@ func lead(term zone.Term, now event.Millis) time.Duration {
 	if bandIsFull := next == zone.RestoreTermAt(now); bandIsFull || term < next+lease.LifeStride {
 		return 0
 	}
-	return time.Duration((term-next-lease.LifeStride)/zone.RestorePace+1) * zone.TermEvery
+	return time.Duration(term-next-lease.LifeStride+1) * zone.TermEvery
 }
 
-// EpochWait returns how long after a commit time a log's zones may first be priced.
-func EpochWait(table *lease.Table, commit event.Millis) time.Duration {
+// EpochWait returns how long after its last entry a log's zones may first be priced.
+// A leap of the clocks pays for no term until it is confirmed: by senders, or by the operator who restored.
+func EpochWait(log *ledger.State) time.Duration {
+	table, commit := log.Ownership(), log.Closed()
 	if table.Unpaced() {
 		return 0
 	}
+	if leap := log.Leap(); event.Millis(leap.GetToMs()) > table.RestoredAt() {
+		commit = max(commit-event.Millis(leap.ByMs), table.RestoredAt()+commit-event.Millis(leap.ToMs))
+	}
 	return lead(table.TopZoneTerm(), commit)
+}
+
+// clockTerm returns the least term from which a stride is counted, where no log has run throughout and the disks may be old.
+func (o *Ownership) clockTerm(e *shardpb.Entry, stride zone.Term) zone.Term {
+	if now := event.Millis(e.Closed); o.leases.Top().Restored() {
+		return zone.RestoreTermAt(now) + lease.LifeStride - stride
+	}
+	return zone.TermAt(event.Millis(e.Closed))
 }
 
 // keepPace follows the twin's carried terms, and brings the rule back once the clock has caught up.
 func (o *Ownership) keepPace(e *shardpb.Entry) {
 	const beyondStrides = time.Hour // formats before 5 don't mark a carried term
+	if at := o.twin.last.GetRestoredMs(); at > int64(o.leases.RestoredAt()) {
+		o.change().RestoredMs = at
+	}
 	ahead := lead(max(o.leases.Top(), o.twin.ceiling), event.Millis(e.Closed))
 	if unpaced := ahead > beyondStrides || ahead > 0 && (o.leases.Unpaced() || o.twin.last.GetUnpaced()); unpaced != o.leases.Unpaced() {
 		o.change().Unpaced = new(unpaced)

@@ -174,7 +174,7 @@ func (r *Registrar) outcome(w *Request, at register.Stamp) *registerpb.Reply {
 	}
 	r.timedOut[w.order.Id] = w.came
 	if catalog.Expired(w.order.GetRegister().GetDeclare(), w.came) {
-		return &registerpb.Reply{Reason: string(catalog.ErrExpired.Reason), Message: catalog.ErrExpired.Message}
+		return &registerpb.Reply{Reason: string(register.ErrExpired.Reason), Message: register.ErrExpired.Message}
 	}
 	if !r.numbers.complete && needsNumber(w.order.GetRegister()) {
 		if nodes := r.awaitedNodes(); len(nodes) > 0 {

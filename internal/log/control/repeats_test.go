@@ -92,3 +92,17 @@ func TestAPolicyThatLosesToLargeOnesIsReportedUntilTheNext(t *testing.T) {
 		t.Errorf("it is still reported: %s", east.draft.Conflict())
 	}
 }
+
+func TestAPolicyExpiresAndItsRepeatDoesNot(t *testing.T) {
+	r := NewRegistrar(ledgertest.Open(t, event.East).View)
+	put := func(at int64, id uint64) *registerpb.Reply {
+		return r.amend(at, &registerpb.Request{Call: &registerpb.Request_PutPolicy{PutPolicy: &apiv1.PutPolicyRequest{RequestId: id, ExpiresMs: 2000}}})
+	}
+	first := put(1999, 1).Policy.GetVersion()
+	if late := put(2000, 2); late.Policy != nil {
+		t.Errorf("a policy that had expired was stored: %v", late)
+	}
+	if again := put(3000, 1); first == 0 || again.Policy.GetVersion() != first {
+		t.Errorf("the repeat of policy %d got %v", first, again)
+	}
+}

@@ -51,7 +51,8 @@ func (o *Ownership) Greet(g *shardpb.Greeting, s Standing) {
 	g.Held = o.held
 	g.PricedThrough = int64(o.twinThrough)
 	g.Terms = &leasepb.Terms{Ceiling: uint32(max(table.Top(), table.Proposed())), Floor: uint32(table.Floor()),
-		Dormant: s.Dormant, Outage: o.afterOutage(s), Bound: !table.Exempt(), NewLife: !table.MayBorrow(), ArrivedMs: table.Arrived(), Unpaced: table.Unpaced()}
+		Dormant: s.Dormant, Outage: o.afterOutage(s), Bound: !table.Exempt(), NewLife: !table.MayBorrow(), ArrivedMs: table.Arrived(), Unpaced: table.Unpaced(),
+		RestoredMs: int64(table.RestoredAt())}
 	g.ZonesDigest = table.ZonesDigest()
 	g.ZonesAt = int64(o.zonesAt)
 	if g.ZonesDigest != o.twin.zones {
@@ -119,7 +120,7 @@ func (o *Ownership) nextFloor(after zone.Term) zone.Term {
 func (o *Ownership) NewLifeFloor(e *shardpb.Entry) uint32 {
 	floor := o.nextFloor(0)
 	if o.twin.outage {
-		floor = max(floor, zone.TermAt(event.Millis(e.Closed)))
+		floor = max(floor, o.clockTerm(e, 0))
 	}
 	return uint32(floor)
 }
@@ -167,7 +168,10 @@ func (o *Ownership) TakeOver(e *shardpb.Entry, order *shardpb.Order, s Standing)
 	change.After = max(change.After, uint32(o.carried(e, order)))
 	o.leases.CallOffMoves(change, event.Millis(e.Closed))
 	if o.afterOutage(s) && !o.repeats(order) {
-		change.After = max(change.After, uint32(zone.TermAt(event.Millis(e.Closed))))
+		change.After = max(change.After, uint32(o.clockTerm(e, lease.TakeoverStride)))
+	}
+	if order.Guard != nil && !order.Guard.Begun {
+		change.Ordered = &leasepb.Takeover{Guard: order.Guard, AfterTerm: order.AfterTerm, WitnessStopped: order.WitnessStopped}
 	}
 	o.Resume(e, order, s)
 }
@@ -176,6 +180,12 @@ func (o *Ownership) TakeOver(e *shardpb.Entry, order *shardpb.Order, s Standing)
 func (o *Ownership) repeats(order *shardpb.Order) bool {
 	seen := guard.Find(order.Guard, uint32(o.Self().Shard), "")
 	return seen != nil && o.leases.Forced() > zone.Term(seen.TopTerm)
+}
+
+// HasTakenOver reports whether a takeover would add nothing to what the log has.
+func (o *Ownership) HasTakenOver(s Standing) bool {
+	table := o.Applied.Ownership()
+	return !s.Dormant && !s.Muted && !table.TwinOwnsAny() && !table.Borrowed()
 }
 
 // TwinHasPassed reports whether the twin has shown itself alive since the log's top term was that:
@@ -200,6 +210,7 @@ func (o *Ownership) RenewForRebuild(e *shardpb.Entry, order *shardpb.Order, s St
 	after := o.carried(e, order)
 	if o.afterOutage(s) {
 		after = max(after, zone.RestoreTermAt(event.Millis(e.Closed)))
+		o.change().RestoredMs = e.Closed
 	}
 	change := o.change()
 	change.TwinRebuilt = true

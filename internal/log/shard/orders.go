@@ -19,6 +19,7 @@ const outOfOverrides = "it has been overridden as often as an epoch can count; s
 // receiveOrder takes an operator's order on, or says how far it has come. The Dispatcher repeats an order until it is done.
 func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 	outcome := &shardpb.Outcome{Id: msg.Id}
+	firstTerm, obeyed := l.ownership.Recall(msg)
 	switch known, stale := l.orders.Find(msg.Id), l.guardObjection(msg); {
 	case msg.GetRegister() != nil:
 		outcome.Refused = l.objection(msg)
@@ -36,6 +37,10 @@ func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 		outcome.Ready = true
 		outcome.Done = l.ownership.Done(known)
 		outcome.Term = uint32(l.ledger.Ownership().TopZoneTerm())
+	case obeyed && stale != "":
+		outcome.Ready, outcome.Done, outcome.Term = true, true, uint32(firstTerm)
+	case msg.Guard.GetBegun() && l.ownership.HasTakenOver(l.standing()):
+		outcome.Done = true
 	case stale == guard.MovedOn && msg.GetResumePricing() && l.Admitted() && l.unmuted:
 		outcome.Done = true // the twin has opened the log meanwhile
 	case stale == guard.MovedOn && msg.GetResumePricing() && msg.AgeMs < timing.Failover.Milliseconds(): // or is about to
@@ -84,7 +89,9 @@ func (l *leader) lifeObjection(order *shardpb.Order) string {
 		if err := l.recovery.MayOpen(order, in); err != nil {
 			return err.Error()
 		}
-	} else if l.recovery.Dormant() && order.GetAbandon() == nil {
+		return l.clockObjection(order)
+	}
+	if l.recovery.Dormant() && order.GetAbandon() == nil {
 		return l.recovery.WhyDormant(l.recoveryInputs()) + "; ask the other region, and see 'twinsurge status'"
 	}
 	return ""
@@ -118,7 +125,7 @@ func (l *leader) prepareResume(order *shardpb.Order) bool {
 //
 // Nor does a dormant log open while its time trails its voters' clocks: on old disks, only those put it past its earlier watermarks.
 func (l *leader) due(o *control.Order) bool {
-	if l.recovery.Dormant() && l.group.TimeHeldBack() {
+	if l.recovery.Dormant() && l.group.TimeHeldBack() || l.behindGiver(o.Order) > 0 {
 		return false
 	}
 	byClock := l.ownership.GoesByClock(o.Order, l.standing())
@@ -141,6 +148,7 @@ func (l *leader) carryOutOrders(e *shardpb.Entry) {
 			continue
 		}
 		o.Propose(e)
+		l.ownership.Remember(o.Order)
 		switch o.What.(type) {
 		case *shardpb.Order_HandOver:
 			l.ownership.HandOver(o.Order, l.standing())

@@ -78,7 +78,7 @@ func (s *Shard) publishStatus() {
 	status.Pairing = phaseNames[l.Pairing().GetPhase()]
 	status.PricingMuted = !s.added() && !s.unmuted && l.Pairing().GetPhase() == shardpb.Phase_PHASE_OPEN
 	if !s.added() && l.Open() {
-		status.EpochWaitMs = control.EpochWait(l.Ownership(), l.Closed()).Milliseconds()
+		status.EpochWaitMs = control.EpochWait(&l.State).Milliseconds()
 	}
 	if group.Voter {
 		status.Role = "follower"

@@ -32,7 +32,7 @@ func (t *Table) Arrived() []int64 { return t.rehomed.GetArrivedMs() }
 // A zone is handed over from when its home changes until the taker says that it has arrived. Only the taker can
 // tell, since it may be about to give the zone away for an earlier home. An operator's move goes the same way.
 // It begins once all earlier homes and moves have arrived, and no later one begins before it has, so the last order wins in every log.
-// A zone is also handed over when a takeover or a move has swept it along with its founding home, so that it has no term of its own.
+// A zone is also handed over when a takeover has swept it along with its founding home, so that it has no term of its own.
 func (t *Table) Rehome(c *leasepb.Change, twinArrived []int64) {
 	current := t.cluster.Current()
 	if len(t.leaving)+len(c.HandOver) > 0 || t.rehomed == nil && current.ChangedAt == 0 {
@@ -127,3 +127,12 @@ func (t *Table) applyHomes(latest *leasepb.Rehomed) {
 }
 
 func (t *Table) hasOwnTerm(z event.Cell) bool { return t.zones[z] > t.zones[zone.AllOf(t.home(z))] }
+
+// spareMoved keeps each zone that has a new home, and a term of its own, clear of a founding home that is leaving.
+func (t *Table) spareMoved() {
+	for _, rehomed := range t.rehomed.GetZones() {
+		if z := event.Cell(rehomed); t.hasOwnTerm(z) {
+			t.setZones(t.zones, t.leaving.Merge(t.zones.Merge(t.leaving).Keep(z, t.home(z), t.leaving[zone.AllOf(t.home(z))])))
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -12,15 +13,16 @@ import (
 // Zone terms rise by fixed strides above Table.Top. Each stride clears every term that the twin can have used unheard:
 //
 //	a handover, only while the tables are level   +1
-//	a renewal's spread above its floor            +3
+//	a renewal's spread, or a spared zone's        +3
 //	a takeover by the witness's leave             +8, clears a handover or a renewal
 //	an operator's takeover                       +16, clears those and a takeover by the witness's leave
 //	the floor of a new life, or of a rebuild     +32, clears those and an operator's takeover
 //
 // No stride clears itself, so two takeovers in turn are ordered by a number that the operator carries.
 const (
-	borrowStride   zone.Term = 8
-	takeoverStride zone.Term = 16
+	borrowStride zone.Term = 8
+	// TakeoverStride is how far an operator's takeover lies above the table.
+	TakeoverStride zone.Term = 16
 	// LifeStride is how far a floor lies above the terms and proposals of both logs.
 	LifeStride zone.Term = 32
 )
@@ -32,17 +34,23 @@ type counters struct {
 
 	newLife, outage, mustRenew, unpaced bool
 	downtime                            time.Duration
+
+	ordered    *leasepb.Takeover
+	restoredAt event.Millis
+	obeyed     []*leasepb.Obeyed
 }
 
 func decodeCounters(pb *leasepb.Counters) counters {
 	return counters{proposed: zone.Term(pb.GetProposed()), floor: zone.Term(pb.GetFloor()), life: zone.Term(pb.GetLife()),
 		twinLife: zone.Term(pb.GetTwinLife()), forced: zone.Term(pb.GetForced()), newLife: pb.GetNewLife(), outage: pb.GetOutage(),
-		mustRenew: pb.GetMustRenew(), unpaced: pb.GetUnpaced(), downtime: time.Duration(pb.GetDowntimeMs()) * time.Millisecond}
+		mustRenew: pb.GetMustRenew(), unpaced: pb.GetUnpaced(), downtime: time.Duration(pb.GetDowntimeMs()) * time.Millisecond,
+		obeyed: pb.GetObeyed(), ordered: pb.GetOrdered(), restoredAt: event.Millis(pb.GetRestoredMs())}
 }
 
 func (c *counters) encode() *leasepb.Counters {
 	return &leasepb.Counters{Proposed: uint32(c.proposed), Floor: uint32(c.floor), Life: uint32(c.life), TwinLife: uint32(c.twinLife),
-		Forced: uint32(c.forced), NewLife: c.newLife, Outage: c.outage, MustRenew: c.mustRenew, Unpaced: c.unpaced, DowntimeMs: c.downtime.Milliseconds()}
+		Forced: uint32(c.forced), NewLife: c.newLife, Outage: c.outage, MustRenew: c.mustRenew, Unpaced: c.unpaced, DowntimeMs: c.downtime.Milliseconds(),
+		Obeyed: c.obeyed, Ordered: c.ordered, RestoredMs: int64(c.restoredAt)}
 }
 
 // Floor returns the highest floor of either log that the other has recorded.
@@ -53,6 +61,12 @@ func (c *counters) Proposed() zone.Term { return c.proposed }
 
 // Forced returns the term of an operator's last takeover here, or zero if the tables have been level since.
 func (c *counters) Forced() zone.Term { return c.forced }
+
+// Ordered returns the order of that takeover, or nil.
+func (c *counters) Ordered() *leasepb.Takeover { return c.ordered }
+
+// RestoredAt returns the commit time of the last restore, or zero.
+func (c *counters) RestoredAt() event.Millis { return c.restoredAt }
 
 // Lives returns the floors of this log's last admitted life and of the twin's. A later life has a higher floor.
 func (c *counters) Lives() (own, twin zone.Term) { return c.life, c.twinLife }
@@ -83,10 +97,13 @@ func (t *Table) applyCounters(c *leasepb.Change) {
 	const longestDowntime = 10 * 365 * 24 * time.Hour // keeps the sum from overflowing under a wild clock
 	if c.Level {
 		t.forced = 0
+		t.ordered = nil
 		t.newLife = false
 		t.outage = false
 	}
 	t.downtime = time.Duration(min(t.downtime.Milliseconds()+c.DowntimeMs, longestDowntime.Milliseconds())) * time.Millisecond
+	t.ordered = cmp.Or(c.Ordered, t.ordered)
+	t.restoredAt = max(t.restoredAt, event.Millis(c.RestoredMs))
 	t.proposed = max(t.proposed, zone.Term(c.Proposed))
 	t.life = max(t.life, zone.Term(c.Life))
 	t.twinLife = max(t.twinLife, zone.Term(c.TwinLife))
@@ -133,7 +150,7 @@ func (t *Table) applyTakeover(c *leasepb.Change) {
 	case c.NowMs != 0:
 		t.applyDatedRaise(c)
 	case c.TakeOver && after != t.forced:
-		t.seize(after + takeoverStride)
+		t.seize(after + TakeoverStride)
 		t.forced = t.Top()
 	case c.Borrow:
 		t.seize(t.Top() + borrowStride)

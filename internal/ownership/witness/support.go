@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -64,6 +65,8 @@ type Support struct {
 	promptAt time.Duration
 
 	committed Decision
+	// waitingSince is when the first entry after the last commit was proposed, or zero.
+	waitingSince time.Duration
 }
 
 // supporter is when the last ask that got support was made, or else the time of the election.
@@ -93,6 +96,9 @@ func (s *Support) ticket(now time.Duration) *witnesspb.Ticket {
 func (s *Support) Greet(committed *lease.Table, now time.Duration) (ask *witnesspb.Ask, answer *witnesspb.Answer) {
 	if s.HasWitness || committed.Stance() != nil || committed.TwinStance() != nil {
 		ask = &witnesspb.Ask{Ticket: s.ticket(now), Stance: committed.Stance(), HasWitness: s.HasWitness}
+		if s.stalled(now) {
+			ask.Ticket = nil
+		}
 	}
 	if s.committed.twinAsk != nil || committed.TwinStance() != nil {
 		answer = &witnesspb.Answer{Ask: s.committed.twinAsk, Supports: true, StanceSinceMs: committed.TwinStance().GetSinceMs()}
@@ -102,6 +108,9 @@ func (s *Support) Greet(committed *lease.Table, now time.Duration) (ask *witness
 
 // TwinAsked notes a greeting's ask, which may be nil.
 func (s *Support) TwinAsked(ask *witnesspb.Ask, now time.Duration) {
+	if ask != nil && ask.Ticket == nil { // the twin is stalled
+		return
+	}
 	s.twinHeardAt, s.twinHasWitness = now, ask.GetHasWitness()
 	s.next.twinAsk, s.twinStance = ask.GetTicket(), later(s.twinStance, ask.GetStance())
 }
@@ -111,7 +120,7 @@ func (s *Support) TwinAnswered(answer *witnesspb.Answer) { s.use(&s.twin, answer
 
 // AskWitness returns the ask that is due, or nil.
 func (s *Support) AskWitness(committed *lease.Table, now time.Duration) *witnesspb.Ask {
-	if !s.HasWitness || now-s.askedAt < s.Period/asksPerPeriod {
+	if !s.HasWitness || s.stalled(now) || now-s.askedAt < s.Period/asksPerPeriod {
 		return nil
 	}
 	s.askedAt = now
@@ -182,6 +191,7 @@ func (s *Support) near(now time.Duration) bool { return now-s.promptAt <= s.Peri
 // Decide adds to the change of the entry with that commit time, which is about to be proposed
 // after those that made table. byOperator says that an operator's order exempts the region.
 func (s *Support) Decide(table *lease.Table, change *leasepb.Change, commit event.Millis, byOperator bool, now time.Duration) Decision {
+	s.waitingSince = cmp.Or(s.waitingSince, now)
 	if !s.has(s.twin, now) {
 		s.steadySince = now
 	}
@@ -221,7 +231,13 @@ func (s *Support) nextStance(stance *leasepb.Stance, commit event.Millis, byOper
 }
 
 // Committed takes the Decision of an entry that is now committed.
-func (s *Support) Committed(d Decision) { s.committed = d }
+func (s *Support) Committed(d Decision) { s.committed, s.waitingSince = d, 0 }
+
+// stalled reports whether the log has stopped committing, as on disks that hang. It could use no support,
+// so it asks for none, and is then as silent as a dead one to both supporters.
+func (s *Support) stalled(now time.Duration) bool {
+	return s.waitingSince != 0 && now-s.waitingSince > s.Period/3
+}
 
 // Left returns how much longer the region may publish, or a period if there is no end to that.
 func (s *Support) Left(committed *lease.Table, now time.Duration) time.Duration {

@@ -87,6 +87,14 @@ func (t Table) Give(zone event.Cell, home, r event.Region) Table {
 	return nil
 }
 
+// Keep returns the raise that leaves a zone with its owner, and with a term of its own, once all of its home has risen to a term.
+func (t Table) Keep(zone event.Cell, home event.Region, all Term) Table {
+	if term := t.Term(zone, home); term <= all {
+		return Table{zone: all.next(term.Owner())}
+	}
+	return nil
+}
+
 // Seize returns the table in which r owns every zone, under its first term from the one given, which must be at least Top.
 func (t Table) Seize(r event.Region, from Term) Table {
 	term := (from - 1).next(r)
@@ -142,15 +150,16 @@ const TermEvery = time.Second
 const (
 	maxTermAt   Term = 1 << 29
 	restoreBand Term = 1 << 30
-	// RestorePace is how many terms RestoreTermAt gains in each TermEvery. At that pace both bands fill in 2043.
-	RestorePace Term = 4
 )
 
 // TermAt returns the least term, at a time of day, for an admission or a takeover by disks that may be old.
 func TermAt(now event.Millis) Term { return min(SecondsAt(now), maxTermAt) }
 
 // RestoreTermAt returns the least term, at a time of day, for a rebuild from disks that may be a backup.
-func RestoreTermAt(now event.Millis) Term { return restoreBand + RestorePace*TermAt(now) }
+func RestoreTermAt(now event.Millis) Term { return restoreBand + SecondsAt(now) }
+
+// Restored reports whether a term is a restore's, or comes after one.
+func (t Term) Restored() bool { return t >= restoreBand }
 
 // SecondsAt returns the seconds since 2026, as a term.
 func SecondsAt(now event.Millis) Term {

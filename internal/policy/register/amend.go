@@ -152,6 +152,9 @@ func (r *Register) putPolicy(in *apiv1.PutPolicyRequest, by string, at Stamp) (*
 	if in.IfVersion != nil && *in.IfVersion != current.Version {
 		return nil, refusal.New(refusal.Conflict, "if_version: the policy is at version %d in %s, not %d; read it again, and make your change to that", current.Version, at.Region, *in.IfVersion)
 	}
+	if in.ExpiresMs != 0 && int64(at.Commit) >= in.ExpiresMs {
+		return nil, ErrExpired
+	}
 	if at.ArchiveBytes >= fullArchiveBytes && proto.Size(&apiv1.Policy{Rules: in.Rules}) > smallPolicyBytes {
 		return nil, archiveFull(at)
 	}
@@ -165,6 +168,9 @@ func (r *Register) putPolicy(in *apiv1.PutPolicyRequest, by string, at Stamp) (*
 	}
 	return p, nil
 }
+
+// ErrExpired refuses a change that was not begun in time.
+var ErrExpired = refusal.New(refusal.Unavailable, "expires_ms: that time passed before the change was begun; send it again with a later one")
 
 func sameRules(a, b []*apiv1.Rule) bool {
 	return proto.Equal(&apiv1.Policy{Rules: a}, &apiv1.Policy{Rules: b})

@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
 	pb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -83,13 +84,10 @@ func (d difference) check(c *pb.Catalog, in *apiv1.UpdateSettingsRequest) *refus
 
 func checkExpiry(c *pb.Catalog, expiresMs int64) *refusal.Error {
 	if expiresMs != 0 && c.CommitMs >= expiresMs {
-		return ErrExpired
+		return register.ErrExpired
 	}
 	return nil
 }
-
-// ErrExpired refuses a change that was not begun in time.
-var ErrExpired = refusal.New(refusal.Unavailable, "expires_ms: that time passed before the change was begun; send it again with a later one")
 
 func (d difference) record(c *pb.Catalog) {
 	if c.ChangedIn == nil {

@@ -7,6 +7,7 @@
 package leasepb
 
 import (
+	guardpb "github.com/twinsurge/twinsurge/internal/guard/guardpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -652,7 +653,14 @@ type Change struct {
 	// Replaces that in Counters. From cluster version 5.
 	Unpaced *bool `protobuf:"varint,29,opt,name=unpaced,proto3,oneof" json:"unpaced,omitempty"`
 	// Replaces the table's.
-	Rehomed       *Rehomed `protobuf:"bytes,30,opt,name=rehomed,proto3" json:"rehomed,omitempty"`
+	Rehomed *Rehomed `protobuf:"bytes,30,opt,name=rehomed,proto3" json:"rehomed,omitempty"`
+	// Each replaces that in Counters. From cluster version 5.
+	Ordered    *Takeover `protobuf:"bytes,31,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	RestoredMs int64     `protobuf:"varint,32,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
+	// With hand_over: a zone that has a new home and a term of its own is not swept along with its founding home. From cluster version 5.
+	SparesMoved bool `protobuf:"varint,33,opt,name=spares_moved,json=sparesMoved,proto3" json:"spares_moved,omitempty"`
+	// The keys of the orders that the entry carries out. From cluster version 5.
+	Obeyed        []uint64 `protobuf:"fixed64,34,rep,packed,name=obeyed,proto3" json:"obeyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +877,34 @@ func (x *Change) GetRehomed() *Rehomed {
 	return nil
 }
 
+func (x *Change) GetOrdered() *Takeover {
+	if x != nil {
+		return x.Ordered
+	}
+	return nil
+}
+
+func (x *Change) GetRestoredMs() int64 {
+	if x != nil {
+		return x.RestoredMs
+	}
+	return 0
+}
+
+func (x *Change) GetSparesMoved() bool {
+	if x != nil {
+		return x.SparesMoved
+	}
+	return false
+}
+
+func (x *Change) GetObeyed() []uint64 {
+	if x != nil {
+		return x.Obeyed
+	}
+	return nil
+}
+
 // Rehomed lists, in order, the zones whose home is no longer their founding one.
 type Rehomed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -953,7 +989,13 @@ type Counters struct {
 	// Entries that the log has lost unawares may hold zone terms, so its admission must renew the zones.
 	MustRenew bool `protobuf:"varint,9,opt,name=must_renew,json=mustRenew,proto3" json:"must_renew,omitempty"`
 	// An operator has carried the terms past the clock, which has yet to catch up. See log/control/pace.go. From cluster version 5.
-	Unpaced       bool `protobuf:"varint,10,opt,name=unpaced,proto3" json:"unpaced,omitempty"`
+	Unpaced bool `protobuf:"varint,10,opt,name=unpaced,proto3" json:"unpaced,omitempty"`
+	// The order of forced, which the log passes on to the others. From cluster version 5.
+	Ordered *Takeover `protobuf:"bytes,11,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	// The commit time of the last restore. From cluster version 5.
+	RestoredMs int64 `protobuf:"varint,12,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
+	// The latest orders that the log has carried out, oldest first. From cluster version 5.
+	Obeyed        []*Obeyed `protobuf:"bytes,13,rep,name=obeyed,proto3" json:"obeyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1100,142 @@ func (x *Counters) GetUnpaced() bool {
 	return false
 }
 
+func (x *Counters) GetOrdered() *Takeover {
+	if x != nil {
+		return x.Ordered
+	}
+	return nil
+}
+
+func (x *Counters) GetRestoredMs() int64 {
+	if x != nil {
+		return x.RestoredMs
+	}
+	return 0
+}
+
+func (x *Counters) GetObeyed() []*Obeyed {
+	if x != nil {
+		return x.Obeyed
+	}
+	return nil
+}
+
+type Obeyed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same for every try of one order.
+	Key uint64 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The highest zone term after it.
+	Term          uint32 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Obeyed) Reset() {
+	*x = Obeyed{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Obeyed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Obeyed) ProtoMessage() {}
+
+func (x *Obeyed) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Obeyed.ProtoReflect.Descriptor instead.
+func (*Obeyed) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Obeyed) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Obeyed) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// Takeover is an operator's order. The fields are as in twinsurge.shard.Order.
+type Takeover struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Guard          *guardpb.Guard         `protobuf:"bytes,1,opt,name=guard,proto3" json:"guard,omitempty"`
+	AfterTerm      *uint32                `protobuf:"varint,2,opt,name=after_term,json=afterTerm,proto3,oneof" json:"after_term,omitempty"`
+	WitnessStopped bool                   `protobuf:"varint,3,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Takeover) Reset() {
+	*x = Takeover{}
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Takeover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Takeover) ProtoMessage() {}
+
+func (x *Takeover) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
+func (*Takeover) Descriptor() ([]byte, []int) {
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Takeover) GetGuard() *guardpb.Guard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
+func (x *Takeover) GetAfterTerm() uint32 {
+	if x != nil && x.AfterTerm != nil {
+		return *x.AfterTerm
+	}
+	return 0
+}
+
+func (x *Takeover) GetWitnessStopped() bool {
+	if x != nil {
+		return x.WitnessStopped
+	}
+	return false
+}
+
 // Terms is what a greeting tells the twin of a log's Counters.
 type Terms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1073,14 +1251,15 @@ type Terms struct {
 	// As in Rehomed.
 	ArrivedMs []int64 `protobuf:"varint,7,rep,packed,name=arrived_ms,json=arrivedMs,proto3" json:"arrived_ms,omitempty"`
 	// As in Counters.
-	Unpaced       bool `protobuf:"varint,8,opt,name=unpaced,proto3" json:"unpaced,omitempty"`
+	Unpaced       bool  `protobuf:"varint,8,opt,name=unpaced,proto3" json:"unpaced,omitempty"`
+	RestoredMs    int64 `protobuf:"varint,9,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1271,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[9]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1284,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Terms) GetCeiling() uint32 {
@@ -1164,6 +1343,13 @@ func (x *Terms) GetUnpaced() bool {
 	return false
 }
 
+func (x *Terms) GetRestoredMs() int64 {
+	if x != nil {
+		return x.RestoredMs
+	}
+	return 0
+}
+
 // Stance is how a log stands toward its twin and the witness. See internal/ownership/witness.
 type Stance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1176,7 +1362,7 @@ type Stance struct {
 
 func (x *Stance) Reset() {
 	*x = Stance{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1374,7 @@ func (x *Stance) String() string {
 func (*Stance) ProtoMessage() {}
 
 func (x *Stance) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[10]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1387,7 @@ func (x *Stance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stance.ProtoReflect.Descriptor instead.
 func (*Stance) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Stance) GetMode() Mode {
@@ -1228,7 +1414,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1426,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[11]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1439,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Expiry) GetSession() uint64 {
@@ -1293,7 +1479,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1491,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[12]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1504,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Table) GetSessions() []*Renewal {
@@ -1424,7 +1610,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1622,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[13]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1635,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Move) GetZone() uint64 {
@@ -1493,7 +1679,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1691,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[14]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1704,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Step) GetRange() uint32 {
@@ -1607,7 +1793,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1805,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[15]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1818,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Recall) GetRange() uint32 {
@@ -1685,7 +1871,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1883,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[16]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1896,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Recalled) GetRecall() *Recall {
@@ -1759,7 +1945,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1957,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[17]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1970,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Proposal) GetZonesSeen() uint64 {
@@ -1832,7 +2018,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +2030,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[18]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +2043,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Committed) GetSteps() []*Step {
@@ -1881,7 +2067,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2079,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[19]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2092,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Kept) GetCommitMs() int64 {
@@ -1945,7 +2131,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2143,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[20]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2156,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Question) GetSession() uint64 {
@@ -2024,7 +2210,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2222,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[21]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2235,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Confirmation) GetQuestion() *Question {
@@ -2122,7 +2308,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2320,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[22]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2333,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadIndex) GetTerm() uint64 {
@@ -2182,7 +2368,7 @@ type Voter struct {
 
 func (x *Voter) Reset() {
 	*x = Voter{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2380,7 @@ func (x *Voter) String() string {
 func (*Voter) ProtoMessage() {}
 
 func (x *Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[23]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2393,7 @@ func (x *Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voter.ProtoReflect.Descriptor instead.
 func (*Voter) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Voter) GetNode() string {
@@ -2239,7 +2425,7 @@ type Bound struct {
 
 func (x *Bound) Reset() {
 	*x = Bound{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2437,7 @@ func (x *Bound) String() string {
 func (*Bound) ProtoMessage() {}
 
 func (x *Bound) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[24]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2450,7 @@ func (x *Bound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bound.ProtoReflect.Descriptor instead.
 func (*Bound) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Bound) GetEastIncarnation() uint64 {
@@ -2309,7 +2495,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2507,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[25]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2520,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Probe) GetSession() uint64 {
@@ -2379,7 +2565,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[26]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2577,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[26]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2590,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{26}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Positions) GetSession() uint64 {
@@ -2450,7 +2636,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[27]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2648,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_lease_lease_proto_msgTypes[27]
+	mi := &file_twinsurge_lease_lease_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2661,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{27}
+	return file_twinsurge_lease_lease_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Position) GetShard() uint32 {
@@ -2524,7 +2710,7 @@ var File_twinsurge_lease_lease_proto protoreflect.FileDescriptor
 
 const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/lease/lease.proto\x12\x0ftwinsurge.lease\"\xd6\x01\n" +
+	"\x1btwinsurge/lease/lease.proto\x12\x0ftwinsurge.lease\x1a\x1btwinsurge/guard/guard.proto\"\xd6\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x10\n" +
@@ -2573,7 +2759,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x05steps\x18\x06 \x01(\x04R\x05stepsJ\x04\b\x05\x10\x06\"3\n" +
 	"\x05Zones\x12\x14\n" +
 	"\x05zones\x18\x01 \x03(\x06R\x05zones\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\rR\x05terms\"\xf5\x06\n" +
+	"\x05terms\x18\x02 \x03(\rR\x05terms\"\x86\b\n" +
 	"\x06Change\x123\n" +
 	"\bexpiries\x18\x01 \x03(\v2\x17.twinsurge.lease.ExpiryR\bexpiries\x124\n" +
 	"\brenewals\x18\x02 \x03(\v2\x18.twinsurge.lease.RenewalR\brenewals\x120\n" +
@@ -2605,7 +2791,12 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\n" +
 	"must_renew\x18\x18 \x01(\bR\tmustRenew\x12\x1d\n" +
 	"\aunpaced\x18\x1d \x01(\bH\x00R\aunpaced\x88\x01\x01\x122\n" +
-	"\arehomed\x18\x1e \x01(\v2\x18.twinsurge.lease.RehomedR\arehomedB\n" +
+	"\arehomed\x18\x1e \x01(\v2\x18.twinsurge.lease.RehomedR\arehomed\x123\n" +
+	"\aordered\x18\x1f \x01(\v2\x19.twinsurge.lease.TakeoverR\aordered\x12\x1f\n" +
+	"\vrestored_ms\x18  \x01(\x03R\n" +
+	"restoredMs\x12!\n" +
+	"\fspares_moved\x18! \x01(\bR\vsparesMoved\x12\x16\n" +
+	"\x06obeyed\x18\" \x03(\x06R\x06obeyedB\n" +
 	"\n" +
 	"\b_unpaced\"]\n" +
 	"\aRehomed\x12\x14\n" +
@@ -2613,7 +2804,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\n" +
 	"changed_ms\x18\x02 \x01(\x03R\tchangedMs\x12\x1d\n" +
 	"\n" +
-	"arrived_ms\x18\x03 \x03(\x03R\tarrivedMs\"\x92\x02\n" +
+	"arrived_ms\x18\x03 \x03(\x03R\tarrivedMs\"\x99\x03\n" +
 	"\bCounters\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\rR\bproposed\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\rR\x05floor\x12\x12\n" +
@@ -2627,7 +2818,20 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\n" +
 	"must_renew\x18\t \x01(\bR\tmustRenew\x12\x18\n" +
 	"\aunpaced\x18\n" +
-	" \x01(\bR\aunpaced\"\xd3\x01\n" +
+	" \x01(\bR\aunpaced\x123\n" +
+	"\aordered\x18\v \x01(\v2\x19.twinsurge.lease.TakeoverR\aordered\x12\x1f\n" +
+	"\vrestored_ms\x18\f \x01(\x03R\n" +
+	"restoredMs\x12/\n" +
+	"\x06obeyed\x18\r \x03(\v2\x17.twinsurge.lease.ObeyedR\x06obeyed\".\n" +
+	"\x06Obeyed\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\rR\x04term\"\x94\x01\n" +
+	"\bTakeover\x12,\n" +
+	"\x05guard\x18\x01 \x01(\v2\x16.twinsurge.guard.GuardR\x05guard\x12\"\n" +
+	"\n" +
+	"after_term\x18\x02 \x01(\rH\x00R\tafterTerm\x88\x01\x01\x12'\n" +
+	"\x0fwitness_stopped\x18\x03 \x01(\bR\x0ewitnessStoppedB\r\n" +
+	"\v_after_term\"\xf4\x01\n" +
 	"\x05Terms\x12\x18\n" +
 	"\aceiling\x18\x01 \x01(\rR\aceiling\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\rR\x05floor\x12\x18\n" +
@@ -2637,7 +2841,9 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\bnew_life\x18\x06 \x01(\bR\anewLife\x12\x1d\n" +
 	"\n" +
 	"arrived_ms\x18\a \x03(\x03R\tarrivedMs\x12\x18\n" +
-	"\aunpaced\x18\b \x01(\bR\aunpaced\"N\n" +
+	"\aunpaced\x18\b \x01(\bR\aunpaced\x12\x1f\n" +
+	"\vrestored_ms\x18\t \x01(\x03R\n" +
+	"restoredMs\"N\n" +
 	"\x06Stance\x12)\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x15.twinsurge.lease.ModeR\x04mode\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"4\n" +
@@ -2762,37 +2968,40 @@ func file_twinsurge_lease_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_lease_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_twinsurge_lease_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_twinsurge_lease_lease_proto_goTypes = []any{
-	(Mode)(0),            // 0: twinsurge.lease.Mode
-	(*Renewal)(nil),      // 1: twinsurge.lease.Renewal
-	(*Bid)(nil),          // 2: twinsurge.lease.Bid
-	(*Grant)(nil),        // 3: twinsurge.lease.Grant
-	(*Leap)(nil),         // 4: twinsurge.lease.Leap
-	(*Holding)(nil),      // 5: twinsurge.lease.Holding
-	(*Zones)(nil),        // 6: twinsurge.lease.Zones
-	(*Change)(nil),       // 7: twinsurge.lease.Change
-	(*Rehomed)(nil),      // 8: twinsurge.lease.Rehomed
-	(*Counters)(nil),     // 9: twinsurge.lease.Counters
-	(*Terms)(nil),        // 10: twinsurge.lease.Terms
-	(*Stance)(nil),       // 11: twinsurge.lease.Stance
-	(*Expiry)(nil),       // 12: twinsurge.lease.Expiry
-	(*Table)(nil),        // 13: twinsurge.lease.Table
-	(*Move)(nil),         // 14: twinsurge.lease.Move
-	(*Step)(nil),         // 15: twinsurge.lease.Step
-	(*Recall)(nil),       // 16: twinsurge.lease.Recall
-	(*Recalled)(nil),     // 17: twinsurge.lease.Recalled
-	(*Proposal)(nil),     // 18: twinsurge.lease.Proposal
-	(*Committed)(nil),    // 19: twinsurge.lease.Committed
-	(*Kept)(nil),         // 20: twinsurge.lease.Kept
-	(*Question)(nil),     // 21: twinsurge.lease.Question
-	(*Confirmation)(nil), // 22: twinsurge.lease.Confirmation
-	(*ReadIndex)(nil),    // 23: twinsurge.lease.ReadIndex
-	(*Voter)(nil),        // 24: twinsurge.lease.Voter
-	(*Bound)(nil),        // 25: twinsurge.lease.Bound
-	(*Probe)(nil),        // 26: twinsurge.lease.Probe
-	(*Positions)(nil),    // 27: twinsurge.lease.Positions
-	(*Position)(nil),     // 28: twinsurge.lease.Position
+	(Mode)(0),             // 0: twinsurge.lease.Mode
+	(*Renewal)(nil),       // 1: twinsurge.lease.Renewal
+	(*Bid)(nil),           // 2: twinsurge.lease.Bid
+	(*Grant)(nil),         // 3: twinsurge.lease.Grant
+	(*Leap)(nil),          // 4: twinsurge.lease.Leap
+	(*Holding)(nil),       // 5: twinsurge.lease.Holding
+	(*Zones)(nil),         // 6: twinsurge.lease.Zones
+	(*Change)(nil),        // 7: twinsurge.lease.Change
+	(*Rehomed)(nil),       // 8: twinsurge.lease.Rehomed
+	(*Counters)(nil),      // 9: twinsurge.lease.Counters
+	(*Obeyed)(nil),        // 10: twinsurge.lease.Obeyed
+	(*Takeover)(nil),      // 11: twinsurge.lease.Takeover
+	(*Terms)(nil),         // 12: twinsurge.lease.Terms
+	(*Stance)(nil),        // 13: twinsurge.lease.Stance
+	(*Expiry)(nil),        // 14: twinsurge.lease.Expiry
+	(*Table)(nil),         // 15: twinsurge.lease.Table
+	(*Move)(nil),          // 16: twinsurge.lease.Move
+	(*Step)(nil),          // 17: twinsurge.lease.Step
+	(*Recall)(nil),        // 18: twinsurge.lease.Recall
+	(*Recalled)(nil),      // 19: twinsurge.lease.Recalled
+	(*Proposal)(nil),      // 20: twinsurge.lease.Proposal
+	(*Committed)(nil),     // 21: twinsurge.lease.Committed
+	(*Kept)(nil),          // 22: twinsurge.lease.Kept
+	(*Question)(nil),      // 23: twinsurge.lease.Question
+	(*Confirmation)(nil),  // 24: twinsurge.lease.Confirmation
+	(*ReadIndex)(nil),     // 25: twinsurge.lease.ReadIndex
+	(*Voter)(nil),         // 26: twinsurge.lease.Voter
+	(*Bound)(nil),         // 27: twinsurge.lease.Bound
+	(*Probe)(nil),         // 28: twinsurge.lease.Probe
+	(*Positions)(nil),     // 29: twinsurge.lease.Positions
+	(*Position)(nil),      // 30: twinsurge.lease.Position
+	(*guardpb.Guard)(nil), // 31: twinsurge.guard.Guard
 }
 var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	2,  // 0: twinsurge.lease.Renewal.bids:type_name -> twinsurge.lease.Bid
@@ -2800,40 +3009,44 @@ var file_twinsurge_lease_lease_proto_depIdxs = []int32{
 	6,  // 2: twinsurge.lease.Grant.zones:type_name -> twinsurge.lease.Zones
 	6,  // 3: twinsurge.lease.Grant.leaving:type_name -> twinsurge.lease.Zones
 	4,  // 4: twinsurge.lease.Grant.leap:type_name -> twinsurge.lease.Leap
-	12, // 5: twinsurge.lease.Change.expiries:type_name -> twinsurge.lease.Expiry
+	14, // 5: twinsurge.lease.Change.expiries:type_name -> twinsurge.lease.Expiry
 	1,  // 6: twinsurge.lease.Change.renewals:type_name -> twinsurge.lease.Renewal
 	6,  // 7: twinsurge.lease.Change.learned:type_name -> twinsurge.lease.Zones
-	11, // 8: twinsurge.lease.Change.stance:type_name -> twinsurge.lease.Stance
-	11, // 9: twinsurge.lease.Change.twin_stance:type_name -> twinsurge.lease.Stance
+	13, // 8: twinsurge.lease.Change.stance:type_name -> twinsurge.lease.Stance
+	13, // 9: twinsurge.lease.Change.twin_stance:type_name -> twinsurge.lease.Stance
 	8,  // 10: twinsurge.lease.Change.rehomed:type_name -> twinsurge.lease.Rehomed
-	0,  // 11: twinsurge.lease.Stance.mode:type_name -> twinsurge.lease.Mode
-	1,  // 12: twinsurge.lease.Table.sessions:type_name -> twinsurge.lease.Renewal
-	5,  // 13: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
-	6,  // 14: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
-	6,  // 15: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
-	11, // 16: twinsurge.lease.Table.stance:type_name -> twinsurge.lease.Stance
-	11, // 17: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
-	9,  // 18: twinsurge.lease.Table.counters:type_name -> twinsurge.lease.Counters
-	8,  // 19: twinsurge.lease.Table.rehomed:type_name -> twinsurge.lease.Rehomed
-	14, // 20: twinsurge.lease.Table.moves:type_name -> twinsurge.lease.Move
-	6,  // 21: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
-	16, // 22: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
-	15, // 23: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
-	6,  // 24: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
-	15, // 25: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
-	21, // 26: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
-	5,  // 27: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
-	6,  // 28: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
-	23, // 29: twinsurge.lease.Confirmation.read_index:type_name -> twinsurge.lease.ReadIndex
-	25, // 30: twinsurge.lease.Confirmation.bound:type_name -> twinsurge.lease.Bound
-	24, // 31: twinsurge.lease.ReadIndex.voters:type_name -> twinsurge.lease.Voter
-	23, // 32: twinsurge.lease.Bound.twin:type_name -> twinsurge.lease.ReadIndex
-	28, // 33: twinsurge.lease.Positions.positions:type_name -> twinsurge.lease.Position
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	11, // 11: twinsurge.lease.Change.ordered:type_name -> twinsurge.lease.Takeover
+	11, // 12: twinsurge.lease.Counters.ordered:type_name -> twinsurge.lease.Takeover
+	10, // 13: twinsurge.lease.Counters.obeyed:type_name -> twinsurge.lease.Obeyed
+	31, // 14: twinsurge.lease.Takeover.guard:type_name -> twinsurge.guard.Guard
+	0,  // 15: twinsurge.lease.Stance.mode:type_name -> twinsurge.lease.Mode
+	1,  // 16: twinsurge.lease.Table.sessions:type_name -> twinsurge.lease.Renewal
+	5,  // 17: twinsurge.lease.Table.holdings:type_name -> twinsurge.lease.Holding
+	6,  // 18: twinsurge.lease.Table.zones:type_name -> twinsurge.lease.Zones
+	6,  // 19: twinsurge.lease.Table.leaving:type_name -> twinsurge.lease.Zones
+	13, // 20: twinsurge.lease.Table.stance:type_name -> twinsurge.lease.Stance
+	13, // 21: twinsurge.lease.Table.twin_stance:type_name -> twinsurge.lease.Stance
+	9,  // 22: twinsurge.lease.Table.counters:type_name -> twinsurge.lease.Counters
+	8,  // 23: twinsurge.lease.Table.rehomed:type_name -> twinsurge.lease.Rehomed
+	16, // 24: twinsurge.lease.Table.moves:type_name -> twinsurge.lease.Move
+	6,  // 25: twinsurge.lease.Step.overruled:type_name -> twinsurge.lease.Zones
+	18, // 26: twinsurge.lease.Recalled.recall:type_name -> twinsurge.lease.Recall
+	17, // 27: twinsurge.lease.Proposal.steps:type_name -> twinsurge.lease.Step
+	6,  // 28: twinsurge.lease.Proposal.claimed:type_name -> twinsurge.lease.Zones
+	17, // 29: twinsurge.lease.Committed.steps:type_name -> twinsurge.lease.Step
+	23, // 30: twinsurge.lease.Confirmation.question:type_name -> twinsurge.lease.Question
+	5,  // 31: twinsurge.lease.Confirmation.holdings:type_name -> twinsurge.lease.Holding
+	6,  // 32: twinsurge.lease.Confirmation.zones:type_name -> twinsurge.lease.Zones
+	25, // 33: twinsurge.lease.Confirmation.read_index:type_name -> twinsurge.lease.ReadIndex
+	27, // 34: twinsurge.lease.Confirmation.bound:type_name -> twinsurge.lease.Bound
+	26, // 35: twinsurge.lease.ReadIndex.voters:type_name -> twinsurge.lease.Voter
+	25, // 36: twinsurge.lease.Bound.twin:type_name -> twinsurge.lease.ReadIndex
+	30, // 37: twinsurge.lease.Positions.positions:type_name -> twinsurge.lease.Position
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_lease_lease_proto_init() }
@@ -2843,13 +3056,14 @@ func file_twinsurge_lease_lease_proto_init() {
 	}
 	file_twinsurge_lease_lease_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinsurge_lease_lease_proto_msgTypes[6].OneofWrappers = []any{}
+	file_twinsurge_lease_lease_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_lease_lease_proto_rawDesc), len(file_twinsurge_lease_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

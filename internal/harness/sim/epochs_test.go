@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/guard"
+	"github.com/twinsurge/twinsurge/internal/guard/guardpb"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+)
+
+func (r *run) awaitEpoch() lease.Epoch {
+	r.await(r.unpriced)
+	return max(r.regions[event.East].priced(r.clients.cells[0]), r.regions[event.West].priced(r.clients.cells[0]))
+}
+
+func TestBothRegionsOfARestoredClusterPassTheirEpochsWhenPutBack(t *testing.T) {
+	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
+		east.restoreFrom(east.copyEveryDisk())
+		putBothBackAfterRestarts(r, east, west)
+	})
+}
+
+func putBothBackAfterRestarts(r *run, east, west *region) {
+	restart := func() lease.Epoch {
+		east.reboot()
+		west.reboot()
+		r.await(r.unhealthy)
+		return r.awaitEpoch()
+	}
+	putBack := []func(){east.copyDisks(), west.copyDisks()}
+	restart()
+	restart()
+	before := restart()
+	r.prices = r.prices.Restored()
+	r.disorder()
+	for _, g := range r.regions {
+		r.ledger.LoseRegion(g.id, r.Elapsed())
+		g.forfeit()
+		putBack[g.id]()
+	}
+	r.wantLater(before, restart())
+}
+
+func TestASecondRestorePassesTheFirstUnderEarlierClocks(t *testing.T) {
+	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
+		backup := east.copyEveryDisk()
+		r.pass(2 * time.Minute)
+		east.restoreFrom(backup)
+		before := r.awaitEpoch()
+		r.prepareOrder = withOperatorsClock
+		r.moveAllClocks(-2 * time.Minute)
+		r.After(45*time.Second, func() { r.moveAllClocks(2 * time.Minute) })
+		east.restoreFrom(backup)
+		r.wantLater(before, r.awaitEpoch())
+	})
+}
+
+// Each restart of both regions adds more to the zones' terms than the clock does meanwhile.
+func TestASecondRestorePassesTheEpochsOfQuickRestarts(t *testing.T) {
+	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
+		backup := east.copyEveryDisk()
+		east.restoreFrom(backup)
+		for range 20 {
+			east.reboot()
+			west.reboot()
+			r.pass(4500 * ms)
+		}
+		r.pass(time.Duration(east.status().GetShards()[0].EpochWaitMs) * ms)
+		before := r.awaitEpoch()
+		r.prices = r.prices.Restored()
+		east.restoreFrom(backup)
+		r.wantLater(before, r.awaitEpoch())
+	})
+}
+
+func (r *run) wantLater(before, after lease.Epoch) {
+	if after <= before {
+		r.fail(fmt.Errorf("the zone's term went from %d to %d", before>>32, after>>32))
+	}
+}
+
+func (r *run) moveAllClocks(by time.Duration) {
+	for _, g := range r.regions {
+		g.moveClocks(by)
+	}
+}
+
+// withOperatorsClock gives an order as the commands do, from a machine whose clock is right.
+func withOperatorsClock(g *region, order *shardpb.Order) *shardpb.Order {
+	seen, _ := guard.Parse(g.status().GetGuard())
+	order = proto.CloneOf(order)
+	order.Guard = guard.Renew(nil, cmp.Or(seen, new(guardpb.Guard)), guard.Lasts)
+	order.Guard.GiverMs = int64(g.run.Now())
+	order.Guard.ReadMs = order.Guard.GiverMs
+	return order
+}
+
+func TestOldDisksAreNotOpenedUnderSlowClocks(t *testing.T) {
+	scenario(t, 1, fourRanges, func(r *run, east, _ *region) {
+		putBack := east.copyDisks()
+		r.pass(time.Minute)
+		defer cutRegions(east, 0)()
+		r.ledger.LoseRegion(east.id, r.Elapsed())
+		east.forfeit()
+		east.moveClocks(-50 * time.Second)
+		defer east.moveClocks(50 * time.Second)
+		putBack()
+		east.reboot()
+		r.pass(10 * time.Second)
+		for _, order := range []*shardpb.Order{resumeOrder, {What: takeOverOrder.What, AfterTerm: new(uint32)}} {
+			if err := east.tryOrder(withOperatorsClock(east, order)); !strings.Contains(fmt.Sprint(err), "s behind that of the machine") {
+				r.fail(fmt.Errorf("%v ended with %v", order, err))
+			}
+		}
+	})
+}
+
+// Both regions of a restored cluster start under clocks that are ahead, so their terms rise beyond the next restore's.
+func TestClocksThatSendersContradictPayForNoTerm(t *testing.T) {
+	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
+		backup := east.copyEveryDisk()
+		east.restoreFrom(backup)
+		before := r.awaitEpoch()
+		r.moveAllClocks(4 * time.Minute)
+		east.reboot()
+		west.reboot()
+		r.pass(time.Minute)
+		before = max(before, east.priced(r.clients.cells[0]), west.priced(r.clients.cells[0]))
+		r.prices = r.prices.Restored()
+		r.moveAllClocks(-4 * time.Minute)
+		east.restoreFrom(backup)
+		r.wantLater(before, r.awaitEpoch())
+	})
+}
+
+func TestARestoreByVersionFourWouldPassThisVersions(t *testing.T) {
+	scenario(t, 1, fourRanges, func(r *run, east, _ *region) {
+		east.restoreFrom(east.copyEveryDisk())
+		r.wantLater(r.awaitEpoch(), lease.Epoch(1<<30+zone.SecondsAt(r.Now())+lease.LifeStride+1)<<32)
+	})
+}
+
+// Only a restored cluster holds its prices to the clock's pace.
+func TestBothRegionsPassTheEpochsOfQuickRestartsWhenPutBack(t *testing.T) {
+	showBug(t, "ROW-6", "the zone's term went", fourRanges, putBothBackAfterRestarts)
+}
