@@ -887,6 +887,9 @@ components:
                 lost_entries:
                     type: boolean
                     description: Also go on without entries that no replica holds any more; see ShardStatus.lost_entries and ahead_alone.
+                destroyed:
+                    type: boolean
+                    description: Abandon nothing, but say that these nodes will never run on their disks again. That ends a growing Gap.
                 guard:
                     type: string
                     description: From Status. Required.
@@ -1121,6 +1124,11 @@ components:
                     description: |-
                         An operator has accepted counts that hold events which the logs had lost, by "region abandon --lost-entries". Those of this gap
                          that are or were sent again may count twice. That stays in the totals, so a read of cells lists such a gap for good.
+                growing:
+                    type: boolean
+                    description: |-
+                        Abandoned nodes may only be cut off, and still acknowledge events. So through_ms follows the watermark,
+                         until they are heard again or "region abandon --destroyed" is given.
             description: |-
                 Commit times that a region has given up, in "region abandon", a rebuild or a restore. What it acknowledged
                  with a commit_ms in (after_ms, through_ms] may be missing, whatever the watermarks say. Send that again.
@@ -2223,6 +2231,11 @@ components:
                     items:
                         $ref: '#/components/schemas/Gap'
                     description: As in Status, for this log and its twin.
+                unheard:
+                    type: array
+                    items:
+                        type: string
+                    description: The nodes that have not been heard since "twinsurge region abandon", for which this log's gap is growing.
                 leap_in_doubt_ms:
                     type: string
                     description: The log's time has leapt by so much, as after an outage of both regions, and multipliers are partial until events bear the new time.

@@ -1015,6 +1015,8 @@ type ShardStatus struct {
 	Resumed bool `protobuf:"varint,234,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// As in Status, for this log and its twin.
 	Gaps []*Gap `protobuf:"bytes,235,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The nodes that have not been heard since "twinsurge region abandon", for which this log's gap is growing.
+	Unheard []string `protobuf:"bytes,470,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	// The log's time has leapt by so much, as after an outage of both regions, and multipliers are partial until events bear the new time.
 	LeapInDoubtMs int64 `protobuf:"varint,236,opt,name=leap_in_doubt_ms,json=leapInDoubtMs,proto3" json:"leap_in_doubt_ms,omitempty"`
 	// The other region's log is refused, so neither ships to the other. From the leader only.
@@ -1517,6 +1519,13 @@ func (x *ShardStatus) GetResumed() bool {
 func (x *ShardStatus) GetGaps() []*Gap {
 	if x != nil {
 		return x.Gaps
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
 	}
 	return nil
 }
@@ -2547,6 +2556,8 @@ type AbandonReplicasRequest struct {
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Also go on without entries that no replica holds any more; see ShardStatus.lost_entries and ahead_alone.
 	LostEntries bool `protobuf:"varint,2,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
+	// Abandon nothing, but say that these nodes will never run on their disks again. That ends a growing Gap.
+	Destroyed bool `protobuf:"varint,5,opt,name=destroyed,proto3" json:"destroyed,omitempty"`
 	// From Status. Required.
 	Guard         string `protobuf:"bytes,4,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2593,6 +2604,13 @@ func (x *AbandonReplicasRequest) GetNodes() []string {
 func (x *AbandonReplicasRequest) GetLostEntries() bool {
 	if x != nil {
 		return x.LostEntries
+	}
+	return false
+}
+
+func (x *AbandonReplicasRequest) GetDestroyed() bool {
+	if x != nil {
+		return x.Destroyed
 	}
 	return false
 }
@@ -2926,7 +2944,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf9\x14\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x94\x15\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -3001,7 +3019,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\tresumable\x18\xe9\x01 \x01(\bR\tresumable\x12$\n" +
 	"\rresume_awaits\x18\xb9\x03 \x03(\tR\fresumeAwaits\x12\x19\n" +
 	"\aresumed\x18\xea\x01 \x01(\bR\aresumed\x12&\n" +
-	"\x04gaps\x18\xeb\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12(\n" +
+	"\x04gaps\x18\xeb\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12\x19\n" +
+	"\aunheard\x18\xd6\x03 \x03(\tR\aunheard\x12(\n" +
 	"\x10leap_in_doubt_ms\x18\xec\x01 \x01(\x03R\rleapInDoubtMs\x12\"\n" +
 	"\ftwin_refused\x18\xf0\x01 \x01(\bR\vtwinRefused\x12\x15\n" +
 	"\x05added\x18\x9a\x02 \x01(\bR\x05added\x12\x17\n" +
@@ -3086,10 +3105,11 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05guard\x18\x02 \x01(\tR\x05guard\x12\x15\n" +
 	"\x06now_ms\x18\n" +
 	" \x01(\x03R\x05nowMs\"\x15\n" +
-	"\x13RebuildTwinResponse\"y\n" +
+	"\x13RebuildTwinResponse\"\x97\x01\n" +
 	"\x16AbandonReplicasRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12!\n" +
-	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\x12\x14\n" +
+	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\x12\x1c\n" +
+	"\tdestroyed\x18\x05 \x01(\bR\tdestroyed\x12\x14\n" +
 	"\x05guard\x18\x04 \x01(\tR\x05guardJ\x04\b\x03\x10\x04R\n" +
 	"after_term\"%\n" +
 	"\x17AbandonReplicasResponseJ\x04\b\x01\x10\x02R\x04term\"n\n" +

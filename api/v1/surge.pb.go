@@ -1203,6 +1203,9 @@ type Gap struct {
 	// An operator has accepted counts that hold events which the logs had lost, by "region abandon --lost-entries". Those of this gap
 	// that are or were sent again may count twice. That stays in the totals, so a read of cells lists such a gap for good.
 	MayCountTwice bool `protobuf:"varint,5,opt,name=may_count_twice,json=mayCountTwice,proto3" json:"may_count_twice,omitempty"`
+	// Abandoned nodes may only be cut off, and still acknowledge events. So through_ms follows the watermark,
+	// until they are heard again or "region abandon --destroyed" is given.
+	Growing       bool `protobuf:"varint,6,opt,name=growing,proto3" json:"growing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1271,13 @@ func (x *Gap) GetOpenEnded() bool {
 func (x *Gap) GetMayCountTwice() bool {
 	if x != nil {
 		return x.MayCountTwice
+	}
+	return false
+}
+
+func (x *Gap) GetGrowing() bool {
+	if x != nil {
+		return x.Growing
 	}
 	return false
 }
@@ -3899,7 +3909,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x04west\x18\x02 \x01(\x03R\x04west\"/\n" +
 	"\x05Lives\x12\x12\n" +
 	"\x04east\x18\x01 \x01(\rR\x04east\x12\x12\n" +
-	"\x04west\x18\x02 \x01(\rR\x04west\"\x9e\x01\n" +
+	"\x04west\x18\x02 \x01(\rR\x04west\"\xb8\x01\n" +
 	"\x03Gap\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x19\n" +
 	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1d\n" +
@@ -3907,7 +3917,8 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"through_ms\x18\x03 \x01(\x03R\tthroughMs\x12\x1d\n" +
 	"\n" +
 	"open_ended\x18\x04 \x01(\bR\topenEnded\x12&\n" +
-	"\x0fmay_count_twice\x18\x05 \x01(\bR\rmayCountTwice\"\x86\x01\n" +
+	"\x0fmay_count_twice\x18\x05 \x01(\bR\rmayCountTwice\x12\x18\n" +
+	"\agrowing\x18\x06 \x01(\bR\agrowing\"\x86\x01\n" +
 	"\x06Shards\x12(\n" +
 	"\x04east\x18\x01 \x01(\v2\x14.twinsurge.v1.CountsR\x04east\x12(\n" +
 	"\x04west\x18\x02 \x01(\v2\x14.twinsurge.v1.CountsR\x04west\x12(\n" +

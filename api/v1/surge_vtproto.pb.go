@@ -488,6 +488,16 @@ func (m *Gap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Growing {
+		i--
+		if m.Growing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MayCountTwice {
 		i--
 		if m.MayCountTwice {
@@ -1259,6 +1269,9 @@ func (m *Gap) SizeVT() (n int) {
 		n += 2
 	}
 	if m.MayCountTwice {
+		n += 2
+	}
+	if m.Growing {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2735,6 +2748,26 @@ func (m *Gap) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayCountTwice = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Growing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Growing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -219,6 +219,9 @@ func riskOfAbandoning(status *apiv1.Status, lostEntries bool) string {
 	return abandonRisk
 }
 
+const destroyedRisk = `If these nodes are only cut off, they may still acknowledge events,
+which reads will then lack with no gap to say so.`
+
 func newAbandonCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "abandon [NODE...]",
@@ -228,6 +231,8 @@ func newAbandonCommand() *cobra.Command {
 	}
 	in := regionFlag(cmd, "region", "the nodes' region, if their names don't settle it")
 	lostEntries := cmd.Flags().Bool("lost-entries", false, "go on without committed entries that no replica holds any more, or with ranges whose every copy has counted lost entries")
+	destroyed := cmd.Flags().Bool("destroyed", false, "say that nodes which were abandoned earlier will never run on their disks again, so that the gap stops growing")
+	cmd.MarkFlagsMutuallyExclusive("destroyed", "lost-entries")
 	consent := consentFlag(cmd)
 	return operate(cmd, 5*time.Minute, func(ctx context.Context, cluster operator.Cluster, nodes []string) error {
 		what, named := &apiv1.AbandonReplicasRequest{Nodes: nodes, LostEntries: *lostEntries}, slices.Clone(nodes)
@@ -244,6 +249,15 @@ func newAbandonCommand() *cobra.Command {
 		status, err := survivors.Status(ctx)
 		if err != nil {
 			return err
+		}
+		if *destroyed {
+			if !slices.ContainsFunc(operator.Unheard(status), func(node string) bool { return slices.Contains(nodes, node) }) {
+				return fmt.Errorf("no gap of %s is growing for %s; to abandon a node, leave --destroyed out", region, strings.Join(nodes, ", "))
+			}
+			if err := consent(ctx, destroyedRisk); err != nil {
+				return err
+			}
+			return confirmed(cmd, survivors.ConfirmDestroyed(ctx, nodes, status.Guard, progressTo(cmd)), "No gap grows for those nodes any more.")
 		}
 		what.Guard = status.Guard
 		names, shards := strings.Join(named, ", "), operator.WaitingFor(status, nodes, *lostEntries)

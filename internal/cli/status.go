@@ -108,7 +108,10 @@ func printStatuses(out io.Writer, statuses []*apiv1.Status) {
 	for _, s := range statuses {
 		if s.Node != "" && len(s.Shards) == 0 {
 			fmt.Fprintf(out, "\n%s, as %s sees it, has no plan, in cluster %s\n", strings.ToUpper(s.Region), s.Node, s.Cluster)
-			printSettings(out, s.Settings)
+			if unheard := strings.Join(operator.Unheard(s), " "); unheard != "" {
+		fmt.Fprintf(out, "a gap grows while nodes may still run an abandoned log; if they are gone for good, end it with: twinsurge region abandon --destroyed --region %s %s\n", s.Region, unheard)
+	}
+	printSettings(out, s.Settings)
 			printNodes(out, s)
 		} else if s.Node != "" {
 			printSummary(out, s)

@@ -116,6 +116,29 @@ func (r Region) Abandon(ctx context.Context, what *apiv1.AbandonReplicasRequest,
 	})
 }
 
+// ConfirmDestroyed says that some of the Unheard nodes will never run on their disks again.
+func (r Region) ConfirmDestroyed(ctx context.Context, nodes []string, guard string, progress Progress) error {
+	o := r.newOrder(guard)
+	request := func(guard string) *apiv1.AbandonReplicasRequest {
+		return &apiv1.AbandonReplicasRequest{Nodes: nodes, Destroyed: true, Guard: guard}
+	}
+	return o.poll(ctx, progress, func() (string, error) {
+		if _, err := give(ctx, o, node.AbandonReplicas, request); err != nil {
+			return setback(err)
+		}
+		return "", nil
+	})
+}
+
+// Unheard returns the nodes for which a gap of the region is growing.
+func Unheard(status *apiv1.Status) (nodes []string) {
+	for _, s := range status.Shards {
+		nodes = append(nodes, s.Unheard...)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
 // unfinishedAbandon is setback, and names the logs that hold the order up. One that was wholly on the abandoned nodes does so for good.
 func (r Region) unfinishedAbandon(ctx context.Context, cause error) (waitingFor string, err error) {
 	if waitingFor, err = setback(cause); err != nil {

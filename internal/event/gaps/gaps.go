@@ -36,6 +36,27 @@ func Lost(region event.Region, after, now event.Millis) List {
 	return list
 }
 
+// Growing returns the list that has every commit time after one, unless that is zero. It must be Grown before anyone is shown it.
+func Growing(region event.Region, after event.Millis) List {
+	if after == 0 {
+		return nil
+	}
+	list := Lost(region, after, after)
+	list[0].Growing = true
+	return list
+}
+
+// Grown returns a list whose growing gaps reach a watermark.
+func Grown(list List, watermark event.Millis) List {
+	var more List
+	for _, gap := range list {
+		if gap.Growing {
+			more = append(more, covering(gap, &apiv1.Gap{ThroughMs: int64(watermark)}))
+		}
+	}
+	return Union(list, more)
+}
+
 // Accepted returns the list which says that resent events of every gap until now may count twice.
 // The log that accepts a range doesn't know the gaps of the other logs that the range has read, so Union marks those.
 func Accepted(region event.Region, now event.Millis) List {
@@ -90,7 +111,7 @@ func markAccepted(list List) {
 
 func covering(earlier, later *apiv1.Gap) *apiv1.Gap {
 	return &apiv1.Gap{Region: earlier.Region, AfterMs: earlier.AfterMs, ThroughMs: max(earlier.ThroughMs, later.ThroughMs),
-		OpenEnded: earlier.OpenEnded || later.OpenEnded, MayCountTwice: earlier.MayCountTwice || later.MayCountTwice}
+		OpenEnded: earlier.OpenEnded || later.OpenEnded, MayCountTwice: earlier.MayCountTwice || later.MayCountTwice, Growing: earlier.Growing || later.Growing}
 }
 
 // Since returns the gaps that end at or after a time.

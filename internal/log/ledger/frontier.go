@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
@@ -121,7 +122,14 @@ func (f *frontier) StartsOver(e *shardpb.Entry) bool {
 // WatermarkBound returns the latest commit time that the region's own watermark may name.
 func (f *frontier) WatermarkBound() event.Millis { return f.closed - f.unvouched }
 
-// Integrity tells the ranges where the log may have lost entries.
+// Gaps returns the commit times that either log has given up. Those that are growing have yet to be gaps.Grown.
+func (f *frontier) Gaps(here event.Region) gaps.List {
+	own := gaps.Growing(here, event.Millis(f.recovery.GetGrowsAfterMs()))
+	twins := gaps.Growing(here.Twin(), event.Millis(f.recovery.GetTwinGrowsAfterMs()))
+	return gaps.Union(f.recovery.GetGaps(), append(own, twins...))
+}
+
+// Integrity tells the ranges where the log may have lost entries. History adds the Gaps.
 func (f *frontier) Integrity() feed.Integrity {
 	p := f.pairing
 	loss := f.pairing.GetForgot()
@@ -132,7 +140,6 @@ func (f *frontier) Integrity() feed.Integrity {
 		Abstains: p.GetAbstains(), LacksEvents: loss >= shardpb.Loss_LOSS_EVENTS, LacksPrices: loss >= shardpb.Loss_LOSS_PRICES}
 	i.Life = uint32(f.recovery.GetLife())
 	i.TwinLife = uint32(f.recovery.GetRecord().GetLife())
-	i.Gaps = f.recovery.GetGaps()
 	i.Shards = int(p.GetShards())
 	i.MendedAt = event.Millis(p.GetMendedAt())
 	if life := f.recovery; life != nil && p.GetPhase() == shardpb.Phase_PHASE_OPEN { // a refill has only the twin's entries

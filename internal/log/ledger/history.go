@@ -106,6 +106,7 @@ func (h *History) moveHead(at *frontier) {
 	p := at.pairing
 	h.extent.Register = at.register
 	h.extent.Integrity = at.Integrity()
+	h.extent.Integrity.Gaps = at.Gaps(h.region)
 	h.extent.GivenUp = p.GetGivenUp()
 	h.extent.Head = feed.Position{Incarnation: p.GetIncarnation(), Closed: at.closed, TwinClosed: at.twinClosed, Overridden: at.overridden()}
 	h.extent.Trimmed = max(h.extent.Trimmed, event.Millis(p.GetShadowFrom()))

@@ -1,7 +1,9 @@
 package quorum
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -28,6 +30,8 @@ type Life struct {
 	Minorities uint64
 	// Rollbacks likewise counts the elections that needed no override, though a mark named an entry that no disk had any more.
 	Rollbacks uint64
+	// Abandoned names the nodes that an election last did without on an operator's word, with spaces between them.
+	Abandoned string
 }
 
 // Life returns the log's life, by the entries applied. It never changes between Machine.Lead and Machine.Follow.
@@ -37,11 +41,11 @@ func (l Life) encode() *quorumpb.Life {
 	if l == (Life{}) {
 		return nil
 	}
-	return &quorumpb.Life{Id: l.ID, Cause: l.Cause, Minorities: l.Minorities, Rollbacks: l.Rollbacks}
+	return &quorumpb.Life{Id: l.ID, Cause: l.Cause, Minorities: l.Minorities, Rollbacks: l.Rollbacks, Abandoned: l.Abandoned}
 }
 
 func decodeLife(pb *quorumpb.Life) Life {
-	return Life{pb.GetId(), pb.GetCause(), pb.GetMinorities(), pb.GetRollbacks()}
+	return Life{pb.GetId(), pb.GetCause(), pb.GetMinorities(), pb.GetRollbacks(), pb.GetAbandoned()}
 }
 
 // contact is when a replica last heard from a quorum as one of its voters. The zero value is never.
@@ -122,7 +126,7 @@ func (g *Group) lifeAfter(c *campaign) Life {
 	electors := g.respondents(c)
 	inTouch := func(m member) bool { return electors[m.node].GetInTouch() }
 	hasLog := func(m member) bool { return electors[m.node] != nil && !electors[m.node].Empty }
-	next := Life{ID: g.freshID(), Minorities: g.life.Minorities, Rollbacks: g.life.Rollbacks}
+	next := Life{ID: g.freshID(), Minorities: g.life.Minorities, Rollbacks: g.life.Rollbacks, Abandoned: cmp.Or(strings.Join(c.excused, " "), g.life.Abandoned)}
 	switch {
 	case c.override():
 		next.Cause = quorumpb.Cause_CAUSE_OVERRIDDEN

@@ -95,7 +95,7 @@ func (l *Life) open(f Facts, terms *Terms) {
 		return
 	}
 	if l.state.Stage != Admitted {
-		l.Declare(l.lost(f))
+		l.declareLost(l.lost(f))
 	}
 	l.change(func(s *recoverypb.State) {
 		s.Stage = Admitted
@@ -186,6 +186,7 @@ func (l *Life) Greet(committed *recoverypb.State) *recoverypb.Greeting {
 		return nil
 	}
 	g := &recoverypb.Greeting{Life: committed.Life, Stage: committed.Stage, Refusal: committed.Refusal, Request: committed.Request, Record: committed.Record}
+	g.GrowsAfterMs = committed.GrowsAfterMs
 	g.GapsDigest = gaps.Digest(committed.Gaps)
 	if g.GapsDigest != l.twin.GetGapsDigest() {
 		g.Gaps = committed.Gaps

@@ -99,6 +99,9 @@ func successor(last *recoverypb.State, e Election) *recoverypb.State {
 		Rollbacks:  e.Rollbacks,
 
 		DrainedThroughMs: last.GetDrainedThroughMs(),
+		Unheard:          last.GetUnheard(),
+		GrowsAfterMs:     last.GetGrowsAfterMs(),
+		TwinGrowsAfterMs: last.GetTwinGrowsAfterMs(),
 	}
 	if next.Refusal != nil {
 		next.Stage = Refused

@@ -86,7 +86,7 @@ func (l *Life) Outlive(f Facts, pricesKeptFor time.Duration) {
 
 // giveUpUnconfirmed is for a life that opens with no twin to say what its log has lost.
 func (l *Life) giveUpUnconfirmed(f Facts) {
-	l.Declare(gaps.Lost(l.region, f.Confirmed, max(f.Closed, f.Now)))
+	l.declareLost(gaps.Lost(l.region, f.Confirmed, max(f.Closed, f.Now)))
 }
 
 // Survive admits this life as an operator has the twin rebuilt from it. Its history is now the only one, though it may be a backup's.
@@ -99,8 +99,16 @@ func (l *Life) Survive(f Facts) {
 
 // BeginAlone admits a life that has no twin to do so.
 func (l *Life) BeginAlone() {
-	l.state = &recoverypb.State{Life: l.state.Life, Stage: Admitted, Minorities: l.state.Minorities, Rollbacks: l.state.Rollbacks, Gaps: l.state.Gaps}
+	next := lasting(l.state)
+	next.Stage = Admitted
+	l.state = next
 	l.twin = nil
+}
+
+// lasting returns the part of a State that outlasts a rebuild of either log.
+func lasting(s *recoverypb.State) *recoverypb.State {
+	return &recoverypb.State{Life: s.Life, Minorities: s.Minorities, Rollbacks: s.Rollbacks, Gaps: s.Gaps,
+		Unheard: s.Unheard, GrowsAfterMs: s.GrowsAfterMs, TwinGrowsAfterMs: s.TwinGrowsAfterMs}
 }
 
 // ForgetTwin is for a log that has yet to open, and whose twin has started from nothing. The new twin doesn't descend from the recorded life.
@@ -118,7 +126,8 @@ func (l *Life) EndsRefill(f Facts) bool { return l.state.Stage == Admitted && f.
 // StartOver forgets both histories, as the log is emptied to be rebuilt from its twin.
 // drainedThrough is how far the twin has merged the log, if that includes all of its events, and otherwise zero.
 func (l *Life) StartOver(drainedThrough event.Millis) {
-	l.state = &recoverypb.State{Life: l.state.Life, Minorities: l.state.Minorities, Rollbacks: l.state.Rollbacks, Gaps: l.state.Gaps,
-		DrainedThroughMs: int64(drainedThrough)}
+	next := lasting(l.state)
+	next.DrainedThroughMs = int64(drainedThrough)
+	l.state = next
 	l.twin = nil
 }

@@ -32,7 +32,8 @@ type Stage struct {
 
 	peer       peer
 	judge      *digest.Judge
-	lostPrices bool // see CheckKept; not yet in an entry
+	lostPrices bool          // see CheckKept; not yet in an entry
+	unheardDue time.Duration // see AskUnheard
 
 	seeding  seeding
 	drain    drain
@@ -54,8 +55,11 @@ type Inputs struct {
 	SilentVoters []string // see Facts
 }
 
-// Origin is what Raft knows of how the log's life began. The fields are those of an Election.
-type Origin struct{ Life, Minorities, Rollbacks uint64 }
+// Origin is what Raft knows of how the log's life began. The numbers are those of an Election.
+type Origin struct {
+	Life, Minorities, Rollbacks uint64
+	Abandoned                   []string // see quorum.Life
+}
 
 // NewStage returns the Stage of a new leader.
 func NewStage(view *ledger.View, origin Origin, elections ledger.Elections) *Stage {
@@ -63,6 +67,9 @@ func NewStage(view *ledger.View, origin Origin, elections ledger.Elections) *Sta
 	s.judge = s.newJudge(view.Tip.Verdict())
 	s.life = Lead(view.Tip.Recovery(), Election{Region: view.Region, Life: origin.Life, Overridden: elections.NewTo(view.Tip.Pairing()),
 		Minorities: origin.Minorities, Rollbacks: origin.Rollbacks, Closed: view.Tip.Closed(), Uptime: view.Uptime()})
+	if elections.NewTo(view.Tip.Pairing()) && view.Tip.Recovery().GetLife() != origin.Life {
+		s.suspect(origin.Abandoned)
+	}
 	return s
 }
 
@@ -149,6 +156,7 @@ func (s *Stage) Seal(e *shardpb.Entry) {
 		panic("recovery: an entry shares its pairing with the tip")
 	}
 	s.recordGrowth(e)
+	s.life.endGrowth(max(event.Millis(e.Closed), s.Tip.Closed()))
 	if rule := brokenRule(s.Tip.Pairing(), e); rule != "" {
 		panic("recovery: " + rule)
 	}

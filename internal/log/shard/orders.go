@@ -48,6 +48,8 @@ func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 		outcome.Refused = stale
 	case msg.GetCheckGuard():
 		outcome.Done = true
+	case msg.GetDestroyed() != nil:
+		outcome.Done = l.recovery.Acquit(msg.GetDestroyed().Names...)
 	case msg.GetAcceptStrayed():
 		l.recovery.AcceptStrayed()
 		outcome.Done = true

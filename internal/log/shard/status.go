@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/log/control"
 	"github.com/twinsurge/twinsurge/internal/log/ingest"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
@@ -72,7 +73,8 @@ func (s *Shard) publishStatus() {
 	s.describeTime(status)
 	status.Life = fmt.Sprintf("%016x", l.Recovery().GetLife())
 	status.LeapInDoubtMs = l.Leap().GetByMs()
-	status.Gaps = l.Recovery().GetGaps()
+	status.Gaps = gaps.Grown(l.Gaps(l.Region()), max(l.Closed(), l.TwinClosed()))
+	status.Unheard = l.Recovery().GetUnheard()
 	status.Refilled = l.Pairing().GetShadowFrom() != 0
 	status.Resumed = l.Recovery().GetStage() == recovery.Resumed
 	status.Pairing = phaseNames[l.Pairing().GetPhase()]

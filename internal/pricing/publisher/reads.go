@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/event/gaps"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -219,7 +218,7 @@ func (p *Publisher) PriceHistory(id event.Range) (v history.View, marks replica.
 		}
 		v.Scope = locked.Scope(p.region, v.Start())
 		v.Watermarks = marks
-		v.Losses = gaps.OpenEnded(locked.Scope(p.region, 0).Gaps)
+		v.Losses = locked.Losses()
 	})
 	return v, marks, err
 }

@@ -102,9 +102,22 @@ func (r *running) scope(here event.Region, since event.Millis) (s Scope) {
 		log := &r.integrity[i]
 		s.Lives[here] ^= log.Life
 		s.Lives[here.Twin()] ^= log.TwinLife
-		s.Gaps = gaps.Union(s.Gaps, gaps.Since(log.Gaps, since))
+		s.Gaps = gaps.Union(s.Gaps, gaps.Since(r.gapsOf(i), since))
 	}
 	return s
+}
+
+// gapsOf returns a log's gaps, as far as the range has read that log.
+func (r *running) gapsOf(log int) gaps.List {
+	return gaps.Grown(r.integrity[log].Gaps, max(r.at[log].Closed, r.at[log].TwinClosed))
+}
+
+// Losses returns the gaps for disks that were given up. They change only with a log's word, even if they are growing.
+func (l Locked) Losses() (all gaps.List) {
+	for i := range l.r.integrity {
+		all = gaps.Union(all, l.r.integrity[i].Gaps)
+	}
+	return gaps.OpenEnded(all)
 }
 
 // Scope returns that of the PriceWatermarks, with the gaps from a time on.

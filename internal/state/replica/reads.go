@@ -98,7 +98,7 @@ func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
 	into.Watermarks, into.Lacking = r.watermarks(h.region), r.lacksEvents()
 	into.Scope = r.scope(h.region, into.Watermarks.Least()-h.gapsMatterFor())
 	for i := range r.integrity {
-		into.Gaps = gaps.Union(into.Gaps, gaps.CountedTwice(r.integrity[i].Gaps))
+		into.Gaps = gaps.Union(into.Gaps, gaps.CountedTwice(r.gapsOf(i)))
 	}
 	finish := r.windows.Read(cell, end, &into.Reading)
 	r.mu.Unlock()

@@ -216,6 +216,7 @@ func appendGapJSON(b []byte, gap *apiv1.Gap) []byte {
 	b = strconv.AppendInt(append(b, `","through_ms":"`...), gap.ThroughMs, 10)
 	b = strconv.AppendBool(append(b, `","open_ended":`...), gap.OpenEnded)
 	b = strconv.AppendBool(append(b, `,"may_count_twice":`...), gap.MayCountTwice)
+	b = strconv.AppendBool(append(b, `,"growing":`...), gap.Growing)
 	return append(b, '}')
 }
 

@@ -1372,6 +1372,7 @@ type Life struct {
 	Cause         Cause                  `protobuf:"varint,2,opt,name=cause,proto3,enum=twinsurge.quorum.Cause" json:"cause,omitempty"`
 	Minorities    uint64                 `protobuf:"varint,3,opt,name=minorities,proto3" json:"minorities,omitempty"`
 	Rollbacks     uint64                 `protobuf:"varint,4,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	Abandoned     string                 `protobuf:"bytes,10,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1433,13 @@ func (x *Life) GetRollbacks() uint64 {
 		return x.Rollbacks
 	}
 	return 0
+}
+
+func (x *Life) GetAbandoned() string {
+	if x != nil {
+		return x.Abandoned
+	}
+	return ""
 }
 
 type Member struct {
@@ -1598,14 +1606,16 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2\x18.twinsurge.quorum.MemberR\amembers\x123\n" +
 	"\x06starts\x18\x02 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\x12*\n" +
 	"\x04life\x18\x03 \x01(\v2\x16.twinsurge.quorum.LifeR\x04life\x12.\n" +
-	"\x05prior\x18\x04 \x03(\v2\x18.twinsurge.quorum.MemberR\x05prior\"\x83\x01\n" +
+	"\x05prior\x18\x04 \x03(\v2\x18.twinsurge.quorum.MemberR\x05prior\"\xa1\x01\n" +
 	"\x04Life\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x17.twinsurge.quorum.CauseR\x05cause\x12\x1e\n" +
 	"\n" +
 	"minorities\x18\x03 \x01(\x04R\n" +
 	"minorities\x12\x1c\n" +
-	"\trollbacks\x18\x04 \x01(\x04R\trollbacks\"B\n" +
+	"\trollbacks\x18\x04 \x01(\x04R\trollbacks\x12\x1c\n" +
+	"\tabandoned\x18\n" +
+	" \x01(\tR\tabandoned\"B\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +

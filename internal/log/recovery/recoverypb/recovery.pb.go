@@ -112,10 +112,15 @@ type State struct {
 	// How many times marks had shown that when this life began.
 	Rollbacks uint64 `protobuf:"varint,15,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// The names of the signals and products under which this log has taken events, and when the last was declared.
-	Numbers       *registerpb.Numbers `protobuf:"bytes,41,opt,name=numbers,proto3" json:"numbers,omitempty"`
-	DeclaredMs    int64               `protobuf:"varint,42,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Numbers    *registerpb.Numbers `protobuf:"bytes,41,opt,name=numbers,proto3" json:"numbers,omitempty"`
+	DeclaredMs int64               `protobuf:"varint,42,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
+	// The nodes that may still run a log which an override has replaced.
+	Unheard []string `protobuf:"bytes,50,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	// Unless zero, a gap has every commit time after this one, because of those nodes; and the same of the twin's log.
+	GrowsAfterMs     int64 `protobuf:"varint,51,opt,name=grows_after_ms,json=growsAfterMs,proto3" json:"grows_after_ms,omitempty"`
+	TwinGrowsAfterMs int64 `protobuf:"varint,52,opt,name=twin_grows_after_ms,json=twinGrowsAfterMs,proto3" json:"twin_grows_after_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -270,6 +275,27 @@ func (x *State) GetNumbers() *registerpb.Numbers {
 func (x *State) GetDeclaredMs() int64 {
 	if x != nil {
 		return x.DeclaredMs
+	}
+	return 0
+}
+
+func (x *State) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+func (x *State) GetGrowsAfterMs() int64 {
+	if x != nil {
+		return x.GrowsAfterMs
+	}
+	return 0
+}
+
+func (x *State) GetTwinGrowsAfterMs() int64 {
+	if x != nil {
+		return x.TwinGrowsAfterMs
 	}
 	return 0
 }
@@ -528,7 +554,9 @@ type Greeting struct {
 	NowMs      int64  `protobuf:"varint,10,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	GapsDigest uint32 `protobuf:"fixed32,11,opt,name=gaps_digest,json=gapsDigest,proto3" json:"gaps_digest,omitempty"`
 	// Left out when the receiver's digest is the same.
-	Gaps          []*v1.Gap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*v1.Gap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// As in State.
+	GrowsAfterMs  int64 `protobuf:"varint,20,opt,name=grows_after_ms,json=growsAfterMs,proto3" json:"grows_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,11 +675,18 @@ func (x *Greeting) GetGaps() []*v1.Gap {
 	return nil
 }
 
+func (x *Greeting) GetGrowsAfterMs() int64 {
+	if x != nil {
+		return x.GrowsAfterMs
+	}
+	return 0
+}
+
 var File_twinsurge_recovery_recovery_proto protoreflect.FileDescriptor
 
 const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\n" +
-	"!twinsurge/recovery/recovery.proto\x12\x12twinsurge.recovery\x1a!twinsurge/register/register.proto\x1a\x18twinsurge/v1/surge.proto\"\xd0\x05\n" +
+	"!twinsurge/recovery/recovery.proto\x12\x12twinsurge.recovery\x1a!twinsurge/register/register.proto\x1a\x18twinsurge/v1/surge.proto\"\xbf\x06\n" +
 	"\x05State\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12/\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x19.twinsurge.recovery.StageR\x05stage\x12:\n" +
@@ -678,7 +713,10 @@ const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\trollbacks\x18\x0f \x01(\x04R\trollbacks\x125\n" +
 	"\anumbers\x18) \x01(\v2\x1b.twinsurge.register.NumbersR\anumbers\x12\x1f\n" +
 	"\vdeclared_ms\x18* \x01(\x03R\n" +
-	"declaredMs\"5\n" +
+	"declaredMs\x12\x18\n" +
+	"\aunheard\x182 \x03(\tR\aunheard\x12$\n" +
+	"\x0egrows_after_ms\x183 \x01(\x03R\fgrowsAfterMs\x12-\n" +
+	"\x13twin_grows_after_ms\x184 \x01(\x03R\x10twinGrowsAfterMs\"5\n" +
 	"\bAncestor\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"X\n" +
@@ -693,7 +731,7 @@ const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\x06Record\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1a\n" +
-	"\boutdated\x18\x03 \x01(\bR\boutdated\"\xc6\x03\n" +
+	"\boutdated\x18\x03 \x01(\bR\boutdated\"\xec\x03\n" +
 	"\bGreeting\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12/\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x19.twinsurge.recovery.StageR\x05stage\x125\n" +
@@ -710,7 +748,8 @@ const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	" \x01(\x03R\x05nowMs\x12\x1f\n" +
 	"\vgaps_digest\x18\v \x01(\aR\n" +
 	"gapsDigest\x12%\n" +
-	"\x04gaps\x18\f \x03(\v2\x11.twinsurge.v1.GapR\x04gaps*T\n" +
+	"\x04gaps\x18\f \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12$\n" +
+	"\x0egrows_after_ms\x18\x14 \x01(\x03R\fgrowsAfterMs*T\n" +
 	"\x05Stage\x12\x11\n" +
 	"\rSTAGE_DORMANT\x10\x00\x12\x11\n" +
 	"\rSTAGE_RESUMED\x10\x01\x12\x12\n" +

@@ -2480,6 +2480,7 @@ type Order struct {
 	//	*Order_StartOver
 	//	*Order_AcceptStrayed
 	//	*Order_CheckGuard
+	//	*Order_Destroyed
 	//	*Order_Register
 	What isOrder_What `protobuf_oneof:"what"`
 	// Where the sender's plan has the receiving shard's log. The receiver's own may be as old as its disk.
@@ -2629,6 +2630,15 @@ func (x *Order) GetCheckGuard() bool {
 	return false
 }
 
+func (x *Order) GetDestroyed() *Abandonment {
+	if x != nil {
+		if x, ok := x.What.(*Order_Destroyed); ok {
+			return x.Destroyed
+		}
+	}
+	return nil
+}
+
 func (x *Order) GetRegister() *registerpb.Request {
 	if x != nil {
 		if x, ok := x.What.(*Order_Register); ok {
@@ -2743,6 +2753,11 @@ type Order_CheckGuard struct {
 	CheckGuard bool `protobuf:"varint,31,opt,name=check_guard,json=checkGuard,proto3,oneof"`
 }
 
+type Order_Destroyed struct {
+	// See AbandonReplicasRequest.destroyed.
+	Destroyed *Abandonment `protobuf:"bytes,40,opt,name=destroyed,proto3,oneof"`
+}
+
 type Order_Register struct {
 	// For the shard that keeps the register alone.
 	Register *registerpb.Request `protobuf:"bytes,20,opt,name=register,proto3,oneof"`
@@ -2766,7 +2781,62 @@ func (*Order_AcceptStrayed) isOrder_What() {}
 
 func (*Order_CheckGuard) isOrder_What() {}
 
+func (*Order_Destroyed) isOrder_What() {}
+
 func (*Order_Register) isOrder_What() {}
+
+// RivalCheck asks a node whether it holds no history of the log but that of this lineage. If so, it comes back with clear set.
+type RivalCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lineage       uint64                 `protobuf:"varint,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Clear         bool                   `protobuf:"varint,2,opt,name=clear,proto3" json:"clear,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RivalCheck) Reset() {
+	*x = RivalCheck{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RivalCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RivalCheck) ProtoMessage() {}
+
+func (x *RivalCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RivalCheck.ProtoReflect.Descriptor instead.
+func (*RivalCheck) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RivalCheck) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *RivalCheck) GetClear() bool {
+	if x != nil {
+		return x.Clear
+	}
+	return false
+}
 
 type Abandonment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2778,7 +2848,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2860,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[22]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2873,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -2837,7 +2907,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2919,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2932,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -2918,7 +2988,7 @@ type CountQuery struct {
 
 func (x *CountQuery) Reset() {
 	*x = CountQuery{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3000,7 @@ func (x *CountQuery) String() string {
 func (*CountQuery) ProtoMessage() {}
 
 func (x *CountQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3013,7 @@ func (x *CountQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountQuery.ProtoReflect.Descriptor instead.
 func (*CountQuery) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountQuery) GetReady() bool {
@@ -2972,7 +3042,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3054,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3067,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardCount) GetOwn() uint32 {
@@ -3054,7 +3124,7 @@ type Makers_Maker struct {
 
 func (x *Makers_Maker) Reset() {
 	*x = Makers_Maker{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3136,7 @@ func (x *Makers_Maker) String() string {
 func (*Makers_Maker) ProtoMessage() {}
 
 func (x *Makers_Maker) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3409,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12/\n" +
 	"\x06makers\x18> \x01(\v2\x17.twinsurge.shard.MakersR\x06makers\x126\n" +
-	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\xd6\x05\n" +
+	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\x94\x06\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -3352,7 +3422,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"start_over\x18\t \x01(\bH\x00R\tstartOver\x12'\n" +
 	"\x0eaccept_strayed\x18\x1e \x01(\bH\x00R\racceptStrayed\x12!\n" +
 	"\vcheck_guard\x18\x1f \x01(\bH\x00R\n" +
-	"checkGuard\x129\n" +
+	"checkGuard\x12<\n" +
+	"\tdestroyed\x18( \x01(\v2\x1c.twinsurge.shard.AbandonmentH\x00R\tdestroyed\x129\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RequestH\x00R\bregister\x12\x18\n" +
 	"\aplanned\x18\a \x03(\tR\aplanned\x12\"\n" +
 	"\n" +
@@ -3366,7 +3437,11 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bmoved_ms\x18\x10 \x01(\x03R\amovedMs\x12\x18\n" +
 	"\aunready\x18\x11 \x01(\bR\aunreadyB\x06\n" +
 	"\x04whatB\r\n" +
-	"\v_after_term\"F\n" +
+	"\v_after_term\"<\n" +
+	"\n" +
+	"RivalCheck\x12\x18\n" +
+	"\alineage\x18\x01 \x01(\x04R\alineage\x12\x14\n" +
+	"\x05clear\x18\x02 \x01(\bR\x05clear\"F\n" +
 	"\vAbandonment\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
 	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"\xa2\x01\n" +
@@ -3413,7 +3488,7 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                       // 0: twinsurge.shard.Phase
 	(Loss)(0),                        // 1: twinsurge.shard.Loss
@@ -3439,100 +3514,102 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Knock)(nil),                    // 21: twinsurge.shard.Knock
 	(*Ledger)(nil),                   // 22: twinsurge.shard.Ledger
 	(*Order)(nil),                    // 23: twinsurge.shard.Order
-	(*Abandonment)(nil),              // 24: twinsurge.shard.Abandonment
-	(*Outcome)(nil),                  // 25: twinsurge.shard.Outcome
-	(*CountQuery)(nil),               // 26: twinsurge.shard.CountQuery
-	(*ShardCount)(nil),               // 27: twinsurge.shard.ShardCount
-	(*Makers_Maker)(nil),             // 28: twinsurge.shard.Makers.Maker
-	(*recoverypb.State)(nil),         // 29: twinsurge.recovery.State
-	(*leasepb.Change)(nil),           // 30: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),         // 31: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),             // 32: twinsurge.lease.Step
-	(*registerpb.Records)(nil),       // 33: twinsurge.register.Records
-	(*registerpb.ArchiveChange)(nil), // 34: twinsurge.register.ArchiveChange
-	(*leasepb.Leap)(nil),             // 35: twinsurge.lease.Leap
-	(*recoverypb.Greeting)(nil),      // 36: twinsurge.recovery.Greeting
-	(*leasepb.Zones)(nil),            // 37: twinsurge.lease.Zones
-	(*registerpb.Numbers)(nil),       // 38: twinsurge.register.Numbers
-	(*witnesspb.Ask)(nil),            // 39: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),         // 40: twinsurge.witness.Answer
-	(*leasepb.Terms)(nil),            // 41: twinsurge.lease.Terms
-	(*registerpb.Archived)(nil),      // 42: twinsurge.register.Archived
-	(*registerpb.Names)(nil),         // 43: twinsurge.register.Names
-	(*digestpb.Samples)(nil),         // 44: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),            // 45: twinsurge.lease.Table
-	(*registerpb.Request)(nil),       // 46: twinsurge.register.Request
-	(*guardpb.Guard)(nil),            // 47: twinsurge.guard.Guard
-	(*registerpb.Reply)(nil),         // 48: twinsurge.register.Reply
+	(*RivalCheck)(nil),               // 24: twinsurge.shard.RivalCheck
+	(*Abandonment)(nil),              // 25: twinsurge.shard.Abandonment
+	(*Outcome)(nil),                  // 26: twinsurge.shard.Outcome
+	(*CountQuery)(nil),               // 27: twinsurge.shard.CountQuery
+	(*ShardCount)(nil),               // 28: twinsurge.shard.ShardCount
+	(*Makers_Maker)(nil),             // 29: twinsurge.shard.Makers.Maker
+	(*recoverypb.State)(nil),         // 30: twinsurge.recovery.State
+	(*leasepb.Change)(nil),           // 31: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),         // 32: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),             // 33: twinsurge.lease.Step
+	(*registerpb.Records)(nil),       // 34: twinsurge.register.Records
+	(*registerpb.ArchiveChange)(nil), // 35: twinsurge.register.ArchiveChange
+	(*leasepb.Leap)(nil),             // 36: twinsurge.lease.Leap
+	(*recoverypb.Greeting)(nil),      // 37: twinsurge.recovery.Greeting
+	(*leasepb.Zones)(nil),            // 38: twinsurge.lease.Zones
+	(*registerpb.Numbers)(nil),       // 39: twinsurge.register.Numbers
+	(*witnesspb.Ask)(nil),            // 40: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),         // 41: twinsurge.witness.Answer
+	(*leasepb.Terms)(nil),            // 42: twinsurge.lease.Terms
+	(*registerpb.Archived)(nil),      // 43: twinsurge.register.Archived
+	(*registerpb.Names)(nil),         // 44: twinsurge.register.Names
+	(*digestpb.Samples)(nil),         // 45: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),            // 46: twinsurge.lease.Table
+	(*registerpb.Request)(nil),       // 47: twinsurge.register.Request
+	(*guardpb.Guard)(nil),            // 48: twinsurge.guard.Guard
+	(*registerpb.Reply)(nil),         // 49: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	11, // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	12, // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	29, // 2: twinsurge.shard.Entry.recovery:type_name -> twinsurge.recovery.State
-	30, // 3: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	30, // 2: twinsurge.shard.Entry.recovery:type_name -> twinsurge.recovery.State
+	31, // 3: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
 	17, // 4: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	31, // 5: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	32, // 6: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	33, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
-	34, // 8: twinsurge.shard.Entry.archive:type_name -> twinsurge.register.ArchiveChange
+	32, // 5: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	33, // 6: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	34, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	35, // 8: twinsurge.shard.Entry.archive:type_name -> twinsurge.register.ArchiveChange
 	3,  // 9: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
 	4,  // 10: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	35, // 11: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
+	36, // 11: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
 	5,  // 12: twinsurge.shard.Entry.makers:type_name -> twinsurge.shard.Makers
 	6,  // 13: twinsurge.shard.Entry.level_use:type_name -> twinsurge.shard.LevelUse
-	28, // 14: twinsurge.shard.Makers.makers:type_name -> twinsurge.shard.Makers.Maker
+	29, // 14: twinsurge.shard.Makers.makers:type_name -> twinsurge.shard.Makers.Maker
 	8,  // 15: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
-	32, // 16: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	33, // 16: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
 	0,  // 17: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
 	1,  // 18: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
 	1,  // 19: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
 	13, // 20: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
 	13, // 21: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
 	12, // 22: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	36, // 23: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
-	37, // 24: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	38, // 25: twinsurge.shard.Greeting.numbers:type_name -> twinsurge.register.Numbers
-	39, // 26: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	40, // 27: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	37, // 23: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
+	38, // 24: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	39, // 25: twinsurge.shard.Greeting.numbers:type_name -> twinsurge.register.Numbers
+	40, // 26: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	41, // 27: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
 	9,  // 28: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	41, // 29: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
+	42, // 29: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
 	14, // 30: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
 	16, // 31: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
 	17, // 32: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	33, // 33: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	42, // 34: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
-	38, // 35: twinsurge.shard.Shipment.numbers:type_name -> twinsurge.register.Numbers
-	32, // 36: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	42, // 37: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
+	34, // 33: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	43, // 34: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
+	39, // 35: twinsurge.shard.Shipment.numbers:type_name -> twinsurge.register.Numbers
+	33, // 36: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	43, // 37: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
 	14, // 38: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	43, // 39: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
+	44, // 39: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
 	14, // 40: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	44, // 41: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	45, // 41: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
 	15, // 42: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
 	18, // 43: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
 	19, // 44: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	39, // 45: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	40, // 46: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	40, // 45: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	41, // 46: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
 	12, // 47: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	29, // 48: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
-	45, // 49: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	31, // 50: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	33, // 51: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	42, // 52: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
+	30, // 48: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	46, // 49: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	32, // 50: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	34, // 51: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	43, // 52: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
 	10, // 53: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
 	4,  // 54: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	35, // 55: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	36, // 55: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
 	5,  // 56: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
 	6,  // 57: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
-	24, // 58: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	46, // 59: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	47, // 60: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
-	48, // 61: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	25, // 58: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	25, // 59: twinsurge.shard.Order.destroyed:type_name -> twinsurge.shard.Abandonment
+	47, // 60: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	48, // 61: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
+	49, // 62: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -3550,6 +3627,7 @@ func file_twinsurge_shard_shard_proto_init() {
 		(*Order_StartOver)(nil),
 		(*Order_AcceptStrayed)(nil),
 		(*Order_CheckGuard)(nil),
+		(*Order_Destroyed)(nil),
 		(*Order_Register)(nil),
 	}
 	type x struct{}
@@ -3558,7 +3636,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
