@@ -14,3 +14,27 @@ The twin didn't know from when to hold, and reads in the survivor's region gaine
 It then refuses the survivor too, which lacks those, until the rebuild. That brings their prices into the history, if a range still has them.
 
 **Tests.** `TestAbandonedNodesThatReturnAcknowledgeNothingAndJoinTheAdmittedLog`, `TestTheTwinAdmitsOnlyOneOfTwoLogs` and `TestAbandonedNodesThatWereResumedKeepTheirLogUntilTheTwinHasIt` in internal/log/shard, and `TestAbandonedNodesThatReturnApartAcknowledgeNothing` in the simulator.
+
+## Nodes that were only cut off
+
+**Found** in a review of the recorded limits, and shown on real nodes. Two voters were cut off and abandoned, and went on acknowledging. Whole reads lacked their events, which were later than the gap's end.
+
+**Cause.** The gap ended when the new life opened, though nothing showed that the old one had stopped.
+
+**Fix.** An override lists every node that it abandons, and every other in the plan, as unheard. The leader asks each until it says that it has no replica, or one of this lineage.
+While two are left, which is the least that can acknowledge, the gap is `growing`. The log stores only its start, and a range extends it to what it has read. The twin copies the start from each greeting.
+This also covers abandoned nodes that return apart and are resumed, and [ROW-7](ROW-7-abandon-beside-a-running-log.md)'s node that reaches nobody.
+
+| option | why not |
+|---|---|
+| Hold the watermark | Every read is partial, and prices stop, for as long as nodes are dead |
+| Close the gap at `node remove` | Status asks for that, whether or not the node runs |
+| An end in the far future | Lists are merged by union, so it could never be taken back |
+| Only overrides by a minority | An old disk can have a majority of a roster that the log has left |
+| Ask only the abandoned nodes | Their log may have moved to others beside them |
+
+**What is left.** A node that answers from an empty disk, and later runs on its old one, has been struck off. So has every node if the region then loses all its disks. Either way the abandoned side needs a false word to serve.
+
+**Cost.** If two abandoned nodes never return under their names, the gap grows until one more command. A sender that resends whenever a gap grows should heed `growing`.
+
+**Tests.** `TestAGapGrowsUntilTheAbandonedNodesAreHeard` and `TestAGapEndsOnceItsNodesAreSaidToBeDestroyed` in internal/log/shard.

@@ -11,5 +11,6 @@ If every log has a leader it does nothing, so that no word lies ready for a late
 
 **A node that reaches nobody** is not helped, and can't be. In one run the other nodes are destroyed and the link is down; in the other they run behind a partition. The node and the operator see the same silence.
 The first is what the command is for, and must go on. In the second the operator's word is false, which the promises allow to lose events; the command warns that nothing has confirmed it. The same goes for nodes that were only frozen.
+What they go on to acknowledge lies in [a growing gap](LOG-35-two-logs-before-they-meet.md#nodes-that-were-only-cut-off).
 
 **Tests.** `TestNodesAreTakenForLostOnlyIfNobodyHearsTheirLogs`, `TestANodeOnAnOldDiskAsksTheReplicasThatOnlyTheTwinKnowsOf`, and the scenario `abandon_by_api_at_isolated_node`.
