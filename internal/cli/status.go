@@ -108,10 +108,7 @@ func printStatuses(out io.Writer, statuses []*apiv1.Status) {
 	for _, s := range statuses {
 		if s.Node != "" && len(s.Shards) == 0 {
 			fmt.Fprintf(out, "\n%s, as %s sees it, has no plan, in cluster %s\n", strings.ToUpper(s.Region), s.Node, s.Cluster)
-			if unheard := strings.Join(operator.Unheard(s), " "); unheard != "" {
-		fmt.Fprintf(out, "a gap grows while nodes may still run an abandoned log; if they are gone for good, end it with: twinsurge region abandon --destroyed --region %s %s\n", s.Region, unheard)
-	}
-	printSettings(out, s.Settings)
+			printSettings(out, s.Settings)
 			printNodes(out, s)
 		} else if s.Node != "" {
 			printSummary(out, s)
@@ -141,6 +138,9 @@ func printSummary(out io.Writer, s *apiv1.Status) {
 		fmt.Fprintf(out, "given up %s ago: what %s acknowledged with a commit_ms after %d and up to %d may be missing%s%s\n",
 			span(s.NowMs-gap.ThroughMs), gap.Region, gap.AfterMs, gap.ThroughMs, either(gap.OpenEnded, ", and so may any ack from before then with a later commit_ms", ""),
 			either(gap.MayCountTwice, "; resends may count twice", ""))
+	}
+	if unheard := strings.Join(operator.Unheard(s), " "); unheard != "" {
+		fmt.Fprintf(out, "a gap grows while nodes may still run an abandoned log; if they are gone for good, end it with: twinsurge region abandon --destroyed --region %s %s\n", s.Region, unheard)
 	}
 	printSettings(out, s.Settings)
 	fmt.Fprintf(out, "policy version %d, %d caps in force, prices kept for %s\n", s.PolicyVersion, s.CapsInForce, span(s.NowMs-s.HistoryFromMs))

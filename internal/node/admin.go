@@ -137,7 +137,7 @@ func (a admin) AbandonReplicas(ctx context.Context, r *connect.Request[apiv1.Aba
 		return nil, refusal.New(refusal.Invalid, "destroyed can't be given with lost_entries")
 	} else if r.Msg.Destroyed {
 		what := &shardpb.Order_Destroyed{Destroyed: &shardpb.Abandonment{Names: r.Msg.Nodes}}
-		return respond(&apiv1.AbandonReplicasResponse{}, a.order(r.Msg.Guard, &shardpb.Order{What: what}))
+		return respond(&apiv1.AbandonReplicasResponse{}, a.order(r.Msg, &shardpb.Order{What: what}))
 	}
 	stopped, err := a.node.coordinator.ConfirmLost(ctx, r.Msg.Nodes)
 	if err != nil {
