@@ -79,6 +79,18 @@ func (c *Cluster) DeclaredAt(e *event.Event) (at event.Millis) {
 	return at
 }
 
+// Declarations returns, by name, when each product and each signal was declared.
+func (c *Cluster) Declarations() (products, signals map[string]int64) {
+	products, signals = map[string]int64{}, map[string]int64{}
+	for i, at := range c.productsAt {
+		products[c.Products[len(c.Products)-len(c.productsAt)+i]] = int64(at)
+	}
+	for i, at := range c.signalsAt {
+		signals[c.Signals[i].Name] = int64(at)
+	}
+	return products, signals
+}
+
 // LastDeclared returns when the latest product or signal was declared, or zero.
 func (c *Cluster) LastDeclared() (at event.Millis) {
 	if n := len(c.productsAt); n > 0 {

@@ -58,8 +58,8 @@ func (r *run) namesOfEvents(cell event.Cell) (names []string) {
 
 // The west is destroyed, and the east's first log goes on from a replica that missed the declarations. The second log has their event.
 func TestEventsThatOutliveTheirDeclarationKeepItsNumber(t *testing.T) {
-	for want, restart := range map[string]bool{"eta": false, "lost_1": true} {
-		t.Run(want, func(t *testing.T) {
+	for name, restart := range map[string]bool{"nodes remember": false, "all restart": true} {
+		t.Run(name, func(t *testing.T) {
 			scenario(t, 1, func(s *shape) {
 				slowClimbsUnwitnessed(s)
 				s.nodes = 6
@@ -89,9 +89,13 @@ func TestEventsThatOutliveTheirDeclarationKeepItsNumber(t *testing.T) {
 				}
 				r.await(r.unhealthy)
 
+				r.await(func() error { // with no further declaration
+					_, err := west.find(west.replicasOf(cell)[0]).settings.Current().Signals.Find("eta")
+					return err
+				})
 				west.declareBoth("rating")
 				r.pass(20 * time.Second) // for the ranges that read the lost entries to be compared
-				if got := r.namesOfEvents(cell); !slices.Equal(got, []string{want}) {
+				if got := r.namesOfEvents(cell); !slices.Equal(got, []string{"eta"}) {
 					r.fail(fmt.Errorf("the event is read under the names %v", got))
 				}
 			})

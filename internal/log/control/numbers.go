@@ -22,8 +22,13 @@ type survey struct {
 	own      *registerpb.Numbers
 	twin     *registerpb.Numbers // nil unless the twin's survey is complete
 
-	heard    map[string]bool // the nodes that have reported
-	queryDue time.Duration
+	heard     map[string]bool // the nodes that have reported
+	heardLogs map[event.Shard]bool
+	queryDue  time.Duration
+}
+
+func newSurvey() survey {
+	return survey{heard: map[string]bool{}, heardLogs: map[event.Shard]bool{register.Shard: true}}
 }
 
 // inBothRegions returns nil until both surveys are complete.
@@ -35,7 +40,7 @@ func (s *survey) inBothRegions() *registerpb.Numbers {
 }
 
 func (r *Registrar) surveyNumbers(commit event.Millis) {
-	if s := &r.numbers; len(r.awaitedNodes()) > 0 {
+	if s := &r.numbers; len(r.awaitedNodes())+len(r.awaitedLogs()) > 0 {
 		s.from = 0
 		s.complete = false
 	} else if !s.complete && r.Self().Shard == register.Shard {
@@ -44,15 +49,42 @@ func (r *Registrar) surveyNumbers(commit event.Millis) {
 	}
 }
 
-// awaitedNodes returns the members that may remember a lost declaration, and so take events under its number.
-// A declaration can be lost only if both regions have given up entries since the last one that the catalog has.
-func (r *Registrar) awaitedNodes() (names []string) {
+// mayLackNames reports whether both regions have given up entries since the last declaration that the catalog has.
+func (r *Registrar) mayLackNames() bool {
 	all := r.Tip.Recovery().GetGaps()
 	if len(all) == 0 || r.Self().Shard != register.Shard {
-		return nil
+		return false
 	}
 	lost := gaps.Since(all, catalog.LastDeclared(r.draft.Catalog()))
-	if len(lost) == 0 || lost[0].Region == lost[len(lost)-1].Region {
+	return len(lost) > 0 && lost[0].Region != lost[len(lost)-1].Region
+}
+
+// restoreNames declares again, unasked, the names that the catalog has lost and that a node or another log has.
+func (r *Registrar) restoreNames(at register.Stamp) {
+	if !r.mayLackNames() {
+		return
+	}
+	if named := catalog.Named(r.numbers.inBothRegions()); catalog.Lacks(r.draft.Catalog(), named, r.Cluster) {
+		r.redraft(catalog.Propose(r.draft, nil, named, r.Cluster, at), nil)
+	}
+}
+
+// awaitedLogs returns those that may have events of a lost declaration.
+func (r *Registrar) awaitedLogs() (logs []event.Shard) {
+	if !r.mayLackNames() {
+		return nil
+	}
+	for s := range event.Shard(r.Plan.Local.OpenShards()) {
+		if !r.numbers.heardLogs[s] {
+			logs = append(logs, s)
+		}
+	}
+	return logs
+}
+
+// awaitedNodes returns the members that may remember a lost declaration, and so take events under its number.
+func (r *Registrar) awaitedNodes() (names []string) {
+	if !r.mayLackNames() {
 		return nil
 	}
 	for _, member := range r.Plan.Local.Members {
@@ -72,7 +104,18 @@ func (r *Registrar) AskNumbers() (queries []ledger.Message) {
 	for _, node := range r.awaitedNodes() {
 		queries = append(queries, ledger.Message{To: r.Self().Sibling(actor.State, 0).At(node), Body: new(registerpb.NumbersQuery)})
 	}
+	for _, s := range r.awaitedLogs() {
+		for _, node := range r.Plan.Local.LogNodes(s) {
+			queries = append(queries, ledger.Message{To: r.Self().Sibling(actor.Log, s).At(node), Body: new(registerpb.NumbersQuery)})
+		}
+	}
 	return queries
+}
+
+// HearLogNumbers takes another log's answer.
+func (r *Registrar) HearLogNumbers(s event.Shard, numbers *registerpb.Numbers) {
+	r.numbers.heardLogs[s] = true
+	r.numbers.own = catalog.JoinNumbers(r.numbers.own, numbers)
 }
 
 // HearNumbers takes a node's report, which may be nil.

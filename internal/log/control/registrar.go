@@ -58,7 +58,7 @@ type Request struct {
 
 // NewRegistrar returns the Registrar of a new leader.
 func NewRegistrar(view *ledger.View) *Registrar {
-	return &Registrar{View: view, draft: view.Tip.Register(), timedOut: map[uint64]event.Millis{}, numbers: survey{heard: map[string]bool{}},
+	return &Registrar{View: view, draft: view.Tip.Register(), timedOut: map[uint64]event.Millis{}, numbers: newSurvey(),
 		archivist: register.NewArchivist(view.Applied.Archive(), catalog.Settings(view.Tip.Register(), view.Cluster).ForPolicy())}
 }
 
@@ -159,6 +159,8 @@ func (r *Registrar) Amend(e *shardpb.Entry, s Standing) (answerable []*Request) 
 	})
 	if len(proposals) > 0 {
 		r.redraft(catalog.Propose(r.draft, proposals, r.numbers.inBothRegions(), r.Cluster, at), nil)
+	} else if s.Linked && !s.Dormant {
+		r.restoreNames(at)
 	}
 	return answerable
 }
@@ -190,6 +192,9 @@ func (r *Registrar) outcome(w *Request, at register.Stamp) *registerpb.Reply {
 
 // Seal writes the changes since the last entry into the next, whatever its kind.
 func (r *Registrar) Seal(e *shardpb.Entry) {
+	if !r.Tip.Open() { // until a rebuild ends, the nodes may report the names of the history that it replaces
+		r.numbers = newSurvey()
+	}
 	if e.DropsRegister {
 		r.draft = nil
 		r.archivist.Follow(r.Cluster.ForPolicy())

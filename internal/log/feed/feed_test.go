@@ -18,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -84,7 +85,7 @@ func (s *stage) Room() *feedpb.Room { return nil }
 func (s *stage) DiskRoom() *feedpb.DiskRoom { return nil }
 func (s *stage) Busy() float64              { return s.busy }
 
-func (s *stage) HighestNumbers() (event.Product, event.Signal) { return 0, 0 }
+func (s *stage) Numbers() *registerpb.Numbers { return new(registerpb.Numbers) }
 
 func (s *stage) Serving(r event.Range) bool { return !s.canWait[r] }
 func (s *stage) CanWait(r event.Range) bool { return s.canWait[r] }

@@ -162,7 +162,7 @@ func (f *Follower) Receive(from actor.Addr, msg any) {
 		f.setPlan(view.Local)
 	}
 	if _, ok := msg.(*registerpb.NumbersQuery); ok {
-		f.env.Send(from, f.numbers())
+		f.env.Send(from, f.sink.Numbers())
 	}
 	if awaited, ok := msg.(lease.Awaited); ok {
 		src := &f.shards[awaited.Shard]

@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -117,8 +118,8 @@ type Sink interface {
 	Room() *feedpb.Room
 	// DiskRoom says the same of the node's checkpoints.
 	DiskRoom() *feedpb.DiskRoom
-	// HighestNumbers returns those of any product and any signal that the ranges have counted.
-	HighestNumbers() (event.Product, event.Signal)
+	// Numbers returns those of the products and signals that the node knows of, or that its ranges have counted.
+	Numbers() *registerpb.Numbers
 	// Serving reports whether r has caught up after its load.
 	Serving(r event.Range) bool
 	// CanWait reports whether r is catching up after a load or a pause, while another node serves it.

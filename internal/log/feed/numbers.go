@@ -7,21 +7,14 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
-	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
-	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 )
-
-func (f *Follower) numbers() *registerpb.Numbers {
-	product, signal := f.sink.HighestNumbers()
-	return catalog.NumbersOf(f.cluster.Current(), product, signal)
-}
 
 // addNumbers tells the log that keeps the catalog which numbers of signals and products the node uses.
 func (f *Follower) addNumbers(s event.Shard, progress *feedpb.Progress) {
 	if s != register.Shard {
 		return
 	}
-	progress.Numbers = f.numbers()
+	progress.Numbers = f.sink.Numbers()
 	progress.NumbersThrough = math.MaxInt64
 	for _, r := range f.ranges {
 		if f.sink.Serving(r.id) {

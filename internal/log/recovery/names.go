@@ -40,8 +40,11 @@ func (s *Stage) AskNames() (questions []ledger.Message) {
 	return questions
 }
 
-// AnswerNames is log 0's side of AskNames. A dormant log answers too.
+// AnswerNames is log 0's side of AskNames. Any other log gives log 0 the names under which it has taken events. A dormant log answers too.
 func (s *Stage) AnswerNames(from actor.Addr) ledger.Message {
+	if s.Self().Shard != register.Shard {
+		return ledger.Message{To: from, Body: catalog.JoinNumbers(s.Applied.Recovery().GetNumbers(), nil)}
+	}
 	return ledger.Message{To: from, Body: catalog.NumbersOf(catalog.Settings(s.Applied.Register(), s.Cluster), 0, 0)}
 }
 

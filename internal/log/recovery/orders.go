@@ -101,6 +101,8 @@ func (l *Life) Survive(f Facts) {
 func (l *Life) BeginAlone() {
 	next := lasting(l.state)
 	next.Stage = Admitted
+	next.Numbers = l.state.Numbers
+	next.DeclaredMs = l.state.DeclaredMs
 	l.state = next
 	l.twin = nil
 }

@@ -72,9 +72,9 @@ func Outcome(r *register.Register, d *pb.Declaration, founding *settings.Cluster
 }
 
 // Propose puts some requests' declarations to the twin, all in one Catalog, unless an earlier one is under way.
-// inUse has the numbers of both regions. It may be nil if the requests declare no signal or product.
+// inUse has the numbers of both regions. Those that are lost are declared too. It may be nil if the requests declare no signal or product.
 func Propose(r *register.Register, requests []*pb.Request, inUse *pb.Numbers, founding *settings.Cluster, at register.Stamp) *register.Register {
-	if len(requests) == 0 || !r.MayPropose() {
+	if !r.MayPropose() {
 		return r
 	}
 	next := nextCatalog(r, at)

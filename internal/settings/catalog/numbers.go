@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -12,13 +14,14 @@ import (
 
 // The Catalog is in one log of each region, and events are in all the logs and ranges. So if an operator gives up
 // the disks of both those logs, events can outlive their declaration. Their number must never go to another name.
-// The nodes therefore report the numbers that they use, and a proposal first declares again any that the Catalog lacks.
+// Every log and checkpoint therefore keeps the names too. Nodes and logs report them, and a proposal first declares again any that the Catalog lacks.
 
 // NumbersOf returns those of a node that has some settings, and events up to a product and a signal.
 func NumbersOf(current *settings.Cluster, product event.Product, signal event.Signal) *pb.Numbers {
 	product = min(product, event.Product(event.MaxProducts(current.Resolution)))
 	numbers := &pb.Numbers{Products: make([]string, max(len(current.Products), int(product)))}
 	copy(numbers.Products, current.Products)
+	numbers.ProductsMs, numbers.SignalsMs = current.Declarations()
 	for _, s := range current.Signals {
 		numbers.Signals = append(numbers.Signals, &apiv1.PutSignalRequest{Name: s.Name, Keep: s.Keep.Names()})
 	}
@@ -33,7 +36,31 @@ func JoinNumbers(a, b *pb.Numbers) *pb.Numbers {
 	return &pb.Numbers{
 		Signals:  joinNamed(a.GetSignals(), b.GetSignals(), (*apiv1.PutSignalRequest).GetName),
 		Products: joinNamed(a.GetProducts(), b.GetProducts(), func(name string) string { return name }),
+
+		SignalsMs:  joinTimes(a.GetSignalsMs(), b.GetSignalsMs()),
+		ProductsMs: joinTimes(a.GetProductsMs(), b.GetProductsMs()),
 	}
+}
+
+func joinTimes(a, b map[string]int64) map[string]int64 {
+	if len(b) == 0 {
+		return a
+	}
+	joined := maps.Clone(b)
+	maps.Copy(joined, a)
+	return joined
+}
+
+// Named returns the numbers up to the last that has a name.
+func Named(n *pb.Numbers) *pb.Numbers {
+	named := JoinNumbers(n, nil)
+	for len(named.Signals) > 0 && named.Signals[len(named.Signals)-1].GetName() == "" {
+		named.Signals = named.Signals[:len(named.Signals)-1]
+	}
+	for len(named.Products) > 0 && named.Products[len(named.Products)-1] == "" {
+		named.Products = named.Products[:len(named.Products)-1]
+	}
+	return named
 }
 
 func joinNamed[T any](a, b []T, name func(T) string) []T {
@@ -74,18 +101,23 @@ func differ[T any](ours, sender []T, i int, name func(T) string) bool {
 	return 0 <= i && i < len(sender) && (i >= len(ours) || name(ours[i]) != name(sender[i]))
 }
 
-// redeclare adds to a Catalog from nextCatalog the numbers that it lacks. Where no node remembers the name,
-// that is lost_N, and a signal keeps what every range keeps of any.
+// redeclare adds to a Catalog from nextCatalog the numbers that it lacks. Each keeps its time, by which returning disks know it.
+// Where only a checkpoint of version 4 or earlier is left, the name is lost_N, and a signal keeps what every range keeps of any.
 func redeclare(c *pb.Catalog, inUse *pb.Numbers, founding *settings.Cluster) {
 	for i, s := range inUse.GetSignals()[:min(len(inUse.GetSignals()), event.MaxSignals)] {
 		for try := 0; len(c.Signals) == i; try++ {
-			_, _ = declareSignal(c, s) // a name that is empty or taken adds nothing
+			if _, _ = declareSignal(c, s); len(c.Signals) > i { // a name that is empty or taken adds nothing
+				c.Signals[i].CommitMs = min(cmp.Or(inUse.SignalsMs[s.Name], c.CommitMs), c.CommitMs)
+			}
 			s = &apiv1.PutSignalRequest{Name: lostName(i+1, try), Keep: (event.KeepCount | event.KeepSum).Names()}
 		}
 	}
 	for i, name := range inUse.GetProducts()[:min(len(inUse.GetProducts()), event.MaxProducts(founding.Resolution))] {
 		for try := 0; len(founding.Products)+len(c.Products) == i; try++ {
-			_, _ = declareProduct(c, name, founding)
+			had := len(c.Products)
+			if _, _ = declareProduct(c, name, founding); len(c.Products) > had {
+				c.Products[had].CommitMs = min(cmp.Or(inUse.ProductsMs[name], c.CommitMs), c.CommitMs)
+			}
 			name = lostName(i+1, try)
 		}
 	}

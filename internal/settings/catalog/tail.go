@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -17,11 +18,12 @@ import (
 // crossed is as in register.Unconfirmed. Settings and moves have always crossed, since both regions agree on them.
 func Superseded(r *register.Register, tail *pb.Records, from event.Region, crossed event.Millis) *pb.Records {
 	rest := register.Unconfirmed(tail, from, crossed)
+	latest := cmp.Or(r.Proposal(), r.Catalog()) // the twin may have agreed to a proposal, so that is made too
 	switch theirs, ours := rest.Agreement.GetAgreed(), r.Catalog(); {
-	case r.Proposal() == nil && extends(theirs, ours) && !extends(ours, theirs): // ours may be the later one, by moves and settings
-		next := withNamesOf(theirs, ours)
-		next.Version = max(next.Version, ours.GetVersion()+1)
-		next.CommitMs = max(next.CommitMs, ours.GetCommitMs()+1)
+	case extends(theirs, latest) && !extends(latest, theirs): // ours may be the later one, by moves and settings
+		next := withNamesOf(theirs, latest)
+		next.Version = max(next.Version, latest.GetVersion()+1)
+		next.CommitMs = max(next.CommitMs, latest.GetCommitMs()+1)
 		rest.Agreement = &pb.Agreement{Agreed: next, Settled: tail.Agreement.Settled}
 	case theirs.GetCommitMs() > ours.GetCommitMs() && theirs.CommitMs != r.Proposal().GetCommitMs():
 		rest.Agreement = &pb.Agreement{Agreed: withNamesOf(theirs, ours), Settled: tail.Agreement.Settled}
@@ -88,6 +90,13 @@ func extends(c, other *pb.Catalog) bool {
 	return hasPrefix(c.GetSignals(), other.GetSignals()) && hasPrefix(c.GetProducts(), other.GetProducts())
 }
 
-func hasPrefix[M proto.Message](list, prefix []M) bool {
-	return len(list) >= len(prefix) && slices.EqualFunc(list[:len(prefix)], prefix, func(a, b M) bool { return proto.Equal(a, b) })
+// declared is a signal or a product. One that was lost and declared again has only its name and its time.
+type declared interface {
+	GetName() string
+	GetCommitMs() int64
+}
+
+func hasPrefix[D declared](list, prefix []D) bool {
+	same := func(a, b D) bool { return a.GetName() == b.GetName() && a.GetCommitMs() == b.GetCommitMs() }
+	return len(list) >= len(prefix) && slices.EqualFunc(list[:len(prefix)], prefix, same)
 }

@@ -63,3 +63,28 @@ func TestAReturningTailBringsItsNamesAfterLaterMoves(t *testing.T) {
 		}
 	}
 }
+
+func TestAReturningTailBringsItsNamesWhileAChangeAwaitsTheTwin(t *testing.T) {
+	old, founding := new(pair), new(settings.Default())
+	old.declare(productNamed("moto"))
+	change := &pb.Declaration{What: &pb.Declaration_Settings{Settings: &apiv1.UpdateSettingsRequest{Settings: map[string]string{"price-history": "3h"}}}}
+	east := Propose(register.Of(nil), requestsFor(change), nil, founding, register.Stamp{Region: event.East, Commit: old.now + 1000})
+	rebuilt := register.Of(nil).Merge(east.Records()).Agree(event.West)
+	east = east.Merge(Salvaged(east, Superseded(east, old.west.Records(), event.West, old.now), founding))
+	east = east.Merge(rebuilt.Records()).Agree(event.East)
+	if c := east.Catalog(); len(c.Products) != 1 || len(c.Settings) != 1 || !east.MayPropose() {
+		t.Errorf("the catalog is %v", c)
+	}
+}
+
+func TestANameThatIsDeclaredAgainIsStillThatOfAReturningTail(t *testing.T) {
+	old, founding := new(pair), new(settings.Default())
+	old.declare(productNamed("moto"))
+	kept := NumbersOf(Settings(old.east, founding), 0, 0)
+	old.declare(productNamed("xl"))
+	east := Propose(register.Of(nil), nil, kept, founding, register.Stamp{Region: event.East, Commit: old.now + 1000}).Agree(event.West).Agree(event.East)
+	east = east.Merge(Salvaged(east, Superseded(east, old.west.Records(), event.West, old.now), founding))
+	if c := east.Catalog(); len(c.Products) != 2 {
+		t.Errorf("the catalog is %v", c)
+	}
+}

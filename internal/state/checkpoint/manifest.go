@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -21,6 +22,7 @@ type Manifest struct {
 	Range  event.Range
 	At     Positions
 	Pieces []window.Piece
+	Names  *registerpb.Numbers // of the signals and products, in case log 0 loses them; may be nil
 }
 
 // Positions says how much of each shard's log a checkpoint holds. It holds nothing of the logs that were added after those.
@@ -102,6 +104,7 @@ func (m *Manifest) summary() *pb.Manifest {
 
 func (m *Manifest) proto() *pb.Manifest {
 	out := m.summary()
+	out.Names = m.Names
 	out.Pieces = make([]*pb.Manifest_Piece, len(m.Pieces))
 	for i := range m.Pieces {
 		p := &m.Pieces[i]
@@ -116,7 +119,7 @@ func parseManifest(in *pb.Manifest, cluster *settings.Cluster) (*Manifest, error
 		return nil, fmt.Errorf("a checkpoint of range %d over %d shards doesn't fit a cluster of %d ranges and %d shards",
 			in.GetRange(), len(in.GetPositions()), cluster.Ranges, cluster.Shards)
 	}
-	m := &Manifest{Range: event.Range(in.Range), Pieces: make([]window.Piece, len(in.Pieces))}
+	m := &Manifest{Range: event.Range(in.Range), Pieces: make([]window.Piece, len(in.Pieces)), Names: in.Names}
 	for _, at := range in.Positions {
 		m.At = append(m.At, feed.Position{Incarnation: at.GetIncarnation(),
 			Closed: event.Millis(at.GetClosedMs()), TwinClosed: event.Millis(at.GetTwinClosedMs()), Strayed: event.Millis(at.GetStrayedMs()), PastHole: at.GetPastHole(), Missed: at.GetMissed(),

@@ -22,7 +22,7 @@ func Rewrite(fs vfs.FS, dir string, chosen func(window.Piece) bool, convert func
 	defer s.close()
 	held, b := s.held(), s.begin()
 	for _, r := range slices.Sorted(maps.Keys(held)) {
-		m := &Manifest{Range: r, At: held[r].At, Pieces: slices.Clone(held[r].Pieces)}
+		m := &Manifest{Range: r, At: held[r].At, Pieces: slices.Clone(held[r].Pieces), Names: held[r].Names}
 		for i, p := range m.Pieces {
 			if !chosen(p) || b.err != nil {
 				continue

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -48,6 +50,7 @@ type entry struct {
 	floor    *Manifest // a cut below this isn't saved
 	base     *Manifest // the floor if that is sound, and otherwise empty
 	cut      Cut
+	names    *registerpb.Numbers
 	manifest *Manifest
 	set      bool
 	err      error
@@ -143,6 +146,9 @@ func (c *Manager) gather(round, hurry, sweep bool) *job {
 		if h.advancing() && !h.inCommit && (round || hurry && h.hurry) {
 			h.inCommit, h.hurry = true, false
 			e := &entry{holding: h, live: h.live, floor: c.savedOrEmpty(h), base: h.saved}
+			if current := c.cfg.Cluster.Current(); current.LastDeclared() != 0 || e.floor.Names != nil {
+				e.names = catalog.JoinNumbers(catalog.NumbersOf(current, 0, 0), e.floor.Names)
+			}
 			if !h.sound() {
 				e.base = c.empty(h.id)
 			}
@@ -205,7 +211,7 @@ func (e *entry) encode(b *batch) {
 			b.add(p.ID, data, p.Transient)
 		}
 	}
-	e.manifest = &Manifest{Range: e.floor.Range, At: e.cut.At(), Pieces: pieces}
+	e.manifest = &Manifest{Range: e.floor.Range, At: e.cut.At(), Pieces: pieces, Names: e.names}
 }
 
 func (c *Manager) finish(j *job) {

@@ -5,6 +5,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/settings/catalog"
 	"github.com/twinsurge/twinsurge/internal/state/checkpoint"
 )
 
@@ -74,15 +76,22 @@ func (s *sink) DiskRoom() *feedpb.DiskRoom {
 	return &feedpb.DiskRoom{Bytes: bytes * ranges / held, FreeBytes: min(free/held, budget.Unlimited.Free/2/ranges) * ranges}
 }
 
-func (s *sink) HighestNumbers() (product event.Product, signal event.Signal) {
+func (s *sink) Numbers() *registerpb.Numbers {
+	var product event.Product
+	var signal event.Signal
+	var saved *registerpb.Numbers
+	current := s.cfg.Cluster.Current()
 	for _, r := range s.running {
 		r.mu.Lock()
 		ofProduct, ofSignal := r.windows.HighestNumbers()
 		r.mu.Unlock()
 		product = max(product, ofProduct)
 		signal = max(signal, ofSignal)
+		if int(ofProduct) > len(current.Products) || int(ofSignal) > len(current.Signals) {
+			saved = catalog.JoinNumbers(saved, r.origin.Names)
+		}
 	}
-	return product, signal
+	return catalog.JoinNumbers(catalog.NumbersOf(current, product, signal), saved)
 }
 
 func (s *sink) Busy() float64 { return s.cfg.Busy.Share() }

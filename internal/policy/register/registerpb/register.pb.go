@@ -394,9 +394,12 @@ func (x *Move) GetExpiresMs() int64 {
 // Numbers are those of the signals and products that nodes know of, or have events of. Each list is in order from number 1.
 // An entry has no name if only its events are known.
 type Numbers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signals       []*v1.PutSignalRequest `protobuf:"bytes,1,rep,name=signals,proto3" json:"signals,omitempty"`
-	Products      []string               `protobuf:"bytes,2,rep,name=products,proto3" json:"products,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Signals  []*v1.PutSignalRequest `protobuf:"bytes,1,rep,name=signals,proto3" json:"signals,omitempty"`
+	Products []string               `protobuf:"bytes,2,rep,name=products,proto3" json:"products,omitempty"`
+	// When each was declared, by name.
+	SignalsMs     map[string]int64 `protobuf:"bytes,3,rep,name=signals_ms,json=signalsMs,proto3" json:"signals_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ProductsMs    map[string]int64 `protobuf:"bytes,4,rep,name=products_ms,json=productsMs,proto3" json:"products_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,7 +448,21 @@ func (x *Numbers) GetProducts() []string {
 	return nil
 }
 
-// NumbersQuery asks a node for its Numbers.
+func (x *Numbers) GetSignalsMs() map[string]int64 {
+	if x != nil {
+		return x.SignalsMs
+	}
+	return nil
+}
+
+func (x *Numbers) GetProductsMs() map[string]int64 {
+	if x != nil {
+		return x.ProductsMs
+	}
+	return nil
+}
+
+// NumbersQuery asks a node or a log for its Numbers.
 type NumbersQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1547,10 +1564,20 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\tcommit_ms\x18\x04 \x01(\x03R\bcommitMs\x12\x19\n" +
 	"\bgiven_ms\x18\x05 \x01(\x03R\agivenMs\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"_\n" +
+	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"\xf5\x02\n" +
 	"\aNumbers\x128\n" +
 	"\asignals\x18\x01 \x03(\v2\x1e.twinsurge.v1.PutSignalRequestR\asignals\x12\x1a\n" +
-	"\bproducts\x18\x02 \x03(\tR\bproducts\"\x0e\n" +
+	"\bproducts\x18\x02 \x03(\tR\bproducts\x12I\n" +
+	"\n" +
+	"signals_ms\x18\x03 \x03(\v2*.twinsurge.register.Numbers.SignalsMsEntryR\tsignalsMs\x12L\n" +
+	"\vproducts_ms\x18\x04 \x03(\v2+.twinsurge.register.Numbers.ProductsMsEntryR\n" +
+	"productsMs\x1a<\n" +
+	"\x0eSignalsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n" +
+	"\x0fProductsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x0e\n" +
 	"\fNumbersQuery\"\xff\x01\n" +
 	"\vDeclaration\x128\n" +
 	"\x06signal\x18\x01 \x01(\v2\x1e.twinsurge.v1.PutSignalRequestH\x00R\x06signal\x12;\n" +
@@ -1643,7 +1670,7 @@ func file_twinsurge_register_register_proto_rawDescGZIP() []byte {
 	return file_twinsurge_register_register_proto_rawDescData
 }
 
-var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_twinsurge_register_register_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_twinsurge_register_register_proto_goTypes = []any{
 	(*Records)(nil),                  // 0: twinsurge.register.Records
 	(*Agreement)(nil),                // 1: twinsurge.register.Agreement
@@ -1667,65 +1694,69 @@ var file_twinsurge_register_register_proto_goTypes = []any{
 	nil,                              // 19: twinsurge.register.Catalog.SettingsEntry
 	nil,                              // 20: twinsurge.register.Catalog.HomesMsEntry
 	nil,                              // 21: twinsurge.register.Catalog.ChangedInEntry
-	nil,                              // 22: twinsurge.register.Horizon.KeptEntry
-	nil,                              // 23: twinsurge.register.CensusReturn.WatermarksEntry
-	(*v1.Cap)(nil),                   // 24: twinsurge.v1.Cap
-	(*v1.Policy)(nil),                // 25: twinsurge.v1.Policy
-	(*v1.Signal)(nil),                // 26: twinsurge.v1.Signal
-	(*v1.Product)(nil),               // 27: twinsurge.v1.Product
-	(*v1.Settings)(nil),              // 28: twinsurge.v1.Settings
-	(*v1.PutSignalRequest)(nil),      // 29: twinsurge.v1.PutSignalRequest
-	(*v1.AddProductRequest)(nil),     // 30: twinsurge.v1.AddProductRequest
-	(*v1.UpdateSettingsRequest)(nil), // 31: twinsurge.v1.UpdateSettingsRequest
-	(*v1.SetCapRequest)(nil),         // 32: twinsurge.v1.SetCapRequest
-	(*v1.LiftCapRequest)(nil),        // 33: twinsurge.v1.LiftCapRequest
-	(*v1.PutPolicyRequest)(nil),      // 34: twinsurge.v1.PutPolicyRequest
+	nil,                              // 22: twinsurge.register.Numbers.SignalsMsEntry
+	nil,                              // 23: twinsurge.register.Numbers.ProductsMsEntry
+	nil,                              // 24: twinsurge.register.Horizon.KeptEntry
+	nil,                              // 25: twinsurge.register.CensusReturn.WatermarksEntry
+	(*v1.Cap)(nil),                   // 26: twinsurge.v1.Cap
+	(*v1.Policy)(nil),                // 27: twinsurge.v1.Policy
+	(*v1.Signal)(nil),                // 28: twinsurge.v1.Signal
+	(*v1.Product)(nil),               // 29: twinsurge.v1.Product
+	(*v1.Settings)(nil),              // 30: twinsurge.v1.Settings
+	(*v1.PutSignalRequest)(nil),      // 31: twinsurge.v1.PutSignalRequest
+	(*v1.AddProductRequest)(nil),     // 32: twinsurge.v1.AddProductRequest
+	(*v1.UpdateSettingsRequest)(nil), // 33: twinsurge.v1.UpdateSettingsRequest
+	(*v1.SetCapRequest)(nil),         // 34: twinsurge.v1.SetCapRequest
+	(*v1.LiftCapRequest)(nil),        // 35: twinsurge.v1.LiftCapRequest
+	(*v1.PutPolicyRequest)(nil),      // 36: twinsurge.v1.PutPolicyRequest
 }
 var file_twinsurge_register_register_proto_depIdxs = []int32{
-	24, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
-	25, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
+	26, // 0: twinsurge.register.Records.caps:type_name -> twinsurge.v1.Cap
+	27, // 1: twinsurge.register.Records.policies:type_name -> twinsurge.v1.Policy
 	7,  // 2: twinsurge.register.Records.horizon:type_name -> twinsurge.register.Horizon
 	1,  // 3: twinsurge.register.Records.agreement:type_name -> twinsurge.register.Agreement
 	2,  // 4: twinsurge.register.Agreement.agreed:type_name -> twinsurge.register.Catalog
 	2,  // 5: twinsurge.register.Agreement.proposed:type_name -> twinsurge.register.Catalog
-	26, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
-	27, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
+	28, // 6: twinsurge.register.Catalog.signals:type_name -> twinsurge.v1.Signal
+	29, // 7: twinsurge.register.Catalog.products:type_name -> twinsurge.v1.Product
 	19, // 8: twinsurge.register.Catalog.settings:type_name -> twinsurge.register.Catalog.SettingsEntry
 	20, // 9: twinsurge.register.Catalog.homes_ms:type_name -> twinsurge.register.Catalog.HomesMsEntry
-	28, // 10: twinsurge.register.Catalog.last_change:type_name -> twinsurge.v1.Settings
+	30, // 10: twinsurge.register.Catalog.last_change:type_name -> twinsurge.v1.Settings
 	21, // 11: twinsurge.register.Catalog.changed_in:type_name -> twinsurge.register.Catalog.ChangedInEntry
 	3,  // 12: twinsurge.register.Catalog.moves:type_name -> twinsurge.register.Move
-	29, // 13: twinsurge.register.Numbers.signals:type_name -> twinsurge.v1.PutSignalRequest
-	29, // 14: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
-	30, // 15: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
-	31, // 16: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
-	3,  // 17: twinsurge.register.Declaration.move:type_name -> twinsurge.register.Move
-	22, // 18: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
-	25, // 19: twinsurge.register.Horizon.overruled:type_name -> twinsurge.v1.Policy
-	32, // 20: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
-	33, // 21: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
-	34, // 22: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
-	15, // 23: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
-	6,  // 24: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
-	10, // 25: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
-	24, // 26: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
-	25, // 27: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
-	11, // 28: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
-	16, // 29: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
-	0,  // 30: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
-	25, // 31: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
-	24, // 32: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
-	14, // 33: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
-	12, // 34: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
-	12, // 35: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
-	23, // 36: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
-	14, // 37: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
-	14, // 38: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	31, // 13: twinsurge.register.Numbers.signals:type_name -> twinsurge.v1.PutSignalRequest
+	22, // 14: twinsurge.register.Numbers.signals_ms:type_name -> twinsurge.register.Numbers.SignalsMsEntry
+	23, // 15: twinsurge.register.Numbers.products_ms:type_name -> twinsurge.register.Numbers.ProductsMsEntry
+	31, // 16: twinsurge.register.Declaration.signal:type_name -> twinsurge.v1.PutSignalRequest
+	32, // 17: twinsurge.register.Declaration.product:type_name -> twinsurge.v1.AddProductRequest
+	33, // 18: twinsurge.register.Declaration.settings:type_name -> twinsurge.v1.UpdateSettingsRequest
+	3,  // 19: twinsurge.register.Declaration.move:type_name -> twinsurge.register.Move
+	24, // 20: twinsurge.register.Horizon.kept:type_name -> twinsurge.register.Horizon.KeptEntry
+	27, // 21: twinsurge.register.Horizon.overruled:type_name -> twinsurge.v1.Policy
+	34, // 22: twinsurge.register.Request.set_cap:type_name -> twinsurge.v1.SetCapRequest
+	35, // 23: twinsurge.register.Request.lift_cap:type_name -> twinsurge.v1.LiftCapRequest
+	36, // 24: twinsurge.register.Request.put_policy:type_name -> twinsurge.v1.PutPolicyRequest
+	15, // 25: twinsurge.register.Request.search_archive:type_name -> twinsurge.register.ArchiveQuery
+	6,  // 26: twinsurge.register.Request.declare:type_name -> twinsurge.register.Declaration
+	10, // 27: twinsurge.register.Request.have:type_name -> twinsurge.register.Have
+	26, // 28: twinsurge.register.Reply.cap:type_name -> twinsurge.v1.Cap
+	27, // 29: twinsurge.register.Reply.policy:type_name -> twinsurge.v1.Policy
+	11, // 30: twinsurge.register.Reply.update:type_name -> twinsurge.register.Update
+	16, // 31: twinsurge.register.Reply.archived:type_name -> twinsurge.register.ArchivePage
+	0,  // 32: twinsurge.register.Update.records:type_name -> twinsurge.register.Records
+	27, // 33: twinsurge.register.Archived.policy:type_name -> twinsurge.v1.Policy
+	26, // 34: twinsurge.register.Archived.cap:type_name -> twinsurge.v1.Cap
+	14, // 35: twinsurge.register.ArchiveChange.dropped:type_name -> twinsurge.register.Names
+	12, // 36: twinsurge.register.ArchiveChange.added:type_name -> twinsurge.register.Archived
+	12, // 37: twinsurge.register.ArchivePage.records:type_name -> twinsurge.register.Archived
+	25, // 38: twinsurge.register.CensusReturn.watermarks:type_name -> twinsurge.register.CensusReturn.WatermarksEntry
+	14, // 39: twinsurge.register.CensusReturn.present:type_name -> twinsurge.register.Names
+	14, // 40: twinsurge.register.CensusReturn.past:type_name -> twinsurge.register.Names
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_register_register_proto_init() }
@@ -1756,7 +1787,7 @@ func file_twinsurge_register_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_register_register_proto_rawDesc), len(file_twinsurge_register_register_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@
 package checkpointpb
 
 import (
+	registerpb "github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -26,8 +27,10 @@ type Manifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
 	// One for each shard.
-	Positions     []*Manifest_Position `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
-	Pieces        []*Manifest_Piece    `protobuf:"bytes,3,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Positions []*Manifest_Position `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	Pieces    []*Manifest_Piece    `protobuf:"bytes,3,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// The signals and products that were declared when it was saved, if any.
+	Names         *registerpb.Numbers `protobuf:"bytes,10,opt,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +82,13 @@ func (x *Manifest) GetPositions() []*Manifest_Position {
 func (x *Manifest) GetPieces() []*Manifest_Piece {
 	if x != nil {
 		return x.Pieces
+	}
+	return nil
+}
+
+func (x *Manifest) GetNames() *registerpb.Numbers {
+	if x != nil {
+		return x.Names
 	}
 	return nil
 }
@@ -849,11 +859,13 @@ var File_twinsurge_checkpoint_checkpoint_proto protoreflect.FileDescriptor
 
 const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"%twinsurge/checkpoint/checkpoint.proto\x12\x14twinsurge.checkpoint\"\xa8\x04\n" +
+	"%twinsurge/checkpoint/checkpoint.proto\x12\x14twinsurge.checkpoint\x1a!twinsurge/register/register.proto\"\xdb\x04\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12E\n" +
 	"\tpositions\x18\x02 \x03(\v2'.twinsurge.checkpoint.Manifest.PositionR\tpositions\x12<\n" +
-	"\x06pieces\x18\x03 \x03(\v2$.twinsurge.checkpoint.Manifest.PieceR\x06pieces\x1a\x89\x02\n" +
+	"\x06pieces\x18\x03 \x03(\v2$.twinsurge.checkpoint.Manifest.PieceR\x06pieces\x121\n" +
+	"\x05names\x18\n" +
+	" \x01(\v2\x1b.twinsurge.register.NumbersR\x05names\x1a\x89\x02\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tclosed_ms\x18\x02 \x01(\x03R\bclosedMs\x12$\n" +
@@ -926,34 +938,36 @@ func file_twinsurge_checkpoint_checkpoint_proto_rawDescGZIP() []byte {
 
 var file_twinsurge_checkpoint_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_twinsurge_checkpoint_checkpoint_proto_goTypes = []any{
-	(*Manifest)(nil),          // 0: twinsurge.checkpoint.Manifest
-	(*Catalog)(nil),           // 1: twinsurge.checkpoint.Catalog
-	(*Ask)(nil),               // 2: twinsurge.checkpoint.Ask
-	(*Offers)(nil),            // 3: twinsurge.checkpoint.Offers
-	(*Heartbeat)(nil),         // 4: twinsurge.checkpoint.Heartbeat
-	(*Footprint)(nil),         // 5: twinsurge.checkpoint.Footprint
-	(*Advanced)(nil),          // 6: twinsurge.checkpoint.Advanced
-	(*Fetch)(nil),             // 7: twinsurge.checkpoint.Fetch
-	(*Fetched)(nil),           // 8: twinsurge.checkpoint.Fetched
-	(*Manifest_Position)(nil), // 9: twinsurge.checkpoint.Manifest.Position
-	(*Manifest_Piece)(nil),    // 10: twinsurge.checkpoint.Manifest.Piece
-	(*Offers_Offer)(nil),      // 11: twinsurge.checkpoint.Offers.Offer
-	(*Fetch_Part)(nil),        // 12: twinsurge.checkpoint.Fetch.Part
+	(*Manifest)(nil),           // 0: twinsurge.checkpoint.Manifest
+	(*Catalog)(nil),            // 1: twinsurge.checkpoint.Catalog
+	(*Ask)(nil),                // 2: twinsurge.checkpoint.Ask
+	(*Offers)(nil),             // 3: twinsurge.checkpoint.Offers
+	(*Heartbeat)(nil),          // 4: twinsurge.checkpoint.Heartbeat
+	(*Footprint)(nil),          // 5: twinsurge.checkpoint.Footprint
+	(*Advanced)(nil),           // 6: twinsurge.checkpoint.Advanced
+	(*Fetch)(nil),              // 7: twinsurge.checkpoint.Fetch
+	(*Fetched)(nil),            // 8: twinsurge.checkpoint.Fetched
+	(*Manifest_Position)(nil),  // 9: twinsurge.checkpoint.Manifest.Position
+	(*Manifest_Piece)(nil),     // 10: twinsurge.checkpoint.Manifest.Piece
+	(*Offers_Offer)(nil),       // 11: twinsurge.checkpoint.Offers.Offer
+	(*Fetch_Part)(nil),         // 12: twinsurge.checkpoint.Fetch.Part
+	(*registerpb.Numbers)(nil), // 13: twinsurge.register.Numbers
 }
 var file_twinsurge_checkpoint_checkpoint_proto_depIdxs = []int32{
 	9,  // 0: twinsurge.checkpoint.Manifest.positions:type_name -> twinsurge.checkpoint.Manifest.Position
 	10, // 1: twinsurge.checkpoint.Manifest.pieces:type_name -> twinsurge.checkpoint.Manifest.Piece
-	0,  // 2: twinsurge.checkpoint.Catalog.manifests:type_name -> twinsurge.checkpoint.Manifest
-	0,  // 3: twinsurge.checkpoint.Ask.leaving:type_name -> twinsurge.checkpoint.Manifest
-	11, // 4: twinsurge.checkpoint.Offers.offers:type_name -> twinsurge.checkpoint.Offers.Offer
-	5,  // 5: twinsurge.checkpoint.Heartbeat.footprints:type_name -> twinsurge.checkpoint.Footprint
-	12, // 6: twinsurge.checkpoint.Fetch.parts:type_name -> twinsurge.checkpoint.Fetch.Part
-	0,  // 7: twinsurge.checkpoint.Offers.Offer.manifest:type_name -> twinsurge.checkpoint.Manifest
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 2: twinsurge.checkpoint.Manifest.names:type_name -> twinsurge.register.Numbers
+	0,  // 3: twinsurge.checkpoint.Catalog.manifests:type_name -> twinsurge.checkpoint.Manifest
+	0,  // 4: twinsurge.checkpoint.Ask.leaving:type_name -> twinsurge.checkpoint.Manifest
+	11, // 5: twinsurge.checkpoint.Offers.offers:type_name -> twinsurge.checkpoint.Offers.Offer
+	5,  // 6: twinsurge.checkpoint.Heartbeat.footprints:type_name -> twinsurge.checkpoint.Footprint
+	12, // 7: twinsurge.checkpoint.Fetch.parts:type_name -> twinsurge.checkpoint.Fetch.Part
+	0,  // 8: twinsurge.checkpoint.Offers.Offer.manifest:type_name -> twinsurge.checkpoint.Manifest
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_checkpoint_checkpoint_proto_init() }
