@@ -36,6 +36,7 @@ type rig struct {
 	*actortest.World
 	t          *testing.T
 	host       *Host
+	cluster    *settings.Cluster
 	disk       *vfs.MemFS
 	full       errorfs.Toggle
 	maxUnsaved int64
@@ -63,7 +64,7 @@ type entry struct {
 }
 
 func newRig(t *testing.T) *rig {
-	g := &rig{World: actortest.NewWorld(1), t: t, disk: vfs.NewCrashableMem(), perEntry: 1, speed: 1000}
+	g := &rig{World: actortest.NewWorld(1), t: t, cluster: cluster, disk: vfs.NewCrashableMem(), perEntry: 1, speed: 1000}
 	g.full.Injector = errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileWrite {
 			return errorfs.ErrInjected
@@ -85,14 +86,14 @@ func (g *rig) start() *rig {
 	g.disk, g.at, g.replayed = g.disk.CrashClone(vfs.CrashCloneCfg{}), map[event.Range][]feed.Position{}, 0
 	g.loading, g.only = map[event.Range][]feed.Position{}, map[event.Range][]bool{}
 	g.Start(addr(actor.Checkpoints), func(env actor.Env) actor.Actor {
-		return checkpoint.NewManager(env, checkpoint.Config{Cluster: cluster, FS: errorfs.Wrap(g.disk, &g.full), Dir: "checkpoints",
+		return checkpoint.NewManager(env, checkpoint.Config{Cluster: g.cluster, FS: errorfs.Wrap(g.disk, &g.full), Dir: "checkpoints",
 			Publishes: func(event.Range) bool { return g.publishes }, Busy: func() bool { return g.publishes },
 			Late: func() bool { return false }, Starved: func() bool { return false },
 			Footprint: func(r event.Range) checkpoint.Footprint { return g.host.Footprint(r) },
 			Reserve:   func(r event.Range, size checkpoint.Footprint) { g.host.Reserve(r, size) }})
 	})
 	g.Start(addr(actor.State), func(env actor.Env) actor.Actor {
-		g.host = New(env, Config{Cluster: cluster, Prices: loadNoPrices, MaxUnsaved: g.maxUnsaved, ColdLoad: g.coldLoad, Yield: func() { g.yields++ }})
+		g.host = New(env, Config{Cluster: g.cluster, Prices: loadNoPrices, MaxUnsaved: g.maxUnsaved, ColdLoad: g.coldLoad, Yield: func() { g.yields++ }})
 		g.host.follower = g
 		return g.host
 	})
