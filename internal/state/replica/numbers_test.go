@@ -10,7 +10,8 @@ import (
 
 // REC-10. After each restart the node hears of no declaration, as when log 0 has lost it.
 func TestACheckpointKeepsTheNamesOfItsEvents(t *testing.T) {
-	declared, err := cluster.Amended(settings.Changes{At: 7, Signals: event.Signals{{Name: "eta", Keep: event.KeepCount}}, SignalsAt: []event.Millis{7}})
+	declared, err := cluster.Amended(settings.Changes{At: 7, Values: settings.Values{"price-history": "1h"},
+		Signals: event.Signals{{Name: "eta", Keep: event.KeepCount}}, SignalsAt: []event.Millis{7}})
 	if err != nil {
 		t.Fatal(err)
 	}
