@@ -22,7 +22,8 @@
  * MARKS lets a process crash and keep its mark, by which it speaks for its former IDs in a tie. With it:
  *   BLIND_MARK    an old disk passes for the latest: its mark is not compared, came with the copy, or was written after the reply
  *   NAMELESS_MARK a mark speaks for the node, whichever ID wrote it
- *   PLEDGED_MARK  with MOVES: a replica still speaks for an ID that it has ended by a pledge
+ *   PLEDGED_MARK  with MOVES: a replica speaks for an ID that it has ended by a pledge, though that election may have committed without it
+ *   ANY_OATH      with MOVES: it does so beside replicas whose last pledge was in another election
  * MOVES lets one node leave its mark behind on a machine, and return there later with a copy of the disk that it had then.
  * ONE_DISK replaces the assumption below by a plain one: only one disk goes back.
  * HARD_CASE starts from: C is down, A and B commit, B returns on an old copy.
@@ -74,7 +75,8 @@ typedef Entry {
 	byte ids[N];	/* if it sets the voters: how many IDs of each node */
 	byte live;	/* and the nodes whose present ID is among them */
 	byte former[N];	/* and how many more of them each node speaks for */
-	bit left	/* and whether the mark that was left behind names one */
+	byte sworn[N];	/* or does under its oath */
+	byte left, leftSworn	/* the same of the mark that was left behind */
 }
 Entry log[ENTRIES + 2];
 byte newest = ROOT, committed = ROOT;
@@ -99,6 +101,7 @@ typedef Office {
 Office office[N];
 
 typedef Ballot {
+	byte number;
 	byte term;
 	byte needs;	/* the nodes that must pledge; none unless it stands */
 	byte absent;	/* and those that it does without, to break a tie */
@@ -111,7 +114,9 @@ Ballot ballot[N];
 byte restarts, ballots;
 byte rolledBack;	/* the nodes whose disk has ever gone back */
 bit excused;		/* the assumption is broken, and the search stops here */
-byte mover = N, leftLast, leftTerm;	/* the node that has left a mark behind, and what that says */
+byte oath[N];		/* the last ballot that it pledged in and that could do without it: 8 * its number + its seats */
+byte fellows[N];	/* the nodes with the same oath */
+byte mover = N, leftLast, leftTerm, leftOath;	/* the node that has left a mark behind, and what that says */
 hidden byte i, j, k;
 
 #define leads(n) (office[n].voters != EMPTY)
@@ -119,7 +124,7 @@ hidden byte i, j, k;
 
 inline stepDown(n) {
 	office[n].voters = EMPTY; office[n].acked = 0; office[n].acks = 0;
-	ballot[n].needs = 0; ballot[n].absent = 0; ballot[n].polled = 0;
+	ballot[n].number = 0; ballot[n].needs = 0; ballot[n].absent = 0; ballot[n].polled = 0;
 #ifndef ANY_BALLOT
 	ballot[n].term = 0; ballot[n].pledged = 0; ballot[n].live = 0
 #endif
@@ -146,8 +151,17 @@ inline keepMark(n) {
 	}
 }
 
+#define fellow(n, m) ((oath[n] != 0 && oath[m] == oath[n]) << m)
+
+inline swear(n, to) {
+	oath[n] = to;
+	for (i : 0 .. N - 1) { fellows[i] = sum(fellow, i) }
+	skip
+}
+
 inline loseMark(n) {
-	for (i : ROOT .. newest) { log[i].former[n] = 0 }
+	for (i : ROOT .. newest) { log[i].former[n] = 0; log[i].sworn[n] = 0 }
+	swear(n, 0)
 }
 
 /*
@@ -217,8 +231,12 @@ inline changeRoster(l, n, by) {
 	for (i : 0 .. N - 1) { log[newest].ids[i] = log[office[l].voters].ids[i] }
 	log[newest].ids[n] = log[newest].ids[n] + by;
 	log[newest].live = (log[office[l].voters].live | (by > 0) << n) & nodes(newest);
-	for (i : 0 .. N - 1) { log[newest].former[i] = least(log[office[l].voters].former[i], dead(newest, i)) }
-	log[newest].left = log[office[l].voters].left && dead(newest, mover % N) > 0;
+	for (i : 0 .. N - 1) {
+		log[newest].former[i] = least(log[office[l].voters].former[i], dead(newest, i));
+		log[newest].sworn[i] = least(log[office[l].voters].sworn[i], dead(newest, i) - log[newest].former[i])
+	}
+	log[newest].left = least(log[office[l].voters].left, dead(newest, mover % N));
+	log[newest].leftSworn = least(log[office[l].voters].leftSworn, dead(newest, mover % N) - log[newest].left);
 	ack(l, l)
 }
 
@@ -267,10 +285,14 @@ inline elect(set, c, voting) {
 
 inline pledge(n, c) {
 	printf("%d pledges term %d to %d\n", n, ballot[c].term, c);
-#ifdef PLEDGED_MARK
 	keepMark(n);
-#else
-	loseMark(n);
+#ifndef PLEDGED_MARK
+	if
+	:: 2 * (count(ballot[c].needs) - 1) > count(ballot[c].needs | ballot[c].absent) ->
+		for (i : ROOT .. newest) { log[i].sworn[n] = log[i].former[n]; log[i].former[n] = 0 }
+		swear(n, 8 * ballot[c].number + count(ballot[c].needs | ballot[c].absent))
+	:: else
+	fi;
 #endif
 #ifndef KEEP_VOTING
 	freshID(n);
@@ -289,6 +311,9 @@ inline stand(c, n, asked) {
 	:: ballot[c].term != j -> ballot[c].term = j; ballot[c].pledged = 0; ballot[c].live = 0
 	:: else
 	fi;
+#ifndef ANY_OATH
+	ballot[c].number = ballots;
+#endif
 	ballot[c].needs = asked | bit(c);
 	ballot[c].polled = asked;
 	term[c] = j;
@@ -300,7 +325,8 @@ inline stand(c, n, asked) {
  * speak for meet every quorum, they may do without the rest, if the rest can't do the same.
  */
 #define running(set, r)  count(log[r].live & (set))
-#define marked(set, r, n) (n < N && has(set, n) -> log[r].former[n % N] : 0)
+#define released(set, n) (2 * count(fellows[n] & (set)) > oath[n] % 8)
+#define marked(set, r, n) (n < N && has(set, n) -> log[r].former[n % N] + released(set, n % N) * log[r].sworn[n % N] : 0)
 #define proved(set, r)   (running(set, r) + marked(set, r, 0) + marked(set, r, 1) + marked(set, r, 2) + marked(set, r, 3) + marked(set, r, 4))
 #define tied(set, r)     (r != EMPTY && 2 * running(set, r) <= size(r))
 #ifdef ANY_HALF
@@ -311,7 +337,7 @@ inline stand(c, n, asked) {
 #ifdef NO_PRIOR
 #define vouches(set, r)  covers(set, r)
 #else
-#define vouches(set, r)  (covers(set, r) && covers(set, log[r].before))
+#define vouches(set, r)  (covers(set, r) && (opensEra(r) || covers(set, log[r].before)))
 #endif
 
 inline breakTie(c, set, electors) {
@@ -365,18 +391,18 @@ inline rollBack(n, to) {
 }
 
 inline moveAway(n) {
-	mover = n; leftLast = last[n]; leftTerm = term[n];
-	for (i : ROOT .. newest) { log[i].left = has(log[i].live, n) }
+	mover = n; leftLast = last[n]; leftTerm = term[n]; leftOath = oath[n];
+	for (i : ROOT .. newest) { log[i].left = log[i].former[n] + has(log[i].live, n); log[i].leftSworn = log[i].sworn[n] }
 	restart(n);
 	printf("on another machine\n")
 }
 
 inline moveBack(n) {
 	rollBack(n, leftLast);
-	term[n] = leftTerm;
-	for (i : ROOT .. newest) { log[i].former[n] = log[i].left; log[i].left = 0 }
+	term[n] = leftTerm; swear(n, leftOath);
+	for (i : ROOT .. newest) { log[i].former[n] = log[i].left; log[i].sworn[n] = log[i].leftSworn; log[i].left = 0; log[i].leftSworn = 0 }
 	printf("on its first machine\n");
-	mover = N; leftLast = EMPTY; leftTerm = 0
+	mover = N; leftLast = EMPTY; leftTerm = 0; leftOath = 0
 }
 
 #define mayRollBack(e)  (restarts < RESTARTS && e <= newest && e != last[me])
@@ -387,7 +413,7 @@ inline moveBack(n) {
 #define two             (bit(me) | bit(peer))
 #define allButPeer      (ALL & ~bit(peer))
 #define mayBreakSettled(set) (mayStand && settled(last[me]) && tied(set, lastRoster) && vouches(set, lastRoster))
-#define mayBreakPending(set) (mayStand && (tied(set, lastRoster) || tied(set, priorRoster)) && covers(set, lastRoster) && vouches(set, priorRoster))
+#define mayBreakPending(set) (mayStand && (tied(set, lastRoster) || tied(set, priorRoster)) && covers(set, lastRoster) && (opensEra(lastRoster) || vouches(set, priorRoster)))
 
 #if defined(ONE_DISK) && !defined(SHRINK)
 #define spare (count(nodes(office[me].voters)) <= 3)

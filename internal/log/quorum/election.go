@@ -158,7 +158,7 @@ func (g *Group) seekElection() {
 		g.alone = c.unopposed() && g.awaitsReaders(c)
 	}
 	g.campaign, g.nextSurvey = nil, now+surveyEvery+time.Duration(g.env.Rand().Int64N(int64(surveyEvery)))
-	if _, unflushed := g.log.Unflushed(); !g.leaderless() || unflushed >= maxUnflushed || g.takeRemnants(g.offerRemnants(g.log.Last())) {
+	if _, unflushed := g.log.Unflushed(); !g.leaderless() || unflushed >= maxUnflushed || g.diskHangs() || g.takeRemnants(g.offerRemnants(g.log.Last())) {
 		return
 	}
 	recent := g.recentRosters()
@@ -183,13 +183,16 @@ func (g *Group) canvass(c *campaign) {
 	}
 	for _, node := range asked {
 		request := &quorumpb.Canvass{Round: c.round, Term: c.term, LastTerm: c.last.Term, LastIndex: c.last.Index,
-			CandidateId: g.id, ElectorId: surveyed[node].GetId(), GivesUp: c.term != 0 && c.misses}
+			CandidateId: g.id, ElectorId: surveyed[node].GetId(), GivesUp: c.term != 0 && c.misses, Ballot: c.ballot()}
 		g.send(node, &quorumpb.Envelope{Body: &quorumpb.Envelope_Canvass{Canvass: request}})
 	}
 	g.tally()
 }
 
 func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
+	if c.GetTerm() == 0 && g.diskHangs() {
+		return
+	}
 	state, theirs := g.log.State(), wal.ID{Term: c.GetLastTerm(), Index: c.GetLastIndex()}
 	answer := &quorumpb.Pledge{Round: c.GetRound(), Term: state.Term, Unbroken: g.machine.Unbroken(), LastIndex: g.log.Last().Index}
 	answer.Empty = g.log.Last() == wal.ID{} && state.Floor == wal.ID{}
@@ -211,7 +214,7 @@ func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 			g.nextSurvey = max(g.nextSurvey, g.env.Uptime()+surveyEvery/3) // nor may ours begin while it stands
 		}
 	} else if answer.Granted = answer.Granted && c.GetTerm() > state.Term && c.GetElectorId() == g.id; answer.Granted {
-		g.pledge(c.GetTerm(), c.GetCandidateId())
+		g.pledge(c.GetTerm(), c.GetCandidateId(), c.GetBallot())
 		g.afterSync(reply)
 		return
 	}
@@ -222,17 +225,22 @@ func (g *Group) receiveCanvass(from string, c *quorumpb.Canvass) {
 func (g *Group) sign(answer *quorumpb.Pledge) *quorumpb.Pledge {
 	answer.Id = g.id
 	answer.FormerIds = slices.Clone(g.proof.formerIDs)
+	answer.SwornTo, answer.SwornSeats, answer.SwornIds = g.proof.oath.Candidate, g.proof.oath.Seats, slices.Clone(g.proof.oath.IDs[:])
 	answer.InTouch = g.inTouch()
 	answer.LostTerm, answer.LostIndex = g.proof.lost.Term, g.proof.lost.Index
 	return answer
 }
 
-func (g *Group) pledge(term, candidate uint64) {
-	g.proof.formerIDs = nil
-	state := g.log.State()
+// pledge takes nobody for the candidate if that is this replica.
+func (g *Group) pledge(term, candidate uint64, b *quorumpb.Ballot) {
+	state, ended := g.log.State(), g.id
 	state.Term = term
 	g.log.SetState(state)
 	g.becomeStranger(candidate)
+	if candidate == nobody {
+		candidate = g.id
+	}
+	g.swear(ended, candidate, b)
 	g.heard = g.env.Uptime()
 }
 
@@ -287,7 +295,7 @@ func (g *Group) tally() {
 		least = term/eraTerms + overrideEras
 	}
 	c.term = g.newTerm(least, append(c.clocks, g.env.Now()))
-	g.pledge(c.term, nobody)
+	g.pledge(c.term, nobody, c.ballot())
 	g.nextSurvey += timing.Failover
 	g.tallyAfterSync(c)
 	g.canvass(c)

@@ -116,7 +116,8 @@ func (g *Group) checkLapse() (standsStill bool) {
 	}
 	g.jump = jump{}
 	g.env.Logger().Warn("this replica has heard from no quorum for too long, or its clock has jumped; it must be admitted again", "limit", timing.Lapse)
-	g.proof = proof{formerIDs: slices.Insert(g.proof.formerIDs, 0, g.id)}
+	g.speakFor(g.id)
+	g.proof = proof{formerIDs: g.proof.formerIDs, oath: g.proof.oath}
 	g.becomeStranger(raft.None)
 	return false
 }

@@ -43,25 +43,39 @@ type mark struct {
 	Last    wal.ID
 	State   wal.State // without Commit, which is only a hint
 	Contact contact
-	Lost    wal.ID // see proof.lost
+	Lost    wal.ID    // see proof.lost
+	MoreIDs [3]uint64 // go on from IDs
+	Oath    oath
+	// NextTerm is what the flush after this one is saving. A disk that has it was cut short before any vote or pledge left.
+	NextTerm uint64
 }
 
-// proof is what a replica can vouch for from before its present Raft ID. The first two fields
+const maxFormerIDs = len(mark{}.IDs) + len(mark{}.MoreIDs) - 1
+
+// proof is what a replica can vouch for from before its present Raft ID. All fields but the last
 // hold only while the log has lost nothing since, but for what a leader has overwritten.
 type proof struct {
-	// formerIDs ended in a crash or a lapse, latest first. An ID that ended in a pledge is never among
-	// them: the election may have replaced its roster, and no quorum of that roster may meet again.
-	formerIDs []uint64
+	formerIDs []uint64 // since the oath
+	oath      oath
 	contact   contact
 	// lost is the last entry of a mark that the disk has failed, until the replica votes again.
 	lost wal.ID
 }
 
 func (g *Group) currentMark() mark {
-	m := mark{IDs: [4]uint64{g.id}, Last: g.log.Last(), State: g.log.State(), Contact: g.proof.contact, Lost: g.proof.lost}
+	m := mark{IDs: [4]uint64{g.id}, Last: g.log.Last(), State: g.log.State(), Contact: g.proof.contact, Lost: g.proof.lost, Oath: g.proof.oath}
 	m.State.Commit = 0
-	copy(m.IDs[1:], g.proof.formerIDs)
+	copy(m.MoreIDs[:], g.proof.formerIDs[copy(m.IDs[1:], g.proof.formerIDs):])
 	return m
+}
+
+func (m mark) formerIDs() (ids []uint64) {
+	for _, id := range slices.Concat(m.IDs[:], m.MoreIDs[:]) {
+		if id != 0 && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // OpenedSeen returns an Uptime by which the entries that Start found on the disk existed.
@@ -98,16 +112,31 @@ func (h Host) writeAppendTime(uptime time.Duration) {
 	}
 }
 
+// writeNextTerm precedes each flush of a new term.
+func (h Host) writeNextTerm(term uint64) {
+	if m, found := h.readMark(); found {
+		m.NextTerm = term
+		h.writeMark(m)
+	}
+}
+
+func (h Host) readMark() (m mark, found bool) {
+	if !h.hasMark() {
+		return mark{}, false
+	}
+	_, err := binary.Decode(h.Mark[crc32.Size:appendTimeOffset], binary.LittleEndian, &m)
+	return m, err == nil
+}
+
 // takeMark returns the stored mark, if there is one, with its append time, and erases both.
 func (h Host) takeMark() (m mark, appended time.Duration, found bool) {
 	if h.Mark == nil {
 		return mark{}, 0, false
 	}
 	defer clear(h.Mark)
-	body := h.Mark[crc32.Size:appendTimeOffset]
-	_, err := binary.Decode(body, binary.LittleEndian, &m)
+	m, found = h.readMark()
 	appended = time.Duration(binary.LittleEndian.Uint64(h.Mark[appendTimeOffset:])) - h.BootedFor
-	return m, appended, err == nil && h.hasMark()
+	return m, appended, found
 }
 
 // proveDisk returns what the last process's mark proves of this disk. A mark that the disk fails is gone for
@@ -121,6 +150,9 @@ func (g *Group) proveDisk() proof {
 	// Entries after the marked one come from a flush that the crash interrupted. Terms never recur,
 	// so a log that has the marked entry has the same history up to there, in the same life.
 	header, held := g.log.Header(m.Last.Index)
+	if g.log.State().Term == m.NextTerm {
+		m.State.Term = max(m.State.Term, m.NextTerm)
+	}
 	if !held || header.Term != m.Last.Term || g.currentMark().State != m.State || g.log.Damaged() {
 		g.env.Logger().Warn("this disk lacks some of what the replica last saved; it counts as an old copy", "saved", m.Last, "found", g.log.Last())
 		if m.Lost.Before(m.Last) {
@@ -129,9 +161,12 @@ func (g *Group) proveDisk() proof {
 		return proof{lost: m.Lost}
 	}
 	g.openedSeen = min(g.openedSeen, appended)
-	members := slices.Concat(g.recentRosters()...)
+	if slices.Concat(g.recentRosters()...).find(m.IDs[0]) == nil {
+		m.IDs[0] = 0 // or a crash loop would push out the IDs that count
+	}
 	return proof{
-		formerIDs: slices.DeleteFunc(m.IDs[:], func(id uint64) bool { return members.find(id) == nil }),
+		formerIDs: m.formerIDs(),
+		oath:      m.Oath,
 		contact:   m.Contact,
 		lost:      m.Lost,
 	}

@@ -91,12 +91,12 @@ func (g *Group) others(lists ...[]string) []string {
 }
 
 func (g *Group) receiveHello(from string, id uint64) {
-	if !g.leading || !validID(id) || g.roster.find(id) != nil {
+	if g.raft.BasicStatus().RaftState != raft.StateLeader || !validID(id) || g.roster.find(id) != nil {
 		return
 	}
 	if slices.Contains(g.wish.Nodes, from) || slices.Contains(g.roster.nodes(true), from) {
 		g.strangers[from] = stranger{id, g.env.Uptime()}
-	} else if g.levelVoters(raft.None) >= plan.Copies {
+	} else if g.leading && g.levelVoters(raft.None) >= plan.Copies {
 		header, _ := g.log.Header(g.applied)
 		dismissal := &quorumpb.Dismissal{Id: id, Term: header.Term, Index: g.applied}
 		g.send(from, &quorumpb.Envelope{Body: &quorumpb.Envelope_Dismissal{Dismissal: dismissal}})

@@ -26,10 +26,11 @@ type diary struct {
 	disk     *vfs.MemFS
 	mark     [MarkBytes]byte
 	entries  []string
-	strands  bool   // its readers
-	lastAt   uint64 // the index of the last of them
-	cutOff   bool   // from its twin
-	admitted bool   // even without an override
+	strands  bool          // its readers
+	lastAt   uint64        // the index of the last of them
+	cutOff   bool          // from its twin
+	admitted bool          // even without an override
+	diskWait time.Duration // for each piece of work
 	frozen   bool
 	queued   []func() // while it is frozen
 }
@@ -114,7 +115,7 @@ func (w *trio) start(diaries ...*diary) {
 		}
 		w.World.Start(actor.Addr{Node: d.name}, func(env actor.Env) actor.Actor {
 			names := []string{"a", "b", "c"}
-			d.Start(env, Host{Mark: d.mark[:]}, d, plan.Shard{Nodes: names, Founders: names})
+			d.Start(slowDisk{env, d}, Host{Mark: d.mark[:]}, d, plan.Shard{Nodes: names, Founders: names})
 			actor.OnBeat(env, timing.Beat, d.tick)
 			return d
 		})

@@ -43,7 +43,7 @@ func (g *Group) takeRemnants(offer []*quorumpb.Copy) (took bool) {
 	}
 	if took {
 		g.env.Logger().Info("took back entries that damage had cut off", "through", g.log.Last())
-		g.proof.formerIDs = nil
+		g.proof.formerIDs, g.proof.oath = nil, oath{}
 		g.becomeStranger(raft.None)
 		g.afterSync(func() { g.nextSurvey = 0 })
 	}

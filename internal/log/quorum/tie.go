@@ -26,7 +26,8 @@ func (g *Group) respondents(c *campaign) respondents {
 
 // speakFor reports whether a member's node has answered, and has all that the member ever acknowledged.
 func (s respondents) speakFor(m member) bool {
-	return s[m.node].GetId() == m.id || slices.Contains(s[m.node].GetFormerIds(), m.id)
+	answer := s[m.node]
+	return answer.GetId() == m.id || slices.Contains(answer.GetFormerIds(), m.id) || slices.Contains(answer.GetSwornIds(), m.id) && s.release(answer)
 }
 
 // haveLostAfter reports whether a respondent's mark names an entry after last, which the respondent's disk lacks.
@@ -71,17 +72,15 @@ func (s respondents) count(r roster) (c census) {
 // breaksTie reports whether those who answered are enough, and are needed. In each
 // roster the proved voters must meet every quorum, and the silent nodes must be
 // too few to say the same. That includes the roster before the one in force, since
-// its quorum may have committed entries beyond its successor's.
+// its quorum may have committed entries beyond its successor's, unless an election has ended it.
 func (s respondents) breaksTie(recent []roster) bool {
-	stuck := false
+	stuck, enough := false, true
 	for i, r := range recent {
 		c := s.count(r)
-		if 2*c.proved < c.voters || 2*c.silentNodes >= c.voters {
-			return false
-		}
+		enough = (enough || r.elected(recent[i-1])) && 2*c.proved >= c.voters && 2*c.silentNodes < c.voters
 		stuck = stuck || i > 0 && 2*c.running <= c.voters
 	}
-	return stuck
+	return stuck && enough
 }
 
 // breakTie stops a survey from waiting for nodes that it can safely do without.

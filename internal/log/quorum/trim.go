@@ -116,7 +116,7 @@ func (g *Group) sweep() {
 func (g *Group) catchingUpBefore(index uint64) bool {
 	for _, m := range g.roster {
 		p := g.peers[m.id]
-		if g.leading && !g.diskLow && p != nil && !p.diskLow && g.env.Uptime()-p.heard < timing.Silence && g.progress(m.id).Match < index {
+		if g.leading && !g.diskLow && p != nil && !p.diskLow && g.advances(p) && g.progress(m.id).Match < index {
 			return true
 		}
 	}
@@ -147,10 +147,14 @@ func (g *Group) restore(index uint64, snapshot []byte, state State) (err error) 
 	return state.Restore(snapshot)
 }
 
-func (g *Group) sendSnapshot(node string, m *raftpb.Message) {
+func (g *Group) snapshotTakes() time.Duration {
 	const slowestBytesPerSecond = 10 << 20
 	_, _, size := g.log.Bytes(0)
-	g.peer(m.GetTo(), node).snapshot = g.env.Uptime() + time.Duration(2+size/slowestBytesPerSecond)*time.Second
+	return time.Duration(2+size/slowestBytesPerSecond) * time.Second
+}
+
+func (g *Group) sendSnapshot(node string, m *raftpb.Message) {
+	g.peer(m.GetTo(), node).snapshot = g.env.Uptime() + g.snapshotTakes()
 	var e *quorumpb.Envelope
 	var err error
 	g.background(func() {

@@ -70,6 +70,7 @@ func (m *Mesh) dial(r route) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	conn = patientConn{conn}
 	if m.TLS != nil {
 		cfg := m.TLS.Clone()
 		if cfg.NextProtos = []string{"http/1.1"}; cfg.ServerName == "" {

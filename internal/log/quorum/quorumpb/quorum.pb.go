@@ -1062,7 +1062,9 @@ type Canvass struct {
 	// The ID under which the receiver answered the survey.
 	ElectorId uint64 `protobuf:"varint,6,opt,name=elector_id,json=electorId,proto3" json:"elector_id,omitempty"`
 	// The election gives up entries that no elector holds, on an operator's word.
-	GivesUp       bool `protobuf:"varint,7,opt,name=gives_up,json=givesUp,proto3" json:"gives_up,omitempty"`
+	GivesUp bool `protobuf:"varint,7,opt,name=gives_up,json=givesUp,proto3" json:"gives_up,omitempty"`
+	// Absent if the election forks the log.
+	Ballot        *Ballot `protobuf:"bytes,8,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1148,67 @@ func (x *Canvass) GetGivesUp() bool {
 	return false
 }
 
+func (x *Canvass) GetBallot() *Ballot {
+	if x != nil {
+		return x.Ballot
+	}
+	return nil
+}
+
+// The roster that an election would make: see quorum/oath.go.
+type Ballot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seats uint32                 `protobuf:"varint,1,opt,name=seats,proto3" json:"seats,omitempty"`
+	// How many of the seats are asked to pledge, the candidate's included.
+	Pledges       uint32 `protobuf:"varint,2,opt,name=pledges,proto3" json:"pledges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ballot) Reset() {
+	*x = Ballot{}
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ballot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ballot) ProtoMessage() {}
+
+func (x *Ballot) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
+func (*Ballot) Descriptor() ([]byte, []int) {
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Ballot) GetSeats() uint32 {
+	if x != nil {
+		return x.Seats
+	}
+	return 0
+}
+
+func (x *Ballot) GetPledges() uint32 {
+	if x != nil {
+		return x.Pledges
+	}
+	return 0
+}
+
 type Pledge struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Round   uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -1168,14 +1231,18 @@ type Pledge struct {
 	LostTerm  uint64 `protobuf:"varint,11,opt,name=lost_term,json=lostTerm,proto3" json:"lost_term,omitempty"`
 	LostIndex uint64 `protobuf:"varint,12,opt,name=lost_index,json=lostIndex,proto3" json:"lost_index,omitempty"`
 	// In answer to a survey: see quorum/remnants.go.
-	Remnants      []*Copy `protobuf:"bytes,13,rep,name=remnants,proto3" json:"remnants,omitempty"`
+	Remnants []*Copy `protobuf:"bytes,13,rep,name=remnants,proto3" json:"remnants,omitempty"`
+	// The sender's oath: see quorum/oath.go.
+	SwornTo       uint64   `protobuf:"varint,14,opt,name=sworn_to,json=swornTo,proto3" json:"sworn_to,omitempty"`
+	SwornSeats    uint32   `protobuf:"varint,15,opt,name=sworn_seats,json=swornSeats,proto3" json:"sworn_seats,omitempty"`
+	SwornIds      []uint64 `protobuf:"varint,16,rep,packed,name=sworn_ids,json=swornIds,proto3" json:"sworn_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[11]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1254,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[11]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1267,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pledge) GetRound() uint64 {
@@ -1294,6 +1361,27 @@ func (x *Pledge) GetRemnants() []*Copy {
 	return nil
 }
 
+func (x *Pledge) GetSwornTo() uint64 {
+	if x != nil {
+		return x.SwornTo
+	}
+	return 0
+}
+
+func (x *Pledge) GetSwornSeats() uint32 {
+	if x != nil {
+		return x.SwornSeats
+	}
+	return 0
+}
+
+func (x *Pledge) GetSwornIds() []uint64 {
+	if x != nil {
+		return x.SwornIds
+	}
+	return nil
+}
+
 type Roster struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
@@ -1309,7 +1397,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[12]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1409,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[12]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1422,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Roster) GetMembers() []*Member {
@@ -1379,7 +1467,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[13]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1479,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[13]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1492,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Life) GetId() uint64 {
@@ -1453,7 +1541,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[14]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1553,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[14]
+	mi := &file_twinsurge_quorum_quorum_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1566,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_quorum_quorum_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Member) GetId() uint64 {
@@ -1573,7 +1661,7 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tDismissal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xcc\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xfe\x01\n" +
 	"\aCanvass\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1583,7 +1671,11 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\fcandidate_id\x18\x05 \x01(\x04R\vcandidateId\x12\x1d\n" +
 	"\n" +
 	"elector_id\x18\x06 \x01(\x04R\telectorId\x12\x19\n" +
-	"\bgives_up\x18\a \x01(\bR\agivesUp\"\xef\x02\n" +
+	"\bgives_up\x18\a \x01(\bR\agivesUp\x120\n" +
+	"\x06ballot\x18\b \x01(\v2\x18.twinsurge.quorum.BallotR\x06ballot\"8\n" +
+	"\x06Ballot\x12\x14\n" +
+	"\x05seats\x18\x01 \x01(\rR\x05seats\x12\x18\n" +
+	"\apledges\x18\x02 \x01(\rR\apledges\"\xc8\x03\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x12\n" +
@@ -1601,7 +1693,11 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\tlost_term\x18\v \x01(\x04R\blostTerm\x12\x1d\n" +
 	"\n" +
 	"lost_index\x18\f \x01(\x04R\tlostIndex\x122\n" +
-	"\bremnants\x18\r \x03(\v2\x16.twinsurge.quorum.CopyR\bremnants\"\xcd\x01\n" +
+	"\bremnants\x18\r \x03(\v2\x16.twinsurge.quorum.CopyR\bremnants\x12\x19\n" +
+	"\bsworn_to\x18\x0e \x01(\x04R\aswornTo\x12\x1f\n" +
+	"\vsworn_seats\x18\x0f \x01(\rR\n" +
+	"swornSeats\x12\x1b\n" +
+	"\tsworn_ids\x18\x10 \x03(\x04R\bswornIds\"\xcd\x01\n" +
 	"\x06Roster\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.twinsurge.quorum.MemberR\amembers\x123\n" +
 	"\x06starts\x18\x02 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\x12*\n" +
@@ -1649,7 +1745,7 @@ func file_twinsurge_quorum_quorum_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_quorum_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_twinsurge_quorum_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_twinsurge_quorum_quorum_proto_goTypes = []any{
 	(Standing)(0),     // 0: twinsurge.quorum.Standing
 	(Verdict)(0),      // 1: twinsurge.quorum.Verdict
@@ -1665,10 +1761,11 @@ var file_twinsurge_quorum_quorum_proto_goTypes = []any{
 	(*Hello)(nil),     // 11: twinsurge.quorum.Hello
 	(*Dismissal)(nil), // 12: twinsurge.quorum.Dismissal
 	(*Canvass)(nil),   // 13: twinsurge.quorum.Canvass
-	(*Pledge)(nil),    // 14: twinsurge.quorum.Pledge
-	(*Roster)(nil),    // 15: twinsurge.quorum.Roster
-	(*Life)(nil),      // 16: twinsurge.quorum.Life
-	(*Member)(nil),    // 17: twinsurge.quorum.Member
+	(*Ballot)(nil),    // 14: twinsurge.quorum.Ballot
+	(*Pledge)(nil),    // 15: twinsurge.quorum.Pledge
+	(*Roster)(nil),    // 16: twinsurge.quorum.Roster
+	(*Life)(nil),      // 17: twinsurge.quorum.Life
+	(*Member)(nil),    // 18: twinsurge.quorum.Member
 }
 var file_twinsurge_quorum_quorum_proto_depIdxs = []int32{
 	8,  // 0: twinsurge.quorum.Envelope.lineage:type_name -> twinsurge.quorum.Lineage
@@ -1678,7 +1775,7 @@ var file_twinsurge_quorum_quorum_proto_depIdxs = []int32{
 	11, // 4: twinsurge.quorum.Envelope.hello:type_name -> twinsurge.quorum.Hello
 	12, // 5: twinsurge.quorum.Envelope.dismissal:type_name -> twinsurge.quorum.Dismissal
 	13, // 6: twinsurge.quorum.Envelope.canvass:type_name -> twinsurge.quorum.Canvass
-	14, // 7: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
+	15, // 7: twinsurge.quorum.Envelope.pledge:type_name -> twinsurge.quorum.Pledge
 	7,  // 8: twinsurge.quorum.Envelope.roll_call:type_name -> twinsurge.quorum.RollCall
 	4,  // 9: twinsurge.quorum.Envelope.lack:type_name -> twinsurge.quorum.Lack
 	5,  // 10: twinsurge.quorum.Envelope.copies:type_name -> twinsurge.quorum.Copies
@@ -1686,17 +1783,18 @@ var file_twinsurge_quorum_quorum_proto_depIdxs = []int32{
 	6,  // 12: twinsurge.quorum.Copies.entries:type_name -> twinsurge.quorum.Copy
 	8,  // 13: twinsurge.quorum.Copy.lineage:type_name -> twinsurge.quorum.Lineage
 	10, // 14: twinsurge.quorum.Ancestry.starts:type_name -> twinsurge.quorum.TermStart
-	6,  // 15: twinsurge.quorum.Pledge.remnants:type_name -> twinsurge.quorum.Copy
-	17, // 16: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
-	10, // 17: twinsurge.quorum.Roster.starts:type_name -> twinsurge.quorum.TermStart
-	16, // 18: twinsurge.quorum.Roster.life:type_name -> twinsurge.quorum.Life
-	17, // 19: twinsurge.quorum.Roster.prior:type_name -> twinsurge.quorum.Member
-	2,  // 20: twinsurge.quorum.Life.cause:type_name -> twinsurge.quorum.Cause
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 15: twinsurge.quorum.Canvass.ballot:type_name -> twinsurge.quorum.Ballot
+	6,  // 16: twinsurge.quorum.Pledge.remnants:type_name -> twinsurge.quorum.Copy
+	18, // 17: twinsurge.quorum.Roster.members:type_name -> twinsurge.quorum.Member
+	10, // 18: twinsurge.quorum.Roster.starts:type_name -> twinsurge.quorum.TermStart
+	17, // 19: twinsurge.quorum.Roster.life:type_name -> twinsurge.quorum.Life
+	18, // 20: twinsurge.quorum.Roster.prior:type_name -> twinsurge.quorum.Member
+	2,  // 21: twinsurge.quorum.Life.cause:type_name -> twinsurge.quorum.Cause
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_quorum_quorum_proto_init() }
@@ -1720,7 +1818,7 @@ func file_twinsurge_quorum_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_quorum_quorum_proto_rawDesc), len(file_twinsurge_quorum_quorum_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
