@@ -55,6 +55,9 @@ func printComparison(out io.Writer, c *operator.Comparison) {
 	t.row("past windows, a sample", c.Windows.Equal, c.Windows.Bounded, c.Windows.Differ)
 	t.flush()
 	fmt.Fprintln(out)
+	if c.HistoryTooShort {
+		fmt.Fprintln(out, "No windows were compared: that takes a history of 5s or more.")
+	}
 	if c.Agree {
 		busy := c.Totals.Bounded+c.Windows.Bounded > 0
 		fmt.Fprintln(out, "The regions agree"+either(busy, ": exactly on idle cells, and on busy ones to within the events that came meanwhile.", "."))

@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -35,6 +36,8 @@ type Comparison struct {
 	Totals      Tally        `json:"totals"`  // of every cell
 	Windows     Tally        `json:"windows"` // of a sample of cells, at each of a few times
 	Differences []Difference `json:"differences"`
+	// HistoryTooShort says that the cluster keeps no window for long enough to compare it.
+	HistoryTooShort bool `json:"history_too_short,omitempty"`
 
 	products event.Products
 	signals  event.Signals
@@ -128,13 +131,21 @@ func (c Cluster) compareWindows(ctx context.Context, cells []event.Cell, resolut
 		for try := 1; try < windowTries && expired(err); try++ {
 			err = c.compareWindowsAt(ctx, age, cells, result)
 		}
-		if expired(err) {
+		if result.HistoryTooShort = expired(err) && c.historyTooShort(ctx); result.HistoryTooShort {
+			break
+		} else if expired(err) {
 			return fmt.Errorf("the totals agree, but the windows leave the history before both regions can be read; try again when neither lags: %w", err)
 		} else if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c Cluster) historyTooShort(ctx context.Context) bool {
+	current, _ := ask(ctx, c[event.East], node.GetSettings, new(apiv1.GetSettingsRequest))
+	history, err := time.ParseDuration(current.GetSettings()["history"])
+	return err == nil && history < windowAges[0]+timing.Failover
 }
 
 func (c Cluster) compareWindowsAt(ctx context.Context, age time.Duration, cells []event.Cell, result *Comparison) error {

@@ -26,12 +26,31 @@ const idle, busy, extra event.Cell = 0x892a100d2c3ffff, 0x892a100d2c7ffff, 0x892
 type fakeRegion struct {
 	apiv1connect.UnimplementedAdminHandler
 	apiv1connect.UnimplementedSurgeHandler
+	apiv1connect.UnimplementedCatalogHandler
 	lag    time.Duration
 	errors map[event.Cell]int64 // added to the totals
 	riders uint64               // in every window
 	// expires is how many window ends leave its history before they can be read.
 	expires int
 	expired []int64
+	history string
+}
+
+func (f *fakeRegion) GetSettings(context.Context, *connect.Request[apiv1.GetSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
+	return connect.NewResponse(&apiv1.Settings{Settings: map[string]string{"history": f.history}}), nil
+}
+
+func TestOnlyAShortHistoryExcusesTheWindows(t *testing.T) {
+	for history, passes := range map[string]bool{"0s": true, "10m0s": false} {
+		t.Run(history, func(t *testing.T) {
+			t.Parallel()
+			east := &fakeRegion{history: history, expires: 100}
+			result, err := Cluster{east.serve(t), new(fakeRegion).serve(t)}.Compare(t.Context(), nil)
+			if passes != (err == nil) || passes && !(result.Agree && result.HistoryTooShort) {
+				t.Errorf("got %+v, %v", result, err)
+			}
+		})
+	}
 }
 
 func (f *fakeRegion) watermark() int64 { return time.Now().Add(-f.lag).UnixMilli() }
@@ -79,6 +98,7 @@ func (f *fakeRegion) serve(t *testing.T) Region {
 	mux := http.NewServeMux()
 	mux.Handle(apiv1connect.NewAdminHandler(f))
 	mux.Handle(apiv1connect.NewSurgeHandler(f))
+	mux.Handle(apiv1connect.NewCatalogHandler(f))
 	unavailable := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
 	live, dead := httptest.NewServer(mux), httptest.NewServer(unavailable)
 	t.Cleanup(live.Close)

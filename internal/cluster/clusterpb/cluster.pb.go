@@ -708,7 +708,9 @@ type Report struct {
 	// The stored records that it couldn't read, in words.
 	Unreadable string `protobuf:"bytes,15,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// Those that rules or caps name, and that are not declared.
-	LostProducts  []string `protobuf:"bytes,16,rep,name=lost_products,json=lostProducts,proto3" json:"lost_products,omitempty"`
+	LostProducts []string `protobuf:"bytes,16,rep,name=lost_products,json=lostProducts,proto3" json:"lost_products,omitempty"`
+	// In words, what has been failing for a minute.
+	Failures      []string `protobuf:"bytes,30,rep,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +804,13 @@ func (x *Report) GetUnreadable() string {
 func (x *Report) GetLostProducts() []string {
 	if x != nil {
 		return x.LostProducts
+	}
+	return nil
+}
+
+func (x *Report) GetFailures() []string {
+	if x != nil {
+		return x.Failures
 	}
 	return nil
 }
@@ -945,7 +954,9 @@ type SyncResponse struct {
 	// The etcd member that the node should be running, if any.
 	EtcdId uint64 `protobuf:"fixed64,5,opt,name=etcd_id,json=etcdId,proto3" json:"etcd_id,omitempty"`
 	// Every member's URL by name, if the node is yet to start it.
-	EtcdPeers     map[string]string `protobuf:"bytes,6,rep,name=etcd_peers,json=etcdPeers,proto3" json:"etcd_peers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	EtcdPeers map[string]string `protobuf:"bytes,6,rep,name=etcd_peers,json=etcdPeers,proto3" json:"etcd_peers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In words, a log of the region that takes no events.
+	Dormant       string `protobuf:"bytes,7,opt,name=dormant,proto3" json:"dormant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1031,13 @@ func (x *SyncResponse) GetEtcdPeers() map[string]string {
 		return x.EtcdPeers
 	}
 	return nil
+}
+
+func (x *SyncResponse) GetDormant() string {
+	if x != nil {
+		return x.Dormant
+	}
+	return ""
 }
 
 type FetchRequest struct {
@@ -2059,7 +2077,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\vcoordinator\x18\x04 \x01(\bR\vcoordinator\x12\x1b\n" +
 	"\truns_etcd\x18\x05 \x01(\bR\brunsEtcd\x12\x14\n" +
 	"\x05unfit\x18\x06 \x01(\bR\x05unfit\x12\x18\n" +
-	"\alineage\x18\a \x01(\x06R\alineage\"\xf3\x02\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\"\x8f\x03\n" +
 	"\x06Report\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.twinsurge.cluster.MemberR\x06member\x12\x1c\n" +
 	"\tfollowing\x18\x02 \x01(\x04R\tfollowing\x12\x1a\n" +
@@ -2071,7 +2089,8 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x0f \x01(\tR\n" +
 	"unreadable\x12#\n" +
-	"\rlost_products\x18\x10 \x03(\tR\flostProducts\"\x88\x03\n" +
+	"\rlost_products\x18\x10 \x03(\tR\flostProducts\x12\x1a\n" +
+	"\bfailures\x18\x1e \x03(\tR\bfailures\"\x88\x03\n" +
 	"\vSyncRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x121\n" +
 	"\x06report\x18\x02 \x01(\v2\x19.twinsurge.cluster.ReportR\x06report\x12.\n" +
@@ -2084,7 +2103,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\ttwin_addr\x18\t \x01(\tR\btwinAddr\x12\x19\n" +
 	"\bhas_data\x18\n" +
 	" \x01(\bR\ahasData\x12#\n" +
-	"\rfounding_note\x18\x14 \x01(\tR\ffoundingNote\"\xe2\x02\n" +
+	"\rfounding_note\x18\x14 \x01(\tR\ffoundingNote\"\xfc\x02\n" +
 	"\fSyncResponse\x124\n" +
 	"\aplanner\x18\x01 \x01(\v2\x1a.twinsurge.cluster.PlannerR\aplanner\x12.\n" +
 	"\x05local\x18\x02 \x01(\v2\x18.twinsurge.cluster.DeltaR\x05local\x12,\n" +
@@ -2092,7 +2111,8 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x17\n" +
 	"\aetcd_id\x18\x05 \x01(\x06R\x06etcdId\x12M\n" +
 	"\n" +
-	"etcd_peers\x18\x06 \x03(\v2..twinsurge.cluster.SyncResponse.EtcdPeersEntryR\tetcdPeers\x1a<\n" +
+	"etcd_peers\x18\x06 \x03(\v2..twinsurge.cluster.SyncResponse.EtcdPeersEntryR\tetcdPeers\x12\x18\n" +
+	"\adormant\x18\a \x01(\tR\adormant\x1a<\n" +
 	"\x0eEtcdPeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x7f\n" +

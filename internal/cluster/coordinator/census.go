@@ -27,6 +27,7 @@ type census struct {
 	lastRound time.Duration
 	entries   map[string]censusEntry
 	namesakes map[string]namesake // by address
+	dormant   string              // see noteDormancy
 	twinAddr  string              // the last that any node passed on
 }
 
@@ -136,6 +137,7 @@ func (s *census) next(current *plan.Plan) (next *plan.Plan, settled bool) {
 		}
 	}
 	s.lastRound = now
+	s.noteDormancy(current)
 	return s.planner.Next(current, now)
 }
 

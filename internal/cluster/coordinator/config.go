@@ -34,6 +34,8 @@ type Config struct {
 
 	// LostProducts returns the undeclared ones that rules or caps name. It may be nil.
 	LostProducts func() []string
+	// Failures describes the node's loops that keep failing. It may be nil.
+	Failures func() []string
 	// Insisted is the part of Cluster that flags have named. FixSettings stores all
 	// of Cluster, and is nil if that has been done. No view is given out before.
 	Insisted    settings.Values

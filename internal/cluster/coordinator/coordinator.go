@@ -67,6 +67,8 @@ type Coordinator struct {
 	etcdRole atomic.Pointer[etcdRole] // nil unless this node has a part in etcd
 	term     atomic.Pointer[term]     // nil unless it is the planner
 
+	dormancy atomic.Pointer[dormancy]
+
 	mu         sync.Mutex
 	planner    *pb.Planner        // whom to report to; nil if unknown
 	inTouch    bool               // the planner took the last report

@@ -100,7 +100,7 @@ func (s service) Sync(ctx context.Context, request *connect.Request[pb.SyncReque
 	} else if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	reply := &pb.SyncResponse{Planner: t.planner, Twin: s.c.twin.deltaFor(r.Twin), Settled: t.settled()}
+	reply := &pb.SyncResponse{Planner: t.planner, Twin: s.c.twin.deltaFor(r.Twin), Settled: t.settled(), Dormant: t.census.whyDormant()}
 	// A newcomer's first plan lists it. An earlier one might list its name as removed.
 	member, listed := local.member(r.Report.Member.Name)
 	if listed || r.Local != nil {

@@ -78,6 +78,7 @@ func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled boo
 	if err := errors.Join(c.local.apply(reply.Local), c.twin.apply(reply.Twin)); err != nil {
 		return false, err
 	}
+	c.dormancy.Store(&dormancy{reply.Dormant, time.Now()})
 	if c.confirmPlanner(target, reply.Planner); !c.fixed.Load() {
 		c.viewChanged.raise() // the view has been waiting for this
 	}
@@ -85,7 +86,7 @@ func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled boo
 		c.followEtcdRole(ctx, reply)
 	}
 	suspect := time.Duration(request.Report.Node.RunDelayMs)*time.Millisecond > planner.Stalling/5 // its next report may show it slow
-	return reply.Settled && !suspect, nil
+	return reply.Settled && !suspect && reply.Dormant == "", nil
 }
 
 func (c *Coordinator) report() *pb.Report {
@@ -100,6 +101,9 @@ func (c *Coordinator) report() *pb.Report {
 	}
 	if r.Unreadable = impossible.Summary(); c.cfg.LostProducts != nil {
 		r.LostProducts = c.cfg.LostProducts()
+	}
+	if c.cfg.Failures != nil {
+		r.Failures = c.cfg.Failures()
 	}
 	return r
 }

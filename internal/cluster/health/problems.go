@@ -81,6 +81,7 @@ func (a *assessment) findProblems() {
 	}
 	a.checkRecords()
 	a.checkCredentials()
+	a.checkFailures()
 	a.checkOutdatedFlags()
 }
 

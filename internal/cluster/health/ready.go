@@ -30,3 +30,11 @@ func Unready(s *apiv1.ShardStatus, p *plan.Plan, now event.Millis) error {
 	}
 	return nil
 }
+
+// Dormant says that a leader's log takes no events, or returns nil. No node of its region is ready meanwhile.
+func Dormant(s *apiv1.ShardStatus, p *plan.Plan) error {
+	if p == nil || int(s.Shard) >= p.OpenShards() || !dormant(s) {
+		return nil
+	}
+	return fmt.Errorf("log shard %d is dormant, so this region takes no events; see 'twinsurge status'", s.Shard)
+}

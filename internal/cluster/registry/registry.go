@@ -6,9 +6,12 @@
 package registry
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 
+	"github.com/klauspost/compress/s2"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -17,6 +20,11 @@ import (
 
 // An embedded etcd's history is dropped after this many plans.
 const compactEvery = 16
+
+// etcd takes 1.5 MiB, so a plan of over packFrom is compressed. No plan begins with packedPrefix.
+const packFrom = 1 << 20
+
+var packedPrefix = []byte{0}
 
 // ErrDeposed means that another node has since become the planner.
 var ErrDeposed = errors.New("another node has become the planner")
@@ -50,6 +58,9 @@ func (t *Term) Claim(ctx context.Context, name string) ([]byte, error) {
 	defer cancel()
 	c, err := t.store.claim(ctx, name)
 	t.fence = c.Fence
+	if packed, isPacked := bytes.CutPrefix(c.Plan, packedPrefix); isPacked {
+		c.Plan, _ = s2.Decode(nil, packed) // the nodes' own copies stand in for one that is damaged
+	}
 	return c.Plan, err
 }
 
@@ -57,7 +68,9 @@ func (t *Term) Claim(ctx context.Context, name string) ([]byte, error) {
 func (t *Term) Save(ctx context.Context, plan []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.Failover)
 	defer cancel()
-	t.saves++
+	if t.saves++; len(plan) > packFrom {
+		plan = slices.Concat(packedPrefix, s2.EncodeBetter(nil, plan))
+	}
 	saved, err := t.store.save(ctx, saving{Fence: t.fence, Plan: plan, Compact: t.compact && t.saves%compactEvery == 1})
 	if err == nil && !saved {
 		return ErrDeposed

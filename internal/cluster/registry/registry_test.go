@@ -234,3 +234,17 @@ func TestStrangersHandshakesAreBounded(t *testing.T) {
 	}
 	conn.Close()
 }
+
+func TestAPlanOfLongNamesIsSaved(t *testing.T) {
+	t.Parallel()
+	var plan []byte
+	for i := range 4096 * 6 {
+		plan = fmt.Appendf(plan, "%0200d", i*i%997)
+	}
+	_ = leadOnce(t, newHost(t), func(ctx context.Context, _ *Embedded, term *Term) {
+		err := term.Save(ctx, plan)
+		if got, _ := term.Claim(ctx, "b"); !bytes.Equal(got, plan) {
+			t.Errorf("%d bytes of %d were saved: %v", len(got), len(plan), err)
+		}
+	})
+}

@@ -91,7 +91,10 @@ func allocate(fs vfs.FS, path string, bytes int64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Preallocate(0, bytes), file.Close())
+	if err := errors.Join(file.Preallocate(0, bytes), file.Close()); err != nil {
+		return errors.Join(err, fs.Remove(path)) // it may have taken all the room that was left
+	}
+	return nil
 }
 
 func leftBallast(fs vfs.FS, path string) int64 {

@@ -1,0 +1,14 @@
+package health
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestStatusNamesALoopThatKeepsFailing(t *testing.T) {
+	f := healthy()
+	f.Reports["b"].Failures = []string{"could not trim the log: read-only file system"}
+	if s := Assess(f); len(s.Problems) != 1 || !strings.Contains(s.Problems[0].What, "on b: could not trim the log: read-only") {
+		t.Error(s.Problems)
+	}
+}
