@@ -144,6 +144,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [promises-eighth](runs/promises-eighth.md) | The verdict on each promise, with added logs, digests and the new admission control |
 | [long-checks](runs/long-checks.md) | 53,500 seeds and the hours of chaos, with each failure |
 | [promises-tenth](runs/promises-tenth.md) | The verdict on each promise at 43efeeb6, with gaps judged |
+| [orders](runs/orders.md) | The scripts of the bugs of orders, and a load through a cut and a takeover |
 | [checks-of-version-5](runs/checks-of-version-5.md) | What each check of the fixes found, the seeds, and what the fixes cost |
 | [promises-ninth](runs/promises-ninth.md) | The verdict on each promise at 6dc3156d, with upgrades, installs, full disks, Kafka and both clients |
 | [last-faults](runs/last-faults.md) | Chaos and the simulator, after the last fixes |

@@ -28,7 +28,7 @@ Its admissions and takeovers went by counters alone, since the clock's terms lie
 
 That alone would let one restart under clocks that are ahead [spoil the next restore](terms.md#a-band-for-restores). So a leap that no sender has confirmed pays for no term. The restore's own leap does, or an idle cluster would never be healthy after one.
 
-The cost is in prices after a restart of both regions. The second log to propose strides over the first, which the clock pays for in about half a minute. An idle cluster waits for its first event, or for as long as it was down.
+The cost is in prices after a restart of both regions. If one log proposes after hearing the other, it strides over that, which the clock pays for in about half a minute. An idle cluster waits for its first event, or for as long as it was down.
 
 ## The operator's clock
 
@@ -51,4 +51,4 @@ A dormant log opens by an order only once its time has reached the giver's, and 
 | The operator's clock shares the nodes' error, as on a node itself, or a plain call gives no `now_ms` | Every input is then that of a harmless run at the earlier time. `--after` still orders restores. |
 | A resume of old disks, in a cut, after zone terms have risen | [No rule can do it](terms.md#what-no-rule-can-do). |
 | A takeover by `--after` that is lost with its disks | No disk that is left has heard of the term. |
-| [ROW-6](bugs/ROW-6-takeovers-with-wrong-clocks.md): a cluster that was never restored, put back just after quick restarts | Pacing the lower band too would mend it. Every cluster would then lack prices for up to a minute after each restart of both regions, against about 4 s. That was not built. |
+| [ROW-6](bugs/ROW-6-takeovers-with-wrong-clocks.md): a cluster that was never restored, put back just after quick restarts | [Pacing the lower band too](patches/pace-every-cluster.patch) mends it. But seven of 69 related simulator tests then fail. Prices return up to 13 s too late after an outage of both regions, and a takeover under wrong clocks gives none. |
