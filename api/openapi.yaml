@@ -1707,6 +1707,10 @@ components:
                     type: string
                 product:
                     type: string
+                zones:
+                    type: string
+                    description: 'If the cell stands for some of its zones: 512 bits, the lowest first. A zone''s three H3 digits, as nine bits, number its bit.'
+                    format: bytes
         RefusedClient:
             type: object
             properties:

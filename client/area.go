@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -119,7 +121,11 @@ func (c *Client) readPages(areas []Area, o AreaOptions, get func(call[*apiv1.Rea
 			continue
 		}
 		all.Multipliers = append(all.Multipliers, page.Multipliers...)
-		all.Refused = append(all.Refused, slices.DeleteFunc(page.Refused, func(r *apiv1.Refused) bool { return names(all.Refused, r.Cell) })...)
+		all.Refused = append(all.Refused, slices.DeleteFunc(page.Refused, func(r *apiv1.Refused) bool {
+			return slices.ContainsFunc(all.Refused, func(earlier *apiv1.Refused) bool {
+				return earlier.Cell == r.Cell && bytes.Equal(earlier.Zones, r.Zones)
+			})
+		})...)
 		all.WatermarkMs = min(all.WatermarkMs, page.WatermarkMs)
 		all.Partial = all.Partial || page.Partial
 		all.Next = page.Next
@@ -156,20 +162,25 @@ func (c *Client) addOtherRegion(ctx context.Context, areas []Area, o AreaOptions
 	})
 	res.Multipliers = slices.CompactFunc(res.Multipliers, func(a, b *apiv1.Multiplier) bool { return a.Cell == b.Cell })
 	res.Refused = slices.DeleteFunc(res.Refused, func(r *apiv1.Refused) bool {
-		return r.OwnerRegion == other.name && !slices.ContainsFunc(theirs.Refused, func(their *apiv1.Refused) bool {
-			const base = 0 // a cell of that resolution may stand for zones of both regions
-			cell, _ := ParseCell(their.Cell)
-			return overlap(r.Cell, their.Cell) && (their.OwnerRegion == other.name || cell.Resolution() != base)
-		})
+		return r.OwnerRegion == other.name && !slices.ContainsFunc(theirs.Refused, func(their *apiv1.Refused) bool { return overlap(r, their) })
 	})
 }
 
-// overlap reports whether one of two H3 cells in hex lies in the other.
-func overlap(a, b string) bool {
-	p, _ := ParseCell(a)
-	q, _ := ParseCell(b)
-	coarser := min(p.Resolution(), q.Resolution())
-	return p.Parent(coarser) == q.Parent(coarser)
+// overlap reports whether two refusals share a zone.
+func overlap(a, b *apiv1.Refused) bool {
+	p, ours := zonesOf(a)
+	q, theirs := zonesOf(b)
+	return p == q && ours.Meets(&theirs)
+}
+
+func zonesOf(r *apiv1.Refused) (parent Cell, zones event.ZoneSet) {
+	cell, _ := ParseCell(r.Cell)
+	if cell.Resolution() > 0 {
+		zones.Add(cell)
+	} else if copy(zones[:], r.Zones) == 0 { // any of them
+		copy(zones[:], bytes.Repeat([]byte{0xff}, len(zones)))
+	}
+	return cell.Parent(0), zones
 }
 
 // admitArea reads again the cells that are older than ones already seen, as after a forced takeover.

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 )
 
 func (p *page) run(script string) {
@@ -54,6 +56,15 @@ func TestConsoleShowsNothingAsWhatItIsNot(t *testing.T) {
 		text := p.text("#east .deck-tooltip")
 		return unless(strings.HasSuffix(text, "no answer"), "it says %q", text)
 	})
+
+	// WEB-501. Every answer is signed by another cluster, and then by the other region.
+	p.run("window.direct = window.fetch.bind(window)")
+	for _, signature := range [][2]string{{apiv1.ClusterHeader, "0123456789abcdef"}, {apiv1.RegionHeader, "east"}} {
+		p.shows("#west .title", "events/s")
+		p.run(fmt.Sprintf(`window.fetch = async (...call) => { const r = await direct(...call); return new Response(r.body, {status: r.status, headers: {%q: %q}}) }`, signature[0], signature[1]))
+		p.shows("#link", "No answer from east or west")
+		p.run("window.fetch = direct")
+	}
 
 	// WEB-102. No call ends, not even by its deadline.
 	p.shows("#west .title", "events/s")

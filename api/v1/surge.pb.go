@@ -2192,11 +2192,13 @@ func (x *ReadAreaResponse) GetNext() string {
 }
 
 type Refused struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	OwnerRegion   string                 `protobuf:"bytes,3,opt,name=owner_region,json=ownerRegion,proto3" json:"owner_region,omitempty"`
-	Product       string                 `protobuf:"bytes,4,opt,name=product,proto3" json:"product,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Cell        string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Reason      string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	OwnerRegion string                 `protobuf:"bytes,3,opt,name=owner_region,json=ownerRegion,proto3" json:"owner_region,omitempty"`
+	Product     string                 `protobuf:"bytes,4,opt,name=product,proto3" json:"product,omitempty"`
+	// If the cell stands for some of its zones: 512 bits, the lowest first. A zone's three H3 digits, as nine bits, number its bit.
+	Zones         []byte `protobuf:"bytes,5,opt,name=zones,proto3,oneof" json:"zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2257,6 +2259,13 @@ func (x *Refused) GetProduct() string {
 		return x.Product
 	}
 	return ""
+}
+
+func (x *Refused) GetZones() []byte {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
 }
 
 type Multiplier struct {
@@ -4004,12 +4013,14 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\arefused\x18\x02 \x03(\v2\x15.twinsurge.v1.RefusedR\arefused\x12!\n" +
 	"\fwatermark_ms\x18\x03 \x01(\x03R\vwatermarkMs\x12\x18\n" +
 	"\apartial\x18\x04 \x01(\bR\apartial\x12\x12\n" +
-	"\x04next\x18\x05 \x01(\tR\x04next\"r\n" +
+	"\x04next\x18\x05 \x01(\tR\x04next\"\x97\x01\n" +
 	"\aRefused\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
 	"\fowner_region\x18\x03 \x01(\tR\vownerRegion\x12\x18\n" +
-	"\aproduct\x18\x04 \x01(\tR\aproduct\"\xe3\x06\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\x12\x19\n" +
+	"\x05zones\x18\x05 \x01(\fH\x00R\x05zones\x88\x01\x01B\b\n" +
+	"\x06_zones\"\xe3\x06\n" +
 	"\n" +
 	"Multiplier\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1e\n" +
@@ -4330,6 +4341,7 @@ func file_twinsurge_v1_surge_proto_init() {
 	file_twinsurge_v1_surge_proto_msgTypes[12].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[18].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[26].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[28].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[29].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[31].OneofWrappers = []any{
 		(*SendStreamResponse_Refusal)(nil),

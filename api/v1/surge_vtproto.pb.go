@@ -846,6 +846,13 @@ func (m *Refused) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Zones != nil {
+		i -= len(m.Zones)
+		copy(dAtA[i:], m.Zones)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Zones)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Product) > 0 {
 		i -= len(m.Product)
 		copy(dAtA[i:], m.Product)
@@ -1413,6 +1420,10 @@ func (m *Refused) SizeVT() (n int) {
 	}
 	l = len(m.Product)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Zones != nil {
+		l = len(m.Zones)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3758,6 +3769,40 @@ func (m *Refused) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Product = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zones", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Zones = append(m.Zones[:0], dAtA[iNdEx:postIndex]...)
+			if m.Zones == nil {
+				m.Zones = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,5 +1,6 @@
 """Tests that need no cluster."""
 
+import base64
 import copy
 import http.server
 import itertools
@@ -72,6 +73,19 @@ class UnsignedTest(unittest.TestCase):
             client.send("s", 0, [{}])
             answer["cluster"] = "b" * 16
             self.assertRaisesRegex(Error, "^unavailable.*of cluster bbbb", client.send, "s", 1, [{}])
+
+
+class RefusedTest(unittest.TestCase):
+    def test_a_refusal_is_dropped_only_if_the_other_region_has_all_its_zones(self):
+        def parent(digits):
+            return {"cell": "802bfffffffffff", "zones": base64.b64encode((1 << digits).to_bytes(64, "little")).decode()}
+
+        zone, other = {"cell": "832a10fffffffff"}, {"cell": "832a11fffffffff"}
+        for ours, theirs, kept in [(zone, zone, 1), (zone, other, 0), (parent(16), zone, 1), (parent(16), parent(16), 1), (parent(16), parent(17), 0)]:
+            east, west = ({"multipliers": [], "refused": [{**r, "reason": "not_owner", "owner_region": owner}], "next": "", "watermark_ms": 0, "partial": True}
+                          for r, owner in [(ours, "west"), (theirs, "east")])  # fmt: skip
+            client = mock.MagicMock(_pinned=False, _ask=mock.Mock(return_value=east), _first_answer=mock.Mock(return_value=west))
+            self.assertEqual(len(Client.read_area(client)["refused"]), kept, (ours, theirs))
 
 
 class ErrorTest(unittest.TestCase):

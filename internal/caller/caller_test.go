@@ -98,14 +98,16 @@ func TestATokenIsCleanedAndFollowsNoRedirect(t *testing.T) {
 func TestAnUnsignedAnswerCountsOnlyIfTheRoutesThereAreOurs(t *testing.T) {
 	var cluster atomic.Value
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/routes" {
+		if r.URL.Path == "/v1/routes" && cluster.Load() == "overloaded" {
+			w.WriteHeader(http.StatusTooManyRequests)
+		} else if r.URL.Path == "/v1/routes" {
 			fmt.Fprintf(w, `{"cluster": %q}`, cluster.Load())
 		}
 	}))
 	defer server.Close()
 	c, _ := New("", "a")
 	connections := new(http.Transport)
-	for _, name := range []string{"a", "b"} {
+	for _, name := range []string{"a", "overloaded", "b"} {
 		cluster.Store(name)
 		for range 3 {
 			answer, err := c.Client(connections).Post(server.URL+"/v1/events", "", nil)

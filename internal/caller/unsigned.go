@@ -56,6 +56,9 @@ func (c *Caller) clusterByRoutes(ctx context.Context, via http.RoundTripper, bas
 		return "", err
 	}
 	defer answer.Body.Close()
+	if answer.StatusCode >= 500 || answer.StatusCode == http.StatusTooManyRequests {
+		return "", fmt.Errorf("it can't say whose node it is: %s", answer.Status)
+	}
 	text, err := io.ReadAll(io.LimitReader(answer.Body, 16<<20))
 	var routes struct{ Cluster string }
 	_ = json.Unmarshal(text, &routes) // a proxy's page names none

@@ -231,17 +231,22 @@ func (a *areaRead) refusals() (refusals []*apiv1.Refused) {
 			}
 		}
 	}
-	if len(lacks) > maxRefusedZones {
-		parents := map[lack]bool{}
-		for l := range lacks {
-			parents[lack{l.cell.Parent(0), l.owner, l.reason}] = true
+	named := map[lack][]byte{} // a parent has an event.ZoneSet
+	for l := range lacks {
+		if len(lacks) <= maxRefusedZones {
+			named[l] = nil
+			continue
 		}
-		lacks = parents
+		parent := lack{l.cell.Parent(0), l.owner, l.reason}
+		if named[parent] == nil {
+			named[parent] = new(event.ZoneSet)[:]
+		}
+		(*event.ZoneSet)(named[parent]).Add(l.cell)
 	}
-	for _, l := range slices.SortedFunc(maps.Keys(lacks), func(l, m lack) int {
+	for _, l := range slices.SortedFunc(maps.Keys(named), func(l, m lack) int {
 		return cmp.Or(cmp.Compare(l.cell, m.cell), cmp.Compare(l.owner, m.owner), cmp.Compare(l.reason, m.reason))
 	}) {
-		refusals = append(refusals, &apiv1.Refused{Cell: l.cell.String(), Product: a.grid().Products.Name(a.Product), Reason: string(l.reason), OwnerRegion: l.owner.String()})
+		refusals = append(refusals, &apiv1.Refused{Cell: l.cell.String(), Product: a.grid().Products.Name(a.Product), Reason: string(l.reason), OwnerRegion: l.owner.String(), Zones: named[l]})
 	}
 	return refusals
 }

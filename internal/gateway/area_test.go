@@ -213,6 +213,29 @@ func TestTheWorldInACutHasFewRefusals(t *testing.T) {
 	})
 }
 
+func TestAParentsRefusalNamesItsZones(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w, a := newAreaWorld(t)
+		a.zones = nil
+		w.cut.Store(true)
+		want := map[string]event.ZoneSet{}
+		for z := range w.nodes[0][0].everywhere.Zones {
+			if set := want[z.Parent(0).String()]; w.cluster.Home(z) == event.West {
+				set.Add(z)
+				want[z.Parent(0).String()] = set
+			}
+		}
+		for _, r := range w.nodes[0][0].readArea(t, new(apiv1.ReadAreaRequest)).Refused {
+			if set := want[r.Cell]; slices.Equal(r.Zones, set[:]) {
+				delete(want, r.Cell)
+			}
+		}
+		if len(want) > 0 {
+			t.Errorf("%d parents lack their zones", len(want))
+		}
+	})
+}
+
 func TestBadQuestionsAboutAreasAreRefused(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w, _ := newAreaWorld(t)

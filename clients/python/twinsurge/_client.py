@@ -1,5 +1,6 @@
 """The client: retries, failover, and multipliers that never go back."""
 
+import base64
 import contextlib
 import math
 import numbers
@@ -185,8 +186,8 @@ class Client:
             except Error:
                 continue
             answer["multipliers"] += theirs["multipliers"]
-            if all(r["owner_region"] != owner for r in theirs["refused"]):
-                answer["refused"] = [r for r in answer["refused"] if r["owner_region"] != owner]
+            lacked = set().union(*map(_zones, theirs["refused"]))
+            answer["refused"] = [r for r in answer["refused"] if r["owner_region"] != owner or lacked & _zones(r)]
         latest = {m["cell"]: m for m in sorted(answer["multipliers"], key=lambda m: (m["epoch"], m["version"]))}
         if outdated := [cell for cell, m in latest.items() if not self._admit(m)]:
             latest.update(self._read_again(outdated, product, began))
@@ -580,6 +581,15 @@ def _all_pages(query: dict, get: Callable[[str], dict]) -> dict:
         answer["refused"] += [r for r in page["refused"] if r not in answer["refused"]]
         answer.update(next=page["next"], watermark_ms=min(answer["watermark_ms"], page["watermark_ms"]), partial=answer["partial"] or page["partial"])
     return answer
+
+
+def _zones(refusal: dict) -> set[int]:
+    """Returns the zones that a refusal stands for, each as its base cell's number and its three digits."""
+    cell = int(refusal["cell"], 16)
+    if cell >> 52 & 15:
+        return {cell >> 36 & 0xFFFF}
+    bits = int.from_bytes(base64.b64decode(refusal["zones"]), "little") if "zones" in refusal else -1
+    return {(cell >> 45 & 127) << 9 | digits for digits in range(512) if bits >> digits & 1}
 
 
 def _in_hex(event: Any) -> Any:

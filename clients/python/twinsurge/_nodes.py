@@ -215,7 +215,10 @@ class Node:
         """A node of version 4 neither refuses a call for another cluster nor signs its answers, but its routes say whose it is."""
         with contextlib.closing(self._connect(timeout)) as connection:
             connection.request("GET", self._address.path + "/v1/routes", headers=self._caller.headers(None))
-            text = connection.getresponse().read()
+            response = connection.getresponse()
+            text = response.read()
+        if response.status >= 500 or response.status == 429:
+            raise http.client.HTTPException(f"it can't say whose node it is: status {response.status}")
         with contextlib.suppress(ValueError, AttributeError):  # a proxy's page names none
             return json.loads(text).get("cluster") or None
         return None

@@ -16,7 +16,9 @@ export class Refusal extends Error {
   }
 }
 
-async function call(url, body) {
+let cluster; // the first to answer
+
+async function call(url, body, region) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(url, {
     method: body ? "POST" : "GET",
@@ -24,16 +26,19 @@ async function call(url, body) {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(patienceMs),
   });
+  const [theirs, side] = ["Twinsurge-Cluster-Name", "Twinsurge-Region"].map((name) => response.headers.get(name));
+  if (theirs && theirs !== (cluster ??= theirs)) throw new Error(`a node of cluster ${theirs} has this address`);
+  if (side && region && side !== region) throw new Error(`a node of ${side} has this address`);
   const answer = await response.json();
   if (!response.ok) throw new Refusal(response.status, answer.message);
   return answer;
 }
 
-async function firstAnswer(nodes, path, body) {
+async function firstAnswer(nodes, path, body, region) {
   let failure = new Error("no node is known");
   for (const url of [...nodes]) {
     try {
-      return await call(url + path, body);
+      return await call(url + path, body, region);
     } catch (error) {
       if (error.needsToken || error.final) throw error;
       if (nodes[0] === url) nodes.push(nodes.shift());
@@ -60,7 +65,7 @@ export async function learnRoutes(seeds) {
   return { resolution, products };
 }
 
-export const ask = (region, path, body) => firstAnswer(urls[region], path, body);
+export const ask = (region, path, body) => firstAnswer(urls[region], path, body, region);
 
 function inParts(region, path, cells, options) {
   const parts = [];

@@ -71,7 +71,7 @@ func isPlain(m *apiv1.Multiplier) bool {
 
 func allPlain(list []*apiv1.Multiplier, refused []*apiv1.Refused) bool {
 	for _, r := range refused {
-		if !needsNoEscape(r.Cell) || !needsNoEscape(r.Reason) || !needsNoEscape(r.OwnerRegion) || !needsNoEscape(r.Product) {
+		if r.Zones != nil || !needsNoEscape(r.Cell) || !needsNoEscape(r.Reason) || !needsNoEscape(r.OwnerRegion) || !needsNoEscape(r.Product) {
 			return false
 		}
 	}

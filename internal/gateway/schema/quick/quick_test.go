@@ -143,7 +143,7 @@ func fill(m protoreflect.Message, n *int) {
 	for i := range m.Descriptor().Fields().Len() {
 		*n++
 		switch field := m.Descriptor().Fields().Get(i); {
-		case field.Name() == "by_batch": // left to protojson
+		case field.Name() == "by_batch" || field.Name() == "zones": // left to protojson
 		case field.IsMap():
 			for _, key := range []string{"b", "a"} {
 				if key := protoreflect.ValueOf(key).MapKey(); field.MapValue().Message() != nil {
