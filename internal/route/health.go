@@ -67,7 +67,7 @@ func (h *Health) probe() {
 	}()
 	for lastWanted := time.Now(); time.Since(lastWanted) < probeInterest && !h.answers(); {
 		h.state.Store(unreachable)
-		if !h.rest() {
+		if !h.rest() || h.state.Load() == trusted { // it has been Heard meanwhile
 			return
 		}
 		if h.wanted.Swap(false) {
