@@ -24,6 +24,7 @@ const (
 	Unsaved // bytes of the windows that the next checkpoint frees
 
 	Digests // bytes of one shard's digests of events, which are on its disk: see MayKeepDigests
+	Early   // bytes of the windows that events take until their time has come
 
 	Accounts = iota
 	Stores   = int(Totals)
@@ -55,7 +56,7 @@ type Amounts [Accounts]int64
 func (a Amounts) In(s Store) int64 {
 	switch s {
 	case Windows:
-		return a[Windows] + a[Unsaved] + a[Cells]*CellBytes + a[Totals]*totalsInMemory
+		return a[Windows] + a[Unsaved] + a[Early] + a[Cells]*CellBytes + a[Totals]*totalsInMemory
 	case Checkpoints:
 		return a[Checkpoints] + a[Totals]*totalsOnDisk
 	}

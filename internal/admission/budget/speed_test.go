@@ -16,7 +16,7 @@ func BenchmarkTake(b *testing.B) {
 			events[i].Kind = event.DriverAvailable
 		}
 	}
-	survey := NewSurvey(1, 0)
+	survey := NewSurvey(1, 0, 0)
 	for b.Loop() {
 		for span := range slices.Chunk(events, 500) {
 			survey.Take(span, 1<<40, new(Findings))

@@ -18,6 +18,10 @@ const (
 	unsavedBytes = 16
 	// pingBytes is what a driver takes in each cell, where free drivers are counted.
 	pingBytes = 80
+	// savedPingBytes is a ping in a checkpoint, which keeps every one. So it does with the samples of a signal's last value.
+	savedPingBytes = 8
+	// An event that is dated more than near ahead takes earlyBytes until then, even if it is a repeat. A ping takes them twice.
+	near, earlyBytes = 2000, 32
 )
 
 // The kinds of item that events make a range keep. An item has its kind in its low bits, and leaders tell each other of those.
@@ -45,7 +49,7 @@ const (
 var sampleOf = [itemKinds]int{cellItem: inMemory, tallyItem: sinceSaved, actorItem: inWindows, actorItem + 1: inWindows,
 	runItem: sinceSaved, runItem + 1: sinceSaved, driverItem: sinceSaved, valueItem: sinceSaved}
 
-// Survey estimates what events add to the ranges. That depends little on their number: a million pings of one driver take
+// Survey estimates what events add to the ranges. That depends little on their number: a million requests of one rider take
 // no room, and a million riders take 17 MB. So it counts the distinct cells, actors and seconds in them, from samples.
 //
 // The estimates need only be in proportion, since the ranges measure what they hold in all.
@@ -55,6 +59,7 @@ type Survey struct {
 
 	salt     uint64 // unknown to senders, who could otherwise keep out of the samples
 	pingLife time.Duration
+	maxAhead event.Millis
 	samples  [samples]sample
 	costs    [itemKinds][Accounts]float64
 	owed     [Accounts]float64 // what has been found, and not yet returned. A fraction waits for the next client.
@@ -65,17 +70,17 @@ type Survey struct {
 type Findings struct {
 	Client  admission.Client // who sent the events
 	Items   []uint64
-	Unsaved int64
+	Counted Amounts // what each event takes, however many are like it
 }
 
 // NewSurvey returns one that has seen nothing.
-func NewSurvey(salt uint64, pingLife time.Duration) *Survey {
-	return &Survey{salt: salt, pingLife: pingLife,
+func NewSurvey(salt uint64, pingLife, maxAhead time.Duration) *Survey {
+	return &Survey{salt: salt, pingLife: pingLife, maxAhead: event.Millis(max(maxAhead.Milliseconds(), 1)),
 		samples: [...]sample{everSeen: {life: forever}, inMemory: {life: CellLife}, inWindows: {life: EventLife}, sinceSaved: {life: UnsavedLife}},
 		costs: [itemKinds][Accounts]float64{cellItem: {Cells: 1}, tallyItem: {Windows: 3, Checkpoints: 3},
 			actorItem: {Windows: 12}, actorItem + 1: {Windows: 17}, runItem: {Checkpoints: 5}, runItem + 1: {Checkpoints: 9},
-			valueItem:  {Unsaved: 3 * unsavedBytes, Windows: 4, Checkpoints: 8},
-			driverItem: {Unsaved: pingBytes, Windows: pingBytes * float64(pingLife.Milliseconds()) / float64(EventLife), Checkpoints: 8}}}
+			valueItem:  {Unsaved: unsavedBytes, Windows: 4, Checkpoints: 4},
+			driverItem: {Unsaved: pingBytes, Windows: pingBytes * float64(pingLife.Milliseconds()) / float64(EventLife)}}}
 }
 
 // Salt returns the one that s was made with.
@@ -94,8 +99,12 @@ func (s *Survey) Take(events []event.Event, now event.Millis, found *Findings) A
 		}
 	}
 	ever, memory, windows, unsaved := &s.samples[everSeen], &s.samples[inMemory], &s.samples[inWindows], &s.samples[sinceSaved]
+	var pings int64
+	var waits event.Millis
 	for i := range events {
 		e := &events[i]
+		wait := max(min(e.Time-now, s.maxAhead)-near, 0)
+		waits += wait
 		signal := e.Kind.Signal()
 		cell := mix(uint64(event.KeyOf(e.Cell, signal)) ^ s.salt)
 		if memory.takes(cell) || ever.takes(cell) {
@@ -105,11 +114,15 @@ func (s *Survey) Take(events []event.Event, now event.Millis, found *Findings) A
 			note(tally, tallyItem)
 		}
 		if s.pingLife > 0 && (e.Kind == event.DriverAvailable || e.Kind == event.DriverBusy) {
+			pings, waits = pings+1, waits+wait
 			if driver := mix(mix(^cell) ^ e.Actor); unsaved.takes(driver) {
 				note(driver, driverItem)
 			}
 		}
 		if signal != 0 {
+			if s.keeps(signal, event.KeepLast) {
+				pings++
+			}
 			if value := mix(^cell ^ uint64(e.Time)/1000); unsaved.takes(value) {
 				note(value, valueItem)
 			}
@@ -128,14 +141,19 @@ func (s *Survey) Take(events []event.Event, now event.Millis, found *Findings) A
 			note(run, runItem+wide)
 		}
 	}
-	bytes := int64(len(events)) * unsavedBytes
-	found.Unsaved += bytes
-	return s.settle(bytes)
+	// Every charge for an early event lasts for maxAhead, so one that waits less pays a part.
+	counted := Amounts{Unsaved: (int64(len(events)) + 2*pings) * unsavedBytes, Checkpoints: pings * savedPingBytes, Early: int64(earlyBytes * waits / s.maxAhead)}
+	found.Counted.Add(counted)
+	return s.settle(counted)
+}
+
+func (s *Survey) keeps(signal event.Signal, what event.Keep) bool {
+	return int(signal) > len(s.Signals) || s.Signals[signal-1].Keep.Has(what)
 }
 
 func (s *Survey) countsActors(kind event.Kind) bool {
 	if signal := kind.Signal(); signal != 0 {
-		return int(signal) > len(s.Signals) || s.Signals[signal-1].Keep.Has(event.KeepDistinct)
+		return s.keeps(signal, event.KeepDistinct)
 	}
 	return kind == event.DriverAvailable || kind == event.RideRequest
 }
@@ -153,7 +171,7 @@ func (s *Survey) Hear(found Findings, levels []uint32, now event.Millis) Amounts
 	for _, item := range found.Items {
 		s.use(item, levels, found.Client, now)
 	}
-	return s.settle(found.Unsaved)
+	return s.settle(found.Counted)
 }
 
 // use reports whether anything is owed for an item.
@@ -180,12 +198,12 @@ func (s *Survey) use(item uint64, levels []uint32, by admission.Client, now even
 	return n+firsts > 0
 }
 
-func (s *Survey) settle(unsaved int64) (due Amounts) {
+func (s *Survey) settle(counted Amounts) (due Amounts) {
 	for account, owed := range s.owed {
 		due[account] = int64(owed)
 		s.owed[account] -= float64(due[account])
 	}
-	due[Unsaved] += unsaved
+	due.Add(counted)
 	return due
 }
 

@@ -27,7 +27,7 @@ func wantNear(t *testing.T, what string, got, want int64) {
 func TestASurveyCountsWhatIsDistinctForAsLongAsItIsKept(t *testing.T) {
 	const n, now = 200_000, event.Millis(1 << 40)
 	for salt := range uint64(5) {
-		s := NewSurvey(salt, 0)
+		s := NewSurvey(salt, 0, time.Minute)
 		take := func(at, age event.Millis) Amounts { return s.Take(riders(0, n, at-age), at, new(Findings)) }
 		first := take(now, 0)
 		wantNear(t, "cells", first[Cells], 1000)
@@ -50,7 +50,7 @@ func TestASurveyCountsWhatIsDistinctForAsLongAsItIsKept(t *testing.T) {
 
 func BenchmarkSurvey(b *testing.B) {
 	const n = 10_000
-	s, events := NewSurvey(1, 0), riders(0, n, 0)
+	s, events := NewSurvey(1, 0, time.Minute), riders(0, n, 0)
 	for b.Loop() {
 		for i := range events {
 			events[i].Actor, events[i].Cell = events[i].Actor+n, (events[i].Cell+n)%3_000_000
@@ -62,7 +62,7 @@ func BenchmarkSurvey(b *testing.B) {
 
 func TestASignalIsChargedAsACellAndForWhatItKeeps(t *testing.T) {
 	const n = 200_000
-	s := NewSurvey(1, 0)
+	s := NewSurvey(1, 0, time.Minute)
 	s.Signals = event.Signals{{Keep: event.KeepSum}, {Keep: event.KeepDistinct}}
 	var charged [3]Amounts
 	for signal := range charged {
@@ -84,5 +84,5 @@ func TestADriverIsChargedForEachCellThatItPingsIn(t *testing.T) {
 	for i := range events {
 		events[i].Kind, events[i].Actor = event.DriverBusy, uint64(i/1000)
 	}
-	wantNear(t, "windows", NewSurvey(1, 15*time.Minute).Take(events, 0, new(Findings))[Windows], pingBytes*n)
+	wantNear(t, "windows", NewSurvey(1, 15*time.Minute, time.Minute).Take(events, 0, new(Findings))[Windows], pingBytes*n)
 }

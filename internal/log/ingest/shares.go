@@ -56,7 +56,7 @@ func (a *accountant) tellSiblings() {
 	}
 	told := &shardpb.Survey{Salt: a.survey().Salt(), Levels: a.survey().Levels()}
 	for _, client := range slices.Sorted(maps.Keys(a.found)) {
-		told.Findings = append(told.Findings, &shardpb.Findings{Client: string(client), Items: a.found[client].Items, Unsaved: a.found[client].Unsaved})
+		told.Findings = append(told.Findings, &shardpb.Findings{Client: string(client), Items: a.found[client].Items, Counted: new(a.found[client].Counted)[:]})
 	}
 	for i, placed := range a.Plan.Local.Shards {
 		shard := event.Shard(i)
@@ -100,7 +100,9 @@ func (a *accountant) hearSibling(from actor.Addr, told *shardpb.Survey, at event
 	}
 	a.siblings[from.Shard] = sibling{from.Node, a.Uptime()}
 	for _, f := range told.Findings {
-		a.charge(admission.Client(f.Client), a.survey().Hear(budget.Findings{Client: admission.Client(f.Client), Items: f.Items, Unsaved: f.Unsaved}, told.Levels, at), at)
+		found := budget.Findings{Client: admission.Client(f.Client), Items: f.Items}
+		copy(found.Counted[:], f.Counted)
+		a.charge(found.Client, a.survey().Hear(found, told.Levels, at), at)
 	}
 }
 

@@ -67,8 +67,11 @@ func (h *Holdings) snapshot() (periods []*shardpb.Holdings) {
 func (l *Ledger) ForgetCharges() {
 	for store, through := range [budget.Accounts]event.Millis{budget.Identities: l.Horizon(l.cluster), budget.Cells: l.closed - budget.CellLife,
 		budget.Digests: l.Horizon(l.cluster), budget.Windows: l.closed - budget.EventLife, budget.Disk: l.history.Extent().Trimmed,
-		budget.Checkpoints: l.closed - Millis(l.cluster.History+savedLife), budget.Unsaved: l.closed - budget.UnsavedLife} {
+		budget.Early: l.closed - Millis(l.cluster.MaxAhead), budget.Unsaved: l.closed - budget.UnsavedLife} {
 		l.holdings[store].Forget(through)
+	}
+	if l.cluster.Heard() { // or the history may be longer than the node knows
+		l.holdings[budget.Checkpoints].Forget(l.closed - Millis(l.cluster.Current().History+savedLife))
 	}
 }
 
@@ -92,7 +95,7 @@ func restoreHoldings(periods []*shardpb.Holdings) (h Holdings) {
 // Resalt starts the survey over if it has another salt. Cells are then charged for anew as they come.
 func (l *State) Resalt(salt uint64) {
 	if salt != l.survey.Salt() {
-		l.survey = budget.NewSurvey(salt, l.cluster.PingLife)
+		l.survey = budget.NewSurvey(salt, l.cluster.PingLife, l.cluster.MaxAhead)
 		l.holdings[budget.Totals] = budget.Holdings{}
 	}
 }

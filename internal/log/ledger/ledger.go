@@ -254,6 +254,6 @@ func (l *Ledger) forgetEvents() {
 		l.dedupe.SealAt(l.dedupeBlock)
 	}
 	l.holdings = Holdings{}
-	l.survey = budget.NewSurvey(0, l.cluster.PingLife)
+	l.survey = budget.NewSurvey(0, l.cluster.PingLife, l.cluster.MaxAhead)
 	l.history.reset(&l.frontier)
 }

@@ -179,6 +179,7 @@ next:
 }
 
 // joinRuns makes one run of an actor's that lie close together, and drops those that end before the floor.
+// In whatever order its sightings came, an actor is left with its first run and one for each minute, which is what its sender is charged for.
 func (e *encoder) joinRuns(runs []logEntry) []logEntry {
 	shift, n := e.beginJoin(len(runs)), uint32(0)
 next:
@@ -186,22 +187,38 @@ next:
 		if run.at < e.floor {
 			continue
 		}
-		at := spread(run.value^uint64(run.slot())<<38) >> (shift % 64)
-		for end := at + joinProbes; at < end && e.joined[at] != 0; at++ {
-			other := &runs[e.joined[at]-1]
-			if other.value != run.value || other.slot() != run.slot() {
-				continue
+		hash := spread(run.value ^ uint64(run.slot())<<38)
+		var at uint64
+		for byMinute := range 2 {
+			at = hash >> (shift % 64)
+			end := at + joinProbes
+			for ; at < end && e.joined[at] != 0; at++ {
+				if other := &runs[e.joined[at]-1]; other.value == run.value && other.slot() == run.slot() {
+					if other.join(run) {
+						continue next
+					} else if byMinute == 0 {
+						break
+					}
+				}
 			}
-			first, last := min(run.at-run.length(), other.at-other.length()), max(run.at, other.at)
-			if last-first > piece.MaxRun {
+			if at < end && e.joined[at] == 0 {
 				break
 			}
-			other.at, other.tag = last, other.tag-other.length()+last-first
-			continue next
+			hash = spread(hash ^ uint64(run.at/piece.MaxRun))
 		}
 		runs[n] = run
 		n++
 		e.joined[at] = n
 	}
 	return runs[:n]
+}
+
+// join widens a run to take in another, unless it would be too long.
+func (e *logEntry) join(run logEntry) bool {
+	first, last := min(run.at-run.length(), e.at-e.length()), max(run.at, e.at)
+	if last-first > piece.MaxRun {
+		return false
+	}
+	e.at, e.tag = last, e.tag-e.length()+last-first
+	return true
 }

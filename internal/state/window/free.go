@@ -32,9 +32,8 @@ func (r *Range) WatchFreeDrivers(on bool) {
 type fleet struct {
 	life, present event.Second
 
-	table  arena.Array[driver] // with linear probing; entries expire by being left out of a rebuild
-	room   int                 // entries that can be added before one
-	origin event.Second        // of marks. Its own pings have expired, so the zero mark counts for nothing.
+	parts  []fleetPart  // one, until the range has had a crowd
+	origin event.Second // of marks. Its own pings have expired, so the zero mark counts for nothing.
 
 	queue    []cellPing                  // their places in the table are loading
 	ahead    map[event.Second][]cellPing // later than present+near
@@ -44,10 +43,7 @@ type fleet struct {
 	reported []uint32 // the census as Changed last saw it
 }
 
-const (
-	fleetFullPercent, fleetRebuiltPercent = 80, 50
-	maxCensuses                           = 2*near + 1
-)
+const maxCensuses = 2*near + 1
 
 // ping is a driver's word on whether it is free.
 type ping struct {
@@ -133,9 +129,11 @@ func (f *fleet) census(last event.Second) []uint32 {
 		return f.censuses[i].bySlot
 	}
 	c := census{last: last, from: f.mark(piece.Start(last + 1 - f.life)), to: f.mark(piece.Start(last + 1)), bySlot: make([]uint32, len(f.reported))}
-	for page := range f.table.Pages() {
-		for i := range page {
-			c.add(page[i].slot, c.counts(&page[i]))
+	for p := range f.parts {
+		for page := range f.parts[p].table.Pages() {
+			for i := range page {
+				c.add(page[i].slot, c.counts(&page[i]))
+			}
 		}
 	}
 	f.censuses = append(f.censuses[:min(len(f.censuses), maxCensuses-1)], c)
@@ -178,29 +176,27 @@ func (f *fleet) enqueue(slot Slot, p ping) {
 		}
 		f.ahead[at] = append(f.ahead[at], cellPing{ping: p, slot: slot})
 	case at > f.expired():
-		if len(f.queue) == min(batchEvents, f.room) {
-			f.makeRoom()
+		hash := driverHash(slot, p.Actor)
+		if len(f.queue) >= min(batchEvents, f.part(hash).room) {
+			f.flush()
+			f.makeRoom(hash)
 		}
-		home := f.home(slot, p.Actor)
+		part := f.part(hash)
+		home := part.home(hash)
 		f.queue = append(f.queue, cellPing{p, slot, home})
-		arena.PrefetchLines(unsafe.Pointer(f.table.At(home)), 2)
+		arena.PrefetchLines(unsafe.Pointer(part.table.At(home)), 2)
 	}
 }
 
 // expired returns the latest second whose pings no read from memory needs.
 func (f *fleet) expired() event.Second { return f.present - near - f.life }
 
-func (f *fleet) makeRoom() {
-	if f.flush(); f.room < batchEvents {
-		f.rebuild(batchEvents)
-	}
-}
-
 func (f *fleet) flush() {
 	for i := range f.queue {
 		p := &f.queue[i]
-		d := f.probe(p.home, p.slot, p.Actor)
-		d.actor, d.slot, f.room = p.Actor, p.slot, f.room-oneIf[int](d.slot == 0)
+		part := f.part(driverHash(p.slot, p.Actor))
+		d := part.probe(p.home, p.slot, p.Actor)
+		d.actor, d.slot, part.room = p.Actor, p.slot, part.room-oneIf[int](d.slot == 0)
 		for i := range f.censuses {
 			f.censuses[i].add(p.slot, -f.censuses[i].counts(d))
 		}
@@ -212,51 +208,11 @@ func (f *fleet) flush() {
 	f.queue = f.queue[:0]
 }
 
-func (f *fleet) home(slot Slot, actor uint64) uint32 {
-	return place(spread(actor+uint64(slot)*0xbf58476d1ce4e5b9), f.table.Len())
-}
-
-// probe returns a driver's entry, or the empty one where it belongs.
-func (f *fleet) probe(i uint32, slot Slot, actor uint64) *driver {
-	for {
-		run := f.table.Run(i)
-		for j := range run {
-			if d := &run[j]; d.actor == actor && d.slot == slot || d.slot == 0 {
-				return d
-			}
-		}
-		i = (i + uint32(len(run))) % f.table.Len()
-	}
-}
-
-// rebuild leaves out what has expired, moves the origin up, and makes room for at least so many more. The queue must be empty.
-func (f *fleet) rebuild(more int) {
-	old, shift := f.table, mark(min(piece.Start(f.expired()-f.origin), 1<<31))
-	f.table, f.origin, f.censuses = arena.Array[driver]{}, f.expired(), nil
-	defer old.Free()
-	var left uint32
-	for page := range old.Pages() {
-		for _, d := range page {
-			*old.At(left) = d
-			left += oneIf[uint32](d.upTo[0] > shift)
-		}
-	}
-	f.table.Grow(uint32((int(left) + more) * 100 / fleetRebuiltPercent))
-	f.room = int(f.table.Len())*fleetFullPercent/100 - int(left)
-	for i := range left {
-		d := old.At(i)
-		for j, m := range d.upTo {
-			d.upTo[j] = m - min(m, shift)
-		}
-		*f.probe(f.home(d.slot, d.actor), d.slot, d.actor) = *d
-	}
-}
-
 func (f *fleet) advance(present event.Second) {
 	f.present = present
 	f.censuses = slices.DeleteFunc(f.censuses, func(c census) bool { return c.last < present })
 	if f.expired()-f.origin > max(f.life, shortest) { // frees memory after a rush, and keeps marks small
-		f.rebuild(0)
+		f.moveOrigin()
 	}
 	for at, pings := range f.ahead {
 		if at <= present+near {
@@ -273,12 +229,15 @@ func (f *fleet) bytes() int64 {
 	if f == nil {
 		return 0
 	}
-	total := f.table.Bytes() + int64(4*len(f.reported))
+	total := int64(4 * len(f.reported))
+	for p := range f.parts {
+		total += f.parts[p].table.Bytes()
+	}
 	for _, c := range f.censuses {
 		total += int64(4 * len(c.bySlot))
 	}
 	for _, pings := range f.ahead {
-		total += int64(len(pings)) * int64(unsafe.Sizeof(cellPing{}))
+		total += int64(cap(pings)) * int64(unsafe.Sizeof(cellPing{}))
 	}
 	return total
 }

@@ -357,7 +357,7 @@ func (l *live) close() {
 	l.signals.lasts.bySlot.Free()
 	l.forgetActors()
 	if l.fleet != nil {
-		l.fleet.table.Free()
+		l.fleet.close()
 	}
 	*l = live{}
 }

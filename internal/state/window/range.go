@@ -57,7 +57,7 @@ type Spans struct {
 func newRange(disk Disk, spans Spans) *Range {
 	r := &Range{live: new(live), disk: disk, history: spans.History, cuts: 1, recounts: &RecountSpace{Each: 32 << 20}}
 	if spans.PingLife > 0 {
-		r.live.fleet = &fleet{life: spans.PingLife, origin: -near - spans.PingLife}
+		r.live.fleet = &fleet{life: spans.PingLife, origin: -near - spans.PingLife, parts: newFleetParts(1)}
 	}
 	r.cleanup = runtime.AddCleanup(r, (*live).close, r.live)
 	return r

@@ -717,10 +717,11 @@ func (x *Survey) GetFindings() []*Findings {
 
 // See budget.Findings.
 type Findings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
-	Items         []uint64               `protobuf:"fixed64,2,rep,packed,name=items,proto3" json:"items,omitempty"`
-	Unsaved       int64                  `protobuf:"varint,3,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Client string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	Items  []uint64               `protobuf:"fixed64,2,rep,packed,name=items,proto3" json:"items,omitempty"`
+	// What is charged for each event, and needs no sample. By budget.Store.
+	Counted       []int64 `protobuf:"varint,4,rep,packed,name=counted,proto3" json:"counted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,11 +770,11 @@ func (x *Findings) GetItems() []uint64 {
 	return nil
 }
 
-func (x *Findings) GetUnsaved() int64 {
+func (x *Findings) GetCounted() []int64 {
 	if x != nil {
-		return x.Unsaved
+		return x.Counted
 	}
-	return 0
+	return nil
 }
 
 // What a leader's twin must know to keep its clients within this region's room.
@@ -3233,11 +3234,11 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06Survey\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x12\x16\n" +
 	"\x06levels\x18\x02 \x03(\rR\x06levels\x125\n" +
-	"\bfindings\x18\x03 \x03(\v2\x19.twinsurge.shard.FindingsR\bfindings\"R\n" +
+	"\bfindings\x18\x03 \x03(\v2\x19.twinsurge.shard.FindingsR\bfindings\"X\n" +
 	"\bFindings\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
 	"\x05items\x18\x02 \x03(\x06R\x05items\x12\x18\n" +
-	"\aunsaved\x18\x03 \x01(\x03R\aunsaved\"r\n" +
+	"\acounted\x18\x04 \x03(\x03R\acountedJ\x04\b\x03\x10\x04\"r\n" +
 	"\x06Limits\x12%\n" +
 	"\x0eidentity_bytes\x18\x01 \x01(\x03R\ridentityBytes\x12\"\n" +
 	"\rmost_cells_by\x18\x02 \x01(\tR\vmostCellsBy\x12\x1d\n" +
