@@ -260,4 +260,8 @@ func TestAKafkaSourceNeedsATokenThatLetsItRegister(t *testing.T) {
 	fails(t, `--distinct-from "offsets"`, c.as(token, "east-1", append(k.right, "kafka", "source", k.topic, "--brokers", k.broker.address)...)...)
 	code, _, _ := c.ask("east-1", c.token("--scope", "write", "--source-prefix", "own/"), "/v1/events", `{"batches": [{"source": "kafka/identities", "first_seq": 1, "reserved": true}]}`)
 	must(t, unless(code == 403, "a claim outside the token's prefixes is answered with %d", code))
+	for source, want := range map[string]int{"own/claims": 200, "kafka/identities": 403} {
+		code, _, _ = c.ask("east-1", c.token("--scope", "write", "--source-prefix", "own/"), "/v1/batches?source="+source, "")
+		must(t, unless(code == want, "a list of %s is answered with %d", source, code))
+	}
 }

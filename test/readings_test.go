@@ -1,6 +1,7 @@
 package test
 
 import (
+	varint "encoding/binary"
 	"fmt"
 	"os"
 	"strings"
@@ -51,6 +52,21 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 	together(t, map[string]func(*testing.T){
 		"a file by its places": halfSent("--mapping", fileWith(t, "m.yaml", plain), "--source", "growing", "--region", east),
 		"a file by its fields": halfSent("--mapping", named("exports"), "--region", east),
+		"a file of copies comes before the upgraded source": func(t *testing.T) {
+			r := begin(t)
+			r.cluster = startCluster(t) // the others' topics would have to be told apart from this one
+			r.flags = []string{"--mapping", named("hails"), "--source-prefix", "hidden/"}
+			write(r, 0, 5)
+			source := r.sourceOf(old)
+			r.readBy(5, source)
+			source.stop()
+			backfill := []string{"send", fileWith(t, "copies.ndjson", lines(r, 1<<30, 1<<30+3)), "--mapping", r.flags[1], "--region", east}
+			r.cluster.run(backfill...)
+			write(r, 1<<30, 1<<30+4)
+			r.readBy(9, r.source())
+			r.cluster.run(backfill...)
+			r.counted(9)
+		},
 		"two topics, and copies of one": func(t *testing.T) {
 			r, other, mirror := begin(t), begin(t), begin(t)
 			r.flags, other.flags = []string{"--mapping", named("rides")}, []string{"--mapping", named("parcels")}
@@ -91,4 +107,22 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 			source.reports(`records_total\{outcome="duplicate"`, 5)
 		},
 	})
+}
+
+// Version 4 dropped the microseconds, so its name for each of these records is now the first one's.
+func TestRecordsOfOneMillisecondKeepTheirOwnNames(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	b, _ := fakeBroker(t)
+	r := newRides(t, c, b, 1)
+	source := r.source("--format", "avro",
+		"--schema", fileWith(t, "ride.avsc", `{"type": "record", "name": "Ride", "fields": [
+			{"name": "at", "type": {"type": "long", "logicalType": "timestamp-micros"}}, {"name": "cell", "type": "string"}]}`),
+		"--mapping", fileWith(t, "m.yaml", "time: {from: at, format: timestamp}\ncell: cell\nkind: {always: RIDE_REQUEST}\nactor: {from: cell, format: string}\nidentity: {name: rides, id: at}"))
+	for n := range int64(3) {
+		value := varint.AppendVarint(varint.AppendVarint(nil, 1000*r.timeMs+n), int64(len(r.cell)))
+		r.write([]*kgo.Record{{Topic: r.topic, Value: append(value, r.cell...)}})
+		source.reports(`records_total\{outcome="accepted"`, int(n)+1)
+	}
+	r.counted(3)
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/kafka"
+	"github.com/twinsurge/twinsurge/internal/connector/stored"
 )
 
 func newKafkaCommand() *cobra.Command {
@@ -41,7 +42,7 @@ Both topics must exist. See docs/guides/kafka.md.`,
 	flags := cmd.Flags()
 	flags.StringVar(&source.DeadLetters, "dead-letters", "", "the `topic` for bad records (default: TOPIC.dead)")
 	flags.StringVar(&source.Group, "group", "", "the consumer group (default: twinsurge-CLUSTER-REGION)")
-	flags.StringVar(&source.Prefix, "source-prefix", "kafka/", "starts the events' sources; the same wherever this topic is read")
+	flags.StringVar(&source.Prefix, "source-prefix", stored.KafkaPrefix, "starts the events' sources; the same wherever this topic is read")
 	mappingFlag(cmd, &source.Mapping)
 	flags.StringVar(&source.SchemaFile, "schema", "", "the .avsc or .proto `file` of values that have no schema registry's framing")
 	flags.StringVar(&source.Message, "message", "", "the `name` of their message, if --schema has several")

@@ -17,7 +17,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
-	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -42,7 +41,7 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 	switch {
 	case refused != nil:
 		return nil, refused
-	case !v.Grant.MayWriteAs(req.Source) && req.Source != security.SharedClaims:
+	case !v.Grant.MayWriteAs(req.Source):
 		return nil, refusal.New(refusal.Forbidden, "source: this token may write only as sources that begin with %s", v.Grant.QuotedPrefixes())
 	case req.Count == 0 && g.twinMayHideBatches(): // a count is given only for seqs that this region is known to have
 		return nil, errTwinTooOld

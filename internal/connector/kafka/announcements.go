@@ -2,8 +2,6 @@ package kafka
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -16,44 +14,21 @@ import (
 // unregistered is the name by which --distinct-from knows every scheme that only connectors of version 4 have used.
 const unregistered = "version-4"
 
-const announcedBits = 24
-
-func announcedBit(scheme scheme, i int) int {
-	sum := sha256.Sum256([]byte(scheme.String()))
-	return int(binary.BigEndian.Uint32(sum[:]) >> i & 1)
-}
-
-func (s *session) bitClaim(i, value int) stored.Claim {
-	return stored.Claim{Source: s.Prefix + "claims", Content: fmt.Sprintf(`"schemes" bit %d is %d`, i, value)}
-}
-
-// announcedByVersion4 reports whether such a connector may lately have sent records under this one's scheme.
-func (s *session) announcedByVersion4(ctx context.Context) (bool, error) {
-	var bits []stored.Claim
-	for i := range announcedBits {
-		bits = append(bits, s.bitClaim(i, announcedBit(s.scheme, i)))
-	}
-	made, err := stored.WhichMade(ctx, s.Cluster, bits...)
-	if client.ReasonOf(err) == client.Forbidden { // nor could that version announce, under this token
-		return false, nil
-	}
-	return !slices.Contains(made, false), err
-}
-
 // anyUnregistered reports whether such a connector has lately sent records under another scheme than these.
 // That version reserves a page for each bit of a hash of its scheme, so another shows as a bit that none of these has.
 func (s *session) anyUnregistered(ctx context.Context, known []scheme) (bool, error) {
-	var explained [announcedBits][2]bool
+	var explained [stored.AnnouncedBits][2]bool
 	for _, scheme := range known {
+		scheme.Details = nil // which that version lacks
 		for i := range explained {
-			explained[i][announcedBit(scheme, i)] = true
+			explained[i][stored.AnnouncedBit(scheme.String(), i)] = true
 		}
 	}
 	var others []stored.Claim
 	for i, values := range explained {
 		for value, found := range values {
 			if !found {
-				others = append(others, s.bitClaim(i, value))
+				others = append(others, stored.BitClaim(s.Prefix, i, value))
 			}
 		}
 	}

@@ -23,9 +23,15 @@ type decoded struct {
 	// These are the records' own identities, if the mapping has those.
 	sources []string
 	seqs    []uint64
-	former  []string // the source that version 4 gave a record, if that is another
+	others  []otherName
 
 	sourcesExpected int
+}
+
+// otherName is the source that a record has under the other reading, if that is another.
+type otherName struct {
+	source string
+	shared bool // see mapping.Identity.SharesFormerName
 }
 
 // column is what one shape makes of some records. An event that comes with an error is what an earlier release may have made of the record.
@@ -80,7 +86,7 @@ func (d *decoder) decode(records []*kgo.Record, grid event.Grid, byTimestamp boo
 	}
 	if d.Identity != nil {
 		out.sources = make([]string, len(records))
-		out.former = make([]string, len(records))
+		out.others = make([]otherName, len(records))
 		out.seqs = make([]uint64, len(records))
 	}
 	if d.Identity != nil && d.Identity.ID != nil {
@@ -162,8 +168,8 @@ func (w *worker) identify(i int) (err error) {
 	}
 	w.out.sources[i] = source
 	if err == nil {
-		if w.source = w.Identity.Version4Source(w.values, w.source); string(w.source) != source {
-			w.out.former[i] = string(w.source)
+		if w.source = w.Identity.OtherSource(w.values, w.source); string(w.source) != source {
+			w.out.others[i] = otherName{string(w.source), w.Identity.SharesFormerName(w.values)}
 		}
 	}
 	return err

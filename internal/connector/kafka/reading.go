@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -30,9 +31,7 @@ func (s *session) firstReading(ctx context.Context) (int, error) {
 
 func (s *session) readingOfIdentity(ctx context.Context) (int, error) {
 	if s.decoder.Identity != nil {
-		if kept, err := stored.Version4Claim(s.decoder.Identity).Made(ctx, s.Cluster); kept || err != nil {
-			return 0, err
-		} else if kept, err := s.announcedByVersion4(ctx); kept || err != nil {
+		if kept, err := stored.KeepsVersion4(ctx, s.Cluster, s.decoder.Mapping, s.Prefix); kept || err != nil {
 			return 0, err
 		}
 	}
@@ -49,52 +48,71 @@ func (s *session) useReading(reading int) {
 // sentAheadBy is more than the time of a stored event is ahead of a connector's clock.
 const sentAheadBy = 10 * time.Minute
 
-// formerPages returns where version 4 would have put the records that now have other names, and whether it can have done so by a time.
-func (d *decoded) formerPages(by time.Time) map[stored.Page]bool {
-	pages := map[stored.Page]bool{}
-	for i, source := range d.former {
-		for _, c := range d.shapes {
-			if page := stored.PageOf(source, d.seqs[i]); source != "" && c.errs[i] == nil {
-				pages[page] = pages[page] || d.seqs[i] > 0 || int64(c.events[i].Time) < by.UnixMilli() // a counter's page may have earlier events
-			}
-		}
-	}
-	return pages
+// isRespelt reports whether a record makes an event, which the other reading names otherwise.
+func (d *decoded) isRespelt(i int) bool {
+	return d.others[i].source != "" && slices.ContainsFunc(d.shapes, func(c column) bool { return c.errs[i] == nil })
 }
 
-// keepNames gives version 4's reading to the records whose pages that version has begun, as from a file.
-// It fails if another topic is read in that way under the same identity, since either might be the first to send a record.
+// mayBeStored reports whether a record's page can have been begun by a time. A counter's page may have earlier events.
+func (d *decoded) mayBeStored(i int, by time.Time) bool {
+	return d.seqs[i] > 0 || slices.ContainsFunc(d.shapes, func(c column) bool { return c.errs[i] == nil && int64(c.events[i].Time) < by.UnixMilli() })
+}
+
+// keepNames gives the other reading to the records whose pages have been begun under that, as from a file.
 func (s *session) keepNames(ctx context.Context, d *decoded) error {
-	pages := d.formerPages(s.began.Add(sentAheadBy))
-	if len(pages) == 0 {
-		return nil
+	kept, anyRespelt := s.reading != mendedReading, false
+	doubted, respelt := map[int]stored.Page{}, map[stored.Respelt]bool{}
+	for i, other := range d.others {
+		if !d.isRespelt(i) {
+			continue
+		}
+		anyRespelt = true
+		if other.shared && !kept || !d.mayBeStored(i, s.began.Add(sentAheadBy)) {
+			continue
+		}
+		r := stored.Respelt{Former: stored.PageOf(other.source, d.seqs[i]), Mended: stored.PageOf(d.sources[i], d.seqs[i])}
+		if kept {
+			r.Former, r.Mended = r.Mended, r.Former
+		}
+		doubted[i], respelt[r] = r.Former, true
 	}
-	if rival, err := stored.Version4Claim(s.decoder.Identity).Made(ctx, s.Cluster); err != nil {
-		return err
-	} else if rival {
-		return fmt.Errorf("%w: under the identity %q another topic keeps version 4's reading, which spells these records' names otherwise, so copies would count twice. "+
-			"Give both topics a new identity.name; see 'Changing identities' in docs/guides/kafka.md", errOtherScheme, s.decoder.Identity.Name)
-	}
-	maps.DeleteFunc(pages, func(_ stored.Page, possible bool) bool { return !possible })
-	begun, err := stored.Begun(ctx, s.Cluster, s.decoder.Shapes, pages)
-	if err != nil || len(begun) == 0 {
-		return err
-	}
-	var places []int
-	var records []*kgo.Record
-	for i, source := range d.former {
-		if begun[stored.PageOf(source, d.seqs[i])] {
-			places, records = append(places, i), append(records, d.records[i])
+	if anyRespelt && !kept {
+		if err := s.checkNoneKeepsVersion4(ctx); err != nil {
+			return err
 		}
 	}
-	former := *s.decoder
-	former.Mapping = s.decoder4.Mapping
-	old := former.decode(records, s.Cluster.Grid(), true)
+	former, err := stored.FormerPages(ctx, s.Cluster, s.decoder.Shapes, respelt, kept)
+	maps.DeleteFunc(doubted, func(_ int, page stored.Page) bool { return former[page] == kept })
+	if err == nil && len(doubted) > 0 {
+		s.readOtherwise(d, slices.Sorted(maps.Keys(doubted)))
+	}
+	return err
+}
+
+// checkNoneKeepsVersion4 fails if another topic has that reading under the same identity, since either might be the first to send a record.
+func (s *session) checkNoneKeepsVersion4(ctx context.Context) error {
+	if rival, err := stored.Version4Claim(s.decoder.Identity).Made(ctx, s.Cluster); !rival {
+		return err
+	}
+	return fmt.Errorf("%w: under the identity %q another topic keeps version 4's reading, which spells these records' names otherwise, so copies would count twice. "+
+		"Give both topics a new identity.name; see 'Changing identities' in docs/guides/kafka.md", errOtherScheme, s.decoder.Identity.Name)
+}
+
+// readOtherwise decodes some of the records again, by the mapping of the other reading.
+func (s *session) readOtherwise(d *decoded, places []int) {
+	other := *s.decoder
+	if other.Mapping = s.decoder4.Mapping; s.reading != mendedReading {
+		other.Mapping = s.Source.decoder.Mapping
+	}
+	var records []*kgo.Record
+	for _, i := range places {
+		records = append(records, d.records[i])
+	}
+	again := other.decode(records, s.Cluster.Grid(), true)
 	for j, i := range places {
-		d.sources[i] = old.sources[j]
-		for n, c := range old.shapes {
+		d.sources[i] = again.sources[j]
+		for n, c := range again.shapes {
 			d.shapes[n].events[i], d.shapes[n].errs[i] = c.events[j], c.errs[j]
 		}
 	}
-	return nil
 }

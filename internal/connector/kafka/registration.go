@@ -9,7 +9,6 @@ import (
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
-	"github.com/twinsurge/twinsurge/internal/platform/security"
 )
 
 // Nothing shows that one topic mirrors another, or will. So every connector registers its scheme in the cluster, and a topic
@@ -20,7 +19,7 @@ import (
 
 const (
 	// registrySource is the same under every --source-prefix.
-	registrySource = security.SharedClaims
+	registrySource = stored.KafkaPrefix + "identities"
 	// registerEvery is half the time for which a claim covers what is sent.
 	registerEvery = 10 * time.Second
 	// Connectors that have waited out a cut would all register at once, and refuse each other. One that reads by offset goes so much later:

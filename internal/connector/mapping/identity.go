@@ -87,10 +87,24 @@ func (id *Identity) Of(record Record, buffer []byte) (source []byte, seq uint64,
 	return id.spelt(record, buffer, spelling)
 }
 
-// Version4Source returns the source that version 4 gave a record for which Of has succeeded.
-func (id *Identity) Version4Source(record Record, buffer []byte) []byte {
-	source, _, _ := id.spelt(record, buffer, version4Spelling)
+// OtherSource returns the source that a record, for which Of has succeeded, has under the other reading: see Mapping.AsVersion4.
+func (id *Identity) OtherSource(record Record, buffer []byte) []byte {
+	spell := version4Spelling
+	if id.keeps != nil {
+		spell = spelling
+	}
+	source, _, _ := id.spelt(record, buffer, spell)
 	return source
+}
+
+// SharesFormerName reports whether the name that version 4 gave a record is now another record's, as where it dropped a time's microseconds.
+func (id *Identity) SharesFormerName(record Record) bool {
+	former, _, _ := id.spelt(record, nil, version4Spelling)
+	respelt, _, _ := id.spelt(record, nil, func(value *Value, text string) string {
+		text = version4Spelling(value, text)
+		return spelling(new(Text(text)), text)
+	})
+	return string(former) == string(respelt)
 }
 
 // Events' identities depend on this function: it may never change.

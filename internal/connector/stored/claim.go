@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -71,17 +72,18 @@ func (c Claim) State(ctx context.Context, cluster *client.Client) (State, error)
 	return Contested, nil
 }
 
-// Store makes claims that have one Source.
+// Store makes claims. Those of one Source reach the other region in order.
 func Store(ctx context.Context, cluster *client.Client, claims ...Claim) error {
-	if len(claims) == 0 {
-		return nil
-	}
-	var pages []uint64
+	bySource := map[string][]uint64{}
 	for _, c := range claims {
-		for _, scheme := range c.Schemes {
-			pages = append(pages, c.page(scheme, cluster.Shards()))
+		for _, scheme := range append(slices.Clip(c.Schemes), anyScheme) {
+			bySource[c.Source] = append(bySource[c.Source], c.page(scheme, cluster.Shards()))
 		}
-		pages = append(pages, c.page(anyScheme, cluster.Shards()))
 	}
-	return cluster.ReservePages(ctx, claims[0].Source, pages...)
+	for source, pages := range bySource {
+		if err := cluster.ReservePages(ctx, source, pages...); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -14,16 +14,20 @@ func (l Load) KeepNames(ctx context.Context, c *client.Client, file *io.SectionR
 	if !l.byFields() {
 		return l.Mapping, nil
 	}
-	if kept, err := stored.Version4Claim(l.Mapping.Identity).Made(ctx, c); kept || err != nil {
-		return l.Mapping.AsVersion4(), err
+	kept, err := stored.KeepsVersion4(ctx, c, l.Mapping, stored.KafkaPrefix)
+	if err != nil {
+		return nil, err
 	}
-	begun, err := stored.Begun(ctx, c, l.Mapping.Shapes, l.respelt(file))
-	return l.Mapping.Keeping(func(source []byte, seq uint64) bool { return begun[stored.PageOf(string(source), seq)] }), err
+	former, err := stored.FormerPages(ctx, c, l.Mapping.Shapes, l.respelt(file), kept)
+	if kept {
+		l.Mapping = l.Mapping.AsVersion4()
+	}
+	return l.Mapping.Keeping(func(source []byte, seq uint64) bool { return former[stored.PageOf(string(source), seq)] }), err
 }
 
-// respelt returns where version 4 would have put the records that now have other names. It leaves any error for Check to report.
-func (l Load) respelt(file *io.SectionReader) map[stored.Page]bool {
-	pages := map[stored.Page]bool{}
+// respelt returns the pages of the records that version 4 names otherwise. It leaves any error for Check to report.
+func (l Load) respelt(file *io.SectionReader) map[stored.Respelt]bool {
+	pages := map[stored.Respelt]bool{}
 	text, err := l.text(file, io.Discard)
 	if err != nil {
 		return nil
@@ -38,7 +42,7 @@ func (l Load) respelt(file *io.SectionReader) map[stored.Page]bool {
 		var seq uint64
 		old, seq, err = former.Of(raw.values, old)
 		if now, _, _ = l.Mapping.Identity.Of(raw.values, now); err == nil && string(old) != string(now) {
-			pages[stored.PageOf(string(old), seq)] = true
+			pages[stored.Respelt{Former: stored.PageOf(string(old), seq), Mended: stored.PageOf(string(now), seq)}] = true
 		}
 	}
 }

@@ -6,10 +6,6 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 )
 
-// SharedClaims is the source in whose reservations Kafka sources tell each other how they name records.
-// Any writer may list those, since a file must be read as its topic is. Only one whose prefixes admit the source may make them.
-const SharedClaims = "kafka/identities"
-
 // PrefixFor returns the prefix by which a token admits a source, or "". It is for the holder, and checks no signature.
 func PrefixFor(token, source string) string {
 	var grant Grant
