@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
@@ -112,7 +114,17 @@ func TestAChangeOfIdentitiesCountsEachRecordOnce(t *testing.T) {
 	_, err = k.broker.admin.DeleteGroup(t.Context(), (&pipeline{cluster: c}).group(east))
 	must(t, err)
 	fails(t, "its offsets were deleted", k.sourceArgs(named...)...)
+	setOffsets(kadm.Offsets{k.topic: {0: stoppedAt[k.topic][0].Offset}})
+	fails(t, "has no offset in partition 1", k.sourceArgs(named...)...)
 	setOffsets(stoppedAt.Offsets())
+
+	// A connector that stands by has sent nothing, and will.
+	joined := make(chan struct{}, 1)
+	standby := k.broker.client(kgo.ConsumerGroup((&pipeline{cluster: c}).group(east)), kgo.ConsumeTopics(k.topic), kgo.DisableAutoCommit(),
+		kgo.OnPartitionsAssigned(func(context.Context, *kgo.Client, map[string][]int32) { joined <- struct{}{} }))
+	<-joined
+	fails(t, "still runs", k.sourceArgs(append(named, "--region", west)...)...)
+	standby.Close()
 	original, fromTheStart := k.source(named...), k.source(append(named, "--region", west)...)
 	k.readBy(k.written, original, fromTheStart)
 	fromTheStart.stop()

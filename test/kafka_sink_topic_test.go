@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -14,8 +15,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
-
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 func TestTheSinkGoesByItsTopic(t *testing.T) {
@@ -97,7 +96,6 @@ func (p *pipeline) awaitSurge(topic, cell string) (records []*kgo.Record, versio
 
 func TestASinkWithNoBookmarkRepeatsNothingOnAnExpiredTopic(t *testing.T) {
 	p := plainPipeline(t)
-	bug := known.ByChance(t, "CONN-118")
 	r := newRides(t, p.cluster, p.broker, 1)
 	r.cell = "892a100d67bffff"
 	p.broker.create(1, "prices")
@@ -108,12 +106,50 @@ func TestASinkWithNoBookmarkRepeatsNothingOnAnExpiredTopic(t *testing.T) {
 	_, before := p.awaitSurge("prices", r.cell)
 	must(t, sink.Process.Kill())
 	sink.Wait()
+
+	// Nor does one of another --format repeat anything.
 	_, err := p.broker.admin.DeleteGroups(t.Context(), "twinsurge-sink-prices")
+	must(t, err)
+	sink = daemon(t, binary, append(args, "--format", "protobuf")...)
+	eventually(t, "the sink has caught up", func() error {
+		offsets, err := p.broker.admin.FetchOffsets(t.Context(), "twinsurge-sink-prices")
+		return cmp.Or(err, unless(strings.Contains(offsets["prices"][0].Metadata, `"through_ms":1`), "it hasn't"))
+	})
+	must(t, sink.Process.Kill())
+	sink.Wait()
+	requireRising(t, p.broker.whole("prices"))
+
+	_, err = p.broker.admin.DeleteGroups(t.Context(), "twinsurge-sink-prices")
 	must(t, err)
 	_, err = p.broker.admin.DeleteRecords(t.Context(), kadm.Offsets{"prices": {0: {At: -1}}})
 	must(t, err)
 	daemon(t, binary, args...)
 	if _, after := p.awaitSurge("prices", r.cell); slices.Min(after) < slices.Max(before) {
-		bug.Errorf("after retention the topic gets the versions %v", after)
+		t.Errorf("after retention the topic gets the versions %v", after)
 	}
+}
+
+// whole returns the records of a topic from which none has been removed.
+func (b *broker) whole(topic string) (records []*kgo.Record) {
+	all := b.follow(topic)
+	eventually(b.t, topic+" is read", func() error {
+		_, ends := b.committed("none", topic)
+		records = all()
+		return unless(ends > 0 && int64(len(records)) >= ends, "%d of %d are", len(records), ends)
+	})
+	return records
+}
+
+// requireRising returns each key's epochs and versions.
+func requireRising(t *testing.T, records []*kgo.Record) map[string][][]int {
+	t.Helper()
+	stamps := map[string][][]int{}
+	for _, record := range records {
+		epoch, _ := strconv.Atoi(header(record, "epoch"))
+		version, _ := strconv.Atoi(header(record, "version"))
+		before, now := stamps[string(record.Key)], []int{epoch, version}
+		must(t, unless(before == nil || slices.Compare(before[len(before)-1], now) < 0, "%s has %v after %v", record.Key, now, before))
+		stamps[string(record.Key)] = append(before, now)
+	}
+	return stamps
 }

@@ -129,3 +129,43 @@ func TestATokenThatAdmitsAFilesIdentityCanSendIt(t *testing.T) {
 	run(t, c.as(token, "east-1", "send", file, "--mapping", fileWith(t, "m.yaml", copiedMapping))...)
 	fails(t, "would count twice", under("dispatch/trips")...)
 }
+
+func TestAFileThatGainsAnEventInACutCountsOnce(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	one := fileWith(t, "m.yaml", copiedMapping+"events: {a: {}}")
+	two := fileWith(t, "m.yaml", copiedMapping+"events: {a: {}, b: {where: [{from: id, min: 9}]}}")
+	var files []string
+	for _, cell := range cells[:3] {
+		files = append(files, fileWith(t, "rides.csv", fmt.Sprintf("at,cell,id\n%d,%s,1\n%[1]d,%[2]s,2\n", time.Now().UnixMilli(), cell)))
+	}
+	c.run("send", files[1], "--region", east, "--mapping", two)
+	c.Cut()
+	c.waitUntilCutShows()
+	c.run("send", files[0], "--region", east, "--mapping", one)
+	fails(t, "--without-other-region", "send", files[0], "--dir", c.dir, "--region", west, "--mapping", two)
+	fails(t, "twice", "send", files[1], "--dir", c.dir, "--region", west, "--mapping", one)
+	for _, region := range []string{east, west} {
+		c.run("send", files[2], "--region", region, "--mapping", two, "--without-other-region")
+	}
+	c.Heal()
+	c.waitUntilHealthy()
+	for _, cell := range cells[:3] {
+		got := c.totalsSoFar(cell).RideRequest
+		must(t, unless(got == 2, "2 requests count as %d", got))
+	}
+}
+
+func TestSendStoresNoLineThatIsStillBeingWritten(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	file, err := os.Create(filepath.Join(t.TempDir(), "rides.csv"))
+	must(t, err)
+	fmt.Fprintf(file, "time_ms,cell,kind,actor\n%d,%s,RIDE_REQUEST,7", time.Now().UnixMilli(), cells[0])
+	fails(t, "another program is writing the file", "send", file.Name(), "--dir", c.dir)
+	fmt.Fprintln(file, 5)
+	c.run("send", file.Name())
+	must(t, file.Close())
+	got := c.totalsSoFar(cells[0]).RideRequest
+	must(t, unless(got == 1, "1 request counts as %d", got))
+}

@@ -51,6 +51,7 @@ func newSendCommand() *cobra.Command {
 	flags.Float64Var(&load.Speed, "speed", 1, "with --replay: how many times faster than it happened")
 	flags.TimeVar(&load.Start, "start", time.Time{}, []string{time.RFC3339}, "with --replay: when the trace begins, in RFC 3339 (default: now)")
 	flags.BoolVar(&load.Replay, "replay", false, "shift the events' times so that the trace begins now, and send each when it is due")
+	flags.BoolVar(&load.WithoutTwin, "without-other-region", false, "in a cut, begin a file whose mapping has several events and no identity; it must be sent under no other mapping")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !load.Replay && (flags.Changed("speed") || flags.Changed("start")) || !(load.Speed > 0) {
@@ -61,6 +62,9 @@ func newSendCommand() *cobra.Command {
 			return err
 		}
 		defer closer.Close()
+		if opened, isFile := closer.(*os.File); isFile {
+			load.BeingWritten = trace.BeingWritten(opened, file.Size())
+		}
 		c, err := connection.dial(cmd.Context(), *region)
 		if err != nil {
 			return err
@@ -97,7 +101,10 @@ func newSendCommand() *cobra.Command {
 			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
 		}
 		defer survey.Close()
-		if survey.Unfinished > 0 {
+		if survey.Unfinished > 0 && load.Source == "" {
+			return fmt.Errorf("%s: another program is writing the file, and its last line has no newline; nothing was sent. "+
+				"Run this again once that has finished, or give a file that grows a --source", args[0])
+		} else if survey.Unfinished > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The last line is not sent, as it has no newline and may be unfinished. If it is whole, end it and run this again.\n")
 		}
 		load.StartGiven = !load.Start.IsZero()

@@ -211,6 +211,10 @@ class Node:
         except (OSError, ValueError, http.client.HTTPException) as cause:
             return self._silence(cause)
 
+    def _join(self, cluster: Optional[str]) -> None:
+        if not self._caller.join(cluster):
+            raise self._silence(f"the node at this address is of cluster {cluster}, not {self._caller.cluster}")
+
     def _cluster_by_routes(self, timeout: float) -> Optional[str]:
         """A node of version 4 neither refuses a call for another cluster nor signs its answers, but its routes say whose it is."""
         with contextlib.closing(self._connect(timeout)) as connection:
@@ -256,8 +260,7 @@ class Node:
         cluster, reason = response.getheader("Twinsurge-Cluster-Name"), response.getheader("Twinsurge-Reason")
         if not cluster and self._caller.cluster and (response.status == 200 or reason):
             cluster = connection.cluster = getattr(connection, "cluster", None) or self._cluster_by_routes(connection.timeout)
-        if not self._caller.join(cluster):
-            raise self._silence(f"the node at this address is of cluster {cluster}, not {self._caller.cluster}")
+        self._join(cluster)
         if response.status == 421:
             raise self._silence(_refusal(response).message)
         if response.status == 404 and self._address.path:  # a path that leads nowhere says nothing of the request

@@ -40,7 +40,7 @@ class StreamingNode(Node):
             except (TypeError, ValueError):
                 return super().call(call, timeout)  # JSON takes more forms, and the node says best what is wrong
             call.attempts += 1
-            return stream.ask(message, timeout)
+            return stream.ask(message, timeout, self._vouch)
         except (grpc.RpcError, futures.TimeoutError) as cause:
             ending = _refusal(cause) or self._silence(cause)
             if ending.reason not in ("too_large", "invalid"):
@@ -52,6 +52,12 @@ class StreamingNode(Node):
         if this_process() == _GRPC_PROCESS:
             with self._linking:
                 self._unlink()
+
+    def _vouch(self, cluster, timeout):
+        """Fails unless a stream's node is of the caller's cluster. One of version 4 signs no answer, and so is asked."""
+        if not cluster and self._caller.cluster and isinstance(cluster := self.look_up(timeout), Error):
+            raise cluster
+        self._join(cluster)
 
     def _linked(self, timeout):
         """It dials without the lock, or threads would wait for a frozen node one after another."""
@@ -109,12 +115,12 @@ class _Stream:
 
     def __init__(self, channel, method, metadata):
         self.request_type, answer_type = map(message_factory.GetMessageClass, (method.input_type, method.output_type))
-        self.failure = None
+        self.failure, self._cluster, self._vouched = None, None, False
         start = channel.stream_stream(f"/{_SERVICE}/{method.name}", self.request_type.SerializeToString, answer_type.FromString)
         self._outbox, self._waiting, self._ids, self._lock = queue.SimpleQueue(), {}, itertools.count(), threading.Lock()
         self._receiver = threading.Thread(target=self._receive, args=(lambda: start(iter(self._outbox.get, None), metadata=metadata),), daemon=True)
 
-    def ask(self, message, timeout):
+    def ask(self, message, timeout, vouch):
         with self._lock:
             if self.failure:
                 raise self.failure
@@ -124,6 +130,9 @@ class _Stream:
                 self._receiver.start()
         self._outbox.put(message)
         answer = answered.result(timeout)
+        if not self._vouched:
+            vouch(self._cluster, timeout)
+            self._vouched = True
         if answer.HasField("refusal"):
             raise Error(answer.refusal.reason, answer.refusal.message, answer.refusal.retry_after_seconds)
         return _plain(getattr(answer, answer.WhichOneof("answer")))
@@ -131,7 +140,9 @@ class _Stream:
     def _receive(self, start):
         failure = grpc.RpcError("the stream has ended")
         try:
-            for answer in start():
+            answers = start()
+            self._cluster = dict(answers.initial_metadata() or ()).get("twinsurge-cluster-name")
+            for answer in answers:
                 self._waiting.pop(answer.id).set_result(answer)
         except grpc.RpcError as error:
             failure = error

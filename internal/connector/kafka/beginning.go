@@ -3,6 +3,7 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -19,6 +20,32 @@ import (
 func (s *session) readClaims() []stored.Claim {
 	topic := fmt.Sprintf("read %q %q %q", s.Prefix, s.life.kafka, s.Topic)
 	return []stored.Claim{{Source: registrySource, Content: topic}, {Source: registrySource, Content: fmt.Sprint(topic, s.life.topic)}}
+}
+
+// traceGroup has the life of the topic that was last read, for a source that has been stopped for longer than readClaims last.
+// Its one offset is the dead-letter topic's, and so isn't deleted with the topic.
+func (s *session) traceGroup() string {
+	return fmt.Sprintf("%s-read-%.6x", s.names.store, sha256.Sum256([]byte(s.readClaims()[0].Content)))
+}
+
+func (s *session) leaveTrace(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	trace := kadm.Offset{At: -1, LeaderEpoch: noEpoch, Metadata: s.life.topic.String()}
+	if err := s.admin.CommitAllOffsets(ctx, s.traceGroup(), kadm.Offsets{s.DeadLetters: {0: trace}}); err != nil && !s.From.IsZero() {
+		s.Logger.Warn("can't note that the topic has been read, so --from would apply again if it were made anew in a stop of over --max-age", "error", err)
+	}
+}
+
+// wasRead returns whether each of readClaims has been made.
+func (s *session) wasRead(ctx context.Context) ([]bool, error) {
+	read, err := stored.WhichMade(ctx, s.Cluster, s.readClaims()...)
+	if err != nil || read[0] {
+		return read, explainForbidden(err)
+	}
+	traces, err := committed(ctx, s.admin, s.traceGroup(), s.DeadLetters)
+	trace := traces[0].Metadata
+	return []bool{trace != "", trace == s.life.topic.String()}, err
 }
 
 // visibleOffsets returns those of every group that this user may see.
@@ -66,7 +93,7 @@ func (s *session) findBeginning(ctx context.Context) error {
 		return nil
 	}
 	defer s.reportWait(time.Now(), 0)()
-	read, err := stored.WhichMade(ctx, s.Cluster, s.readClaims()...) // first, as they are made last
+	read, err := s.wasRead(ctx) // first, as they are made last
 	if err != nil {
 		return err
 	}

@@ -19,9 +19,10 @@ const (
 // bookmark says how far a sink had got when its topic had some ends. It is kept as a group's offsets, which outlast the records.
 // A sink can do without: it then compares the whole history with the topic. See journal/sink-by-topic.md.
 type bookmark struct {
-	Of        string `json:"of"`         // the cluster, the topic's life and the zone
-	ThroughMs int64  `json:"through_ms"` // all that was committed by then has been written; zero if there is no bookmark
-	Records   int64  `json:"records"`    // the sum of ends, which shows a commit that only some partitions took
+	Of        string  `json:"of"`         // the cluster, the topic's life and the zone
+	ThroughMs int64   `json:"through_ms"` // all that was committed by then has been written; zero if there is no bookmark
+	BeforeMs  byOwner `json:"before_ms"`  // nothing that was published from then on has been written
+	Records   int64   `json:"records"`    // the sum of ends, which shows a commit that only some partitions took
 
 	ends map[int32]int64
 }

@@ -55,13 +55,19 @@ func (s *session) findFloors(ctx context.Context, groups []string) (map[int32]kg
 		}
 		groups = append(slices.Clip(groups), r.group)
 	}
+	if len(groups) == 0 {
+		return nil, fmt.Errorf("%w: an earlier release has read the topic, and its offsets were deleted or have expired. "+
+			"Run a connector with the earlier mapping, and this release, until it has no lag, and stop it with SIGTERM", errOtherScheme)
+	}
 	for _, group := range slices.Compact(slices.Sorted(slices.Values(groups))) {
 		if err := s.checkLeft(ctx, group); err != nil {
 			return nil, err
 		}
-		if !slices.ContainsFunc(progress, func(r groupOffset) bool { return r.group == group }) {
-			return nil, fmt.Errorf("%w: the group %s has read the topic, and its offsets were deleted or have expired. "+
-				"Run a connector with --group %[2]s and the earlier mapping until it has no lag, and stop it with SIGTERM", errOtherScheme, group)
+		for partition := range s.partitions.Load() {
+			if !slices.ContainsFunc(progress, func(r groupOffset) bool { return r.group == group && r.Partition == partition }) {
+				return nil, fmt.Errorf("%w: the group %s has read the topic, and has no offset in partition %d: its offsets were deleted or have expired, or the partition is new. "+
+					"Run a connector with --group %[2]s and the earlier mapping until it has no lag, and stop it with SIGTERM", errOtherScheme, group, partition)
+			}
 		}
 	}
 	return furthest(progress), nil

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 var errCutShort = fmt.Errorf("the topic has lost records that it had taken: %w", errStartOver)
@@ -20,12 +21,13 @@ var errCutShort = fmt.Errorf("the topic has lost records that it had taken: %w",
 type extent struct {
 	firstMs         map[int32]int64 // the timestamp of each partition's first record
 	newestMs        int64
-	expiredBeforeMs int64    // retention has removed no record that was written later
+	expiredBeforeMs byOwner  // retention has removed no later publication
 	found           bookmark // at the start
 	whole           bool     // the topic has been given all that found says, and lost no end
 
 	mu        sync.Mutex
 	ends      map[int32]int64 // each partition has been this long
+	beforeMs  byOwner         // see bookmark
 	throughMs []int64         // by range: see bookmark
 }
 
@@ -44,15 +46,33 @@ func (e *extent) read(record *kgo.Record) {
 // findExpiry comes after the topic is read.
 func (e *extent) findExpiry(ctx context.Context, kafka *kgo.Client, topic string) error {
 	starts, err := kadm.NewClient(kafka).ListStartOffsets(ctx, topic)
+	var beforeMs int64
+	covered := e.found.ThroughMs > 0 // the bookmark knows of every record that has been removed
 	for partition, start := range starts[topic] {
-		if e.ends[partition] = max(e.ends[partition], start.Offset); start.Offset > 0 {
-			e.expiredBeforeMs = max(e.expiredBeforeMs, cmp.Or(e.firstMs[partition], e.newestMs, e.found.ThroughMs))
+		if e.ends[partition] = max(e.ends[partition], start.Offset); start.Offset <= 0 {
+			continue
 		}
+		writtenMs := e.firstMs[partition]
+		if writtenMs == 0 {
+			writtenMs = cmp.Or(lastWriteMs(ctx, kafka, topic, partition), e.newestMs, e.found.ThroughMs)
+		}
+		beforeMs = max(beforeMs, writtenMs+timing.Skew.Milliseconds())
+		covered = covered && start.Offset <= e.found.ends[partition]
 	}
-	if e.found.ThroughMs > 0 {
-		e.expiredBeforeMs = min(e.expiredBeforeMs, e.found.ThroughMs)
+	for owner := range e.expiredBeforeMs {
+		if e.expiredBeforeMs[owner] = beforeMs; covered {
+			e.expiredBeforeMs[owner] = min(beforeMs, e.found.BeforeMs[owner])
+		}
+		e.beforeMs[owner] = max(e.beforeMs[owner], e.expiredBeforeMs[owner])
 	}
 	return cmp.Or(err, starts.Error())
+}
+
+// lastWriteMs returns the time of a partition's last record, which a broker remembers of its producers for a day, or else zero.
+func lastWriteMs(ctx context.Context, kafka *kgo.Client, topic string, partition int32) (ms int64) {
+	described, _ := kadm.NewClient(kafka).DescribeProducers(ctx, kadm.TopicsSet{topic: {partition: {}}})
+	described.EachProducer(func(p kadm.DescribedProducer) { ms = max(ms, p.LastTimestamp) })
+	return ms
 }
 
 // resume goes on from the bookmark, unless a partition has become shorter than that says.
@@ -76,7 +96,14 @@ func (e *extent) reached(r int, watermarkMs int64) {
 func (e *extent) bookmark() bookmark {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return bookmark{ThroughMs: slices.Min(e.throughMs), ends: maps.Clone(e.ends)}
+	return bookmark{ThroughMs: slices.Min(e.throughMs), BeforeMs: e.beforeMs, ends: maps.Clone(e.ends)}
+}
+
+// include notes a publication that the topic has, or is about to be given.
+func (e *extent) include(m *apiv1.Multiplier, madeMs int64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	*e.beforeMs.of(m) = max(*e.beforeMs.of(m), madeMs+1)
 }
 
 // wrote fails for a record that has taken the offset of an earlier one.
@@ -101,42 +128,4 @@ func (e *extent) wasCut(ctx context.Context, kafka *kgo.Client, topic string) bo
 		}
 	}
 	return false
-}
-
-// expiry keeps one range's sink from going back to publications that retention may have removed, and a consumer seen.
-// Of those that a cell without records has, it lets only the last through.
-type expiry struct {
-	beforeMs   int64 // zero once the range is written up to the present
-	last       map[string]*apiv1.ScanHistoryResponse_Record
-	passedOver int
-}
-
-// sift returns what to write of a page, and in the end how many publications it has passed over that may never have been written.
-func (e *expiry) sift(page *apiv1.ScanHistoryResponse, p *position) (records []*apiv1.ScanHistoryResponse_Record, passedOver int) {
-	if e.beforeMs == 0 {
-		return page.Records, 0
-	}
-	for _, r := range page.Records {
-		m, key := r.Multiplier, string(keyOf(r.Multiplier))
-		_, inTopic := p.written[key]
-		switch at, held := max(m.PublishedMs, r.CommitMs), e.last[key].GetMultiplier(); {
-		case inTopic || at >= e.beforeMs:
-			records = append(records, r)
-		case held == nil:
-			e.last[key] = r
-		default:
-			if e.passedOver++; (stamp{epoch: held.Epoch, version: held.Version}).precedes(m) {
-				e.last[key] = r
-			}
-		}
-	}
-	if page.More {
-		return records, 0
-	}
-	for _, r := range e.last {
-		records = append(records, r)
-	}
-	passedOver = e.passedOver
-	*e = expiry{}
-	return records, passedOver
 }

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -59,16 +60,39 @@ func (r *review) begin(ctx context.Context, cluster *client.Client, p *position)
 		defer cancel()
 		var all []client.Price
 		for name, cells := range byProduct {
-			product, err := cluster.Product(name)
-			if err != nil { // the next review asks again
-				continue
+			prices, err := pricesOf(ctx, cluster, name, cells)
+			if reason := client.ReasonOf(err); reason == client.Invalid || reason == client.Conflict {
+				prices = pricesIfTakenBack(ctx, cluster, name, cells)
 			}
-			for i := range cells {
-				cells[i] = cells[i].For(product)
-			}
-			prices, _ := cluster.Multipliers(ctx, cells)
-			all = append(all, prices...)
+			all = append(all, prices...) // after any other failure the next review asks again
 		}
 		found <- all
 	}()
+}
+
+func pricesOf(ctx context.Context, cluster *client.Client, name string, cells []client.Cell) ([]client.Price, error) {
+	product, err := cluster.Product(name)
+	if err != nil {
+		return nil, err
+	}
+	var asked []client.Cell
+	for _, cell := range cells {
+		asked = append(asked, cell.For(product))
+	}
+	return cluster.Multipliers(ctx, asked)
+}
+
+// pricesIfTakenBack gives a product that the cluster no longer has the price of one that has published nothing in a cell's present epoch.
+func pricesIfTakenBack(ctx context.Context, cluster *client.Client, name string, cells []client.Cell) (prices []client.Price) {
+	defaults, _ := cluster.Multipliers(ctx, cells)
+	products, err := cluster.Products(ctx)
+	if err != nil || name == "" || slices.ContainsFunc(products, func(p *apiv1.Product) bool { return p.Name == name }) {
+		return nil
+	}
+	for _, price := range defaults {
+		if m := price.Multiplier; m != nil {
+			prices = append(prices, client.Price{Multiplier: &apiv1.Multiplier{Cell: m.Cell, Product: name, Multiplier: 1, Epoch: m.Epoch, OwnerRegion: m.OwnerRegion}})
+		}
+	}
+	return prices
 }

@@ -70,9 +70,7 @@ func (s *session) claimScheme(ctx context.Context) error {
 		err = s.findStanding(ctx)
 	}
 	if err == nil {
-		if err = s.register(ctx); client.ReasonOf(err) == client.Forbidden {
-			return fmt.Errorf("the connector needs a write token that also has --source-prefix %s: %w", registrySource, err)
-		}
+		err = explainForbidden(s.register(ctx))
 	}
 	if err == nil {
 		err = stored.Store(ctx, s.Cluster, update.claims...)
@@ -91,11 +89,21 @@ func (s *session) claimScheme(ctx context.Context) error {
 	}
 	s.useReading(update.byPartition[0].ByPrefix[s.Prefix].Reading)
 	s.standing = running
+	s.leaveTrace(ctx)
 	return stored.Store(ctx, s.Cluster, s.runningClaims()...)
+}
+
+// explainForbidden is for an error of the registry.
+func explainForbidden(err error) error {
+	if client.ReasonOf(err) == client.Forbidden {
+		return fmt.Errorf("the connector needs a write token that also has --source-prefix %s: %w", registrySource, err)
+	}
+	return err
 }
 
 // renewScheme is needed since Kafka expires the offsets of a group without members.
 func (s *session) renewScheme(ctx context.Context) error {
+	s.leaveTrace(ctx)
 	_, err := s.storeScheme(ctx)
 	return err
 }
@@ -185,14 +193,24 @@ func (s *session) withOwnScheme(ctx context.Context) (schemeUpdate, error) {
 		}
 		all[partition].Floors[s.Prefix] = floor
 	}
-	const maxEarlierGroups = 9 // a broker bounds the metadata
-	listed := slices.Contains(next.Groups, s.group)
-	if !listed {
-		next.Groups = append(next.Groups[max(0, len(next.Groups)-maxEarlierGroups):], s.group)
+	if next.Groups, err = s.withReaders(ctx, was.Groups); err != nil {
+		return update, err
 	}
 	first.ByPrefix[s.Prefix] = next
-	update.changed = !listed || !claimed || next.String() != was.String()
+	update.changed = !slices.Equal(next.Groups, was.Groups) || !claimed || next.String() != was.String()
 	return update, nil
+}
+
+// withReaders adds this connector's group to some, and those of version 4, which lists none.
+func (s *session) withReaders(ctx context.Context, groups []string) ([]string, error) {
+	const maxGroups = 10 // a broker bounds the metadata
+	progress, err := s.progress(ctx)
+	for _, r := range append(progress, groupOffset{group: s.group}) {
+		if r.stamp.Scheme == "" && !slices.Contains(groups, r.group) {
+			groups = append(slices.Clip(groups), r.group)
+		}
+	}
+	return groups[max(0, len(groups)-maxGroups):], err
 }
 
 // schemeOfOffsets returns the scheme that the group has read under, or else that of an earlier release, or else none.

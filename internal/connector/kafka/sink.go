@@ -149,20 +149,31 @@ func headerOf(record *kgo.Record, key string) string {
 
 func (s *Sink) recall(record *kgo.Record) error {
 	s.extent.read(record)
-	var m apiv1.Multiplier
-	if s.Format.unmarshal(record.Value, &m, true) != nil { // a later release may have written it
+	m := multiplierOf(record)
+	if _, err := client.ParseCell(m.GetCell()); err != nil {
 		return nil
 	}
-	cell, err := s.Cluster.CellOf(&m)
-	if _, noCell := client.ParseCell(m.Cell); noCell != nil || client.ReasonOf(err) == client.Invalid || s.Zone != 0 && cell.Zone() != s.Zone {
-		return nil
-	} else if err != nil {
+	cell, err := s.Cluster.CellOf(m)
+	if err != nil && client.ReasonOf(err) != client.Invalid { // a product that a restore has taken back is still reviewed
 		return err
+	} else if s.Zone != 0 && cell.Zone() != s.Zone {
+		return nil
 	}
-	if p := &s.ranges[s.Cluster.RangeOf(cell)]; s.advance(p, &m) && m.PublishedMs >= p.publishedMs {
+	s.extent.include(m, m.PublishedMs)
+	if p := &s.ranges[s.Cluster.RangeOf(cell)]; s.advance(p, m) && m.PublishedMs >= p.publishedMs {
 		p.cursor, p.publishedMs = headerOf(record, "cursor"), m.PublishedMs
 		if record.Offset < s.extent.found.ends[record.Partition] {
 			p.marked = p.cursor
+		}
+	}
+	return nil
+}
+
+// multiplierOf returns nil for a record that no sink wrote. One of another --format, or of a later release, may have.
+func multiplierOf(record *kgo.Record) *apiv1.Multiplier {
+	for _, format := range []Format{JSON, Protobuf} {
+		if m := new(apiv1.Multiplier); format.unmarshal(record.Value, m, true) == nil {
+			return m
 		}
 	}
 	return nil
@@ -260,6 +271,7 @@ func (s *Sink) write(ctx context.Context, p *position, page []*apiv1.ScanHistory
 		if !s.advance(p, m) {
 			continue
 		}
+		s.extent.include(m, madeMs(r))
 		value, err := s.Format.marshal(m)
 		if err != nil {
 			return err

@@ -17,6 +17,11 @@ func (m *Mapping) AsVersion4() *Mapping {
 	return old.Keeping(func([]byte, uint64) bool { return true })
 }
 
+// WithOtherContents returns a mapping that gives the same names, and makes the events of the other reading.
+func (m *Mapping) WithOtherContents() *Mapping {
+	return m.withShapes(func(s *Shape) { s.version4 = !s.version4 })
+}
+
 // Keeping returns a mapping under which a record keeps the identity that version 4 gave it, if keeps says so.
 func (m *Mapping) Keeping(keeps func(source []byte, seq uint64) bool) *Mapping {
 	copied := *m

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/twinsurge/twinsurge/internal/platform/textfile"
@@ -123,25 +124,33 @@ func (t *Table) Row(row []string, record Record) error {
 			}
 		}
 	}
-	if len(row) > t.padded && !t.TrailingSeparators && t.mayHaveSplitNumber(row) {
-		return Doubt{errors.New("the row is longer than the header row, and a comma may have split a number: " +
-			"write numbers without commas, or if every row just ends in separators, give the mapping trailing_separators: true")}
+	if len(row) > t.padded && !t.TrailingSeparators && t.mayHaveSplitField(row) {
+		return Doubt{errors.New("the row is longer than the header row, and a comma may have split a number or a text: " +
+			"write numbers without commas and quote texts, or if every row just ends in separators, give the mapping trailing_separators: true")}
 	}
 	return nil
 }
 
 var splitNumber = regexp.MustCompile(`^-?\d{1,3},(\d{3}(\.\d+)?|\d{2})$`)
 
-// mayHaveSplitNumber reports whether two fields could be the halves of one, which would have moved a field that is read.
+// mayHaveSplitField reports whether two fields could be the halves of one, which would have moved a field that is read.
 // The last column would then be empty, which is no guess to make if the mapping reads it.
-func (t *Table) mayHaveSplitNumber(row []string) bool {
+func (t *Table) mayHaveSplitField(row []string) bool {
 	last := slices.Max(t.columns)
 	for i := 0; i <= last && last < t.width-1; i++ {
-		if splitNumber.MatchString(row[i] + "," + row[i+1]) {
+		if splitNumber.MatchString(row[i]+","+row[i+1]) || i < last && t.mayHaveSplitText(row, i) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayHaveSplitText reports whether a field is text that isn't read, and the row would fit as well if that took in the next.
+func (t *Table) mayHaveSplitText(row []string, i int) bool {
+	isText := func(field string) bool { return strings.ContainsFunc(field, unicode.IsLetter) }
+	return isText(row[i]) && !slices.ContainsFunc(t.columns, func(column int) bool {
+		return column == i || column > i && row[column] != "" && !isText(row[column]) && (row[column+1] == "" || isText(row[column+1]))
+	})
 }
 
 // Blank reports whether some fields of CSV hold nothing but spaces.

@@ -141,7 +141,7 @@ func (l Load) text(file *io.SectionReader, digest io.Writer) (io.Reader, error) 
 		return nil, err
 	}
 	text := textfile.Decode(io.TeeReader(content, digest))
-	if l.Source != "" && !l.Whole { // the file may be growing, and what is stored can't be corrected
+	if l.Source != "" && !l.Whole || l.BeingWritten { // the file may be growing, and what is stored can't be corrected
 		return newFinishedLines(text), nil
 	}
 	return text, nil
@@ -152,17 +152,19 @@ func (l Load) text(file *io.SectionReader, digest io.Writer) (io.Reader, error) 
 // The records' own identities, if the mapping names those, take the place of the file's, except in a replay.
 // A file that an earlier release has begun keeps that one's numbering: see chooseNumbering.
 type Load struct {
-	Source      string // if empty, a digest of the file, the resolution, Start and Speed
-	ClaimPrefix string // starts that digest if the records carry their identities, so that a token admits the file's claims
-	Whole       bool   // the last line needs no newline, even with a Source: see IsWhole
-	Mapping     *mapping.Mapping
-	DeadLetters io.Writer // if set, it takes each Misfit as a line of JSON, and the rest are sent
-	Grid        event.Grid
-	Replay      bool
-	Start       time.Time // only of a replay, and Check doesn't need it: the trace's beginning is moved to this time
-	Speed       float64   // and the others follow this many times faster than they did
-	StartGiven  bool      // by the user, so another run may have had the same Start
-	Progress    func(stored int)
+	Source       string // if empty, a digest of the file, the resolution, Start and Speed
+	ClaimPrefix  string // starts that digest if the records carry their identities, so that a token admits the file's claims
+	Whole        bool   // the last line needs no newline, even with a Source: see IsWhole
+	BeingWritten bool   // another program may yet add to the file
+	Mapping      *mapping.Mapping
+	DeadLetters  io.Writer // if set, it takes each Misfit as a line of JSON, and the rest are sent
+	Grid         event.Grid
+	Replay       bool
+	Start        time.Time // only of a replay, and Check doesn't need it: the trace's beginning is moved to this time
+	Speed        float64   // and the others follow this many times faster than they did
+	StartGiven   bool      // by the user, so another run may have had the same Start
+	WithoutTwin  bool      // the user says that the other region gets the file under no other mapping
+	Progress     func(stored int)
 }
 
 // Result says what is known to be stored.
@@ -203,6 +205,9 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	if err == nil && !l.Replay { // by now the other region's earlier claims have crossed, unless it is cut off
 		err = l.claim(ctx, c, u.result.Source, survey)
 	}
+	if err == nil && !l.byFields() && (!l.Replay || l.StartGiven) {
+		err = l.claimSpacing(ctx, c, u.result.Source, survey)
+	}
 	if l.byFields() {
 		u.result.Source = l.Mapping.Identity.Name + "/…"
 	}
@@ -225,7 +230,7 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 		fail(err)
 	}
 	u.pending.Wait()
-	if err := l.resendAsVersion4(ctx, u, survey); err != nil {
+	if err := l.resendOtherwise(ctx, u, survey); err != nil {
 		fail(err)
 	}
 	maps.Copy(u.reused, survey.rivals)

@@ -47,15 +47,14 @@ func (l Load) respelt(file *io.SectionReader) map[stored.Respelt]bool {
 	}
 }
 
-// resendAsVersion4 finds the records that were refused only because that version had stored them, with another fare or value.
-func (l Load) resendAsVersion4(ctx context.Context, u *upload, survey Survey) error {
+// resendOtherwise finds the records that were refused only because they are stored under the other reading, with another fare or value.
+func (l Load) resendOtherwise(ctx context.Context, u *upload, survey Survey) error {
 	if !l.byFields() || !l.Mapping.ReadOtherwiseBy4() || len(u.reused) == 0 {
 		return nil
 	}
 	defer u.pending.Wait()
-	refused, names := u.reused, l.Mapping.Identity
-	u.reused, l.Mapping = map[rival]bool{}, l.Mapping.AsVersion4()
-	l.Mapping.Identity = names
+	refused := u.reused
+	u.reused, l.Mapping = map[rival]bool{}, l.Mapping.WithOtherContents()
 	for e, err := range l.inFile(survey) {
 		if e.Place = e.Seq; err == nil && refused[rival{e.Key(), e.Line}] {
 			err = u.queue(ctx, []Record{e.Record})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"os"
 	"regexp"
 	"slices"
 
@@ -43,4 +44,13 @@ func (l Load) IsWhole(ctx context.Context, c *client.Client, file *io.SectionRea
 		return false, nil
 	}
 	return slices.ContainsFunc(found, func(b storedBatch) bool { return b.FirstSeq < last+shapes && last < b.FirstSeq+uint64(b.Count) }), err
+}
+
+// BeingWritten reports whether a file is known to be open for writing, or has changed from the size that it had.
+func BeingWritten(file *os.File, size int64) bool {
+	if hasWriter(file) {
+		return true
+	}
+	info, err := file.Stat()
+	return err == nil && info.Size() != size
 }
