@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
 )
 
 // followAdvice runs the command that send has printed, and returns the dead letters that it was advised to write.
@@ -51,6 +53,34 @@ func TestSendsAdviceFinishesAFileAndCountsNothingTwice(t *testing.T) {
 	together(t, map[string]func(*testing.T){
 		"a row is too old": mistimed(cells[0], -2*time.Hour),
 		"a row is too new": mistimed(cells[1], time.Hour),
+		"the first row is mended, and there are no headings": func(t *testing.T) {
+			const cell = "892a1072893ffff"
+			text := fmt.Sprintf("%d,%s,1\n%[1]d,%[2]s,2\n%[1]d,%[2]s,3\n", time.Now().UnixMilli(), cell)
+			file := fileWith(t, "rides.csv", strings.Replace(text, cell, "", 1))
+			first := execute("", "send", file, "--dead-letters", os.DevNull, "--dir", c.dir, "--mapping", fileWith(t, "m.yaml", copiedMapping+"columns: [at, cell, id]"))
+			counts(t, cell, 2)
+			must(t, os.WriteFile(file, []byte(text), 0o600))
+			for range 2 {
+				followAdvice(t, first.stderr)
+				counts(t, cell, 3)
+			}
+		},
+		"a record's name is refused, in a file and in a topic": func(t *testing.T) {
+			b, _ := fakeBroker(t)
+			r := newRides(t, c, b, 1)
+			r.flags = []string{"--mapping", fileWith(t, "m.yaml", copiedMapping+"identity: {name: rides, source: host, seq: id}")}
+			var text string
+			for _, host := range []string{"api-1~20shards-q7xk2vn9plw4", "api-2"} {
+				line := fmt.Sprintf(`{"at": %d, "cell": %q, "id": 1, "host": %q}`+"\n", r.timeMs, r.cell, host)
+				r.write([]*kgo.Record{{Topic: r.topic, Value: []byte(line)}})
+				text += line
+			}
+			source := r.source()
+			r.readBy(1, source)
+			source.reports(`records_total\{outcome="invalid"`, 1)
+			contains(t, followAdvice(t, execute("", append(r.flags, "send", fileWith(t, "rides.ndjson", text), "--dir", c.dir)...).stderr), `"line":1`)
+			r.counted(1)
+		},
 		"a dead letter is mended": func(t *testing.T) {
 			cell, now := cells[2], time.Now()
 			file := fileWith(t, "rides.csv", heading+rows(cell, 1, now.Add(-2*time.Hour))+strings.TrimSpace(rows(cell, 9, now)))

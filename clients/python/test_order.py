@@ -3,6 +3,7 @@
 import base64
 import copy
 import http.server
+import importlib.util
 import itertools
 import json
 import pickle
@@ -73,6 +74,28 @@ class UnsignedTest(unittest.TestCase):
             client.send("s", 0, [{}])
             answer["cluster"] = "b" * 16
             self.assertRaisesRegex(Error, "^unavailable.*of cluster bbbb", client.send, "s", 1, [{}])
+
+    @unittest.skipUnless(importlib.util.find_spec("grpc"), "it needs grpcio")
+    def test_so_does_one_on_a_stream(self):
+        from google.protobuf import empty_pb2
+        from twinsurge import _nodes, _streams
+
+        def start(requests, metadata):
+            answers = mock.MagicMock(initial_metadata=tuple)
+            answers.__iter__.return_value = (mock.Mock(id=request.id) for request in requests)
+            return answers
+
+        empty = empty_pb2.Empty.DESCRIPTOR
+        stream = _streams._Stream(mock.Mock(stream_stream=lambda *_: start), mock.Mock(input_type=empty, output_type=empty), [])
+        stream.request_type = mock.Mock
+        node = _streams.StreamingNode("http://east", mock.Mock(_nodes.Caller, cluster="a" * 16, join=lambda name: name == "a" * 16))
+        node._linked, node.look_up = lambda _: mock.Mock(streams={"SendStream": stream}), lambda _: "b" * 16
+        self.assertRaisesRegex(Error, "^unavailable.*of cluster bbbb", node.call, mock.Mock(streamed=("SendStream", "send", {}), attempts=0), 60)
+
+
+class CapTest(unittest.TestCase):
+    def test_an_empty_list_is_not_everywhere(self):
+        self.assertRaisesRegex(Error, "the list is empty", Client.set_cap, mock.Mock(), 1.0, areas=[])
 
 
 class RefusedTest(unittest.TestCase):

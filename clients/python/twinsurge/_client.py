@@ -309,13 +309,13 @@ class Client:
         """Reads the publication that was in force at a time."""
         return self._ask(_path(cell, "multiplier", at_ms=at_ms, product=product), wait=_FINAL_WAIT)
 
-    def set_cap(self, max, *, areas=(), product="", until_ms=0, reason="", id=None):
+    def set_cap(self, max, *, areas=None, product="", until_ms=0, reason="", id=None):
         """Holds multipliers at max or below, in some H3 cells or everywhere, and returns the cap. It needs the admin scope.
 
         It covers all products unless it names one, or "default".
         However often it is retried, there is one cap. To retry after an Error, choose the id yourself: 16 hex digits.
         """
-        cap = {"max": max, "areas": list(map(_hex, areas)), "product": product, "until_ms": until_ms, "reason": reason}
+        cap = {"max": max, "areas": _areas(areas), "product": product, "until_ms": until_ms, "reason": reason}
         return self._ask("/v1/caps", {**cap, "id": id or secrets.token_hex(8)})
 
     def lift_cap(self, id):

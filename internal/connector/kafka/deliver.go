@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/connector/stored"
 )
 
 // maxChecksAtOnce bounds the runs under short names whose duplicates are being checked.
@@ -88,6 +89,10 @@ func (s *session) heed(ctx context.Context, r run, a answer) (again []run, dead 
 		for _, e := range refused.Events {
 			_, problem, _ := strings.Cut(e.Message, ".") // its place in the run says nothing to a reader
 			dead = append(dead, letter{r.records[e.BadEvent.Index], e.Reason, problem})
+		}
+	} else if stored.NameRefused(r.source, a.err) && s.decoder.Identity != nil {
+		for _, record := range r.records {
+			dead = append(dead, letter{record, client.Invalid, a.err.Error()})
 		}
 	} else if a.err != nil {
 		return nil, nil, a.err

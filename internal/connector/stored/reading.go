@@ -111,6 +111,9 @@ func whichBegun(ctx context.Context, c *client.Client, shapes []*mapping.Shape, 
 		for _, shape := range shapes {
 			asking.Go(func() error {
 				listed, err := c.ListBatches(ctx, page.source+shape.Suffix(), page.number)
+				if NameRefused(page.source, err) {
+					return nil
+				}
 				mu.Lock()
 				defer mu.Unlock()
 				if len(listed.GetBatches()) > 0 {

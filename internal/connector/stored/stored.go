@@ -4,6 +4,7 @@ package stored
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -55,4 +56,9 @@ func (l *Lister) awaitTwin(list func() (*apiv1.ListBatchesResponse, error)) ([]*
 func Upgraded(c *client.Client) bool {
 	name, err := identity.ParseName(c.ClusterName())
 	return err != nil || name.IsInherited()
+}
+
+// NameRefused reports whether a call failed for its source's name alone, which spreads it over more logs than the cluster has.
+func NameRefused(source string, err error) bool {
+	return client.ReasonOf(err) == client.Invalid && event.SpreadOf(source) > 0 && strings.Contains(err.Error(), "source: ")
 }

@@ -60,6 +60,8 @@ func TestWhatIsAmbiguousIsRefusedWithTheSettingThatSettlesIt(t *testing.T) {
 		{guests + `nulls: ['\N']`, marks, "2 events of 2 actors"},
 		{guests + "nulls: []", marks, "2 events of 1 actors"},
 		{plain + "where: [{from: x, missing: skip}]", heading + "_,1,NULL\n", "nulls"},
+		{plain, "at,cell,street,who,x\n_,Main St,4,17,\n", "trailing_separators"},
+		{plain, "at,cell,street,who,x\n_,Main St,17,none,\n", "1 events"},
 		{plain, heading + "_,1,250,\n", "trailing_separators"},
 		{plain + "trailing_separators: true", heading + "_,1,250,\n", "1 events"},
 		{plain + `where: [{from: "@group", not_in: [test]}]`, `{_, "who": 1, "@group": "test"}` + "\n" + `{_, "who": 1, "@group": "nyc"}`, "1 events"},

@@ -293,8 +293,13 @@ func (l Load) inFile(survey Survey) iter.Seq2[entry, error] {
 func (l Load) records(entries iter.Seq2[entry, error], n numbering, origin event.Millis) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		for e, err := range entries {
-			if n == byEvent {
+			switch shapes := uint64(len(l.Mapping.Shapes)); {
+			case n == byEvent:
 				e.Place = e.ordinal
+			case n == firstApart && e.Place < shapes:
+				e.Place += apart
+			case n == firstApart:
+				e.Place -= shapes
 			}
 			if l.Replay {
 				e.Time = l.shifted(e.Time, origin)

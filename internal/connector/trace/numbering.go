@@ -15,13 +15,16 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// numbering says what an event's seq is. The two differ after a record that makes no event.
+// numbering says what an event's seq is. They differ after a record that makes no event.
 type numbering int
 
 const (
-	byRecord numbering = iota // its record's Place
-	byEvent                   // its place among the events, which depends on the mapping; as in releases up to version 2
+	byRecord   numbering = iota // its record's Place
+	byEvent                     // its place among the events, which depends on the mapping; as in releases up to version 2
+	firstApart                  // as byRecord was while a CSV's first row took no place; that row has since been mended, and its seqs begin at apart
 )
+
+const apart = 1 << 62
 
 // chooseNumbering returns the one under which the file has the very batches that the cluster
 // remembers of the source. Under any other, an event that is stored could land on a free seq.
@@ -81,7 +84,14 @@ func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source st
 			return 0, false, err
 		}
 	}
-	return found.numbering(source, func(n numbering) iter.Seq2[Record, error] { return l.records(l.inFile(*survey), n, survey.origin) })
+	return found.numbering(source, l.numberings(), func(n numbering) iter.Seq2[Record, error] { return l.records(l.inFile(*survey), n, survey.origin) })
+}
+
+func (l Load) numberings() []numbering {
+	if l.Mapping.Columns != nil {
+		return []numbering{byRecord, byEvent, firstApart}
+	}
+	return []numbering{byRecord, byEvent}
 }
 
 // reserveEvery is half the time for which a reservation covers what is sent.
@@ -122,8 +132,8 @@ func storedBatches(ctx context.Context, lister *stored.Lister, source string, se
 }
 
 // numbering also reports whether the file then has an event for a free seq.
-func (stored batches) numbering(source string, records func(numbering) iter.Seq2[Record, error]) (_ numbering, adds bool, _ error) {
-	for _, n := range []numbering{byRecord, byEvent} {
+func (stored batches) numbering(source string, among []numbering, records func(numbering) iter.Seq2[Record, error]) (_ numbering, adds bool, _ error) {
+	for _, n := range among {
 		if matching, free, err := stored.compare(records(n)); err != nil || matching == len(stored) {
 			return n, free > 0, err
 		}
@@ -153,6 +163,9 @@ func (stored batches) cover(records iter.Seq2[Record, error], visit func(storedB
 	for record, err := range records {
 		if err != nil {
 			return 0, err
+		}
+		if record.Place >= apart { // beyond those that are listed
+			continue
 		}
 		if record.Place != next || len(open) == 0 {
 			run = run[:0]

@@ -14,7 +14,7 @@ import (
 // other origin each event would have another time than its identity has in the cluster. The cluster keeps only digests,
 // so the time of each record is tried: on a sample of the batches, and then on all.
 func (l Load) storedOrigin(stored batches, entries iter.Seq2[entry, error], own event.Millis) (event.Millis, error) {
-	sample, err := stored.sample(Load{}.records(entries, byRecord, 0))
+	sample, err := stored.sample(Load{Mapping: l.Mapping}.records(entries, byRecord, 0))
 	if err != nil || sample.covered < len(stored) {
 		return own, err
 	}

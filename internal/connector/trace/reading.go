@@ -82,7 +82,7 @@ func (l Load) chooseReading(ctx context.Context, c *client.Client, source string
 				return mended, err
 			}
 		}
-		for _, n := range []numbering{byRecord, byEvent} {
+		for _, n := range l.numberings() {
 			if matching, _, err := found.compare(l.records(l.inFile(survey), n, survey.origin)); err != nil || matching == len(found) {
 				return l.Mapping, err
 			}

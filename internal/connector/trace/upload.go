@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/connector/stored"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
@@ -93,10 +94,10 @@ func (u *upload) settle(records []Record, ack client.Ack, err error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	first, last := records[0].Line, records[len(records)-1].Line
-	stored := len(records)
+	taken := len(records)
 	switch some, partly := errors.AsType[*client.Refused](err); {
 	case partly:
-		stored -= len(some.Events)
+		taken -= len(some.Events)
 		for _, e := range some.Events {
 			u.refused = append(u.refused, refusal{records[e.BadEvent.Index].Line, e.Reason})
 		}
@@ -107,11 +108,16 @@ func (u *upload) settle(records []Record, ack client.Ack, err error) {
 		u.clash = &client.Error{Reason: client.IdentityReused,
 			Message: fmt.Sprintf("the source already sent other events, which stay, for some of lines %d to %d, as from another mapping or an earlier version of the file", first, last)}
 		return
+	case stored.NameRefused(records[0].Source, err):
+		for _, r := range records {
+			u.refused = append(u.refused, refusal{r.Line, client.Invalid})
+		}
+		return
 	case err != nil:
 		u.fail(fmt.Errorf("lines %d to %d: %w", first, last, err))
 		return
 	}
-	u.result.Events += stored
+	u.result.Events += taken
 	u.result.Commit = max(u.result.Commit, ack.Commit)
 }
 
