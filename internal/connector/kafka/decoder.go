@@ -44,7 +44,7 @@ type decoder struct {
 	key        *part          // nil unless the mapping reads it
 	headers    map[string]int // to slots
 	timestamps []int          // slots
-	numbers    map[string]int // where a --schema has each of the outermost fields
+	numbers    map[string]int // where a --schema has each field that is read, by its quoted steps
 }
 
 // part reads either the keys or the values of records.
@@ -86,7 +86,7 @@ func (e Encoding) decoder() (_ *decoder, err error) {
 		values.JSON = d.JSON()
 	}
 	d.value = part{registry: e.registryFor(values), idHeader: "__value_schema_id"}
-	values.Found = func(name string, number int) { d.numbers[name] = number }
+	values.Found = func(path []string, number int) { d.numbers[fmt.Sprintf("%q", path)] = number }
 	if d.value.plain, err = e.plainValues(values); err != nil {
 		return nil, err
 	}

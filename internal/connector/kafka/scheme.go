@@ -46,9 +46,11 @@ func (d *decoder) scheme() scheme {
 				s.Details["key"] = d.KeyFormat
 			} else if column := slices.IndexFunc(d.Columns, func(name string) bool { return strings.EqualFold(name, path) }); column >= 0 {
 				s.Details["csv"+at] = fmt.Sprint(column)
-			} else if steps := mapping.Steps(path); len(steps) > 0 {
-				if number, found := d.numbers[steps[0]]; found {
-					s.Details[string(d.format)+at] = fmt.Sprint(number)
+			}
+			steps := mapping.Steps(path)
+			for depth := range steps {
+				if number, found := d.numbers[fmt.Sprintf("%q", steps[:depth+1])]; found {
+					s.Details[string(d.format)+at+strings.Repeat(".in", depth)] = fmt.Sprint(number)
 				}
 			}
 		}

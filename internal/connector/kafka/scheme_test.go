@@ -29,6 +29,13 @@ func TestASchemeHasAllThatDecidesARecordsName(t *testing.T) {
 		return Encoding{Format: Protobuf, SchemaFile: path}
 	}
 	const byKey, byID = "identity: {name: r, id: 'kafka:key'}\n", "identity: {name: r, id: id}\n"
+	const inner = "identity: {name: r, id: at.id}\n"
+	avro := func(first, second string) Encoding {
+		path := filepath.Join(t.TempDir(), "ride.avsc")
+		must(0, os.WriteFile(path, []byte(`{"type": "record", "name": "R", "fields": [{"name": "at", "type": ["null", {"type": "record", "name": "A", "fields": [
+			{"name": "`+first+`", "type": "string"}, {"name": "`+second+`", "type": "string"}]}]}]}`), 0o600))
+		return Encoding{Format: Avro, SchemaFile: path}
+	}
 	json, csv := Encoding{Format: JSON}, Encoding{Format: CSV}
 	for what, test := range map[string]struct {
 		a, b  scheme
@@ -38,6 +45,8 @@ func TestASchemeHasAllThatDecidesARecordsName(t *testing.T) {
 		"another alternative":  {of(json, "identity: {name: r, id: [[id, a]]}"), of(json, "identity: {name: r, id: [[id, b]]}"), false},
 		"another column":       {of(csv, byID+"columns: [id, who, at, cell]"), of(csv, byID+"columns: [who, id, at, cell]"), false},
 		"another field number": {of(proto("string id = 1;"), byID), of(proto("string id = 2;"), byID), false},
+		"another inner number": {of(proto("Ride at = 1; string id = 2;"), inner), of(proto("Ride at = 1; string id = 3;"), inner), false},
+		"another inner place":  {of(avro("id", "note"), inner), of(avro("note", "id"), inner), false},
 		"an added alternative": {of(json, byID), of(json, "identity: {name: r, id: [[id, b]]}"), true},
 		"an added field":       {of(proto("string id = 1;"), byID), of(proto("string id = 1; string note = 2;"), byID), true},
 		"that of version 4":    {scheme{By: of(json, byKey+"key_format: text").By}, of(json, byKey+"key_format: json"), true},

@@ -107,6 +107,8 @@ func (s *Sink) fill(ctx context.Context) (err error) {
 	err = followers.Wait()
 	if s.cut = errors.Is(err, errStartOver); !s.cut {
 		_ = s.saveBookmark(context.WithoutCancel(ctx), s.extent.bookmark()) // an earlier one is right too
+	} else if errors.Is(err, errCutShort) {
+		_ = s.saveBookmark(context.WithoutCancel(ctx), bookmark{ends: s.extent.bookmark().ends}) // the next fill tries again
 	}
 	return err
 }
@@ -210,10 +212,13 @@ func (s *Sink) follow(ctx context.Context, r int) error {
 	settledMs := s.extent.bookmark().ThroughMs // until the sink has caught up, what expires up to then is no new loss
 	scan := func(cursor string, limit uint32) (*apiv1.ScanHistoryResponse, error) {
 		page, err := s.Cluster.ScanHistory(ctx, &apiv1.ScanHistoryRequest{Range: uint32(r), Cursor: cursor, Zone: s.zone(), Limit: limit})
-		if cursor == "" {
-			settledMs = max(settledMs, page.GetFromMs(), p.publishedMs)
+		if cursor == "" && !s.extent.whole {
+			settledMs = max(settledMs, page.GetFromMs())
 		}
-		skipped := page.GetSkipped() && page.FromMs > settledMs
+		if cursor == "" {
+			settledMs = max(settledMs, p.publishedMs)
+		}
+		skipped := (page.GetSkipped() || cursor == "") && page.GetFromMs() > settledMs
 		if skipped && !skipping {
 			s.meters.gaps.Inc()
 			s.Logger.Warn("publications expired before they were written; going on from the prices that were in force then", "range", r, "until_ms", page.FromMs)

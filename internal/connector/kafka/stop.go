@@ -36,10 +36,18 @@ func (s *session) commitStop(ctx context.Context, consumer *kgo.Client) error {
 		ctx, cancel = context.WithTimeout(ctx, askTimeout)
 		defer cancel()
 	}
-	if err := s.commitUntil(ctx, consumer, func() bool { return len(s.positions.uncommitted()) == 0 }); err != nil && needed {
+	done := func() bool { return len(s.positions.uncommitted()) == 0 || s.isGone(ctx) }
+	if err := s.commitUntil(ctx, consumer, done); err != nil && needed {
 		return fmt.Errorf("%w: Kafka has not taken the offsets", ErrUnfinished)
 	}
 	return nil
+}
+
+// isGone reports whether the topic has been made anew, so that nothing that was sent can be read again.
+func (s *session) isGone(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout/4)
+	defer cancel()
+	return madeAnew(ctx, s.kafka, s.Topic, s.life)
 }
 
 func (s *session) commitUntil(ctx context.Context, consumer *kgo.Client, done func() bool) error {

@@ -38,8 +38,11 @@ func newAvroReader(texts []string, want Selection) (_ Reader, err error) {
 		root = schema.Root()
 		types.add(root)
 	}
-	for i, field := range root.Fields {
-		if err := want.meet(field.Name, i); err != nil {
+	if want.Found != nil {
+		types.find(root, "", nil, want.Root.Within, want.Found)
+	}
+	for _, field := range root.Fields {
+		if err := want.CheckName(field.Name); err != nil {
 			return nil, err
 		}
 	}

@@ -62,8 +62,11 @@ func newFileReader(file protoreflect.FileDescriptor, text string, want Selection
 
 // newMessageReader picks the wanted fields out of the wire format. To build a dynamic message first costs several times as much.
 func newMessageReader(message protoreflect.MessageDescriptor, want Selection) (Reader, error) {
+	if want.Found != nil {
+		findInMessage(message, nil, want.Root.Within, want.Found)
+	}
 	for i := range message.Fields().Len() {
-		if err := want.meet(string(message.Fields().Get(i).Name()), int(message.Fields().Get(i).Number())); err != nil {
+		if err := want.CheckName(string(message.Fields().Get(i).Name())); err != nil {
 			return nil, err
 		}
 	}

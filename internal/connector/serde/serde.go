@@ -24,17 +24,10 @@ type Selection struct {
 	JSON *mapping.JSONReader
 	// CheckName may refuse a schema for a field of its outermost record.
 	CheckName func(string) error
-	// Found, if set, is told the number or position of each field of the outermost record.
-	Found func(name string, number int)
+	// Found, if set, is told the number or position of each wanted field, by the names that lead to it.
+	Found func(path []string, number int)
 	// Version4 reads Protobuf as that version did: it numbers a map's entry among the messages, and ignores an enum's default.
 	Version4 bool
-}
-
-func (s Selection) meet(name string, number int) error {
-	if s.Found != nil {
-		s.Found(name, number)
-	}
-	return s.CheckName(name)
 }
 
 // ReadJSON is the Reader of JSON. The whole value, if that is wanted, may also be a string or a number, as keys are.
