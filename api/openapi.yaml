@@ -1167,6 +1167,9 @@ components:
                 twin_merged_ms:
                     type: string
                     description: The other region had merged this region's batches and reservations up to this commit time, before it took any batch that is not listed.
+                twin_awaits_upgrade:
+                    type: boolean
+                    description: The other region was last heard at cluster version 4 or earlier, whose connectors read some records otherwise.
         ListBatchesResponse_Stored:
             type: object
             properties:

@@ -1,9 +1,11 @@
 package test
 
 import (
+	"cmp"
 	varint "encoding/binary"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -47,11 +49,53 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 			must(t, os.WriteFile(file, []byte(lines(r, 0, 9)), 0o600))
 			run(t, args...)
 			r.counted(9)
+			got := c.totalsSoFar(r.cell).FareCents
+			must(t, unless(got == 9, "nine fares of a cent add up to %d", got))
 		}
 	}
 	together(t, map[string]func(*testing.T){
 		"a file by its places": halfSent("--mapping", fileWith(t, "m.yaml", plain), "--source", "growing", "--region", east),
-		"a file by its fields": halfSent("--mapping", named("exports"), "--region", east),
+		"a file by its fields": halfSent("--mapping", named("exports"), "--source", "exported", "--region", east),
+		"that version is given a file that this one has respelt": func(t *testing.T) {
+			r := begin(t)
+			args := []string{"send", fileWith(t, "rides.ndjson", lines(r, 0, 5)), "--dir", c.dir, "--mapping", named("respelt")}
+			run(t, args...)
+			must(t, unless(daemon(t, old, args...).Wait() != nil, "it takes the file"))
+			r.counted(5)
+		},
+		"a file that has grown, and has no source": func(t *testing.T) {
+			r, mapping := begin(t), named("grown")
+			must(t, daemon(t, old, "send", fileWith(t, "rides.ndjson", lines(r, 0, 5)), "--dir", c.dir, "--mapping", mapping).Wait())
+			run(t, "send", fileWith(t, "rides.ndjson", lines(r, 0, 9)), "--dir", c.dir, "--mapping", mapping)
+			r.counted(9)
+		},
+		"files are repeated half way through the upgrade": func(t *testing.T) {
+			c := &cluster{t: t, dir: clusterDir(t), binary: filepath.Join(t.TempDir(), "twinsurge")}
+			must(t, os.Symlink(old, c.binary))
+			c.launch("--ranges", "8")
+			c.waitUntilHealthy()
+			must(t, cmp.Or(os.Remove(c.binary), os.Symlink(binary, c.binary)))
+			byPlaces, byFields := begin(t), begin(t)
+			sendBoth := func(program, region string) {
+				for r, mapping := range map[*rides]string{byPlaces: fileWith(t, "m.yaml", plain), byFields: named("upgraded")} {
+					r.cluster = c
+					must(t, daemon(t, program, "send", fileWith(t, "rides.ndjson", lines(r, 0, 5)), "--mapping", mapping, "--addr", c.any(region), "--region", region).Wait())
+				}
+			}
+			c.kill(c.names(east)...)
+			sendBoth(old, west)
+			c.start(c.names(east)...)
+			eventually(t, "the east is resumed", func() error {
+				return execute("", "region", "resume", east, "--latest-disks", "--yes", "--addr", c.any(east)).err
+			})
+			sendBoth(binary, east)
+			c.kill(c.names(west)...)
+			c.start(c.names(west)...)
+			c.waitUntilHealthy()
+			sendBoth(binary, west)
+			byPlaces.counted(5)
+			byFields.counted(5)
+		},
 		"a file of copies comes before the upgraded source": func(t *testing.T) {
 			r := begin(t)
 			r.cluster = startCluster(t) // the others' topics would have to be told apart from this one

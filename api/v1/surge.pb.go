@@ -536,9 +536,11 @@ type ListBatchesResponse struct {
 	// The page is reserved.
 	Reserved bool `protobuf:"varint,3,opt,name=reserved,proto3" json:"reserved,omitempty"`
 	// The other region had merged this region's batches and reservations up to this commit time, before it took any batch that is not listed.
-	TwinMergedMs  int64 `protobuf:"varint,4,opt,name=twin_merged_ms,json=twinMergedMs,proto3" json:"twin_merged_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TwinMergedMs int64 `protobuf:"varint,4,opt,name=twin_merged_ms,json=twinMergedMs,proto3" json:"twin_merged_ms,omitempty"`
+	// The other region was last heard at cluster version 4 or earlier, whose connectors read some records otherwise.
+	TwinAwaitsUpgrade bool `protobuf:"varint,5,opt,name=twin_awaits_upgrade,json=twinAwaitsUpgrade,proto3" json:"twin_awaits_upgrade,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListBatchesResponse) Reset() {
@@ -597,6 +599,13 @@ func (x *ListBatchesResponse) GetTwinMergedMs() int64 {
 		return x.TwinMergedMs
 	}
 	return 0
+}
+
+func (x *ListBatchesResponse) GetTwinAwaitsUpgrade() bool {
+	if x != nil {
+		return x.TwinAwaitsUpgrade
+	}
+	return false
 }
 
 type GetCellRequest struct {
@@ -3853,14 +3862,15 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\x04R\x04page\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\rR\x04skip\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\xaa\x02\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\xda\x02\n" +
 	"\x13ListBatchesResponse\x12B\n" +
 	"\abatches\x18\x01 \x03(\v2(.twinsurge.v1.ListBatchesResponse.StoredR\abatches\x128\n" +
 	"\n" +
 	"watermarks\x18\x02 \x01(\v2\x18.twinsurge.v1.WatermarksR\n" +
 	"watermarks\x12\x1a\n" +
 	"\breserved\x18\x03 \x01(\bR\breserved\x12$\n" +
-	"\x0etwin_merged_ms\x18\x04 \x01(\x03R\ftwinMergedMs\x1aS\n" +
+	"\x0etwin_merged_ms\x18\x04 \x01(\x03R\ftwinMergedMs\x12.\n" +
+	"\x13twin_awaits_upgrade\x18\x05 \x01(\bR\x11twinAwaitsUpgrade\x1aS\n" +
 	"\x06Stored\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +

@@ -91,7 +91,7 @@ func newSendCommand() *cobra.Command {
 		if load.Whole, err = load.IsWhole(cmd.Context(), c, file); err != nil {
 			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
 		}
-		if load.Mapping, err = load.KeepNames(cmd.Context(), c, file); err != nil {
+		if err := load.KeepNames(cmd.Context(), c, file); err != nil {
 			return fmt.Errorf("%s: %w; nothing was sent", args[0], err)
 		}
 		survey, err := load.Check(cmd.Context(), file)

@@ -17,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -27,9 +28,11 @@ var errTwinTooOld = refusal.New(refusal.Conflict, "batches can't be listed until
 
 // twinMayHideBatches reports whether the twin was last heard at a version whose `twinsurge send` numbered files otherwise.
 // A list that lacked that program's batches would let today's store the same events again.
-func (g *Gateway) twinMayHideBatches() bool {
+func (g *Gateway) twinMayHideBatches() bool { return g.twinLastRanBelow(3) }
+
+func (g *Gateway) twinLastRanBelow(version format.Version) bool {
 	twin := g.peers.Placement(g.Region.Twin()).Plan
-	return twin != nil && slices.ContainsFunc(twin.Members, func(m plan.Member) bool { return m.Reads < 3 })
+	return twin != nil && slices.ContainsFunc(twin.Members, func(m plan.Member) bool { return m.Reads < version })
 }
 
 // listBatches asks the leader of the page's log.
@@ -66,6 +69,7 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 	if run(ctx, g, &s); found == nil {
 		return nil, cmp.Or(refused, refusal.New(refusal.Unavailable, "no leader of the log answered in time: try again"))
 	}
+	found.TwinAwaitsUpgrade = g.twinLastRanBelow(5)
 	return found, v.Hold(len(found.Batches) * bytesPerStoredBatch)
 }
 

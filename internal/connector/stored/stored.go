@@ -62,3 +62,22 @@ func Upgraded(c *client.Client) bool {
 func NameRefused(source string, err error) bool {
 	return client.ReasonOf(err) == client.Invalid && event.SpreadOf(source) > 0 && strings.Contains(err.Error(), "source: ")
 }
+
+// TwinAwaitsUpgrade reports whether the other region may have events from version 4's connectors that this one has yet to get.
+// It waits while a backlog is crossing, as one does just after that region's upgrade.
+func TwinAwaitsUpgrade(ctx context.Context, c *client.Client, source string) (bool, error) {
+	var reached int64
+	for moved := time.Now(); ; time.Sleep(timing.Beat) {
+		res, err := c.ListBatchesAt(ctx, source, 0, 1)
+		if err != nil || res.TwinAwaitsUpgrade {
+			return err == nil, err
+		}
+		east, west := res.Watermarks.GetEast(), res.Watermarks.GetWest()
+		if min(east, west) > reached {
+			reached, moved = min(east, west), time.Now()
+		}
+		if event.Millis(max(east, west)-reached) < timing.Partial || time.Since(moved) > timing.Fresh {
+			return false, nil
+		}
+	}
+}

@@ -31,16 +31,18 @@ func checkUnsent(ctx context.Context, c *client.Client, source string, survey Su
 	return err
 }
 
+func fileClaim(source string) stored.Claim { return stored.Claim{Source: source, Content: "file"} }
+
 // claim refuses a file that has been sent under other identities from its fields, and records those that it gets now.
 // A file that is sent by its records' places makes no claim, as checkUnsent finds its batches.
 func (l Load) claim(ctx context.Context, c *client.Client, source string, survey Survey) error {
 	if c.ClusterName() == "" { // version 3 can't list claims
 		return nil
 	}
-	claims := []stored.Claim{{Source: source, Content: "file"}}
+	claims := []stored.Claim{fileClaim(source)}
 	if l.byFields() {
 		digest := l.Mapping.Identity.Digest()
-		claims[0].Schemes = []string{digest}
+		claims[0].Schemes = []string{digest, digest + " respelt"}
 		add := func(content, shape string) {
 			at := slices.IndexFunc(claims, func(c stored.Claim) bool { return c.Content == content })
 			if at < 0 {
@@ -64,14 +66,16 @@ func (l Load) claim(ctx context.Context, c *client.Client, source string, survey
 				"and would count twice; if this mapping makes other events of it, give a --source of its own"}
 		}
 	}
-	for _, claim := range claims {
-		if len(claim.Schemes) > 0 && survey.Events > 0 {
-			if err := stored.Store(ctx, c, claim); err != nil {
-				return err
-			}
-		}
+	if !l.byFields() || survey.Events == 0 {
+		return nil
 	}
-	return nil
+	if l.respells { // so that version 4 refuses the file
+		claims[0].Schemes = claims[0].Schemes[1:]
+	}
+	if l.mended {
+		claims = slices.Insert(claims, 0, mendedClaim(source))
+	}
+	return stored.Store(ctx, c, claims...)
 }
 
 // maker is a shape that has made an event of some kind.

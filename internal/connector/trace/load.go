@@ -165,6 +165,10 @@ type Load struct {
 	StartGiven   bool      // by the user, so another run may have had the same Start
 	WithoutTwin  bool      // the user says that the other region gets the file under no other mapping
 	Progress     func(stored int)
+
+	// KeepNames sets these, if version 4 may read the file otherwise.
+	mended   bool // it doesn't keep that reading
+	respells bool // some of its records have other names
 }
 
 // Result says what is known to be stored.
@@ -188,7 +192,7 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	u := &upload{client: c, fail: fail, reused: map[rival]bool{}, room: make(chan struct{}, maxPendingBatches),
-		result: Result{Source: cmp.Or(l.Source, l.ClaimPrefix+l.identity(survey)), DeadLetters: survey.Misfits, Skipped: survey.Skipped, Copies: survey.Copies,
+		result: Result{Source: l.source(survey), DeadLetters: survey.Misfits, Skipped: survey.Skipped, Copies: survey.Copies,
 			UnfinishedBytes: survey.Unfinished}}
 	// A source that is a digest of the file can't be another file's. One that the user has named can.
 	u.neverReused = l.byFields() && l.Mapping.Identity.Vouches()
@@ -250,6 +254,8 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	u.result.DeadLetters += letters
 	return u.result, cmp.Or(u.clash, err)
 }
+
+func (l Load) source(survey Survey) string { return cmp.Or(l.Source, l.ClaimPrefix+l.identity(survey)) }
 
 func (l Load) identity(survey Survey) string {
 	digest := sha256.Sum256(fmt.Appendln(nil, survey.Digest, l.Grid.Resolution, l.Start.UnixMilli(), l.Speed))

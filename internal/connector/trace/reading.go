@@ -2,6 +2,7 @@ package trace
 
 import (
 	"context"
+	"crypto/sha256"
 	"io"
 
 	"github.com/twinsurge/twinsurge/client"
@@ -9,26 +10,57 @@ import (
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
 )
 
-// KeepNames returns the mapping under which the file's records have the identities that version 4 has given to any copies. It comes before Check.
-func (l Load) KeepNames(ctx context.Context, c *client.Client, file *io.SectionReader) (*mapping.Mapping, error) {
+// KeepNames sets the mapping under which the file's records have the identities that version 4 has given to it, or to any copies. It comes before Check.
+func (l *Load) KeepNames(ctx context.Context, c *client.Client, file *io.SectionReader) error {
 	if !l.byFields() {
-		return l.Mapping, nil
+		return nil
 	}
-	kept, err := stored.KeepsVersion4(ctx, c, l.Mapping, stored.KafkaPrefix)
+	digest := sha256.New()
+	respelt := l.respelt(file, digest)
+	if len(respelt) == 0 && !l.Mapping.ReadOtherwiseBy4() {
+		return nil
+	}
+	kept, err := l.keepsVersion4(ctx, c, l.source(Survey{Digest: digest.Sum(nil)}))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	former, err := stored.FormerPages(ctx, c, l.Mapping.Shapes, l.respelt(file), kept)
-	if kept {
+	former, err := stored.FormerPages(ctx, c, l.Mapping.Shapes, respelt, kept)
+	for r := range respelt {
+		l.respells = l.respells || !former[r.Former]
+	}
+	if l.mended = !kept; kept {
 		l.Mapping = l.Mapping.AsVersion4()
 	}
-	return l.Mapping.Keeping(func(source []byte, seq uint64) bool { return former[stored.PageOf(string(source), seq)] }), err
+	l.Mapping = l.Mapping.Keeping(func(source []byte, seq uint64) bool { return former[stored.PageOf(string(source), seq)] })
+	return err
+}
+
+// mendedClaim comes before the fileClaim of a file that has the mended reading.
+func mendedClaim(source string) stored.Claim {
+	return stored.Claim{Source: source, Content: "reading 5"}
+}
+
+// keepsVersion4 is for a file whose records carry their identities.
+func (l Load) keepsVersion4(ctx context.Context, c *client.Client, source string) (bool, error) {
+	if unheard, err := stored.TwinAwaitsUpgrade(ctx, c, source); unheard || err != nil {
+		return unheard, err
+	} else if _, err := (&stored.Lister{Client: c}).Page(ctx, source, 0); err != nil {
+		return false, err
+	}
+	if begun, err := fileClaim(source).Made(ctx, c); err != nil {
+		return false, err
+	} else if begun {
+		if mended, err := mendedClaim(source).Made(ctx, c); !mended {
+			return true, err
+		}
+	}
+	return stored.KeepsVersion4(ctx, c, l.Mapping, stored.KafkaPrefix)
 }
 
 // respelt returns the pages of the records that version 4 names otherwise. It leaves any error for Check to report.
-func (l Load) respelt(file *io.SectionReader) map[stored.Respelt]bool {
+func (l Load) respelt(file *io.SectionReader, digest io.Writer) map[stored.Respelt]bool {
 	pages := map[stored.Respelt]bool{}
-	text, err := l.text(file, io.Discard)
+	text, err := l.text(file, digest)
 	if err != nil {
 		return nil
 	}
@@ -66,14 +98,21 @@ func (l Load) resendOtherwise(ctx context.Context, u *upload, survey Survey) err
 	return nil
 }
 
-// chooseReading returns version 4's mapping if only that gives what the cluster has of a file that is sent by its records' places.
+// chooseReading returns version 4's mapping if only that gives what the cluster has of a file that is sent by its records' places,
+// or if that version may have begun it in the other region.
 func (l Load) chooseReading(ctx context.Context, c *client.Client, source string, survey Survey) (*mapping.Mapping, error) {
 	if !l.Mapping.ReadOtherwiseBy4() {
 		return l.Mapping, nil
 	}
 	mended := l.Mapping
+	unheard, err := stored.TwinAwaitsUpgrade(ctx, c, source)
+	if err != nil {
+		return mended, err
+	}
 	found, err := storedBatches(ctx, &stored.Lister{Client: c}, source, survey.Places)
-	if err != nil || len(found) == 0 {
+	if len(found) == 0 && unheard {
+		return mended.AsVersion4(), err
+	} else if err != nil || len(found) == 0 {
 		return mended, err
 	}
 	for _, l.Mapping = range []*mapping.Mapping{mended, mended.AsVersion4()} {
