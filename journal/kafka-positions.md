@@ -15,13 +15,13 @@
 | How is the old scheme's end kept? | As a filter on records, by offset and epoch | Setting offsets, as the guide had operators do: a rewind or a new group undoes it |
 | And in a mirror? | By timestamp, for good | Seeking to `--from`: a mirror that is behind gets older records after the seek |
 | Which topic is the original? | The first to change, which may have no `--from` | Honouring any `--from`: one left from the first start would skip records that nobody reads |
-| A token that admits only `identity.name`, as version 4's guide allows | The source is refused, and names the prefix to add. Any writer may list `kafka/identities`, which `send` needs | That breaks the guide, and the changelog has the step. A warning leaves the double count. Letting any writer reserve there was built and taken back: a confined writer could forge claims that make sources exit, against P58 |
+| A token that admits only `identity.name`, as version 4's guide allows | The source is refused, and names the prefix to add. The one claim that `send` needs is under the identity's own name | That breaks the guide, and the changelog has the step. A warning leaves the double count. Letting any writer reserve there was built and taken back: a confined writer could forge claims that make sources exit, against P58 |
 | A registry for each prefix, or one? | One, since a prefix is no part of an identity from fields | |
 | A topic that version 4 has read | Admitted as it is, if its group has got past the partition's start | Checking it: two sound topics would refuse each other at the upgrade |
 
 ## What is left
 
-- A topic that is made again while no source runs for over `--max-age` gets its `--from` again. The claims need a lasting home: a small map in log 0's register, merged as a union and copied by a rebuild.
+- A topic that is made again while no source runs for so long that Kafka expires its trace too gets its `--from` again. The claims need a lasting home: a small map in log 0's register, merged as a union and copied by a rebuild.
 - Nothing checks that a mirror's old connector stopped behind the original's. The guide's first step sees to that.
 - Two topics that version 4 has read stay admitted if one becomes the other's mirror after the upgrade.
 - Two identities from fields that start at the same moment may still both exit.

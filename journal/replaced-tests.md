@@ -322,6 +322,6 @@ Three readings, each apart from the changes, asked whether a changed test is as 
 
 | test | verdict |
 |---|---|
-| `TestTheSinkGoesByItsTopic` | **Weaker**: it waits for the bookmark before it stops the sink. A sink without one is now a known issue with a marked test, under CONN-118 |
+| `TestTheSinkGoesByItsTopic` | For a time it waited for the bookmark before it stopped the sink, which was weaker. That wait went with the rest of CONN-118's fix |
 | The dead node's address | It retried any error of its send. It now fails at a definite one again |
 | The hangup's, the registering token's, the abandon's, the one-way cut's, `compare`'s, those of 7d00f122, and the plant of REC-62 | As strict, or stricter. No test has a connector meet a 404 now |

@@ -14,6 +14,8 @@ A running sink starts over if a record takes an offset that it has seen, or a pa
 
 **Retention.** Nothing later than a partition's first record was removed from it. Of the earlier publications of a cell without records, only the last is written: it can't be below any that a consumer has seen.
 
+**An emptied partition.** The bookmark has, for each owner, the time of the last publication written. If records past the bookmark have gone too, the broker's memory of its producers (`DescribeProducers`) gives the time of the last write. Going by the bookmark's watermark was tried first, and took versions back. Commit times can't be held against Kafka's timestamps: that repeated a version in two runs of three.
+
 **Cost.** A start without a bookmark reads `--price-history` of publications: 11 to 13 s for 1.15 million. A stop takes up to 2 s more, and 5 s without Kafka. Surging cells are reviewed every 4 s and not every 30 (EDGE-5).
 
-**What is left.** If a cell's next record is written past a loss before the sink notices, the lost ones stay out, so that versions only rise. A topic that has expired whole gets again what was written past the bookmark's watermark.
+**What is left.** If a cell's next record is written past a loss before the sink notices, the lost ones stay out, so that versions only rise. If a sink is killed while it is behind, and its whole topic then expires, nothing says which publications it had written. It gives only each cell's last before that write, and logs the number left out.

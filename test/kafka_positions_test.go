@@ -198,3 +198,25 @@ func TestAMirrorThatWasReadByOffsetIsCheckedOnceItsTopicHasAnIdentity(t *testing
 	k.readBy(7, k.source(k.replacing(events+"identity: {name: rides, id: id}")...))
 	fails(t, `--distinct-from "rides"`, k.mirror.sourceArgs(old...)...)
 }
+
+// A second cluster of the same name stands for the first, once that has forgotten its claims.
+func TestATopicThatIsMadeAgainInALongStopIsReadFromItsStart(t *testing.T) {
+	long(t)
+	t.Parallel()
+	found := func() *cluster {
+		c := &cluster{t: t, dir: clusterDir(t), named: 0xa000000000000002}
+		c.launch("--ranges", "8")
+		return c
+	}
+	b, _ := fakeBroker(t)
+	r := newRides(t, found(), b, 1)
+	r.produce(0, 1)
+	source := r.source()
+	r.readBy(1, source)
+	source.stop()
+	r.cluster.Down()
+	r.broker.makeAnew(r.topic)
+	r.produce(0, 7)
+	r.cluster = found()
+	r.readBy(7, r.source("--from", "0s", "--region", west))
+}

@@ -2,7 +2,6 @@ package test
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -44,15 +43,7 @@ func TestTheSinkGoesByItsTopic(t *testing.T) {
 	must(t, unless(slices.Equal(versions[:min(len(versions), len(whole))], whole[:min(len(versions), len(whole))]), "beside a late cursor the topic has the versions %v of %v", versions, whole))
 	fails(t, "needs an empty topic", args("foreign")...)
 
-	seen, before := surge("expired")
-	eventually(t, "the sink has noted its progress", func() error {
-		offsets, _ := p.broker.admin.FetchOffsets(t.Context(), "twinsurge-sink-expired")
-		var noted struct {
-			Ms int64 `json:"through_ms"`
-		}
-		err := json.Unmarshal([]byte(offsets["expired"][0].Metadata), &noted)
-		return unless(noted.Ms > seen[len(seen)-1].Timestamp.UnixMilli(), "it is at %d (%v)", noted.Ms, err)
-	})
+	_, before := surge("expired")
 	expire := func() {
 		must(t, expiring.Process.Signal(syscall.SIGTERM))
 		must(t, expiring.Wait())
@@ -111,10 +102,7 @@ func TestASinkWithNoBookmarkRepeatsNothingOnAnExpiredTopic(t *testing.T) {
 	_, err := p.broker.admin.DeleteGroups(t.Context(), "twinsurge-sink-prices")
 	must(t, err)
 	sink = daemon(t, binary, append(args, "--format", "protobuf")...)
-	eventually(t, "the sink has caught up", func() error {
-		offsets, err := p.broker.admin.FetchOffsets(t.Context(), "twinsurge-sink-prices")
-		return cmp.Or(err, unless(strings.Contains(offsets["prices"][0].Metadata, `"through_ms":1`), "it hasn't"))
-	})
+	p.broker.awaitBookmark("prices")
 	must(t, sink.Process.Kill())
 	sink.Wait()
 	requireRising(t, p.broker.whole("prices"))
@@ -127,6 +115,15 @@ func TestASinkWithNoBookmarkRepeatsNothingOnAnExpiredTopic(t *testing.T) {
 	if _, after := p.awaitSurge("prices", r.cell); slices.Min(after) < slices.Max(before) {
 		t.Errorf("after retention the topic gets the versions %v", after)
 	}
+}
+
+// awaitBookmark returns once a topic's sink has caught up.
+func (b *broker) awaitBookmark(topic string) {
+	eventually(b.t, "the sink has noted its progress", func() error {
+		offsets, err := b.admin.FetchOffsets(b.t.Context(), "twinsurge-sink-"+topic)
+		noted := offsets[topic][0].Metadata
+		return cmp.Or(err, unless(noted != "" && !strings.Contains(noted, `"through_ms":0`), "it hasn't"))
+	})
 }
 
 // whole returns the records of a topic from which none has been removed.

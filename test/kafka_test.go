@@ -337,7 +337,10 @@ func TestTheSinkEndsASurgeThatATakeoverEnded(t *testing.T) {
 
 func TestTheSinkEndsASurgeWhoseEndHasExpired(t *testing.T) {
 	p := plainPipeline(t, "--price-history", "5s", "--shards", "1", "--ranges", "1", "--checkpoint-every", "1s")
-	p.broker.create(1, "prices")
+	p.broker.create(1, "prices", "empty")
+	idle := p.connector("sink", "empty")
+	p.broker.awaitBookmark("empty")
+	must(t, idle.Process.Kill())
 	table, cell, busy := p.priceTable("prices"), cells[0], cells[1]
 	sink := p.connector("sink", "prices")
 	p.gather(cell, "RIDE_REQUEST", 100)
@@ -371,4 +374,11 @@ func TestTheSinkEndsASurgeWhoseEndHasExpired(t *testing.T) {
 	p.connector("sink", "prices")
 	eventually(t, "the sink writes again", func() error { return unless(table()[busy].Version > stopped, "it doesn't") })
 	within(t, sinkReviewsWithin, "the topic has its end", func() error { return unless(table()[cell].Multiplier == 1, "it has %+v", table()[cell]) })
+
+	metrics := freeAddress(t)
+	p.connector("sink", "empty", "--metrics-listen", metrics)
+	eventually(t, "a sink that had written nothing counts the gap", func() error {
+		_, text, _ := knock(nil, "http://"+metrics+"/metrics", "", "")
+		return unless(regexp.MustCompile(`sink_gaps_total\S* [1-9]`).MatchString(text), "it doesn't")
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
@@ -169,4 +170,28 @@ func TestRecordsOfOneMillisecondKeepTheirOwnNames(t *testing.T) {
 		source.reports(`records_total\{outcome="accepted"`, int(n)+1)
 	}
 	r.counted(3)
+}
+
+func TestAMirrorOfWhatVersion4ReadsIsJudgedByThatVersionsClaims(t *testing.T) {
+	long(t)
+	t.Parallel()
+	old := buildCommit(t, "263c8dce")
+	c := startCluster(t, "--ranges", "8")
+	k, other := newCopied(t, c), newCopied(t, c)
+	detailed := []string{"--mapping", fileWith(t, "m.yaml", copiedMapping+"identity: {name: rides, id: [cell, [id, number]]}")}
+	k.add(1, time.Now(), false)
+	original := k.sourceOf(old, detailed...)
+	k.readBy(1, original)
+	other.add(1, time.Now(), false)
+	other.readBy(1, other.source(detailed...))
+
+	// That version has read the mirror's own records by offset, and would refuse the next.
+	k.addToMirrorAlone(time.Now())
+	mirror := k.mirror.sourceOf(old, k.wrong...)
+	k.readBy(2, mirror)
+	k.mirror.committed((&pipeline{cluster: c}).group(west))
+	mirror.stop()
+	k.add(3, time.Now(), true)
+	k.readBy(5, original)
+	fails(t, `--distinct-from "rides"`, k.mirror.sourceArgs(k.wrong...)...)
 }

@@ -153,6 +153,15 @@ func TestATokenThatAdmitsAFilesIdentityCanSendIt(t *testing.T) {
 	}
 	contains(t, run(t, under("dispatch/trips")...), "1 events are stored")
 	fails(t, "would count twice", under("dispatch/others")...)
+	token = c.token("--scope", "write", "--any-source")
+	run(t, under("dispatch/trips")...)
+	var got reading
+	sent := time.Now().Add(time.Second).UnixMilli()
+	eventually(t, "a read has both sendings", func() error {
+		_, text, _ := c.ask("east-1", c.token("--scope", "read"), "/v1/cells/"+cells[0], "")
+		return unless(json.Unmarshal([]byte(text), &got) == nil && got.WatermarkMs >= sent, "it gives %s", text)
+	})
+	must(t, unless(got.Totals.RideRequest == 1, "one request counts as %d", got.Totals.RideRequest))
 
 	token = c.token("--scope", "write", "--source-prefix", "dispatch/", "--source-prefix", "file-")
 	file = fileWith(t, "more.csv", fmt.Sprintf("at,cell,id\n%d,%s,2\n", time.Now().UnixMilli(), cells[0]))

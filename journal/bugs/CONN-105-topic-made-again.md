@@ -6,7 +6,7 @@
 
 **Cause.** Kafka deletes offsets with their topic.
 
-**Fix.** The cluster keeps a claim that the topic has been read. **Partly open:** a claim lapses once no source has run for --max-age. A lasting one needs a replicated record; see [the design](../kafka-positions.md).
+**Fix.** The cluster keeps a claim that the topic has been read. **Partly open:** a claim lapses once no source has run for --max-age. A trace in a group's offset of the dead-letter topic then stands in, until Kafka expires it after a week. A lasting one needs a replicated record; see [the design](../kafka-positions.md).
 
 **Cost.** Two reserved pages for each topic.
 

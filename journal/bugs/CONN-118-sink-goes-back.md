@@ -12,4 +12,4 @@
 
 **Test.** `TestTheSinkGoesByItsTopic`.
 
-**Open.** On a wholly expired topic, the sink repeats what its bookmark doesn't cover, since it might otherwise drop publications (PRICE-301). `TestASinkWithNoBookmarkRepeatsNothingOnAnExpiredTopic` shows that.
+A wholly expired topic, which once got repeats, is covered by `TestASinkWithNoBookmarkRepeatsNothingOnAnExpiredTopic`.

@@ -6,7 +6,7 @@
 
 **Cause.** The scheme was a digest of the name and each place's first path.
 
-**Fix.** It also has details: the key's format, later alternatives, and positions among columns or a --schema's outermost fields. Schemes conflict only in a detail that both have, so those of version 4 stay valid. A move within a nested message is not noticed.
+**Fix.** It also has details: the key's format, later alternatives, and positions among columns or a --schema's fields, nested ones included. Schemes conflict only in a detail that both have, so those of version 4 stay valid.
 
 **Cost.** None.
 

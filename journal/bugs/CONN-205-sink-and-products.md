@@ -6,8 +6,8 @@
 
 **Cause.** An error was taken for no news.
 
-**Fix.** The sink writes by keys and looks products up only at its start, where a failure is an error, and reviews each product apart. A lost product's own keys keep their last price.
+**Fix.** The sink writes by keys and looks products up only at its start, where a failure is an error, and reviews each product apart.
 
 **Cost.** A string for each cell.
 
-**Test.** None in CI: only the scripts that found them.
+**Test.** `TestTheSinkFollowsProductsThroughARestore`.

@@ -8,4 +8,4 @@
 
 **Fix.** The sink writes by keys, and looks products up only at its start, where a failure is an error. See [CONN-205](CONN-205-sink-and-products.md) for the rest of that change, and its cost.
 
-**Test.** None in CI: only the script that found it.
+**Test.** `TestTheSinkFollowsProductsThroughARestore`, in which the look-up fails for another reason.

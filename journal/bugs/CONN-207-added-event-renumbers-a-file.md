@@ -1,11 +1,13 @@
-# Adding an event to a mapping renumbers a file
+# CONN-207: Adding an event to a mapping renumbered a file
 
-**Open.** Found by a later check of the connectors.
+**Found** by a check of the clients and connectors on real processes.
 
-**How it shows.** In a cut a file goes to one region, an event is added under `events`, and it goes to the other. After the heal 199 of 100 requests count.
+**How it showed.** In a cut a file went to one region, an event was added, and it went to the other. 199 of 100 requests counted.
 
-**Cause.** A seq is the record's place times the number of events, plus the event's. Only the comparison with stored batches guards that, and in a cut it sees none of the other region's.
+**Cause.** A seq is the record's place times the number of events. Only the comparison with stored batches guarded that.
 
-**What would fix it.** A source for each event's name, as in Kafka, with today's numbering kept for files that are begun. To refuse every file in a cut would break promise 4. Neither was tried.
+**Fix.** A mapping with several events claims their number, and begins a file only once both regions have the claim, or on `--without-other-region`. A source for each event's name was rejected: an upgrade is a cut, in which it would rename what version 4 had stored in the other region.
 
-**Shown by** `TestAFileThatGainsAnEventInACutCountsOnce`.
+**Cost.** Such a file is refused in a cut, and otherwise begins about a second later.
+
+**Test.** `TestAFileThatGainsAnEventInACutCountsOnce`.

@@ -6,6 +6,6 @@
 
 **Cause.** The review read all products in one call, which the lost one made `invalid`.
 
-**Fix.** Each product is reviewed apart. The lost product's own keys still keep their last price. See [CONN-205](CONN-205-sink-and-products.md) for the rest of that change, and its cost.
+**Fix.** Each product is reviewed apart. The lost product's own keys get 1.0, at version 0 of the cell's present epoch. See [CONN-205](CONN-205-sink-and-products.md) for the rest of that change, and its cost.
 
-**Test.** None in CI: only the script that found it.
+**Test.** `TestTheSinkFollowsProductsThroughARestore`.

@@ -10,4 +10,4 @@
 
 **Cost.** A change waits out a rebalance.
 
-**Test.** None in CI: only the script that found it.
+**Test.** `TestAChangeOfIdentitiesCountsEachRecordOnce`.

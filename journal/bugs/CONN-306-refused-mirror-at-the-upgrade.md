@@ -10,4 +10,4 @@
 
 **Cost.** Up to 50,000 records of each partition are read twice at the upgrade.
 
-**Test.** None in CI: only the script that found it.
+**Test.** `TestAMirrorOfWhatVersion4ReadsIsJudgedByThatVersionsClaims`.

@@ -6,7 +6,7 @@
 
 **Cause.** Rows that agreed on their length were trusted, and so was a Kafka timestamp.
 
-**Fix.** Each now needs a setting: trailing_separators, time.prompt. A stray comma in text, in every row, is still not seen.
+**Fix.** Each now needs a setting: trailing_separators, time.prompt. So does a text that isn't read, if the row would fit as well with the next field joined to it. One that is read stays a limit: refusing it would refuse every file whose rows end in a comma.
 
 **Cost.** What version 4 began [keeps its reading](../readings.md).
 

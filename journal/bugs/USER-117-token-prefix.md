@@ -11,3 +11,5 @@
 **Cost.** Tokens with different prefixes don't see each other's claims.
 
 **Test.** `TestATokenThatAdmitsAFilesIdentityCanSendIt`.
+
+The control of the script that found it issues a write token with no prefix, which now takes `--any-source`. That test replaces it: it sends under both tokens, wants success, and recounts.
