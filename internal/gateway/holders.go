@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,6 +33,26 @@ func (g holders) Progress(ctx context.Context, region event.Region, ids []event.
 	g.ask(ctx, region, ids, false, func(id event.Range, m *report) {
 		note(id, board.Progress{Zones: decodeZones(m.Zones), Commit: event.Millis(m.CommitMs), Watermark: event.Millis(m.WatermarkMs)})
 	})
+}
+
+// RangesDown counts the ranges of which no holder in either region answers, though it is given the time of a failover.
+func (g *Gateway) RangesDown(ctx context.Context) int {
+	ctx = transport.WithoutVisit(ctx)
+	down := map[event.Range]bool{}
+	for id := range event.Range(g.Cluster.Ranges) {
+		down[id] = true
+	}
+	for start := time.Now(); ; {
+		for _, region := range [...]event.Region{g.Region, g.Region.Twin()} {
+			holders{g}.Progress(ctx, region, slices.Sorted(maps.Keys(down)), func(id event.Range, _ board.Progress) { delete(down, id) })
+			if len(down) == 0 {
+				return 0
+			}
+		}
+		if time.Since(start) > timing.Failover || !sleep(ctx, timing.Heartbeat) {
+			return len(down)
+		}
+	}
 }
 
 func (g holders) Warrants(ctx context.Context, region event.Region, ids []event.Range, note func(event.Range, board.Warrant)) {

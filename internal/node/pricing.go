@@ -164,6 +164,9 @@ func (p *pricing) amend(ctx context.Context, request *registerpb.Request) (*regi
 	if err := p.check(ctx, request); err != nil {
 		return nil, err
 	}
+	if err := p.checkSmoothing(ctx, request.GetPutPolicy()); err != nil {
+		return nil, err
+	}
 	reply, err := p.node.askRegister(request)
 	switch c := reply.GetCap(); {
 	case err != nil:
@@ -183,6 +186,22 @@ func (p *pricing) check(ctx context.Context, request *registerpb.Request) error 
 		return err
 	}
 	return register.Check(request, p.node.Cluster.Current().ForPolicy())
+}
+
+// checkSmoothing refuses a policy that the cells beside a range which is down could not obey. They would be partial until it is back.
+func (p *pricing) checkSmoothing(ctx context.Context, put *apiv1.PutPolicyRequest) error {
+	if !register.BeginsSmoothing(put.GetRules(), nil) {
+		return nil
+	}
+	current, err := p.read(ctx)
+	if err != nil || !register.BeginsSmoothing(put.Rules, current.Policy()) {
+		return err
+	}
+	if down := p.node.gateway.RangesDown(ctx); down > 0 {
+		return refusal.New(refusal.Unavailable, "smoothing can't begin while %d ranges are down, as their neighbours would get no fresh price: "+
+			"send the policy again once 'twinsurge status' lists none, or leave smoothing out", down)
+	}
+	return nil
 }
 
 // refresh brings the node's settings up to the log's.

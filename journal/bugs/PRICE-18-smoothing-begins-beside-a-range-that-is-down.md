@@ -1,6 +1,6 @@
 # PRICE-18: Smoothing that begins beside a range that is down leaves cells partial
 
-**Open.** It is fixed for a range that is down in one region, while the link is up. It is what the fix of [PRICE-7](PRICE-7-smoothing-makes-prices-partial.md) left. No answer was wrong: the watermark said how late it was.
+**Open.** It is fixed for a range that is down in one region, while the link is up. A policy that begins smoothing is otherwise refused. It is what the fix of [PRICE-7](PRICE-7-smoothing-makes-prices-partial.md) left. No answer was wrong: the watermark said how late it was.
 
 **How it shows.** A range has no holder for over 3 s just as a policy first smooths the cells beside its own, as when both its replicas are down. Those cells keep their old rule and are partial until it has one, though their own range is sound.
 A holder that had started since used to refuse them, which ended with [PRICE-17](PRICE-17-no-drop-without-a-rule.md).
@@ -36,6 +36,8 @@ A range that hears one keeps it beside its own rings, and uses it only while the
 
 **Cost.** Nothing without smoothing. With it, 11 bytes of the link for each cell above 1.0 in each 64 s, and the feed hands those to the ranges, which nearly always pass over them.
 
-**What is left** is the case above, or a range that is down in a cut. `TestACellBesideARangeThatIsDownInBothRegionsStaysFreshAsSmoothingBegins` is marked. To announce always would close it, at the cost above, so it is a choice and no limit of the design.
+**The refusal.** Before a node stores a policy that may smooth a new cell, it asks every range's holder, in either region. If one is silent for 3 s, the policy is `unavailable`. That costs a round of calls for such a policy, and none can be put while a range is down. `TestSmoothingDoesNotBeginWhileARangeIsDown` in test shows it.
+
+**What is left** is a range that goes down in the second after that check, or is down in the other region when the policy gets there, and a cut follows at once. `TestACellBesideARangeThatIsDownInBothRegionsStaysFreshAsSmoothingBegins` is marked. To announce always would close it, at the cost above, so it is a choice and no limit of the design.
 
 **Tests.** `TestACellBesideARangeThatIsDownStaysFreshAsSmoothingBegins` and `TestACellIsSmoothedByTheTwinsTargetsWhileItsNeighboursRangeIsDown` in the simulator. The four tests of a cell that waits now take the range down in both regions.

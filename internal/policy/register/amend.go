@@ -184,15 +184,21 @@ func archiveFull(at Stamp) *refusal.Error {
 // commitOf returns the commit time of a policy that is stored now. From then on a watermark vouches for it, and a cell that it
 // first smooths can't obey until its neighbours have heard of it too. So a policy that may do that is given a head start.
 func commitOf(rules []*apiv1.Rule, current *apiv1.Policy, now event.Millis) event.Millis {
-	smooths := func(r *apiv1.Rule) bool { return r.GetSmoothing() != 0 }
+	switch {
+	case BeginsSmoothing(rules, current):
+		return now + timing.HeadStart
+	case slices.ContainsFunc(rules, smooths): // it shares what is left of that one's
+		return min(max(now, event.Millis(current.CommitMs)), now+timing.HeadStart)
+	}
+	return now
+}
+
+func smooths(r *apiv1.Rule) bool { return r.GetSmoothing() != 0 }
+
+// BeginsSmoothing reports whether some rules may smooth a cell that a policy doesn't.
+func BeginsSmoothing(rules []*apiv1.Rule, current *apiv1.Policy) bool {
 	alike := func(a, b *apiv1.Rule) bool {
 		return smooths(a) == smooths(b) && a.GetProduct() == b.GetProduct() && slices.Equal(a.GetAreas(), b.GetAreas())
 	}
-	switch {
-	case !slices.ContainsFunc(rules, smooths):
-		return now
-	case slices.EqualFunc(rules, current.Rules, alike): // it shares what is left of that one's
-		return min(max(now, event.Millis(current.CommitMs)), now+timing.HeadStart)
-	}
-	return now + timing.HeadStart
+	return slices.ContainsFunc(rules, smooths) && !slices.EqualFunc(rules, current.GetRules(), alike)
 }
