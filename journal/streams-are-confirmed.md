@@ -25,7 +25,7 @@ A line needs a warrant that was asked for after the line came, so the order rest
 | Judge by the caps that the stream's node knows | A node without ranges doesn't follow them, and none hears the twin's in a cut |
 | Vouch only by the newest caps | Every cap would end every busy stream with a snapshot, and a run of caps would starve snapshots. So a warrant goes by the oldest book that has 750 ms left |
 | Confirm each batch in the stream's own goroutine | In a cut, the twin's lines would hold up the region's own |
-| Tell every plain watch of a cut | Over REST, programs take each line for a publication. So it takes `notices=true` |
+| Tell a watch with `Twinsurge-Keep-Alive` of a cut unasked, as any other is | The Python client of version 4 sends that header, and raises at a line with no price. An upgrade is a cut, so all its watches would end. Those take `notices=true`. At first every watch did, which left a plain one silent |
 | Let a mirror open without the twin's surges | With partial prices allowed it would give those cells as 1.0. So its stream is refused |
 
 ## What it costs

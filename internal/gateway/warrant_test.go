@@ -112,7 +112,7 @@ func TestInACutAStreamGivesNoPriceOfTheTwinsAndSaysSo(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w, _ := newAreaWorld(t)
 		price := w.eastsPublication(testCell, 1, 20)
-		plain := w.nodes[1][0].listen(t.Context(), t, "&notices=true")
+		plain := w.nodes[1][0].listen(t.Context(), t, "")
 		w.cut.Store(true)
 		w.nodes[0][1].publish(price)
 		follower := w.nodes[1][0].listen(t.Context(), t, "&snapshot=true")

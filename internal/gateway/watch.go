@@ -68,7 +68,7 @@ func (g *Gateway) watch(ctx context.Context, req *apiv1.WatchMultipliersRequest,
 		if err := transport.VisitOf(ctx).HoldWhile(cap(published)*bytesPerTaken, func() error { return send(g.messages(published)) }); err != nil {
 			return err
 		}
-		if req.Notices && time.Since(noticed) >= timing.Report {
+		if time.Since(noticed) >= timing.Report {
 			noticed = time.Now()
 			if err := send(g.noticeOfCut(area)); err != nil {
 				return err

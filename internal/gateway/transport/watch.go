@@ -78,6 +78,9 @@ func (p *Port) watchOverREST(w http.ResponseWriter, hr *http.Request, path map[s
 			messages = orNil(messages)
 		}
 		return streamTo(w, messages, func(m *apiv1.Multiplier) (err error) {
+			if keepAlive && !req.Snapshot && !req.Notices && m.GetUnconfirmedRegion() != "" { // the Python client takes every object for a price
+				return nil
+			}
 			lastWrite = time.Now()
 			end := byte('\n')
 			if line = line[:0]; m != nil {

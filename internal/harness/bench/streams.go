@@ -55,6 +55,9 @@ func (r *run) stream(ctx context.Context, url string) {
 	type stamp struct{ epoch, version uint64 }
 	for seen := map[string]stamp{}; stream.Receive(); {
 		m := stream.Msg()
+		if m.UnconfirmedRegion != nil {
+			continue
+		}
 		if last := seen[m.Cell]; m.Epoch < last.epoch || m.Epoch == last.epoch && m.Version <= last.version {
 			r.violate("a stream at %s gave %v after (%d, %d)", url, m, last.epoch, last.version)
 		}

@@ -186,6 +186,8 @@ func (c caller) stream(ctx context.Context, node Node, watched Zone, product str
 		call := &record.Call{Node: node.Name, Region: node.Region, Status: http.StatusOK, Price: price}
 		if err := json.Unmarshal(line, &price.Answers[0]); err != nil {
 			call.Malformed = fmt.Sprintf("%v in %.300q", err, line)
+		} else if price.Answers[0].Cell == "" && bytes.Contains(line, []byte(`"unconfirmed_region"`)) {
+			continue
 		} else if price.Answers[0].Product != product {
 			call.Malformed = fmt.Sprintf("a watch of product %q has %.300q", product, line)
 		} else if joinProducts(call); !slices.Contains(ours, price.Answers[0].Cell) {
