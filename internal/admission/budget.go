@@ -72,6 +72,9 @@ func (b *Budget) Give(c Client, n int) {
 // Limit returns the size of the budget.
 func (b *Budget) Limit() int64 { return b.limit }
 
+// Most returns what a client can hold if no other holds any.
+func (b *Budget) Most() int64 { return b.limit / 2 }
+
 // Used returns how much is held in all.
 func (b *Budget) Used() int64 {
 	b.mu.Lock()

@@ -80,7 +80,7 @@ func (g *Gateway) readArea(ctx context.Context, req *apiv1.ReadAreaRequest) (*ap
 	if res.Partial = partial(event.Millis(res.WatermarkMs), now); next != 0 && !query.Highest {
 		res.Next = next.String()
 	}
-	return res, nil
+	return res, transport.VisitOf(ctx).FitsGRPC(res, "lower top, or page through all without it")
 }
 
 func (g *Gateway) parseAreaQuery(ctx context.Context, req *apiv1.ReadAreaRequest) (q board.Query, refused *refusal.Error) {

@@ -36,7 +36,7 @@ func (g *Gateway) multiplierAt(ctx context.Context, req *apiv1.GetMultiplierRequ
 
 func (g *Gateway) listMultipliers(ctx context.Context, req *apiv1.ListMultipliersRequest) (*apiv1.ListMultipliersResponse, error) {
 	res, err := g.recall(ctx, &relaypb.RecallRequest{Question: &relaypb.RecallRequest_List{List: req}})
-	return res.GetList(), err
+	return res.GetList(), cmp.Or(err, transport.VisitOf(ctx).FitsGRPC(res.GetList(), "ask for a shorter span"))
 }
 
 func (g *Gateway) scanHistory(ctx context.Context, req *apiv1.ScanHistoryRequest) (*apiv1.ScanHistoryResponse, error) {

@@ -45,10 +45,10 @@ func (h oneHistory) PriceHistory(event.Range) (history.View, replica.Watermarks,
 	return h.View(), replica.Watermarks{testNow, testNow}, nil
 }
 
-func worldWithStep(t *testing.T, step *board.Step) *world {
+func worldWithStep(t *testing.T, step *board.Step, edits ...func(*Config)) *world {
 	h, _ := history.Load(nil, nil, 3_600_000, new(history.Share))
 	h.Add(&leasepb.Step{CommitMs: int64(step.Commit), Body: step.Body()}, step)
-	return newWorld(t, func(c *Config) { c.Prices = oneHistory{c.Prices, h} })
+	return newWorld(t, append(edits, func(c *Config) { c.Prices = oneHistory{c.Prices, h} })...)
 }
 
 func TestEveryPageOfAScanFitsADefaultGRPCClient(t *testing.T) {

@@ -6,6 +6,6 @@
 
 **Cause.** Pages were bounded only by count.
 
-**Fix.** **In part.** Pages of scans and areas end at 3.5 MiB. An area's `top`, a cell's listing and the listing of policies can still be over 4 MiB. See [PRICE-107](PRICE-107-no-scan-passes-a-large-step.md) for the rest of that change, and its cost.
+**Fix.** Pages of scans and areas end at 3.5 MiB. Listings of caps and policies are abridged to fit. An area's `top` and a cell's listing have no pages, and a cut one would pass for whole, so over gRPC they are refused as `too_large`. So is a read that could never fit in a node's request memory. See [PRICE-107](PRICE-107-no-scan-passes-a-large-step.md) for the rest of that change, and its cost.
 
-**Test.** pages_test.go in internal/gateway.
+**Test.** pages_test.go and too_large_test.go in internal/gateway, and `TestAListingFitsADefaultGRPCClient` in internal/policy/register.

@@ -4,8 +4,11 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
@@ -59,12 +62,13 @@ type Visit struct {
 	held          int
 	bodyBytes     int
 	permit        admission.Permit
-	computed      time.Duration  // in the permits that have ended
-	cost, paid    time.Duration  // its work so far, as estimated, and what the controller has been told of
-	small         bool           // by its announced size, or else by its body
-	wide          bool           // the Go client says that it is part of a read of many cells
-	Routed        bool           // it is the Go client's, which chooses its nodes, hedges and backs off by itself
-	Gathered      bool           // its sender has waited for the beat, or wants no wait
+	computed      time.Duration // in the permits that have ended
+	cost, paid    time.Duration // its work so far, as estimated, and what the controller has been told of
+	small         bool          // by its announced size, or else by its body
+	wide          bool          // the Go client says that it is part of a read of many cells
+	Routed        bool          // it is the Go client's, which chooses its nodes, hedges and backs off by itself
+	Gathered      bool          // its sender has waited for the beat, or wants no wait
+	grpc          bool
 	admitted      bool           // by the controller
 	queued        bool           // it has waited for its first permit
 	charged       bool           // for its refusal
@@ -90,6 +94,7 @@ func (d *door) admit(w http.ResponseWriter, r *http.Request) (*Visit, *http.Requ
 	v, err := d.enter(r.Context(), addressOf(r), r.Header.Get("Authorization"), r.Body, r.ContentLength)
 	v.writer, r = w, r.WithContext(v)
 	v.Gathered = r.Header.Get(apiv1.GatheredHeader) == "true"
+	v.grpc = strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
 	r.Body = v
 	return v, r, err
 }
@@ -314,12 +319,24 @@ func (v *Visit) Hold(n int) error {
 	var forWrites int64
 	if v.priority == admission.Read {
 		forWrites = v.port.Admission.Memory.Limit() / writesPart
+		if most := v.port.Admission.Memory.Most() - forWrites; int64(v.held+n) > most {
+			return refusal.New(refusal.TooLarge, "the request needs %d MiB of this node's memory, and one may have %d: ask for less at a time", (v.held+n)>>20, most>>20)
+		}
 	}
 	if refused := v.port.Admission.Memory.TakeLeaving(v.Client, n, forWrites); refused != nil {
 		return refused
 	}
 	v.held += n
 	v.charge(CostOf(min(n, v.held-BytesPerVisit)))
+	return nil
+}
+
+// FitsGRPC refuses an answer that has no pages, if a gRPC client would by default. That one's own error has the code of an overload.
+func (v *Visit) FitsGRPC(answer proto.Message, advice string) error {
+	const defaultLimit = 4 << 20
+	if v.grpc && proto.Size(answer) > defaultLimit {
+		return refusal.New(refusal.TooLarge, "the answer would be over gRPC's 4 MiB: %s, or use REST", advice)
+	}
 	return nil
 }
 

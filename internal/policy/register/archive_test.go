@@ -219,3 +219,14 @@ func TestBothCapsOfOneIDAreKeptWhileAPriceNamesIt(t *testing.T) {
 		t.Fatalf("of %d records, found %v: %v", len(k.archive.records), found, err)
 	}
 }
+
+func TestAListingFitsADefaultGRPCClient(t *testing.T) {
+	k := newKeeper()
+	for i := range uint32(12) {
+		k.amend(putPolicy(uint64(1+i), nil, &apiv1.Rule{Cushion: &i, Areas: slices.Repeat([]string{cell}, 60_000)}))
+	}
+	listed, err := WithArchivedPolicies(k.register.Policies(), k.Search(new(pb.ArchiveQuery)))
+	if size := proto.Size(&apiv1.ListPoliciesResponse{Policies: listed}); err != nil || len(listed) != 12 || size > 4<<20 {
+		t.Errorf("%d policies are listed in %d bytes: %v", len(listed), size, err)
+	}
+}

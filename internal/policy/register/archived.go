@@ -130,34 +130,53 @@ func ParsedBytes(page *pb.ArchivePage) (bytes int) {
 	return bytes
 }
 
-// WithArchivedPolicies adds a page of the Archive to some of the Register's policies. The latest is first.
-func WithArchivedPolicies(policies []*apiv1.Policy, page *pb.ArchivePage) ([]*apiv1.Policy, error) {
-	policies = slices.Clone(policies)
-	for _, a := range page.GetRecords() {
-		p, abridged, err := unpack(a.GetPolicy(), a)
+// maxListingBytes keeps a listing within what a gRPC client takes by default.
+const maxListingBytes = 4<<20 - 1<<10
+
+// withPage adds as many of a page's heads as fit in a listing, and then of its bodies. It marks the page if it leaves a head out.
+func withPage[M proto.Message](listed []M, page *pb.ArchivePage, headOf func(*pb.Archived) M, abridge func(M)) ([]M, error) {
+	const framing = 8
+	room, records := maxListingBytes, page.GetRecords()
+	for _, m := range listed {
+		room -= proto.Size(m) + framing
+	}
+	for i, a := range records {
+		size := proto.Size(headOf(a)) + framing
+		if size > room {
+			records, page.Truncated = records[:i], true
+			break
+		}
+		room -= size
+	}
+	listed = slices.Clone(listed)
+	for _, a := range records {
+		m, abridged, err := unpack(headOf(a), a)
 		if err != nil {
 			return nil, err
 		}
-		p.Abridged = abridged
-		policies = append(policies, p)
+		if body := proto.Size(m) - proto.Size(headOf(a)); abridged == nil && body <= room {
+			room -= body
+		} else {
+			m = proto.CloneOf(headOf(a))
+			abridge(m)
+		}
+		listed = append(listed, m)
 	}
+	return listed, nil
+}
+
+// WithArchivedPolicies adds a page of the Archive to some of the Register's policies. The latest is first.
+func WithArchivedPolicies(policies []*apiv1.Policy, page *pb.ArchivePage) ([]*apiv1.Policy, error) {
+	policies, err := withPage(policies, page, (*pb.Archived).GetPolicy, func(p *apiv1.Policy) { p.Abridged = new(true) })
 	policies = distinctBy(policies, (*apiv1.Policy).GetVersion)
 	slices.SortFunc(policies, func(a, b *apiv1.Policy) int { return cmp.Compare(b.Version, a.Version) })
-	return policies, nil
+	return policies, err
 }
 
 // WithArchivedCaps adds a page of the Archive to some of the Register's caps. The oldest is first.
 func WithArchivedCaps(caps []*apiv1.Cap, page *pb.ArchivePage) ([]*apiv1.Cap, error) {
-	caps = slices.Clone(caps)
-	for _, a := range page.GetRecords() {
-		c, abridged, err := unpack(a.GetCap(), a)
-		if err != nil {
-			return nil, err
-		}
-		c.Abridged = abridged
-		caps = append(caps, c)
-	}
+	caps, err := withPage(caps, page, (*pb.Archived).GetCap, func(c *apiv1.Cap) { c.Abridged = new(true) })
 	caps = distinctBy(caps, func(c *apiv1.Cap) [2]uint64 { return [2]uint64{capName(c.Id).number, uint64(c.CommitMs)} })
 	slices.SortStableFunc(caps, func(a, b *apiv1.Cap) int { return cmp.Compare(a.CommitMs, b.CommitMs) })
-	return caps, nil
+	return caps, err
 }
