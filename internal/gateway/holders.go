@@ -60,7 +60,7 @@ func (g holders) Warrants(ctx context.Context, region event.Region, ids []event.
 		w, zones := m.Warrant, decodeZones(m.Zones)
 		g.surveyedZones.Store(&zones)
 		note(id, board.Warrant{Term: w.GetTerm(), Node: w.GetNode(), Zones: zones, Commit: event.Millis(m.CommitMs), Inherited: event.Millis(w.GetInheritedMs()),
-			Capped: event.Millis(w.GetCappedMs()), Now: event.Millis(w.GetNowMs()), Until: event.Millis(w.GetUntilMs())})
+			Capped: event.Millis(w.GetCappedMs()), Now: event.Millis(w.GetNowMs()), Until: event.Millis(w.GetUntilMs()), Present: event.Millis(w.GetPresentMs())})
 	})
 }
 
@@ -144,7 +144,8 @@ func (g *Gateway) warrantsHere(ctx context.Context, ids []event.Range) []*report
 			refused[i] = errUnconfirmed
 		}
 		reports[i] = &report{Refusal: forward.EncodeRefusal(transport.RefusalOf(refused[i])), Zones: encodeZones(w.Zones), CommitMs: int64(w.Commit),
-			Warrant: &relaypb.ProgressResponse_Warrant{Term: w.Term, Node: w.Node, InheritedMs: int64(w.Inherited), CappedMs: int64(w.Capped), NowMs: int64(w.Now), UntilMs: int64(w.Until)}}
+			Warrant: &relaypb.ProgressResponse_Warrant{Term: w.Term, Node: w.Node, InheritedMs: int64(w.Inherited), CappedMs: int64(w.Capped), NowMs: int64(w.Now), UntilMs: int64(w.Until),
+				PresentMs: int64(w.Present)}}
 	}
 	return reports
 }

@@ -92,6 +92,26 @@ func TestAStreamGivesOnlyWhatTheOwnerConfirms(t *testing.T) {
 	}
 }
 
+func TestAStreamGivesNoPriceBeforeItsOwnersReadsDo(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w, a := newAreaWorld(t)
+		price := w.eastsPublication(testCell, 1, 20)
+		plain, follower := w.nodes[1][0].listen(t.Context(), t, ""), w.nodes[1][0].listen(t.Context(), t, "&snapshot=true")
+		synctest.Wait()
+		for want, present := range []event.Millis{price.Published - 1, price.Published} {
+			w.set(func() { a.amend = func(given *board.Warrant) { given.Present = present } })
+			if want == 0 {
+				w.nodes[0][1].publish(price)
+			}
+			for _, got := range []heard{plain(), follower()} {
+				if len(got.prices) != want {
+					t.Errorf("%d ms before its date, a stream has %+v", price.Published-present, got)
+				}
+			}
+		}
+	})
+}
+
 func TestAStreamWithASnapshotOutlastsAHandoverOfItsLastStep(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w, a := newAreaWorld(t)

@@ -2069,6 +2069,7 @@ type ProgressResponse_Warrant struct {
 	CappedMs      int64                  `protobuf:"varint,4,opt,name=capped_ms,json=cappedMs,proto3" json:"capped_ms,omitempty"`
 	NowMs         int64                  `protobuf:"varint,5,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	UntilMs       int64                  `protobuf:"varint,6,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	PresentMs     int64                  `protobuf:"varint,7,opt,name=present_ms,json=presentMs,proto3" json:"present_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2141,6 +2142,13 @@ func (x *ProgressResponse_Warrant) GetNowMs() int64 {
 func (x *ProgressResponse_Warrant) GetUntilMs() int64 {
 	if x != nil {
 		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *ProgressResponse_Warrant) GetPresentMs() int64 {
+	if x != nil {
+		return x.PresentMs
 	}
 	return 0
 }
@@ -2329,7 +2337,7 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\alead_ms\x18\x04 \x01(\x03R\x06leadMs\"E\n" +
 	"\x0fProgressRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x1a\n" +
-	"\bwarrants\x18\x02 \x01(\bR\bwarrants\"\xf0\x03\n" +
+	"\bwarrants\x18\x02 \x01(\bR\bwarrants\"\x8f\x04\n" +
 	"\x10ProgressResponse\x12B\n" +
 	"\x06ranges\x18\x01 \x03(\v2*.twinsurge.relay.ProgressResponse.ProgressR\x06ranges\x1a\xf1\x01\n" +
 	"\bProgress\x122\n" +
@@ -2337,14 +2345,16 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x05zones\x18\x02 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x1b\n" +
 	"\tcommit_ms\x18\x03 \x01(\x03R\bcommitMs\x12!\n" +
 	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\x12C\n" +
-	"\awarrant\x18\x05 \x01(\v2).twinsurge.relay.ProgressResponse.WarrantR\awarrant\x1a\xa3\x01\n" +
+	"\awarrant\x18\x05 \x01(\v2).twinsurge.relay.ProgressResponse.WarrantR\awarrant\x1a\xc2\x01\n" +
 	"\aWarrant\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12!\n" +
 	"\finherited_ms\x18\x03 \x01(\x03R\vinheritedMs\x12\x1b\n" +
 	"\tcapped_ms\x18\x04 \x01(\x03R\bcappedMs\x12\x15\n" +
 	"\x06now_ms\x18\x05 \x01(\x03R\x05nowMs\x12\x19\n" +
-	"\buntil_ms\x18\x06 \x01(\x03R\auntilMs\"\xc2\x01\n" +
+	"\buntil_ms\x18\x06 \x01(\x03R\auntilMs\x12\x1d\n" +
+	"\n" +
+	"present_ms\x18\a \x01(\x03R\tpresentMs\"\xc2\x01\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +

@@ -9,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -164,7 +165,7 @@ func (f *Follower) judge(r event.Range, queue []Step, now time.Time) verdict {
 		return give
 	}
 	w := f.hub.warrant(r, s.head.Region, s.since, now)
-	if w == nil {
+	if w == nil || board.Awaited(s.date, w.Present) {
 		return wait
 	}
 	if s.void = w.Until; s.head.Commit < w.Capped {

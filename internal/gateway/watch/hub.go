@@ -344,7 +344,7 @@ func (h *Hub) judge(s *Subscriber, q *Publication, now time.Time) verdict {
 	switch term := q.Epoch.ZoneTerm(); {
 	case q.AsOf < min(s.opened, w.timeAt(s.openedAt)): // either clock may be ahead
 		return omit
-	case q.Epoch < lease.EpochOf(term, w.Term) || h.outdated(w.Zones, q.Cell, term):
+	case q.Epoch < lease.EpochOf(term, w.Term) || h.outdated(w.Zones, q.Cell, term), board.Awaited(q.Published, w.Present):
 		return wait
 	}
 	q.Void = w.Until

@@ -18,7 +18,12 @@ type Warrant struct {
 	Capped event.Millis
 
 	Now, Until event.Millis
+	// Present is the date up to which the holder's reads give publications.
+	Present event.Millis
 }
+
+// Awaited reports whether a date has yet to come at a holder's present. One that a wrong clock has put far ahead is not waited for.
+func Awaited(date, present event.Millis) bool { return present < date && date <= present+LongestLead }
 
 // ConfirmedBy is Publication.ConfirmedBy for a region's Warrant, in an area.
 func (w *Warrant) ConfirmedBy(c *lease.Confirmed, id event.Range, area *event.Area, r event.Region) bool {

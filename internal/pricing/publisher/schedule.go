@@ -89,9 +89,9 @@ func (r *priced) draftTerms(cell event.Cell, now event.Millis) (unlessStep uint6
 	return 0, s.movingFrom + timing.Lagging
 }
 
-// awaits reports whether a publication has yet to come into force. One that a wrong clock has dated far ahead is not waited for.
+// awaits reports whether a publication has yet to come into force.
 func (s *schedule) awaits(q *board.Quote) bool {
-	return s.present < q.Published && q.Published <= s.present+board.LongestLead
+	return board.Awaited(q.Published, s.present)
 }
 
 // before returns the publication that q replaces, and its step, or nil if it is no longer known.

@@ -43,6 +43,8 @@ func (p *Publisher) Warrant(id event.Range) (w board.Warrant, err error) {
 		}
 		w = board.Warrant{Term: tenure.Term, Node: p.env.Self().Node, Zones: latestZones(r, tenure),
 			Commit: r.Commit(p.region), Inherited: r.Inherited(p.region, tenure.Term), Now: tenure.LogTime(p.env.Uptime())}
+		p.enter(id, r, locked, tenure)
+		w.Present = r.schedule.present
 		err = errCapUnheard
 		latest := p.latestBooks()
 		for _, o := range r.obeyed {
