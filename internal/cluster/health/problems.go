@@ -338,9 +338,12 @@ func (a *assessment) checkLag() {
 				twin, seconds(a.age(worst.Node, worst.TwinClosedMs)), seconds(a.status.DrainLeftMs)), "wait; it takes the cores that live traffic leaves")
 			return
 		}
+		advice := fmt.Sprintf("restore the link, and both regions catch up by themselves; if the link is up, see whether a log in %s is waiting or dormant", twin)
+		if left, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !s.KeepsTwinZones && !s.Added }); left != nil {
+			advice += fmt.Sprintf("; if %s is dead, `twinsurge region takeover` prices its zones here", twin)
+		}
 		a.add(degraded, fmt.Sprintf("events from %s are %v behind, so reads are partial: the link is cut or still draining; %s are waiting to go there",
-			twin, seconds(a.age(worst.Node, worst.TwinClosedMs)), humanize.IBytes(a.status.BacklogBytes)),
-			fmt.Sprintf("restore the link, and both regions catch up by themselves; if the link is up, see whether a log in %s is waiting or dormant; if %[1]s is dead, `twinsurge region takeover` prices its zones here", twin))
+			twin, seconds(a.age(worst.Node, worst.TwinClosedMs)), humanize.IBytes(a.status.BacklogBytes)), advice)
 	case a.status.LagMs >= partialAfterMs && wrongTime == nil: // which holds every range back, and checkClocks names
 		a.add(degraded, fmt.Sprintf("range %d on %s is %v behind, which holds the watermark back", a.slowest.Range, a.slowest.Node, seconds(a.status.LagMs)),
 			"if it does not catch up, add nodes")
