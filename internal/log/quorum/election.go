@@ -227,6 +227,7 @@ func (g *Group) sign(answer *quorumpb.Pledge) *quorumpb.Pledge {
 	answer.FormerIds = slices.Clone(g.proof.formerIDs)
 	answer.SwornTo, answer.SwornSeats, answer.SwornIds = g.proof.oath.Candidate, g.proof.oath.Seats, slices.Clone(g.proof.oath.IDs[:])
 	answer.InTouch = g.inTouch()
+	answer.Suspended = g.proof.suspended
 	answer.LostTerm, answer.LostIndex = g.proof.lost.Term, g.proof.lost.Index
 	return answer
 }

@@ -70,6 +70,7 @@ func (g *Group) noteContact() {
 	if g.logRoster.votes(g.id) {
 		g.proof.contact = g.contactNow()
 		g.proof.lost = wal.ID{}
+		g.proof.suspended = false
 	}
 }
 
@@ -117,7 +118,7 @@ func (g *Group) checkLapse() (standsStill bool) {
 	g.jump = jump{}
 	g.env.Logger().Warn("this replica has heard from no quorum for too long, or its clock has jumped; it must be admitted again", "limit", timing.Lapse)
 	g.speakFor(g.id)
-	g.proof = proof{formerIDs: g.proof.formerIDs, oath: g.proof.oath}
+	g.proof = proof{formerIDs: g.proof.formerIDs, oath: g.proof.oath, suspended: ran < timing.Lapse}
 	g.becomeStranger(raft.None)
 	return false
 }

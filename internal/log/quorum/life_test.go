@@ -121,3 +121,19 @@ func TestACrashAtAnyMomentAfterAPowerCutBringsNoLifeBack(t *testing.T) {
 		}
 	}
 }
+
+// REC-7. Either might have been restored from before it acknowledged an entry that only the third has.
+func TestReplicasWhoseUptimeStoodStillWaitForTheThird(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.settle()
+		w.crash(w.c)
+		w.Run(5 * time.Second)
+		w.Skew = timing.Lapse + time.Second
+		w.Run(10 * time.Second)
+		if w.a.Leader() != "" || w.b.Leader() != "" {
+			w.t.Fatal("the two went on alone")
+		}
+		w.start(w.c)
+		w.write("by all")
+	})
+}

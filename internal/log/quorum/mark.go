@@ -60,6 +60,8 @@ type proof struct {
 	contact   contact
 	// lost is the last entry of a mark that the disk has failed, until the replica votes again.
 	lost wal.ID
+	// suspended holds as long, after a lapse that the uptime didn't see. The machine may have been restored with its memory, so it breaks no tie.
+	suspended bool
 }
 
 func (g *Group) currentMark() mark {

@@ -24,6 +24,15 @@ func (g *Group) respondents(c *campaign) respondents {
 	return all
 }
 
+// doubtSuspended takes the proof from each machine that may have been restored, as a reboot would have.
+func (s respondents) doubtSuspended() {
+	for node, answer := range s {
+		if answer.GetSuspended() {
+			s[node] = &quorumpb.Pledge{Id: answer.Id, Empty: answer.Empty}
+		}
+	}
+}
+
 // speakFor reports whether a member's node has answered, and has all that the member ever acknowledged.
 func (s respondents) speakFor(m member) bool {
 	answer := s[m.node]
@@ -100,10 +109,14 @@ func (g *Group) breakTie(c *campaign) {
 			return
 		}
 	}
-	if len(silent) > 0 && g.respondents(c).breaksTie(c.rosters) {
+	respondents, voters := g.respondents(c), slices.Concat(c.rosters[1:]...).nodes(true)
+	absent := slices.DeleteFunc(slices.Clone(silent), func(node string) bool { return !slices.Contains(voters, node) })
+	if len(absent) > 0 {
+		respondents.doubtSuspended()
+	}
+	if len(silent) > 0 && respondents.breaksTie(c.rosters) {
 		g.env.Logger().Info("enough voters have their latest disks, and will do without the silent", "silent", silent)
-		voters := slices.Concat(c.rosters[1:]...).nodes(true)
-		c.electors, c.absent = willing, slices.DeleteFunc(silent, func(node string) bool { return !slices.Contains(voters, node) })
+		c.electors, c.absent = willing, absent
 	}
 }
 

@@ -2,6 +2,7 @@ package volatile
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -12,8 +13,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Open returns size bytes. They are zero unless the file was last opened with the same label, since the machine booted.
+// longestStep is more than a leap second, and less than it takes to save a machine and restore it.
+const longestStep = 2 * time.Second
+
+// Open returns size bytes. They are zero unless this very file was last opened with the same label, since the machine booted.
+//
+// They are also zero if the time of day has since been stepped. That is all that shows of a machine's being restored with its memory.
 func Open(path string, label []byte, size int) (*File, error) {
+	return open(path, label, size, time.Now().Add(-SinceBoot()))
+}
+
+func open(path string, label []byte, size int, booted time.Time) (*File, error) {
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return nil, err
@@ -26,25 +36,28 @@ func Open(path string, label []byte, size int) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	header := slices.Concat(bootID, label)
-	mapped, err := claim(int(file.Fd()), len(header)+size)
+	var info unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &info); err != nil {
+		file.Close()
+		return nil, err
+	}
+	header := binary.LittleEndian.AppendUint64(slices.Concat(bootID, label), info.Ino) // a container's restore copies its tmpfs
+	mapped, err := claim(int(file.Fd()), &info, len(header)+8+size)
 	if err != nil {
 		file.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if !bytes.HasPrefix(mapped, header) {
+	lastBooted := time.UnixMilli(int64(binary.LittleEndian.Uint64(mapped[len(header):])))
+	if !bytes.HasPrefix(mapped, header) || booted.Sub(lastBooted).Abs() > longestStep {
 		clear(mapped)
 		copy(mapped, header)
 	}
-	return &File{Bytes: mapped[len(header):], mapped: mapped, file: file}, nil
+	binary.LittleEndian.PutUint64(mapped[len(header):], uint64(booted.UnixMilli()))
+	return &File{Bytes: mapped[len(header)+8:], mapped: mapped, file: file}, nil
 }
 
 // claim locks and maps a file. Its pages are reserved first, as a write to a full tmpfs would end the process.
-func claim(fd, size int) ([]byte, error) {
-	var info unix.Stat_t
-	if err := unix.Fstat(fd, &info); err != nil {
-		return nil, err
-	}
+func claim(fd int, info *unix.Stat_t, size int) ([]byte, error) {
 	if int(info.Uid) != os.Geteuid() || info.Mode&0o002 != 0 || info.Nlink > 1 {
 		return nil, errors.New("another user could have written it; delete it")
 	}

@@ -1233,9 +1233,11 @@ type Pledge struct {
 	// In answer to a survey: see quorum/remnants.go.
 	Remnants []*Copy `protobuf:"bytes,13,rep,name=remnants,proto3" json:"remnants,omitempty"`
 	// The sender's oath: see quorum/oath.go.
-	SwornTo       uint64   `protobuf:"varint,14,opt,name=sworn_to,json=swornTo,proto3" json:"sworn_to,omitempty"`
-	SwornSeats    uint32   `protobuf:"varint,15,opt,name=sworn_seats,json=swornSeats,proto3" json:"sworn_seats,omitempty"`
-	SwornIds      []uint64 `protobuf:"varint,16,rep,packed,name=sworn_ids,json=swornIds,proto3" json:"sworn_ids,omitempty"`
+	SwornTo    uint64   `protobuf:"varint,14,opt,name=sworn_to,json=swornTo,proto3" json:"sworn_to,omitempty"`
+	SwornSeats uint32   `protobuf:"varint,15,opt,name=sworn_seats,json=swornSeats,proto3" json:"sworn_seats,omitempty"`
+	SwornIds   []uint64 `protobuf:"varint,16,rep,packed,name=sworn_ids,json=swornIds,proto3" json:"sworn_ids,omitempty"`
+	// See proof.suspended in quorum/mark.go.
+	Suspended     bool `protobuf:"varint,20,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1380,6 +1382,13 @@ func (x *Pledge) GetSwornIds() []uint64 {
 		return x.SwornIds
 	}
 	return nil
+}
+
+func (x *Pledge) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
 }
 
 type Roster struct {
@@ -1675,7 +1684,7 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\x06ballot\x18\b \x01(\v2\x18.twinsurge.quorum.BallotR\x06ballot\"8\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05seats\x18\x01 \x01(\rR\x05seats\x12\x18\n" +
-	"\apledges\x18\x02 \x01(\rR\apledges\"\xc8\x03\n" +
+	"\apledges\x18\x02 \x01(\rR\apledges\"\xe6\x03\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x12\n" +
@@ -1697,7 +1706,8 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\bsworn_to\x18\x0e \x01(\x04R\aswornTo\x12\x1f\n" +
 	"\vsworn_seats\x18\x0f \x01(\rR\n" +
 	"swornSeats\x12\x1b\n" +
-	"\tsworn_ids\x18\x10 \x03(\x04R\bswornIds\"\xcd\x01\n" +
+	"\tsworn_ids\x18\x10 \x03(\x04R\bswornIds\x12\x1c\n" +
+	"\tsuspended\x18\x14 \x01(\bR\tsuspended\"\xcd\x01\n" +
 	"\x06Roster\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.twinsurge.quorum.MemberR\amembers\x123\n" +
 	"\x06starts\x18\x02 \x03(\v2\x1b.twinsurge.quorum.TermStartR\x06starts\x12*\n" +
