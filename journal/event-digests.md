@@ -19,7 +19,7 @@ The table of identities is in memory, is at most 2 GiB a log, and is copied whol
 - The name is the content's, so no file outlives its history: one that no block names is deleted, and one that a block names is right for it.
 - A snapshot carries in its blocks whatever has no durable file yet. So trimming never waits for these files, also on a full disk, and nothing has to be pinned.
 - Snapshots and a rebuild's seed carry no files. A replica asks for what it lacks, by sending the block; the other finds the spans by page, seqs and digest, so the twin can answer too. Damage is mended in the same way.
-- Until then a resend that cuts such a batch gets `unavailable`, and status is degraded. Only if every replica of both regions says that it lacks a batch's digests is the batch judged by its times, as before.
+- Until then a resend that cuts such a batch gets `unavailable`, and status is degraded. If every replica of both regions lacks a batch's digests, that refusal lasts until the batch expires, and only whole batches can be resent. At first such a part was judged by its times, which let another event pass for a duplicate. `TestNoOtherEventPassesForADuplicateOnceAllDigestsAreLost` forbids that.
 - Blocks end at multiples of 65 s as well as by size. Otherwise a replica that was down for a minute would be sent a snapshot with other cuts, and fetch the whole hour again.
 - A client is charged for its digests apart from its entries, and may fill four fifths of the free disk with them. Uncharged, as at first, they let one client fill it for an hour. Under the log's third, a lone sender would need three times the disk.
 - The room that a cut keeps for the twin's backlog includes its digests. That was missed at first, and after a cut that had filled both regions the merge stalled.

@@ -21,6 +21,9 @@ const leastApartBytes = 16 << 10
 // ErrLacking means that this replica has yet to fetch some digests from another, or can't read them just now.
 var ErrLacking = errors.New("this replica lacks the digests of those events")
 
+// ErrLost means that every replica has lost the digests of a batch, so that only the whole batch can be compared.
+var ErrLost = errors.New("the digests of those events are lost")
+
 // annex is the digests that are apart from a block, in the order of its records.
 type annex struct {
 	name  annexName
@@ -100,6 +103,9 @@ func (t *Table) ResolveAll(overlaps []Record, firstSeq uint64, events []event.Ev
 		if overlaps[i], err = t.Resolve(r, firstSeq, events); err != nil {
 			return err
 		}
+		if !covered && r.apartBytes() > 0 && overlaps[i].Digests == "" {
+			return ErrLost
+		}
 	}
 	return nil
 }
@@ -177,14 +183,14 @@ func (v View) digestsFor(asked *block) (found []byte) {
 }
 
 // resolver returns a function that gives the block's records their Digests, for which it reads the annex at most once.
-// If that fails, they stay apart.
+// If that fails, or they are lost, they stay apart.
 func (b *block) resolver() func(Record) Record {
 	read := sync.OnceValues(func() (string, error) { return b.annex.read(0, b.annex.size) })
 	return func(r Record) Record {
 		if r.apartBytes() == 0 {
 			return r.with("")
 		}
-		if digests, err := read(); err == nil {
+		if digests, err := read(); err == nil && !unknown(r.in(digests)) {
 			return r.with(r.in(digests))
 		}
 		return r

@@ -137,6 +137,10 @@ var ErrBeingMerged error = refusal.New(refusal.Unavailable, "the other region ha
 // ErrFetchingDigests refuses a resend that can't yet be told from a reuse of its identities.
 var ErrFetchingDigests error = refusal.New(refusal.Unavailable, "these identities are known, and the log is still fetching what it compares their events with; resend them")
 
+// ErrDigestsLost refuses a part of a batch that can never be told from one.
+var ErrDigestsLost error = refusal.New(refusal.Unavailable, "these identities are known, but both regions have lost the digests of their single events; "+
+	"resend them in the whole batches that GET /v1/batches lists")
+
 // store adds a span of new events to an entry, unless that would have the merge start over.
 func (st *Stage) store(e *shardpb.Entry, q *quota, key dedupe.Key, s *event.Span) {
 	if st.isContended(s) {
@@ -159,7 +163,10 @@ func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, q *quota, ack *Repl
 		return
 	}
 	events, _ := event.DecodeBlock(nil, s.Block)
-	if st.Applied.Dedupe().ResolveAll(overlaps, s.FirstSeq, events) != nil {
+	if err := st.Applied.Dedupe().ResolveAll(overlaps, s.FirstSeq, events); err == dedupe.ErrLost {
+		q.refused = cmp.Or(q.refused, ErrDigestsLost)
+		return
+	} else if err != nil {
 		q.refused = cmp.Or(q.refused, ErrFetchingDigests)
 		return
 	}

@@ -193,3 +193,23 @@ func TestBothBacklogsFitWithTheirDigestsAfterACutThatFilledBothRegions(t *testin
 	w.cut = false
 	w.settle()
 }
+
+func TestNoOtherEventPassesForADuplicateOnceAllDigestsAreLost(t *testing.T) {
+	w := shelved(t)
+	for _, n := range slices.Concat(w.nodes[:]...) {
+		for _, path := range n.digestFiles() {
+			file, _ := n.disk.OpenReadWrite(path, "")
+			file.WriteAt([]byte("damage"), 100)
+		}
+	}
+	for range 2 {
+		w.awaitDigests()
+		if ack, err := w.answer(east, []event.Span{changedSpan(3, 13, 7, otherActor)}); err != ingest.ErrDigestsLost {
+			t.Fatalf("a changed part got %+v, %v", ack, err)
+		}
+		if ack, err := w.answer(east, []event.Span{span("s", 0, 2000)}); err != nil || ack.Duplicates != 2000 {
+			t.Fatalf("whole batches got %+v, %v", ack, err)
+		}
+		w.restart(east)
+	}
+}
