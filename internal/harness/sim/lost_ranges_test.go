@@ -268,3 +268,30 @@ func (g *region) restoreAgain(backup map[*server]diskCopy) {
 	}
 	g.unattended = false
 }
+
+// As TestAForgottenCopyOfARangeReplacesThoseOfAnotherHistory, but the plan makes keepers of the nodes with the good copies.
+func TestKeepersHoldOnToTheirCheckpointsBesideThoseOfAnotherHistory(t *testing.T) {
+	scenario(t, 2, trimmedLogs(5), func(r *run, east, west *region) {
+		later := east.restoreAfter(5 * time.Second)
+		east.unattended = true
+		west.unattended = true
+		holders := east.plan.Holders(0)
+		others := slices.DeleteFunc(east.present(), func(n *server) bool { return slices.Contains(holders, n.Name) })
+		r.pass(3 * time.Second)
+		r.await(east.leaderless)
+		r.pass(3 * time.Second)
+		east.bad = east.find(holders[2])
+		east.bad.restore(later[east.bad])
+		east.bad.start()
+		r.pass(time.Second)
+		next := east.plan.Successor()
+		next.Ranges[0] = plan.Range{Replicas: []string{others[0].Name, others[1].Name}, Keepers: holders, Goal: []string{others[0].Name, others[1].Name, holders[2]}}
+		east.adopt(next)
+		r.pass(time.Minute)
+		if copies := east.status().Ranges[0].Copies; !slices.ContainsFunc(copies, func(c *apiv1.RangeCopy) bool { return c.State == "serving" }) {
+			r.fail(fmt.Errorf("no node serves the range: %v", copies))
+		}
+		east.unattended = false
+		west.unattended = false
+	})
+}

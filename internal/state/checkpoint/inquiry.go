@@ -238,6 +238,9 @@ func (c *Manager) takeBest(h *holding, q *inquiry) {
 	if best.advancing && !c.abroad(best) { // the twin's checkpoints are positions in the twin's logs, and count as no copy here
 		h.source = best.from
 	}
+	if !found {
+		best, found = c.fallBack(h, q.offers)
+	}
 	switch {
 	case found && h.improvedBy(best.Manifest):
 		others := slices.DeleteFunc(q.answered, func(peer actor.Addr) bool { return peer == best.from })
@@ -259,6 +262,9 @@ func (c *Manager) best(h *holding, offers []offer) (best offer, found bool) {
 		offers = slices.DeleteFunc(offers, func(o offer) bool { return c.abroad(o) && o.At.strayed() })
 	}
 	offers = slices.DeleteFunc(offers, func(o offer) bool { return h.stuck.deadEnd(o.At) || h.setBackBy(o) })
+	if h.role != Replica && h.sound() { // a keeper can't ask the logs whether they go on from a checkpoint that no replica has taken up
+		offers = slices.DeleteFunc(offers, func(o offer) bool { return !o.advancing })
+	}
 	if slices.ContainsFunc(offers, func(o offer) bool { return !c.abroad(o) }) {
 		offers = slices.DeleteFunc(offers, c.abroad)
 	}
@@ -278,6 +284,30 @@ func (c *Manager) best(h *holding, offers []offer) (best offer, found bool) {
 		cost = func(offer) int64 { return 0 }
 	}
 	return slices.MinFunc(offers, func(a, b offer) int { return cmp.Or(cmp.Compare(cost(a), cost(b)), byAge(b, a)) }), true
+}
+
+// fallBack is for a replica whose checkpoint the logs have long refused. That may be of another history, and an earlier one
+// still be good. If there is an earlier one, and a keeper has the same as this node, it drops its own and returns the latest such.
+func (c *Manager) fallBack(h *holding, offers []offer) (earlier offer, found bool) {
+	if h.role != Replica || h.attempt != 0 || h.saved == nil || !h.stuck.deadEnd(h.saved.At) || !h.stuck.zeroTried ||
+		h.stuck.rebuiltFrom != 0 || c.env.Uptime()-h.stuck.since <= c.cfg.Interval {
+		return offer{}, false
+	}
+	kept := false
+	for _, o := range offers {
+		switch {
+		case c.abroad(o) || !o.At.sameLogs(h.saved.At):
+		case o.At.covers(h.saved.At):
+			kept = kept || slices.Contains(c.view.Local.Ranges[h.id].Keepers, o.from.Node)
+		case !found || o.At.Least() > earlier.At.Least():
+			earlier, found = o, true
+		}
+	}
+	if found = found && kept; found {
+		c.drop(h)
+		h.stuck = stuck{since: c.env.Uptime(), zeroTried: true}
+	}
+	return earlier, found
 }
 
 // twinHasOnlyStrayed reports whether every replica of the range in the other region has offered a strayed copy.
