@@ -57,6 +57,14 @@ func (s *Stage) takenBack(theirs *shardpb.Pairing) bool {
 		theirs.Phase == shardpb.Phase_PHASE_OPEN && knownRebuild(theirs) < count.RebuiltAt
 }
 
+// undated reports whether this log was added again after a restore, by a version that kept no record of that, and its twin is the one taken back.
+func (s *Stage) undated() bool {
+	count, ours, theirs := s.growth.count, s.Tip.Pairing(), s.peer.pairing
+	return count.GetTwinSuperseded() && count.Own > uint32(s.Self().Shard) && s.Tip.Open() && s.life.Stage() == Admitted && !s.Adding() &&
+		theirs.GetPhase() == shardpb.Phase_PHASE_OPEN && theirs.Incarnation != ours.TwinIncarnation && theirs.TwinIncarnation != ours.Incarnation &&
+		max(knownRebuild(ours), knownRebuild(theirs)) < count.RebuiltAt
+}
+
 // AskCount returns an added log's questions to log 0, when they are due. A counted log goes on asking, in case both logs 0 lose the count.
 func (s *Stage) AskCount() (questions []ledger.Message) {
 	if !s.added() || s.Uptime() < s.growth.askAt {
@@ -127,6 +135,9 @@ func (s *Stage) recordGrowth(e *shardpb.Entry) {
 	}
 	if s.growth.twinShards > is.GetTwinShards() {
 		s.editPairing(e).TwinShards = s.growth.twinShards
+	}
+	if s.undated() && is.Incarnation == s.Tip.Pairing().Incarnation {
+		s.editPairing(e).AddedAfter = s.growth.count.RebuiltAt
 	}
 	if by := s.growth.countedBy; by != 0 && e.Closed > int64(by) && s.Adding() {
 		s.editPairing(e).CountedLife = s.life.State().Life

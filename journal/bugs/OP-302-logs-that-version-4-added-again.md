@@ -1,0 +1,8 @@
+# OP-302: Logs that version 4 added again block the old disks' rebuild
+
+- **Found by** the check of the fixes to restores, on real processes.
+- **Showed as** a rebuild that gave up, and 20 of 40 events that were never taken.
+- **Cause.** Version 4 didn't record that an added log came after a restore, so the log superseded nothing.
+- **Fix.** Such a log takes the date of log 0's last rebuild, if it is admitted and counted, its twin is a stranger from before then, and log 0 supersedes its own twin.
+- **Cost.** None.
+- **Test.** `TestALogThatVersion4AddedAgainSupersedesTheOneTakenBack`.
