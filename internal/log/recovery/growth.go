@@ -98,8 +98,10 @@ func (s *Stage) AnswerCount(from actor.Addr, query *shardpb.CountQuery) ledger.M
 	ours := s.Applied.Pairing()
 	linked := s.Applied.Open() && s.Exchanging() && !s.Draining() &&
 		paired(ours, s.peer.pairing) && s.peer.pairing.Phase == shardpb.Phase_PHASE_OPEN
+	// A twin that is being rebuilt may start log 0 over before the logs that its plan takes to be still adding.
+	emptied := s.Applied.Open() && s.peer.pairing.GetAwaitsRefill() && s.peer.pairing.Phase != shardpb.Phase_PHASE_OPEN
 	return ledger.Message{To: from, Body: &shardpb.ShardCount{Own: max(ours.GetShards(), uint32(s.Cluster.Shards)), Twin: ours.GetTwinShards(),
-		Closed: int64(s.Applied.Closed()), Linked: linked, RebuiltAt: ledger.LastRebuild(ours), TwinSuperseded: supersedes(ours, s.peer.pairing)}}
+		Closed: int64(s.Applied.Closed()), Linked: linked, RebuiltAt: ledger.LastRebuild(ours), TwinSuperseded: emptied || supersedes(ours, s.peer.pairing)}}
 }
 
 // HearCount takes log 0's answer.

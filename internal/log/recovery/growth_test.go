@@ -21,3 +21,13 @@ func TestALogThatVersion4AddedAgainSupersedesTheOneTakenBack(t *testing.T) {
 		}
 	}
 }
+
+func TestLogZeroStillSupersedesATwinThatHasStartedOver(t *testing.T) {
+	east := admitted(t, event.East)
+	emptied := admitted(t, event.West).Greeting(0, ledger.Latest{})
+	emptied.Pairing = &shardpb.Pairing{Incarnation: 98, AwaitsRefill: true}
+	east.Hear("a", emptied, 0)
+	if count := east.AnswerCount(east.Self(), new(shardpb.CountQuery)).Body.(*shardpb.ShardCount); !count.TwinSuperseded {
+		t.Errorf("an added log is told %v", count)
+	}
+}

@@ -296,7 +296,7 @@ func (c *Manager) fallBack(h *holding, offers []offer) (earlier offer, found boo
 	kept := false
 	for _, o := range offers {
 		switch {
-		case c.abroad(o) || !o.At.sameLogs(h.saved.At):
+		case c.abroad(o) || !o.assigned || !o.At.sameLogs(h.saved.At):
 		case o.At.covers(h.saved.At):
 			kept = kept || slices.Contains(c.view.Local.Ranges[h.id].Keepers, o.from.Node)
 		case !found || o.At.Least() > earlier.At.Least():
