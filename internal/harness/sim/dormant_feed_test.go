@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,8 +13,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -74,8 +77,30 @@ func (g *region) fedByTheOverride(cells []event.Cell, s event.Shard) (_ event.Ce
 	panic("no range's preferred replica reads the override")
 }
 
+// hideDormancy has the feeds' frames read as those of a log that an operator has resumed. It loses no message.
+func hideDormancy(msg any) bool {
+	if frame, ok := msg.(interface {
+		GetIntegrity() *feedpb.Integrity
+		GetRegister() *registerpb.Update
+	}); ok {
+		cmp.Or(frame.GetIntegrity(), new(feedpb.Integrity)).Unconfirmed = false
+		cmp.Or(frame.GetRegister(), new(registerpb.Update)).Dormant = false
+	}
+	return false
+}
+
+func keepAll(any) bool { return false }
+
 // PROM-32
 func TestAHolderThatReadsADormantOverrideGivesNoPriceAboveACap(t *testing.T) {
+	capBesideAnOverride(t, keepAll)
+}
+
+func TestAHolderThatReadsAnOpenOverrideGivesNoPriceAboveACap(t *testing.T) {
+	capBesideAnOverride(t, hideDormancy)
+}
+
+func capBesideAnOverride(t *testing.T, network func(any) bool) {
 	steered(t, func(s *shape) { calmRegions(9, 32)(s); s.cluster.Shards = 2; s.witness = false }, func(r *run, east *region, cells []event.Cell) {
 		for _, cell := range cells {
 			r.crowd(east, cell, event.RideRequest)
@@ -90,6 +115,8 @@ func TestAHolderThatReadsADormantOverrideGivesNoPriceAboveACap(t *testing.T) {
 		if got, err := misled.Prices.Multiplier(cell); err != nil || got.Value == rule.Par {
 			r.fail(fmt.Errorf("before the cap, the holder gives %v, and %v", got.Value, err))
 		}
+		r.Network.Lose = network
+		defer func() { r.Network.Lose = nil }()
 		east.acknowledge(capOrder(1))
 		r.pass(timing.Fresh)
 		misled.expectOnlyPar(cell, r.Now(), 2*time.Second)
@@ -98,6 +125,14 @@ func TestAHolderThatReadsADormantOverrideGivesNoPriceAboveACap(t *testing.T) {
 
 // PROM-32. The holder's renewals are answered by the log that runs.
 func TestAHolderThatReadsADormantOverrideGivesNoEarlierPrice(t *testing.T) {
+	handOverBesideAnOverride(t, keepAll)
+}
+
+func TestAHolderThatReadsAnOpenOverrideGivesNoEarlierPrice(t *testing.T) {
+	handOverBesideAnOverride(t, hideDormancy)
+}
+
+func handOverBesideAnOverride(t *testing.T, network func(any) bool) {
 	steered(t, func(s *shape) { calmRegions(7, 32)(s); s.witness = false }, func(r *run, east *region, cells []event.Cell) {
 		var silenced string
 		r.Network.Lose = func(msg any) bool {
@@ -119,6 +154,8 @@ func TestAHolderThatReadsADormantOverrideGivesNoEarlierPrice(t *testing.T) {
 			r.fail(errors.Join(errors.New("the standby gives no surge"), err))
 		}
 		silenced = other.Name
+		lose := r.Network.Lose
+		r.Network.Lose = func(msg any) bool { return network(msg) || lose(msg) }
 		for range 100 {
 			r.pass(50 * ms)
 			if got, err := misled.Prices.Multiplier(cell); err == nil && got.Version < last.Version {

@@ -17,6 +17,7 @@ func (o *Ownership) Confirmation(q *leasepb.Question, twinZones *leasepb.Zones) 
 		c = o.leases.Confirmation(q, twinZones, o.Tip.Closed()) // a step is dated when it is proposed, so it counts from then
 	}
 	c.RegisterDigest = o.Applied.Register().Digest()
+	c.OverriddenMs = o.Applied.Pairing().GetOverriddenAt()
 	return c
 }
 

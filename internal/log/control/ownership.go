@@ -190,6 +190,7 @@ func (o *Ownership) Confirm(p Pending) (confirmations []ledger.Message) {
 func (o *Ownership) Grant(session uint64, commit event.Millis, muted bool) ledger.Message {
 	node, grant := o.Applied.Ownership().Grant(session)
 	grant.Stamp = int64(commit)
+	grant.OverriddenMs = o.Applied.Pairing().GetOverriddenAt()
 	grant.Muted = muted || EpochWait(o.Applied) > 0
 	grant.Idle = o.Idle
 	grant.Leap = o.Applied.Leap()

@@ -214,6 +214,9 @@ func (r *Registrar) Answer(w *Request) ledger.Message {
 		w.reply.Archived = r.archivist.Search(query)
 	}
 	w.reply.Update = r.Applied.Register().UpdateFor(request.Have, r.Applied.Closed(), r.Applied.TwinClosed())
+	if w.reply.Update != nil {
+		w.reply.Update.OverriddenMs = r.Applied.Pairing().GetOverriddenAt()
+	}
 	return ledger.Message{To: w.from, Body: &shardpb.Outcome{Id: w.order.Id, Done: true, Reply: w.reply}}
 }
 

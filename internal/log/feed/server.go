@@ -157,6 +157,9 @@ func (s *Server) answer(pull *feedpb.Pull, keep bool) *response {
 	answer.register = extent.Register.UpdateFor(pull.Register, extent.Head.Closed, extent.Head.TwinClosed)
 	if answer.register != nil {
 		answer.register.Dormant = extent.Integrity.Unconfirmed
+		if extent.Head.Overridden != NeverOverridden {
+			answer.register.OverriddenMs = int64(extent.Head.Overridden)
+		}
 	}
 	if extent.Rebuilding {
 		answer.rebuiltFrom = extent.Trimmed

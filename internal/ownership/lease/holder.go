@@ -287,6 +287,7 @@ func (h *Holder) granted(from actor.Addr, g *leasepb.Grant) {
 	}
 	next.FromVersionOne = g.FromVersionOne
 	next.leap = g.Leap
+	next.Overridden = event.Millis(g.OverriddenMs)
 	next.holdings = make(map[event.Range]holding, len(g.Holdings))
 	next.steps = make(map[event.Range]uint64, len(g.Holdings))
 	news := next.Digest != last.Digest

@@ -100,7 +100,7 @@ func (r *Reader) Update(u *pb.Update) (err error) {
 			}
 		}
 	}
-	heard := rule.Heard{Closed: r.copy.Closed, Digest: u.Digest}
+	heard := rule.Heard{Closed: r.copy.Closed, Digest: u.Digest, Overridden: event.Millis(u.OverriddenMs)}
 	if u.Dormant { // so that only the digest can show that no cap is missing
 		heard.Closed = 1
 	}

@@ -19,6 +19,8 @@ type known struct {
 type Heard struct {
 	Closed event.Millis // a commit time
 	Digest uint64       // of the register at that time
+	// Overridden is when the log was last overridden, or zero. Abandoned replicas may pass the same commit times.
+	Overridden event.Millis
 }
 
 // Current returns a Book that has every cap and policy which either region

@@ -86,7 +86,7 @@ func (p *Publication) Surges() bool { return p.Heard != rule.Heard{} }
 // Obeys reports whether the answer lacks no cap, on the word of the log that keeps them. No clock could say
 // so, not even a log's: a hypervisor can stop them all between a cap's ack and its coming here.
 func (p *Publication) Obeys(caps *lease.Confirmed) bool {
-	return !p.Surges() || caps.KnownTo(p.Heard.Closed, p.Heard.Digest)
+	return !p.Surges() || caps.KnownTo(p.Heard.Closed, p.Heard.Overridden, p.Heard.Digest)
 }
 
 // ConfirmedBy reports whether an answer may be given out, on the word of a question that left after it was asked for.

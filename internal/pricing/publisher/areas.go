@@ -79,7 +79,7 @@ func (u *upcoming) within(area *event.Area) iter.Seq[int] {
 
 // holds reports whether the node has a range's lease, and every step of the earlier holders.
 func (p *Publisher) holds(id event.Range, locked replica.Locked, tenure lease.Tenure) bool {
-	return tenure.Term != 0 && p.hasRead(id, locked, tenure.Since)
+	return tenure.Term != 0 && p.hasRead(id, locked, tenure, tenure.Since)
 }
 
 // latestZones returns the highest terms that a replica knows of. A zone that is leaving counts as the twin's.

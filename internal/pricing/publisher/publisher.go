@@ -220,8 +220,10 @@ func (p *Publisher) read(id event.Range, locked replica.Locked) event.Millis {
 
 // hasRead reports whether a range has every step up to a grant's commit time.
 // A dormant log lets nobody publish, so the grant may be of another history, beside which that log only closes time.
-func (p *Publisher) hasRead(id event.Range, locked replica.Locked, granted event.Millis) bool {
-	return p.read(id, locked) >= granted && !locked.LeaseLogDormant()
+// Nor does a grant from one side of an override count on the other.
+func (p *Publisher) hasRead(id event.Range, locked replica.Locked, tenure lease.Tenure, granted event.Millis) bool {
+	at := locked.At()[id.LeaseShard(p.Cluster.Shards)]
+	return at.Closed >= granted && max(at.Overridden, feed.NeverOverridden) == max(tenure.Overridden, feed.NeverOverridden) && !locked.LeaseLogDormant()
 }
 
 // follow brings r.term into line with the lease. A lease that has lapsed is not taken up

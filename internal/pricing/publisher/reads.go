@@ -82,7 +82,7 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 		return board.Publication{}, errNotOwner
 	case locked.Abstains():
 		return board.Publication{}, errAbstains
-	case !owned || tenure.Term == 0 || !p.hasRead(id, locked, tenure.Since) || r.ZoneTerm(cell.Zone()) != zoneTerm || books.Book == nil:
+	case !owned || tenure.Term == 0 || !p.hasRead(id, locked, tenure, tenure.Since) || r.ZoneTerm(cell.Zone()) != zoneTerm || books.Book == nil:
 		return board.Publication{}, errNoLease
 	case p.missedItsStep(r, tenure):
 		return board.Publication{}, errStepUnread

@@ -23,7 +23,7 @@ import (
 // A step is never sent again. If the last is still in flight, a new one is made from the
 // same prices and under the same seq, and the leader lets in whichever comes first.
 func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenure lease.Tenure, books *books, d *draft) {
-	if books.Book == nil || tenure.Term == 0 || locked.Abstains() || !p.hasRead(id, locked, max(tenure.Since, tenure.ZonesSince)) {
+	if books.Book == nil || tenure.Term == 0 || locked.Abstains() || !p.hasRead(id, locked, tenure, max(tenure.Since, tenure.ZonesSince)) {
 		return
 	}
 	capsUntil, fresh := p.capsUntil(books, id)

@@ -70,7 +70,7 @@ func (p *Publisher) hearOfCaps(latest word) {
 // is old in a range's log, whose leader is asked about every read and every step.
 func (p *Publisher) capsUntil(b *books, id event.Range) (until event.Millis, fresh bool) {
 	for _, w := range slices.Backward(*p.inquiry.words.Load()) {
-		if w.caps.KnownTo(b.heard.Closed, b.heard.Digest) {
+		if w.caps.KnownTo(b.heard.Closed, b.heard.Overridden, b.heard.Digest) {
 			return w.logs[id.LeaseShard(len(w.logs))] + event.Millis(wordLasts.Milliseconds()), !w.old(p.env.Uptime(), p.Wall())
 		}
 	}
@@ -101,7 +101,7 @@ func (d *draft) noteSurges(quotes []board.Dated) {
 // A draft is not sent once the next tick is near. An answer that comes later does for the next tick's,
 // or a slow log would stop every surge.
 func (p *Publisher) vet(d *draft, send func()) {
-	if p.inquiry.late.KnownTo(d.heard.Closed, d.heard.Digest) {
+	if p.inquiry.late.KnownTo(d.heard.Closed, d.heard.Overridden, d.heard.Digest) {
 		send()
 		return
 	}
@@ -113,9 +113,9 @@ func (p *Publisher) vet(d *draft, send func()) {
 			return
 		}
 		p.inquiry.late = nil // the log is not slow, so the next draft can have an answer of its own
-		if caps.KnownTo(d.heard.Closed, d.heard.Digest) {
+		if caps.KnownTo(d.heard.Closed, d.heard.Overridden, d.heard.Digest) {
 			send()
-		} else if b := p.latestBooks(); !caps.KnownTo(b.heard.Closed, b.heard.Digest) {
+		} else if b := p.latestBooks(); !caps.KnownTo(b.heard.Closed, b.heard.Overridden, b.heard.Digest) {
 			p.env.After(timing.Beat/5, func() { judge(caps) })
 		} else if !slices.ContainsFunc(d.surges, func(s surge) bool { return s.value > b.For(s.cell).Ceiling }) {
 			send()

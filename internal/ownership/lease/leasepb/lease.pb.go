@@ -283,7 +283,9 @@ type Grant struct {
 	// Set while the log's time is in doubt.
 	Leap *Leap `protobuf:"bytes,20,opt,name=leap,proto3" json:"leap,omitempty"`
 	// The log is idle, so the next renewal may wait longer for an entry.
-	Idle          bool `protobuf:"varint,31,opt,name=idle,proto3" json:"idle,omitempty"`
+	Idle bool `protobuf:"varint,31,opt,name=idle,proto3" json:"idle,omitempty"`
+	// When the log was last overridden, or zero. The stamp is a commit time of that history alone.
+	OverriddenMs  int64 `protobuf:"varint,40,opt,name=overridden_ms,json=overriddenMs,proto3" json:"overridden_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +416,13 @@ func (x *Grant) GetIdle() bool {
 		return x.Idle
 	}
 	return false
+}
+
+func (x *Grant) GetOverriddenMs() int64 {
+	if x != nil {
+		return x.OverriddenMs
+	}
+	return 0
 }
 
 // Leap is commit time that no running clock saw pass, and that neither the senders nor another log has confirmed.
@@ -2203,7 +2212,9 @@ type Confirmation struct {
 	// Set if the twin may take the zones over by the witness's leave.
 	Bound *Bound `protobuf:"bytes,7,opt,name=bound,proto3" json:"bound,omitempty"`
 	// A voter's clock is far ahead of the log, and may be right. The date of any accepted step may then have passed. No read_index is given.
-	TimeInDoubt   bool `protobuf:"varint,8,opt,name=time_in_doubt,json=timeInDoubt,proto3" json:"time_in_doubt,omitempty"`
+	TimeInDoubt bool `protobuf:"varint,8,opt,name=time_in_doubt,json=timeInDoubt,proto3" json:"time_in_doubt,omitempty"`
+	// As in a Grant.
+	OverriddenMs  int64 `protobuf:"varint,20,opt,name=overridden_ms,json=overriddenMs,proto3" json:"overridden_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2292,6 +2303,13 @@ func (x *Confirmation) GetTimeInDoubt() bool {
 		return x.TimeInDoubt
 	}
 	return false
+}
+
+func (x *Confirmation) GetOverriddenMs() int64 {
+	if x != nil {
+		return x.OverriddenMs
+	}
+	return 0
 }
 
 // ReadIndex is a leader's place in its log, which a majority has confirmed.
@@ -2729,7 +2747,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\x06priced\x18\x04 \x01(\x03R\x06priced\x12\x1f\n" +
 	"\vown_through\x18\a \x01(\x03R\n" +
 	"ownThrough\x12!\n" +
-	"\ftwin_through\x18\b \x01(\x03R\vtwinThroughJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xd1\x03\n" +
+	"\ftwin_through\x18\b \x01(\x03R\vtwinThroughJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xf6\x03\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -2746,7 +2764,8 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\n" +
 	"settled_ms\x18\x0f \x03(\x03R\tsettledMs\x12)\n" +
 	"\x04leap\x18\x14 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12\x12\n" +
-	"\x04idle\x18\x1f \x01(\bR\x04idle\"I\n" +
+	"\x04idle\x18\x1f \x01(\bR\x04idle\x12#\n" +
+	"\roverridden_ms\x18( \x01(\x03R\foverriddenMs\"I\n" +
 	"\x04Leap\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\x12\x13\n" +
@@ -2909,7 +2928,7 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tonly_caps\x18\x03 \x01(\bR\bonlyCaps\x12\"\n" +
-	"\rpassed_on_for\x18\x04 \x01(\tR\vpassedOnFor\"\xfc\x02\n" +
+	"\rpassed_on_for\x18\x04 \x01(\tR\vpassedOnFor\"\xa1\x03\n" +
 	"\fConfirmation\x125\n" +
 	"\bquestion\x18\x01 \x01(\v2\x19.twinsurge.lease.QuestionR\bquestion\x124\n" +
 	"\bholdings\x18\x02 \x03(\v2\x18.twinsurge.lease.HoldingR\bholdings\x12,\n" +
@@ -2919,7 +2938,8 @@ const file_twinsurge_lease_lease_proto_rawDesc = "" +
 	"\n" +
 	"read_index\x18\x06 \x01(\v2\x1a.twinsurge.lease.ReadIndexR\treadIndex\x12,\n" +
 	"\x05bound\x18\a \x01(\v2\x16.twinsurge.lease.BoundR\x05bound\x12\"\n" +
-	"\rtime_in_doubt\x18\b \x01(\bR\vtimeInDoubt\"e\n" +
+	"\rtime_in_doubt\x18\b \x01(\bR\vtimeInDoubt\x12#\n" +
+	"\roverridden_ms\x18\x14 \x01(\x03R\foverriddenMs\"e\n" +
 	"\tReadIndex\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +

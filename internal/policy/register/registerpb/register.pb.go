@@ -998,7 +998,9 @@ type Update struct {
 	// The records replace the copy's, instead of adding to them.
 	Whole bool `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
 	// The log is dormant or refused. Another history may have acknowledged changes by `closed`.
-	Dormant       bool `protobuf:"varint,6,opt,name=dormant,proto3" json:"dormant,omitempty"`
+	Dormant bool `protobuf:"varint,6,opt,name=dormant,proto3" json:"dormant,omitempty"`
+	// When the log was last overridden, or zero.
+	OverriddenMs  int64 `protobuf:"varint,7,opt,name=overridden_ms,json=overriddenMs,proto3" json:"overridden_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1073,6 +1075,13 @@ func (x *Update) GetDormant() bool {
 		return x.Dormant
 	}
 	return false
+}
+
+func (x *Update) GetOverriddenMs() int64 {
+	if x != nil {
+		return x.OverriddenMs
+	}
+	return 0
 }
 
 // Archived is a policy or a cap that has left the register, and that a price may still name.
@@ -1616,7 +1625,7 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"\barchived\x18\x06 \x01(\v2\x1f.twinsurge.register.ArchivePageR\barchived\"6\n" +
 	"\x04Have\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x16\n" +
-	"\x06closed\x18\x02 \x01(\x03R\x06closed\"\xc0\x01\n" +
+	"\x06closed\x18\x02 \x01(\x03R\x06closed\"\xe5\x01\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x03R\x06closed\x12\x1f\n" +
@@ -1624,7 +1633,8 @@ const file_twinsurge_register_register_proto_rawDesc = "" +
 	"twinClosed\x125\n" +
 	"\arecords\x18\x04 \x01(\v2\x1b.twinsurge.register.RecordsR\arecords\x12\x14\n" +
 	"\x05whole\x18\x05 \x01(\bR\x05whole\x12\x18\n" +
-	"\adormant\x18\x06 \x01(\bR\adormant\"\xc1\x01\n" +
+	"\adormant\x18\x06 \x01(\bR\adormant\x12#\n" +
+	"\roverridden_ms\x18\a \x01(\x03R\foverriddenMs\"\xc1\x01\n" +
 	"\bArchived\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x14.twinsurge.v1.PolicyH\x00R\x06policy\x12%\n" +
 	"\x03cap\x18\x02 \x01(\v2\x11.twinsurge.v1.CapH\x00R\x03cap\x12\x12\n" +
