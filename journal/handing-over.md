@@ -51,11 +51,15 @@ Events older than the receiver's horizon are left out, since they [can't be told
 
 ## Stored: a gap with no end
 
+**Built**, with some changes: see [LOG-35](bugs/LOG-35-two-logs-before-they-meet.md#nodes-that-were-only-cut-off).
+
 A gap's end is the override's first commit time, but nodes that were only cut off go on. `Gap` gets `bool open`, and `recovery.State` gets `repeated string unheard`: the abandoned nodes, if they could make a quorum of the old roster.
 While that list isn't empty the gap's end is the log's watermark. A name leaves it when that node has handed over or shown an empty disk, or on a second order that says it is destroyed. The twin copies the gap from the greeting, as now.
 Holding the twin's watermark [was tried](bugs/LOG-35-two-logs-before-they-meet.md), and makes every read partial for as long.
 
 ## The three others
+
+**Built**, with some changes: see [STATE-1](bugs/STATE-1-boot-without-volumes.md#a-second-init), [REC-7](bugs/REC-7-a-machine-restored-with-its-memory.md) and [REC-10](bugs/REC-10-a-lost-declaration.md).
 
 - **STATE-1.** With every volume unmounted, a second `init --cluster NAME` sees just what the first saw, on every node. So only something outside the data directories can tell them apart.
   `init` can keep `founded/NAME` in its user's state directory, and a node can keep the name beside its marks, which outlasts an unmount but not a reboot. Neither covers another operator after a reboot.
