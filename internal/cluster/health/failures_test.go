@@ -12,3 +12,15 @@ func TestStatusNamesALoopThatKeepsFailing(t *testing.T) {
 		t.Error(s.Problems)
 	}
 }
+
+func TestStatusAdvisesNoSecondTakeover(t *testing.T) {
+	f := healthy()
+	for _, r := range f.Reports {
+		for _, s := range r.Shards {
+			s.TwinClosedMs, s.KeepsTwinZones = s.TwinClosedMs-30_000, true
+		}
+	}
+	if s := Assess(f).String(); strings.Contains(s, "region takeover") || !strings.Contains(s, "restore the link") {
+		t.Error(s)
+	}
+}

@@ -11,7 +11,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -59,7 +59,7 @@ func (t *Term) Claim(ctx context.Context, name string) ([]byte, error) {
 	c, err := t.store.claim(ctx, name)
 	t.fence = c.Fence
 	if packed, isPacked := bytes.CutPrefix(c.Plan, packedPrefix); isPacked {
-		c.Plan, _ = s2.Decode(nil, packed) // the nodes' own copies stand in for one that is damaged
+		c.Plan, _ = zstd.DecodeTo(nil, packed) // the nodes' own copies stand in for one that is damaged
 	}
 	return c.Plan, err
 }
@@ -69,7 +69,7 @@ func (t *Term) Save(ctx context.Context, plan []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.Failover)
 	defer cancel()
 	if t.saves++; len(plan) > packFrom {
-		plan = slices.Concat(packedPrefix, s2.EncodeBetter(nil, plan))
+		plan = slices.Concat(packedPrefix, zstd.EncodeTo(nil, plan))
 	}
 	saved, err := t.store.save(ctx, saving{Fence: t.fence, Plan: plan, Compact: t.compact && t.saves%compactEvery == 1})
 	if err == nil && !saved {

@@ -99,8 +99,9 @@ func (v View) catchUp(q Query, h holder, t tenure) (Page, error) {
 	} else {
 		at.through, at.begun = late.through, Begun{}
 	}
-	q.Trail.progress[h.region].set(at)
-	return Page{Records: page.Records, Next: q.After, Trail: q.Trail, More: true, Skipped: v.base().after(late.After)}, err
+	trail := q.Trail
+	trail.progress[h.region].set(at)
+	return Page{Records: page.Records, Next: q.After, Trail: trail, More: true, Skipped: v.base().after(late.After)}, err
 }
 
 const placeFormat, begunPlaceFormat = "%d.%d", "%d.%d.%d.%d"
