@@ -181,6 +181,8 @@ func (f *Follower) Receive(from actor.Addr, msg any) {
 		s, buf, err := unmarshalResponse(msg, f.buf)
 		if f.buf = buf; err == nil {
 			f.take(from, s)
+		} else {
+			impossible.Report("entries from the log of "+from.Node, err)
 		}
 	}
 }

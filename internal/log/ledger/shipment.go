@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 )
 
@@ -54,11 +55,14 @@ func stepsToShip(e *shardpb.Entry) []*leasepb.Step {
 	return steps
 }
 
-// WellFormed reports whether a shipment's entries can be merged.
+// WellFormed reports whether a shipment's entries can be merged. The twin would send a bad one for ever, so status names it.
 func WellFormed(s *shardpb.Shipment) bool {
 	check := func(s *event.Span) error { return event.CheckBlock(s.Block) }
 	for _, e := range s.Entries {
-		if e.Salvaged || EachSpan(e.Spans, check) != nil {
+		if e.Salvaged {
+			return false
+		} else if err := EachSpan(e.Spans, check); err != nil {
+			impossible.Report("an entry from the other region", err)
 			return false
 		}
 	}

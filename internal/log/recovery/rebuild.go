@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/impossible"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -104,9 +105,13 @@ func (s *Stage) Seed(e *shardpb.Entry) bool {
 		s.editPairing(e).Phase = shardpb.Phase_PHASE_SHADOWING
 		e.Closed = from
 		e.TwinClosed = from
-	case page != nil && event.Millis(page.After) == s.Tip.Seeded() && dedupe.NewTable().Load(page.Records) == nil:
-		e.Seed = page
+	case page != nil && event.Millis(page.After) == s.Tip.Seeded():
 		s.seeding.page = nil
+		if err := dedupe.NewTable().Load(page.Records); err != nil {
+			impossible.Report("a page of identities from the other region", err)
+			return false
+		}
+		e.Seed = page
 	default:
 		return false
 	}

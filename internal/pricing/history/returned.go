@@ -44,8 +44,11 @@ func (v View) Recall(region event.Region, after, through event.Millis, limit int
 		}
 	}
 	w := newWriter()
-	err := each(w.add)
-	return w.finish(), next, err
+	if err := each(w.add); err != nil {
+		return nil, next, err
+	}
+	page = w.finish()
+	return page, next, new(History).Return(page, func(*board.Quote) {}) // to the log it is only bytes
 }
 
 // Return takes a page that the twin's Recall made. It keeps data, and passes fn each publication.
