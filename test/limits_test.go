@@ -92,6 +92,9 @@ func largestPolicy(signals []string, product string) *apiv1.PutPolicyRequest {
 
 func TestEveryLimitAtItsMaximumOutlastsARestartAScanAndAnExport(t *testing.T) {
 	long(t)
+	if racing() {
+		t.Skip("pages of this size take minutes under the race detector")
+	}
 	t.Parallel()
 	var founding []string
 	for i := range 62 {
