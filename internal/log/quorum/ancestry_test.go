@@ -10,7 +10,6 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 )
@@ -87,7 +86,6 @@ func TestAStrayGivesWayUnaskedOnlyIfItNeverOpenedAndTheOtherLogIsAdmitted(t *tes
 
 // The log runs throughout on a and b. Meanwhile c goes on from its first entry with two other founders, which then stop.
 func TestALaterStrayThatNeverOpenedJoinsTheAdmittedLog(t *testing.T) {
-	bug := known.Bug(t, "LOG-58")
 	w, early := foundAndCopy(t, 0)
 	w.cutPower(w.c)
 	w.c.disk = early[w.c]
@@ -108,6 +106,6 @@ func TestALaterStrayThatNeverOpenedJoinsTheAdmittedLog(t *testing.T) {
 		if !slices.Contains(w.leader().Status().LaterHistories, "c") {
 			t.Errorf("the leader doesn't name the stray: %+v", w.leader().Status())
 		}
-		bug.Errorf("the stray still waits: %+v", w.c.Status())
+		t.Errorf("the stray still waits: %+v", w.c.Status())
 	}
 }
