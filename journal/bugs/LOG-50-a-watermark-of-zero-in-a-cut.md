@@ -9,3 +9,5 @@
 **Tried.** [Saving that floor](../adding-logs.md#a-cut-that-catches-a-log-half-added) was considered, and would not help a range that loads an earlier checkpoint.
 
 **Shown by** `TestRangesKeepTheirWatermarksInAPowerCutBeforeAnAddedLogsFirstShipment` in internal/harness/sim.
+
+**A design, not built.** Log 0 could record in its pairing how far it had merged the twin when it raised the count, and feed that to the ranges as the floor. It needs one new field.

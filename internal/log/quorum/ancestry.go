@@ -100,7 +100,8 @@ func (g *Group) sameAncestry(from string, e *quorumpb.Envelope) bool {
 	}
 	overridden := g.log.State().Lineage.Overrides > 0 && g.standing() == quorumpb.Standing_STANDING_NONE && e.Standing != quorumpb.Standing_STANDING_NONE
 	s := stray{theirs.termAt(e.Ancestry.Applied) > g.ancestry.termAt(g.applied), overridden || e.Ancestry.RebuiltAt > g.machine.RebuiltAt(), g.env.Uptime()}
-	inForce := s.later || e.Leads != 0 && g.unelected() // a leader that was replaced unawares could commit no roster with this replica
+	// A leader that was replaced unawares could commit no roster with this replica.
+	inForce := s.later || e.Leads != 0 && g.unelected()
 	s.chosen = s.chosen || inForce && e.Verdict == quorumpb.Verdict_VERDICT_ADMITTED && g.neverOpened() // as for a rival
 	g.strays[from] = s
 	if s.chosen && !g.running() && (e.Leads != 0 || g.chosenStrays() > g.size()/2) {
