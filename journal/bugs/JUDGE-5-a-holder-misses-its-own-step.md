@@ -12,7 +12,7 @@ No message or format changes.
 With the standby dead, the word lost and the feed stalled for 6 s, the range gave no price for 5.1 s, which is more than the 3 s that P28 has for a node that stalls. With a standby the longest gap was 0.5 s.
 Slow disks, a cut, and the death of the holder or the leader led to no such refusal. One of over 600 seeds came to it, briefly.
 
-**What it doesn't cover.** The holder goes by its last grant. If the grants after a commit are lost too, it gives the price before until its lease ends.
+**If the grants after a commit are lost too,** the holder still has the price before. But the log confirms no price that a step in flight has replaced, so no client gets it: `TestAHolderThatAlsoMissesItsGrantsHasNoReplacedPriceConfirmed`.
 
 **Test.** `TestAHolderThatMissesItsOwnStepStopsGivingThePriceBefore` in internal/harness/sim.
 `TestAHolderGoesOnGivingPricesThoughItsProposalsOrTheirAnswersAreLost` shows that a lost message alone stops no read.

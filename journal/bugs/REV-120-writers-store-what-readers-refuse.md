@@ -12,8 +12,9 @@
 | A step, for streams | A node takes an answer of 1 GiB from another, up from 32 MiB. No test has so large a step |
 | The twin's caps and policies | [LEAD-101](LEAD-101-an-old-cap-stops-every-price.md) |
 | A target | CEL's math library has its version pinned |
+| A returned page | Its writer reads it back |
 
-The other eight can't be reached today, and are as they were: the catalog, spans, blocks, returned pages, pieces, a log's snapshot, large entries and cached plans.
+The other seven can't be reached today, and are as they were: the catalog, spans, blocks, pieces, a log's snapshot, large entries and cached plans.
 
 **Cost.** See those files.
 

@@ -5,7 +5,8 @@
 **Cause.** Each place chose for itself.
 
 **Fix.** Nine of them call `impossible.Report`, which makes status degraded, and panics in tests and the simulator. A range's history is partial from such a step on, and scans past it are refused, until the range is loaded again. Streams end.
-Not changed: `quorum.Group.Unapplied`, where a damaged disk is a possible cause, and the loops that try a bad shipment, seed or pull again without end.
+A bad shipment, seed or answer to a pull is reported too, and asked for again.
+Not changed: `quorum.Group.Unapplied`, and a history that can't be folded. A damaged disk can cause both, and the scrub reports that.
 
 **Cost.** None.
 

@@ -23,4 +23,6 @@ If one replica alone kept it, a move of that replica before the rebuild drops it
 `TestPricesThatNoDiskKeptAreInADeclaredGap` shows that no replica's watermark passes such a price before its gap is declared. But only scans gave the gap: a cell's list lacked the price, and `at_ms` gave the one before, both as final. They now name it too.
 To call them `partial` would have had clients wait for what never comes.
 
+**Open** are those two cases. `TestPricesThatWereGivenJustBeforeAnOverrideStayInTheHistory` is marked for the first, where no disk or process that is left has the price.
+
 **Tests.** `TestPricesThatOnlyRangesHoldOutlastARestartBeforeTheRebuild` and `TestPricesThatOnlyRangesHoldAreSavedAsSoonAsTheLogGoesOnWithoutThem` in internal/harness/sim.

@@ -16,3 +16,17 @@ func TestStatusNamesRecordsThatHaveNoEffect(t *testing.T) {
 		t.Error(s.Verdict, s.Problems)
 	}
 }
+
+func TestStatusAdvisesNoTakeoverAfterOne(t *testing.T) {
+	for _, taken := range []bool{false, true} {
+		f := healthy()
+		f.Reports["a"].Shards[0].TwinClosedMs -= 30_000
+		f.Reports["a"].Shards[0].KeepsTwinZones = taken
+		for _, r := range f.Reports {
+			r.Ranges[0].Watermarks.West -= 30_000
+		}
+		if said := Assess(f).String(); !strings.Contains(said, "link is cut") || strings.Contains(said, "region takeover") == taken {
+			t.Error(taken, said)
+		}
+	}
+}
