@@ -400,7 +400,7 @@ paths:
                     type: boolean
                 - name: notices
                   in: query
-                  description: Without snapshot, also sends a message with unconfirmed_region in each second of a cut. It has no cell.
+                  description: In each second of a cut a stream has a message with unconfirmed_region, and no cell. One with Twinsurge-Keep-Alive needs this for those.
                   schema:
                     type: boolean
             responses:
@@ -1894,7 +1894,7 @@ components:
                     type: array
                     items:
                         $ref: '#/components/schemas/ScanHistoryResponse_Record'
-                    description: Each region's come in the order of their commits.
+                    description: Each region's come in the order of their commits, but for any that joined the history behind the cursor.
                 cursor:
                     type: string
                 more:

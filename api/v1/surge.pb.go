@@ -1784,7 +1784,7 @@ func (x *ScanHistoryRequest) GetLimit() uint32 {
 
 type ScanHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each region's come in the order of their commits.
+	// Each region's come in the order of their commits, but for any that joined the history behind the cursor.
 	Records []*ScanHistoryResponse_Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	Cursor  string                        `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// If false, it has reached the present: ask again later for what is published from now on.
@@ -2981,7 +2981,7 @@ type WatchMultipliersRequest struct {
 	Area []string `protobuf:"bytes,3,rep,name=area,proto3" json:"area,omitempty"`
 	// Begins with every cell above 1.0 and snapshot_done, skips no publication after that, and tells its watermark at least twice a second.
 	Snapshot bool `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// Without snapshot, also sends a message with unconfirmed_region in each second of a cut. It has no cell.
+	// In each second of a cut a stream has a message with unconfirmed_region, and no cell. One with Twinsurge-Keep-Alive needs this for those.
 	Notices       bool `protobuf:"varint,5,opt,name=notices,proto3" json:"notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
