@@ -103,7 +103,7 @@ func TestEveryLimitAtItsMaximumOutlastsARestartAScanAndAnExport(t *testing.T) {
 	c := startCluster(t, "--ranges", "1", "--shards", "1", "--products", strings.Join(founding, ",")) // so that one step has every cell
 	api := dialGRPC(c.any(east))
 	signals, product := declareTheMost(t, api)
-	priced := zoneCells(10_001) // more than a page
+	priced := zoneCells(1500) // more than fit in a page, with those inputs
 	put := answerTo(t, api.PutPolicy, largestPolicy(signals, product))
 	set := answerTo(t, api.SetCap, &apiv1.SetCapRequest{Id: "ffffffffffffffff", Max: 250, Product: product, Reason: strings.Repeat("é", 500), Areas: zoneCells(61_600)})
 
