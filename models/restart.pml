@@ -102,6 +102,7 @@ Office office[N];
 
 typedef Ballot {
 	byte number;
+	bit renews;	/* its poll found them all under one oath */
 	byte term;
 	byte needs;	/* the nodes that must pledge; none unless it stands */
 	byte absent;	/* and those that it does without, to break a tie */
@@ -124,7 +125,7 @@ hidden byte i, j, k;
 
 inline stepDown(n) {
 	office[n].voters = EMPTY; office[n].acked = 0; office[n].acks = 0;
-	ballot[n].number = 0; ballot[n].needs = 0; ballot[n].absent = 0; ballot[n].polled = 0;
+	ballot[n].number = 0; ballot[n].renews = 0; ballot[n].needs = 0; ballot[n].absent = 0; ballot[n].polled = 0;
 #ifndef ANY_BALLOT
 	ballot[n].term = 0; ballot[n].pledged = 0; ballot[n].live = 0
 #endif
@@ -151,6 +152,7 @@ inline keepMark(n) {
 	}
 }
 
+#define released(set, n) (2 * count(fellows[n] & (set)) > oath[n] % 8)
 #define fellow(n, m) ((oath[n] != 0 && oath[m] == oath[n]) << m)
 
 inline swear(n, to) {
@@ -289,7 +291,7 @@ inline pledge(n, c) {
 #ifndef PLEDGED_MARK
 	if
 	:: 2 * (count(ballot[c].needs) - 1) > count(ballot[c].needs | ballot[c].absent) ->
-		for (i : ROOT .. newest) { log[i].sworn[n] = log[i].former[n]; log[i].former[n] = 0 }
+		for (i : ROOT .. newest) { log[i].sworn[n] = log[i].former[n] + ballot[c].renews * log[i].sworn[n]; log[i].former[n] = 0 }
 		swear(n, 8 * ballot[c].number + count(ballot[c].needs | ballot[c].absent))
 	:: else
 	fi;
@@ -315,6 +317,7 @@ inline stand(c, n, asked) {
 	ballot[c].number = ballots;
 #endif
 	ballot[c].needs = asked | bit(c);
+	ballot[c].renews = (ballot[c].needs & ~fellows[c]) == 0;
 	ballot[c].polled = asked;
 	term[c] = j;
 	pledge(c, c)
@@ -325,7 +328,6 @@ inline stand(c, n, asked) {
  * speak for meet every quorum, they may do without the rest, if the rest can't do the same.
  */
 #define running(set, r)  count(log[r].live & (set))
-#define released(set, n) (2 * count(fellows[n] & (set)) > oath[n] % 8)
 #define marked(set, r, n) (n < N && has(set, n) -> log[r].former[n % N] + released(set, n % N) * log[r].sworn[n % N] : 0)
 #define proved(set, r)   (running(set, r) + marked(set, r, 0) + marked(set, r, 1) + marked(set, r, 2) + marked(set, r, 3) + marked(set, r, 4))
 #define tied(set, r)     (r != EMPTY && 2 * running(set, r) <= size(r))

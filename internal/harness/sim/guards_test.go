@@ -319,3 +319,37 @@ func TestALateRepeatOfATakeoverGetsTheFirstAnswer(t *testing.T) {
 		}
 	})
 }
+
+// After the crash the twin may have taken over, which only a new order can rule out.
+func TestAnOrderThatWasAnsweredDoesNotOpenARegionThatHasCrashedSince(t *testing.T) {
+	for name, what := range map[string]*shardpb.Order{
+		"takeover": {What: takeOverOrder.What, AfterTerm: new(uint32(1))},
+		"resume":   {What: &shardpb.Order_ResumePricing{ResumePricing: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 1, func(s *shape) { calmRegions(3, 6)(s); s.cluster.Shards = 2 }, func(r *run, east, west *region) {
+				crash := func() {
+					for _, n := range east.nodes {
+						n.Kill()
+						n.start()
+					}
+					r.pass(4 * time.Second)
+				}
+				r.pass(10 * time.Second)
+				defer losePowerEverywhere(west, 0)()
+				east.toldToTakeOver = true
+				crash()
+				order := east.guarded(what)
+				r.fail(east.tryOrder(proto.CloneOf(order)))
+				crash()
+				r.fail(east.tryOrder(order))
+				r.pass(4 * time.Second)
+				for _, s := range east.status().GetShards() {
+					if !s.PricingMuted {
+						r.fail(fmt.Errorf("log %d prices again", s.Shard))
+					}
+				}
+			})
+		})
+	}
+}

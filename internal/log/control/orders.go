@@ -29,6 +29,7 @@ type Order struct {
 	Came       time.Duration
 	proposedAt event.Millis // the commit time of its entry, or zero
 	committed  bool
+	answered   bool // see RememberAnswer
 }
 
 // Add takes an order on.
@@ -75,6 +76,22 @@ func (o *Ownership) Remember(order *shardpb.Order) {
 	}
 }
 
+// RememberAnswer notes a takeover or a resume a second time, in the entry from which on it may be Done. Until then another leader may need it again.
+func (o *Ownership) RememberAnswer(order *Order, e *shardpb.Entry) {
+	if order.Guard != nil && unmutes(order) && !order.Waiting() && !order.answered && event.Millis(e.Closed) > order.proposedAt+timing.Lagging {
+		order.answered = true
+		o.change().Obeyed = append(o.change().Obeyed, ^keyOf(order.Order))
+	}
+}
+
+// Answered reports whether RememberAnswer has noted an order, which must then never be carried out again.
+func (o *Ownership) Answered(order *shardpb.Order) bool {
+	_, found := o.Applied.Ownership().Obeyed(^keyOf(order))
+	return found
+}
+
+func unmutes(order *Order) bool { return order.GetTakeOver() || order.GetResumePricing() }
+
 // Recall returns the term with which a guarded order was answered, if it has been carried out.
 func (o *Ownership) Recall(order *shardpb.Order) (_ zone.Term, found bool) {
 	return o.Applied.Ownership().Obeyed(keyOf(order))
@@ -108,7 +125,7 @@ func (o *Ownership) GoesByClock(order *shardpb.Order, s Standing) bool {
 // Done reports whether an order has had its whole effect.
 func (o *Ownership) Done(order *Order) bool {
 	// A follower learns that the region may publish only from a running leader. One that took its place at once would need the order again.
-	if (order.GetTakeOver() || order.GetResumePricing()) && o.Applied.Closed() <= order.proposedAt+timing.Lagging {
+	if unmutes(order) && o.Applied.Closed() <= order.proposedAt+timing.Lagging {
 		return false
 	}
 	return order.committed && o.settled(order.Order) && (!order.GetTakeOver() || o.claimedSince(order.proposedAt))

@@ -60,6 +60,7 @@ type campaign struct {
 	rosters  []roster // see recentRosters
 	answers  map[string]*quorumpb.Pledge
 	term     uint64 // zero during the survey
+	ballot   *quorumpb.Ballot
 	last     wal.ID
 	clocks   []event.Millis // of those who have answered
 	synced   bool
@@ -183,7 +184,7 @@ func (g *Group) canvass(c *campaign) {
 	}
 	for _, node := range asked {
 		request := &quorumpb.Canvass{Round: c.round, Term: c.term, LastTerm: c.last.Term, LastIndex: c.last.Index,
-			CandidateId: g.id, ElectorId: surveyed[node].GetId(), GivesUp: c.term != 0 && c.misses, Ballot: c.ballot()}
+			CandidateId: g.id, ElectorId: surveyed[node].GetId(), GivesUp: c.term != 0 && c.misses, Ballot: c.ballot}
 		g.send(node, &quorumpb.Envelope{Body: &quorumpb.Envelope_Canvass{Canvass: request}})
 	}
 	g.tally()
@@ -296,7 +297,8 @@ func (g *Group) tally() {
 		least = term/eraTerms + overrideEras
 	}
 	c.term = g.newTerm(least, append(c.clocks, g.env.Now()))
-	g.pledge(c.term, nobody, c.ballot())
+	c.ballot = c.newBallot(g.respondents(c))
+	g.pledge(c.term, nobody, c.ballot)
 	g.nextSurvey += timing.Failover
 	g.tallyAfterSync(c)
 	g.canvass(c)

@@ -20,12 +20,18 @@ type oath struct {
 	IDs       [4]uint64 // that the replica spoke for until then, and then zeros
 }
 
-// ballot describes an election to its electors, the candidate included. One that forks the log has no seats, and ends every ID for good.
-func (c *campaign) ballot() *quorumpb.Ballot {
+// newBallot describes an election to its electors, the candidate included. One that forks the log has no seats, and ends every ID for good.
+func (c *campaign) newBallot(surveyed respondents) *quorumpb.Ballot {
 	if c.forks() {
 		return nil
 	}
-	return &quorumpb.Ballot{Seats: uint32(len(c.electors) + len(c.absent) + 1), Pledges: uint32(len(c.electors) + 1)}
+	b := &quorumpb.Ballot{Seats: uint32(len(c.electors) + len(c.absent) + 1), Pledges: uint32(len(c.electors) + 1)}
+	oaths := map[uint64]bool{}
+	for _, answer := range surveyed {
+		oaths[answer.GetSwornTo()] = true
+	}
+	b.Renews = len(oaths) == 1
+	return b
 }
 
 // swear follows a pledge, which has ended an ID.
@@ -35,6 +41,10 @@ func (g *Group) swear(ended, candidate uint64, b *quorumpb.Ballot) {
 	case b == nil:
 		g.proof.formerIDs, g.proof.oath = nil, oath{}
 	case 2*(b.Pledges-1) > b.Seats:
+		if b.Renews {
+			g.proof.formerIDs = append(g.proof.formerIDs, g.proof.oath.IDs[:]...)
+			g.speakFor(ended) // puts them in order
+		}
 		g.proof.oath = oath{Candidate: candidate, Seats: b.Seats}
 		copy(g.proof.oath.IDs[:], g.proof.formerIDs)
 		g.proof.formerIDs = nil

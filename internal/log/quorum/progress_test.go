@@ -191,3 +191,34 @@ func TestAReplicaThatHasPledgedRevivesNoRosterWithOneThatHasNot(t *testing.T) {
 		w.wantNoLeader()
 	})
 }
+
+func TestTwoOfThreeGoOnIfWinnerAfterWinnerDies(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		w.settle()
+		down := w.running()
+		w.crash(down...)
+		w.keepWriting(1)
+		for range 6 {
+			w.start(down...)
+			if !w.RunUntil(time.Minute, func() bool {
+				down = slices.DeleteFunc(w.running(), func(d *diary) bool { return d.era == 0 })
+				return len(down) > 0
+			}) {
+				w.t.Fatal("nobody won")
+			}
+			w.crash(down...)
+		}
+		w.wantCommitsWithin(10*time.Second, w.running()[0])
+	})
+}
+
+func TestSlowDisksElectALeader(t *testing.T) {
+	eachSeed(t, func(w *trio) {
+		leader, one, other := w.roles()
+		one.diskWait, other.diskWait = 1800*time.Millisecond, 1800*time.Millisecond
+		w.keepWriting(1)
+		w.Run(5 * time.Second)
+		w.crash(leader)
+		w.wantCommitsWithin(20*time.Second, one)
+	})
+}

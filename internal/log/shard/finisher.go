@@ -29,11 +29,11 @@ func (f *finisher) hear(from actor.Addr, outcome *shardpb.Outcome) {
 }
 
 // finishTakeover gives the other logs a takeover that this one has carried out, since its command may have failed.
-// That ends once the twin is back. Each log checks the guard's states as ever, and the guard's clocks
+// That ends once the twin is back, or this region has been down. Each log checks the guard's states as ever, and the guard's clocks
 // move on with this log's commit time, so a copy that is held back still expires.
 func (l *leader) finishTakeover() {
 	f, ordered, self := &l.finisher, l.ledger.Ownership().Ordered(), l.env.Self()
-	if ordered == nil || l.env.Uptime()-f.sentAt < timing.Report {
+	if ordered == nil || !l.unmuted || l.env.Uptime()-f.sentAt < timing.Report {
 		return
 	}
 	if f.order != ordered {

@@ -37,7 +37,7 @@ func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 		outcome.Ready = true
 		outcome.Done = l.ownership.Done(known)
 		outcome.Term = uint32(l.ledger.Ownership().TopZoneTerm())
-	case obeyed && stale != "":
+	case obeyed && (stale != "" || l.ownership.Answered(msg)):
 		outcome.Ready, outcome.Done, outcome.Term = true, true, uint32(firstTerm)
 	case msg.Guard.GetBegun() && l.ownership.HasTakenOver(l.standing()):
 		outcome.Done = true
@@ -146,6 +146,7 @@ func (l *leader) carryOutOrders(e *shardpb.Entry) {
 			l.recovery.WouldAdoptNobody(o.Order))
 	})
 	for _, o := range l.orders {
+		l.ownership.RememberAnswer(o, e)
 		if !o.Waiting() || !l.due(o) {
 			continue
 		}

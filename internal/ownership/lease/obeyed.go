@@ -7,8 +7,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 )
 
-// maxObeyed is how many of the operators' orders a table remembers.
-const maxObeyed = 64
+// maxObeyed is how many notes of the operators' orders a table keeps. An order has one or two.
+const maxObeyed = 128
 
 // Obeyed returns the highest zone term as it was after an order, if the log remembers carrying that out.
 func (t *Table) Obeyed(key uint64) (_ zone.Term, found bool) {

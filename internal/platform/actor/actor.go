@@ -139,3 +139,6 @@ func (b Busy) Share() float64 {
 	}
 	return b()
 }
+
+// Arriving tells a log that a long message from the other region is still coming in, so that it doesn't take a slow link for a broken one.
+type Arriving struct{}

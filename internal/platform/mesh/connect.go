@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -150,7 +151,15 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer context.AfterFunc(r.Context(), func() { conn.Close() })()
 	peer := r.Header.Get(headerFrom)
 	defer m.noteCaller(route{region: region, node: peer}, r.Header.Get(headerReplyTo))()
-	for in := newFrameReader(conn); ; {
+	in := newFrameReader(conn)
+	if region != m.Region {
+		in.arriving = func(to actor.Addr) {
+			if to.Region, to.Node = m.Region, m.Node; to.Service == actor.Log {
+				m.Deliver(actor.Addr{Region: region, Node: peer, Service: to.Service, Shard: to.Shard}, to, actor.Arriving{}, 1)
+			}
+		}
+	}
+	for {
 		f, size, err := in.next()
 		if err == errUnknownMessage {
 			continue // as if it had been lost, which its sender must allow for

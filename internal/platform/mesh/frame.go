@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A frame is: length (4), checksum (4), the sender's clock (7) and whether it
@@ -66,6 +67,8 @@ type frameReader struct {
 	buf    []byte // grows with what arrives, not with what a length claims
 	unread []byte // a part of buf
 	types  map[string]protoreflect.MessageType
+	// arriving, if set, is told in each timing.Heartbeat in which more of a frame has come. The address is not yet checked.
+	arriving func(to actor.Addr)
 }
 
 func newFrameReader(r io.Reader) *frameReader {
@@ -81,7 +84,14 @@ func (r *frameReader) take(n int) ([]byte, error) {
 		}
 		r.unread = r.buf[:copy(r.buf, r.unread)]
 	}
+	var told time.Time
 	for have := len(r.unread); have < n; have = len(r.unread) {
+		if r.arriving != nil && have >= headBytes && time.Since(told) >= timing.Heartbeat {
+			if !told.IsZero() {
+				r.arriving(addressee(r.unread))
+			}
+			told = time.Now()
+		}
 		if have == len(r.buf) {
 			r.buf = append(r.buf, make([]byte, max(min(have, n-have), leastBytes))...)
 		}
@@ -94,6 +104,10 @@ func (r *frameReader) take(n int) ([]byte, error) {
 	taken := r.unread[:n]
 	r.unread = r.unread[n:]
 	return taken, nil
+}
+
+func addressee(body []byte) actor.Addr {
+	return actor.Addr{Service: actor.Service(body[10]), Shard: event.Shard(body[11])}
 }
 
 func (r *frameReader) newMessage(name []byte) (proto.Message, error) {
@@ -123,7 +137,7 @@ func (r *frameReader) next() (f frame, size int, err error) {
 	}
 	f.wall, f.vouched = time.UnixMilli(int64(le.Uint64(body)&(vouchedBit-1))), le.Uint64(body)&vouchedBit != 0
 	f.from.Service, f.from.Shard = actor.Service(body[8]), event.Shard(body[9])
-	f.to.Service, f.to.Shard = actor.Service(body[10]), event.Shard(body[11])
+	f.to = addressee(body)
 	name, data := body[headBytes:][:body[12]], body[headBytes+int(body[12]):]
 	if f.msg, err = r.newMessage(name); err != nil {
 		return f, 0, err

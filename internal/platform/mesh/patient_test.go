@@ -6,12 +6,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -38,4 +40,28 @@ func TestAMessageIsGivenUpOnlyIfNoneOfItMoves(t *testing.T) {
 			time.Sleep(time.Second)
 		})
 	}
+}
+
+func TestAReaderTellsOfAFrameThatIsStillArriving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		data, _ := (&frame{from: sender, to: receiver, msg: wrapperspb.Bytes(make([]byte, 100<<10))}).appendTo(nil)
+		go func() {
+			for piece := range slices.Chunk(data, 1<<10) {
+				time.Sleep(timing.Poll)
+				near.Write(piece)
+			}
+		}()
+		in, last := newFrameReader(far), time.Now()
+		in.arriving = func(to actor.Addr) {
+			if to.Service != receiver.Service || to.Shard != receiver.Shard || time.Since(last) > timing.LinkSilence {
+				t.Errorf("%v was told after %v", to, time.Since(last))
+			}
+			last = time.Now()
+		}
+		if _, _, err := in.next(); err != nil {
+			t.Fatal(err)
+		}
+		in.arriving(receiver)
+	})
 }

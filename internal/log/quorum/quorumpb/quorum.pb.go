@@ -1160,7 +1160,9 @@ type Ballot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seats uint32                 `protobuf:"varint,1,opt,name=seats,proto3" json:"seats,omitempty"`
 	// How many of the seats are asked to pledge, the candidate's included.
-	Pledges       uint32 `protobuf:"varint,2,opt,name=pledges,proto3" json:"pledges,omitempty"`
+	Pledges uint32 `protobuf:"varint,2,opt,name=pledges,proto3" json:"pledges,omitempty"`
+	// Its survey found them all under one oath, so the next takes over that one's IDs.
+	Renews        bool `protobuf:"varint,3,opt,name=renews,proto3" json:"renews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1209,13 @@ func (x *Ballot) GetPledges() uint32 {
 		return x.Pledges
 	}
 	return 0
+}
+
+func (x *Ballot) GetRenews() bool {
+	if x != nil {
+		return x.Renews
+	}
+	return false
 }
 
 type Pledge struct {
@@ -1681,10 +1690,11 @@ const file_twinsurge_quorum_quorum_proto_rawDesc = "" +
 	"\n" +
 	"elector_id\x18\x06 \x01(\x04R\telectorId\x12\x19\n" +
 	"\bgives_up\x18\a \x01(\bR\agivesUp\x120\n" +
-	"\x06ballot\x18\b \x01(\v2\x18.twinsurge.quorum.BallotR\x06ballot\"8\n" +
+	"\x06ballot\x18\b \x01(\v2\x18.twinsurge.quorum.BallotR\x06ballot\"P\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05seats\x18\x01 \x01(\rR\x05seats\x12\x18\n" +
-	"\apledges\x18\x02 \x01(\rR\apledges\"\xe6\x03\n" +
+	"\apledges\x18\x02 \x01(\rR\apledges\x12\x16\n" +
+	"\x06renews\x18\x03 \x01(\bR\x06renews\"\xe6\x03\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x12\n" +
