@@ -86,6 +86,12 @@ def check_dormancy(record, tally):
                 tally.check("dormant", not wrong, a["t1"], node, "served", wrong)
 
 
+def may_lack_cap(record: Evidence, lift: dict) -> bool:
+    """Whether only the other region had acknowledged the cap, which may have yet to cross the link."""
+    acks = [row for row in record.answered["cap"] if row["cap"]["id"] == lift["id"] and row["t1"] <= lift["t0"]]
+    return all(row["region"] != lift["region"] and lift["t0"] < record.settled(row["t1"]) for row in acks)
+
+
 def check_refusals(record, tally):
     for row in record.answered["bad"] + record.failed["bad"]:
         if row["status"] not in (0, 429, 503):
@@ -95,8 +101,7 @@ def check_refusals(record, tally):
             if row["status"] and (op, row["status"]) != ("history", 404):
                 whole = row["body"].get("message") and (row["status"] != 429 or row["retry_after"])
                 tally.check("error_form", STATUS.get(row["reason"]) == row["status"] and whole, row["t1"], op, row["node"], row["status"], row["reason"], row["body"])
-                # A region doesn't know a cap that has yet to cross the link.
-                lawful = row["status"] in (429, 503) or op == "bad" or (op, row["reason"]) == ("policy", "conflict") or tally.excuse("lift_refused", (op, row["reason"]) == ("lift", "invalid"))
+                lawful = row["status"] in (429, 503) or op == "bad" or (op, row["reason"]) == ("policy", "conflict") or tally.excuse("lift_refused", (op, row["reason"]) == ("lift", "invalid") and may_lack_cap(record, row))
                 ran_out = (op, row["reason"]) == ("cap", "invalid") and "until_ms" in row["body"].get("message", "") and row["cap"].get("until_ms", math.inf) <= row["t1"] + SKEW_MS
                 tally.check("good_request", lawful or ran_out, row["t1"], op, row["node"], row["body"])
     for row in record.answered["cells"]:

@@ -109,7 +109,7 @@ def check_history(record, tally, name):
             reaffirmed = [int(m.get("reaffirmed_ms", 0)) for m in row["body"]["publications"]]
             times = [t or p.published for t, p in zip(reaffirmed, listed)]
             inside = all(row["from_ms"] <= t <= row["to_ms"] for t in times)
-            explained = all(p.published <= t and tally.excuse("reaffirmed", any(f["kind"] in REGION_FAULTS and f["start_ms"] <= t for f in record.faults)) for t, p in zip(reaffirmed, listed) if t)
+            explained = all(p.published <= t and tally.excuse("reaffirmed", record.takeovers(t - 5000, t)) for t, p in zip(reaffirmed, listed) if t)
             tally.check("history_order", inside and explained and times == sorted(times), row["t1"], name, row["node"], times)
             if not row["body"]["partial"]:
                 have = {identity(p) for t, p in zip(reaffirmed, listed) if not t}

@@ -160,7 +160,7 @@ def check_cell_timing(record, tally, name):
     sights = first_sights(prices)
     for before, p in zip(sights, sights[1:]):
         if before.epoch != p.epoch:
-            tally.check("moved", before.owner == p.owner or tally.excuse("zone_changes_region", record.kinds(before.t1, p.t1) & (REGION_FAULTS | {"zone_move"})), p.t1, name, before, p)
+            tally.check("moved", before.owner == p.owner or tally.excuse("zone_changes_region", "zone_move" in record.kinds(before.t1, p.t1) or record.takeovers(before.t1, p.t1)), p.t1, name, before, p)
     for fault in record.faults:
         if fault["kind"] == "silent":
             took = min((p.t1 for p in prices if p.t0 > fault["start_ms"] and p.owner != fault["region"]), default=record.run["t1"]) - fault["start_ms"]

@@ -175,6 +175,9 @@ class Evidence:
         self.tally.excuse("cap_lingers", known > when)
         return known + 5000
 
+    def takeovers(self, start: float, stop: float) -> list[dict]:
+        """The faults in which the witness or the operator may take a region over."""
+        return [f for f in self.during(start, stop) if f["kind"] in (REGION_FAULTS if self.witness else ("region_kill", "region_loss"))]
+
     def may_take_over(self, region, when):
-        return [f for f in self.during(when, when) if f["kind"] in REGION_FAULTS and (f["region"] == region or f["kind"] == "blackout")
-                and (self.witness or f["kind"] in ("region_kill", "region_loss"))]
+        return [f for f in self.takeovers(when, when) if f["region"] == region or f["kind"] == "blackout"]

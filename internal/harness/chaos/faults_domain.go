@@ -35,6 +35,13 @@ func (n *nemesis) costing(nodes []local.Node, change func() error) error {
 	return err
 }
 
+// spareTheOthers is costing for the round's victim, which has just been struck, and for the undo.
+func (n *nemesis) spareTheOthers(undo func() error) func() error {
+	victim := slices.DeleteFunc(n.cluster.Nodes(), func(node local.Node) bool { return !n.busy[node.Name] })
+	_ = n.costing(victim, nothing)
+	return func() error { return n.costing(victim, undo) }
+}
+
 func (n *nemesis) domainsOf(region string) map[string][]local.Node {
 	domains := map[string][]local.Node{}
 	for _, node := range n.nodesOf(region) {
@@ -47,7 +54,7 @@ func (n *nemesis) domainsOf(region string) map[string][]local.Node {
 // A run that has the time, or names this fault, keeps the domain away until it has been replaced.
 func (n *nemesis) lostDomain() (func() error, error) {
 	frozen, hold := n.random.IntN(2) == 0, n.between(3*time.Second, 10*time.Second)
-	if n.Duration >= 10*time.Minute || slices.Contains(n.Faults, "lost_domain") {
+	if n.Duration >= longRun || slices.Contains(n.Faults, "lost_domain") {
 		hold += 90 * time.Second
 	}
 	for len(n.nodesOf(n.region)) <= failureDomains || len(n.domainsOf(n.region)) < failureDomains {

@@ -35,6 +35,12 @@ func (n *nemesis) narrowCut() (func() error, error) {
 	}, err
 }
 
+// thinLink carries a quarter of the live traffic. That may hold up no more than a cut does.
+func (n *nemesis) thinLink() (func() error, error) {
+	widen := n.cluster.Narrow(2*time.Second, 4)
+	return func() error { defer widen(); return n.heal() }, n.confirmLag(record.Regions[:]...)
+}
+
 func (n *nemesis) oneWayCut() (func() error, error) {
 	from := record.Regions[n.random.IntN(2)]
 	n.say("  from %s", from)
@@ -62,10 +68,14 @@ func (n *nemesis) flappingCut() (func() error, error) {
 	}, err
 }
 
-// confirmCut waits until the deaf regions have noticed. From then on, a cut that
-// is the only fault must not hold anything up.
 func (n *nemesis) confirmCut(deaf ...string) error {
 	n.declare(func(c *record.Conditions) { c.Cut = true })
+	return n.confirmLag(deaf...)
+}
+
+// confirmLag waits until the deaf regions have noticed. From then on, a link that
+// is the only fault must not hold anything up.
+func (n *nemesis) confirmLag(deaf ...string) error {
 	err := n.awaitPartial(deaf...)
 	if n.alone {
 		n.hold = max(n.hold, 7*time.Second)

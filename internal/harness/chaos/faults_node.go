@@ -121,6 +121,14 @@ func (n *nemesis) slowDisk() (func() error, error) {
 	return undo, afflict(node, faults.DiskSlowed, func(f *faults.Faults) { f.SyncDelay = delay })
 }
 
+// hungDisk lets no sync end. The node goes on answering.
+func (n *nemesis) hungDisk() (func() error, error) {
+	node := n.victim()
+	n.hold = max(n.hold, n.between(5*time.Second, 20*time.Second))
+	undo := func() error { return control(node).Update(func(f *faults.Faults) { f.HangSync = false }) }
+	return undo, afflict(node, faults.DiskSlowed, func(f *faults.Faults) { f.HangSync = true })
+}
+
 func (n *nemesis) fullDisk() (func() error, error) {
 	node := n.victim()
 	n.filled = node.Name
@@ -197,7 +205,7 @@ func (n *nemesis) startWithClocksOff(offsets ...time.Duration) (func() error, er
 func (n *nemesis) jumpClocks(nodes ...local.Node) (undo func() error, err error) {
 	offset := []time.Duration{-time.Hour, time.Hour}[n.random.IntN(2)]
 	n.say("  by %v", offset)
-	n.declare(func(c *record.Conditions) { c.ClockOff = true })
+	n.declare(func(c *record.Conditions) { c.ClockOff, c.MostClocksRight = true, len(nodes) == 1 && n.alone })
 	for _, node := range nodes {
 		err = errors.Join(err, afflict(node, faults.ClockRead, func(f *faults.Faults) { f.ClockOffset = offset }))
 	}

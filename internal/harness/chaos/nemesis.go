@@ -41,6 +41,8 @@ type kind struct {
 	claims claim
 	// solo faults take whole regions. Only a cut may join them.
 	solo bool
+	// A fault of oneNode may cost the others only 5 s, if it is the only one of its round.
+	oneNode bool
 	// An operation can finish only once the round's other faults are over.
 	operation bool
 	// A fault that sparesLogs is no excuse for a takeover.
@@ -54,9 +56,11 @@ var kinds = map[string]kind{
 	"cut":               {start: (*nemesis).cut, stage: 2, claims: theLink, sparesLogs: true},
 	"long_cut":          {start: (*nemesis).longCut, stage: 2, claims: theLink, sparesLogs: true},
 	"narrow_cut":        {start: (*nemesis).narrowCut, stage: 2, claims: theLink, sparesLogs: true},
+	"thin_link":         {start: (*nemesis).thinLink, stage: 2, claims: theLink, sparesLogs: true},
 	"one_way_cut":       {start: (*nemesis).oneWayCut, stage: 2, claims: theLink, sparesLogs: true},
 	"flapping_cut":      {start: (*nemesis).flappingCut, stage: 2, claims: theLink, sparesLogs: true},
-	"slow_disk":         {start: (*nemesis).slowDisk, stage: 3},
+	"slow_disk":         {start: (*nemesis).slowDisk, stage: 3, oneNode: true},
+	"hung_disk":         {start: (*nemesis).hungDisk, stage: 7, oneNode: true},
 	"clock_jump":        {start: (*nemesis).clockJump, stage: 3, claims: theClocks},
 	"full_disk":         {start: (*nemesis).fullDisk, stage: 4},
 	"failed_fsync":      {start: (*nemesis).failedFsync, stage: 4},
@@ -68,10 +72,10 @@ var kinds = map[string]kind{
 	"flipped_bits":      {start: (*nemesis).flippedBits, stage: 6, claims: goodCopies},
 	"unseen_damage":     {start: (*nemesis).unseenDamage, stage: 6, claims: goodCopies, solo: true},
 	"other_settings":    {start: (*nemesis).otherSettings, stage: 7, claims: goodCopies, solo: true},
-	"freeze":            {start: (*nemesis).freeze, stage: 7},
-	"kill":              {start: (*nemesis).kill, stage: 7},
-	"long_outage":       {start: (*nemesis).longOutage, stage: 7},
-	"power_loss":        {start: (*nemesis).powerLoss, stage: 7},
+	"freeze":            {start: (*nemesis).freeze, stage: 7, oneNode: true},
+	"kill":              {start: (*nemesis).kill, stage: 7, oneNode: true},
+	"long_outage":       {start: (*nemesis).longOutage, stage: 7, oneNode: true},
+	"power_loss":        {start: (*nemesis).powerLoss, stage: 7, oneNode: true},
 	"lost_domain":       {start: (*nemesis).lostDomain, stage: 8, claims: goodCopies | theLink, solo: true},
 	"slow_node":         {start: (*nemesis).slowNode, stage: 8, claims: theLink | theNetwork, solo: true},
 	"stampede":          {start: (*nemesis).stampede, stage: 8, claims: theLink | theNetwork, solo: true, sparesLogs: true},
@@ -96,6 +100,12 @@ var kinds = map[string]kind{
 	"region_freeze":     {start: (*nemesis).regionFreeze, stage: 8, claims: theLink | theNetwork, solo: true, witness: true},
 	"region_isolation":  {start: (*nemesis).regionIsolation, stage: 8, claims: theLink | theNetwork, solo: true, witness: true},
 }
+
+// A longRun has time for every fault, and for the two waits of spareTheOthers.
+const longRun = 10 * time.Minute
+
+// lengthy faults are left out of a short run, unless it names them.
+var lengthy = []string{"long_outage", "narrow_cut", "thin_link", "hung_disk", "stampede", "wrong_clock_cut"}
 
 // A nemesis breaks a cluster in rounds. A round starts up to three faults, lets
 // them act, ends them in any order, waits until the cluster says that it is
@@ -186,7 +196,7 @@ func (n *nemesis) shuffle() {
 		// The commonest faults come up twice as often.
 		n.deck = append(Kinds(), "kill", "freeze", "power_loss", "cut", "partition", "old_disk", "add_node", "remove_node")
 		n.deck = slices.DeleteFunc(n.deck, func(name string) bool {
-			return kinds[name].witness && !n.Witness || name == "long_cut" && n.Duration < 4*n.MaxAge || (name == "long_outage" || name == "narrow_cut" || name == "stampede" || name == "wrong_clock_cut") && n.Duration < 10*time.Minute
+			return kinds[name].witness && !n.Witness || name == "long_cut" && n.Duration < 4*n.MaxAge || slices.Contains(lengthy, name) && n.Duration < longRun
 		})
 	}
 	n.random.Shuffle(len(n.deck), func(i, j int) { n.deck[i], n.deck[j] = n.deck[j], n.deck[i] })
@@ -213,6 +223,9 @@ func (n *nemesis) round(names []string) {
 	var undos []func() error
 	for _, name := range names {
 		undo, err := kinds[name].start(n)
+		if kinds[name].oneNode && len(names) == 1 && n.Duration >= longRun {
+			undo = n.spareTheOthers(undo)
+		}
 		if undos = append(undos, undo); err != nil {
 			n.fail(FaultMissed, "%s: %v", name, err)
 		} else {

@@ -64,6 +64,9 @@ func (r *run) startClients() {
 		r.clients.sources = append(r.clients.sources, &source{name: fmt.Sprint("source-", r.Rand.IntN(1000), "-", i),
 			home: event.Region(i % 2), firstSeq: world.Pick[uint64](r.World, 0, 1<<event.PageBits-40, 1<<63)})
 	}
+	if r.shape.varied {
+		r.varyUse()
+	}
 	r.every(r.shape.sendEvery, r.sendSomething)
 	r.every(100*ms, r.readSomething)
 	if r.shape.signals {

@@ -36,7 +36,7 @@ func TestALifeThatWasNeverAdmittedCostsNoRangeItsCheckpoints(t *testing.T) {
 		"refused, and abandoned in its turn": {behind: true, abandoned: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, 1, trimmedLogs(7), func(r *run, east, _ *region) {
+			scenario(t, 2, trimmedLogs(7), func(r *run, east, _ *region) {
 				r.pass(5 * time.Second)
 				east.spared = true
 				survivor := east.leader()

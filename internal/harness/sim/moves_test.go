@@ -40,11 +40,18 @@ func TestAHandoverOutlastsANewLife(t *testing.T) {
 			cutPower(giver.twin())
 			heal()
 		},
+		"the taker loses power first": func(giver *region) {
+			heal := isolate(giver, 0)
+			cutPower(giver.twin())
+			giver.run.pass(3 * time.Second)
+			cutPower(giver)
+			heal()
+		},
 	}
 	for what, order := range orders {
 		for how, strike := range faults {
 			t.Run(what+", and "+how, func(t *testing.T) {
-				scenario(t, 2, calmRegions(3, 6), func(r *run, _, _ *region) {
+				scenario(t, 3, calmRegions(3, 6), func(r *run, _, _ *region) {
 					giver := r.regions[r.shape.cluster.Home(crowded.Zone())]
 					r.pass(5 * time.Second)
 					giver.awaitPrice(crowded)

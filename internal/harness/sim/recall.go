@@ -84,17 +84,20 @@ func (g *region) noteClocks() {
 	nodes := g.present()
 	right := slices.DeleteFunc(slices.Clone(nodes), (*server).clockIsWrong)
 	now := g.run.Now()
-	if len(right) < len(nodes) && g.run.clockWrongFrom == 0 {
-		g.run.clockWrongFrom = now
+	if len(right) < len(nodes) {
+		g.run.wrongClocks = prolong(g.run.wrongClocks, now)
 	}
-	if len(nodes)-len(right) < 2 {
-		return
+	if len(nodes)-len(right) >= 2 {
+		g.spells = prolong(g.spells, now)
 	}
-	if n := len(g.spells) - 1; n >= 0 && now <= g.spells[n].to {
-		g.spells[n].to = now + timing.Backlog
-	} else {
-		g.spells = append(g.spells, spell{now, now + timing.Backlog}) // readings outlast their clocks
+}
+
+func prolong(spells []spell, now event.Millis) []spell {
+	if n := len(spells) - 1; n < 0 || now > spells[n].to {
+		spells = append(spells, spell{from: now})
 	}
+	spells[len(spells)-1].to = now + timing.Backlog // readings outlast their clocks
+	return spells
 }
 
 // inSpell reports whether a true time lies in one.
@@ -294,7 +297,8 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 
 // clockError is how far from a true time the cluster's own may be, while most clocks are right.
 func (r *run) clockError(at event.Millis) event.Millis {
-	if !r.excuses.Grant("clocks_margin", r.clockWrongFrom != 0 && at >= r.clockWrongFrom-timing.Overloaded) {
+	near := func(s spell) bool { return s.from-timing.Overloaded <= at && at <= s.to }
+	if !r.excuses.Grant("clocks_margin", slices.ContainsFunc(r.wrongClocks, near)) {
 		drift := min(r.shape.skew, r.shape.cluster.Lease*maxDrift/1000) // a holder whose clock is slow carries the log's time on by Uptime
 		return event.Millis((r.shape.skew+drift)/ms) + 1
 	}

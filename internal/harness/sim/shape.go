@@ -39,6 +39,7 @@ type shape struct {
 	repeats    bool          // senders say much the same again, and the feed combines it
 	vouching   bool          // every sender does for its source; otherwise most batches have digests
 	signals    bool          // see declareSomething
+	varied     bool          // see vary
 	wildClocks bool          // see jumpManyClocks
 	adrift     bool          // no machine calls its clock synchronised; otherwise all do, right or wrong
 	pauses     bool          // see addPauses

@@ -43,21 +43,22 @@ type Result struct {
 // run is one seed's cluster, clients and faults.
 type run struct {
 	*world.World
-	shape          shape
-	regions        [2]*region
-	priceReads     []*priceRead // those not yet judged
-	shown          map[event.Cell][]showing
-	made           map[making]event.Millis // the true time
-	clockWrongFrom event.Millis            // when a clock was first seen to be wrong, or zero
-	ranAheadTo     event.Millis            // see latestDate
-	thirdSite      *thirdSite              // nil without a witness
-	foreignDisks   map[string]diskCopy     // see foreignDisk
-	ledger         *audit.Ledger
-	prices         *audit.Prices
-	excuses        excuses.Tally // but for those of the ledger and the prices
-	clients        clients
-	storm          storm
-	lastTakeover   uint32 // the term that it printed
+	shape        shape
+	regions      [2]*region
+	priceReads   []*priceRead // those not yet judged
+	shown        map[event.Cell][]showing
+	made         map[making]event.Millis // the true time
+	wrongClocks  []spell                 // of any one clock
+	ranAheadTo   event.Millis            // see latestDate
+	thirdSite    *thirdSite              // nil without a witness
+	foreignDisks map[string]diskCopy     // see foreignDisk
+	ledger       *audit.Ledger
+	prices       *audit.Prices
+	steering     *audit.Steering // nil unless the use varies
+	excuses      excuses.Tally   // but for those of the ledger and the prices
+	clients      clients
+	storm        storm
+	lastTakeover uint32 // the term that it printed
 	// prepareOrder, if set, adds to each order what a command would.
 	prepareOrder func(*region, *shardpb.Order) *shardpb.Order
 	outOfTime    bool                // see attendClocks
@@ -100,6 +101,9 @@ func Run(seed uint64, transcript io.Writer) Result {
 		s.adrift = seed%2 == 1
 		s.passive = s.passive || seed >= FirstPassiveSeed
 		s.hashParents(seed)
+		if seed%FirstGrowingSeed >= FirstVariedSeed {
+			s.vary(seed)
+		}
 		if allGrow || seed%FirstPassiveSeed >= FirstGrowingSeed {
 			s.addGrowth(seed)
 		}

@@ -47,7 +47,7 @@ func straying(ranges int) func(*shape) {
 }
 
 func TestARestoreWithAnOverrideCountsNoResendTwice(t *testing.T) {
-	scenario(t, 2, straying(3), func(r *run, east, _ *region) {
+	scenario(t, 6, straying(3), func(r *run, east, _ *region) {
 		east.restoreWithout(east.nodes[0])
 		r.resendEverything(east)
 	})

@@ -176,6 +176,10 @@ func (f *file) sync(flush func() error) error {
 		return err
 	}
 	faults := f.in.current.Load()
+	for ; faults.HangSync; faults = f.in.current.Load() {
+		f.in.report(DiskSlowed)
+		time.Sleep(pollEvery)
+	}
 	if faults.SyncDelay > 0 {
 		f.in.report(DiskSlowed)
 		time.Sleep(faults.SyncDelay)

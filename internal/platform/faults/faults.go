@@ -24,6 +24,8 @@ const pollEvery = 20 * time.Millisecond
 type Faults struct {
 	// SyncDelay is added to every fsync.
 	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"`
+	// HangSync lets no fsync end until it is taken back.
+	HangSync bool `json:"hang_sync,omitempty"`
 	// WriteBytesPerSecond caps all of the node's writes together, if not zero.
 	WriteBytesPerSecond int64 `json:"write_bytes_per_s,omitempty"`
 	// DiskFull fails writes with ENOSPC, and reports no free space.

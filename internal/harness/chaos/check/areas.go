@@ -210,7 +210,7 @@ func (c *Checker) settleClaims(by record.Time) {
 		k := &c.areas.claims[0]
 		from, to := k.from.Add(-c.setup.ClockSlack), k.call.End.Add(c.setup.ClockSlack+furthestAhead)
 		dated := c.timeline.throughout(from.Add(-lossSpan), by.Add(claimsWait), func(c record.Conditions) bool {
-			return clocksRight(c) && c.Lost == "" && c.Overridden == "" && c.Wiped == ""
+			return mostClocksRight(c) && nothingLost(c)
 		})
 		inForce := c.priceHistory(k.cell).between(from, to)
 		if inForce == nil || c.excuses.Grant("held_price_undated", !dated) {

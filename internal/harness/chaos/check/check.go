@@ -164,7 +164,7 @@ func New(notify func(Violation)) *Checker {
 		excuses:      tally,
 		notify:       notify,
 		ledger:       newLedger(),
-		steering:     newSteering(tally),
+		steering:     newSteering(),
 		areas:        newAreas(),
 		histories:    map[string][]*record.Call{},
 		prices:       map[string]*priceHistory{},

@@ -14,7 +14,7 @@ func (c *Checker) checkInForce(call *record.Call, s sighting) {
 	}
 	c.verdict.InForceChecked++
 	slack, first, last := c.setup.ClockSlack, s.firstAnswered, s.lastAsked
-	if record.FromMS(s.PublishedMS) > first.end.Add(slack) && !c.excuses.Grant("clocks_dates", c.timeline.clockOff(first.end.Add(-time.Minute), first.end)) {
+	if record.FromMS(s.PublishedMS) > first.end.Add(slack) && !c.excuses.Grant("clocks_dates", c.timeline.mostClocksOff(first.end.Add(-time.Minute), first.end)) {
 		c.blame(call, HistoryAt, "%+v was read at %v, before it came into force", s.Multiplier, first.end)
 	}
 	for _, next := range call.History.Publications {
@@ -23,7 +23,7 @@ func (c *Checker) checkInForce(call *record.Call, s sighting) {
 		case c.mayOverrule(next, s.Multiplier, last.end):
 		case next.PublishedMS <= s.lastAsOfMS:
 			c.blame(call, AsOf, "%+v was read as of %d, and by then the history has %+v", s.Multiplier, s.lastAsOfMS, next)
-		case record.FromMS(next.PublishedMS) <= last.start.Add(-slack) && !c.excuses.Grant("clocks_dates", c.timeline.clockOff(last.start, last.end.Add(time.Minute))):
+		case record.FromMS(next.PublishedMS) <= last.start.Add(-slack) && !c.excuses.Grant("clocks_dates", c.timeline.mostClocksOff(last.start, last.end.Add(time.Minute))):
 			c.blame(call, HistoryAt, "%+v was read from %v on, and by then the history has %+v", s.Multiplier, last.start, next)
 		default:
 			return // the rest are later still

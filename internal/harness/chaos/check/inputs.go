@@ -58,9 +58,9 @@ func (c *Checker) checkPublished(call *record.Call, got record.Multiplier, ownWa
 	const unnoticed = 15 * time.Second
 	published := record.FromMS(got.PublishedMS)
 	switch ahead := published.Sub(call.End) - c.setup.ClockSlack; {
-	case ahead > unnoticed, ahead > furthestAhead && !c.excuses.Grant("clocks_dates", c.timeline.clockOff(0, call.End)):
+	case ahead > unnoticed, ahead > furthestAhead && !c.excuses.Grant("clocks_dates", c.timeline.mostClocksOff(call.End.Add(-time.Minute), call.End)):
 		c.blame(call, PriceRate, "%+v is dated %v ahead", got, ahead)
-	case ahead <= 0 && !c.excuses.Grant("clocks_inputs", c.timeline.clockOff(published, call.End)):
+	case ahead <= 0 && !c.excuses.Grant("clocks_inputs", c.timeline.mostClocksOff(published, call.End)):
 		c.checkInputs(call, got, ownWatermark && isStream(call))
 	}
 }
@@ -149,7 +149,7 @@ func (c *Checker) ownWatermark(got record.Multiplier) (watermarkMS int64, listed
 func (c *Checker) checkStillRight(call *record.Call, got record.Multiplier) {
 	watermark := record.FromMS(got.WatermarkMS)
 	// Within a second of a publication, the limit on steps may hold the next one back.
-	if got.WatermarkMS < got.PublishedMS+1000 || call.End.Sub(watermark) > history || c.excuses.Grant("clocks_inputs", c.timeline.clockOff(watermark, call.End)) {
+	if got.WatermarkMS < got.PublishedMS+1000 || call.End.Sub(watermark) > history || c.excuses.Grant("clocks_inputs", c.timeline.mostClocksOff(watermark, call.End)) {
 		return
 	}
 	least, most := c.targets(call, got, vantageOf(call.End, got.WatermarkMS), watermark)

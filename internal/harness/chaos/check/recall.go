@@ -45,7 +45,7 @@ func (c *Checker) checkHistory(call *record.Call) {
 	}
 }
 
-// checkPast wants the last publication that the history lists by the time in question. In a fault, that may be one which a takeover overruled.
+// checkPast wants the last publication that the history lists by the time in question. Near a takeover or an abandon, that one may have been overruled.
 func (c *Checker) checkPast(call *record.Call) {
 	past, histories := call.Past, c.histories[call.Past.Cell]
 	if past.Read != nil {
@@ -61,13 +61,17 @@ func (c *Checker) checkPast(call *record.Call) {
 		}
 	}
 	from, at := record.FromMS(last.PublishedMS).Add(-furthestAhead), record.FromMS(past.AtMS).Add(furthestAhead)
-	if last.PublishedMS == 0 || c.excuses.Grant("past_in_fault", !c.timeline.throughout(from, at, connected)) ||
-		c.excuses.Grant("clocks_dates", c.timeline.clockOff(from, at.Add(time.Minute))) {
+	if last.PublishedMS == 0 || c.excuses.Grant("overruled", !c.timeline.throughout(from, at.Add(lossSpan), nothingLost)) ||
+		c.excuses.Grant("clocks_dates", c.timeline.mostClocksOff(from, at.Add(time.Minute))) {
 		return
 	}
 	if c.verdict.PastChecked++; past.Answer.Cell != past.Cell || valueOf(past.Answer) != valueOf(last) {
 		c.blame(call, HistoryAt, "it gives %+v for %d, and the history has %+v", past.Answer, past.AtMS, last)
 	}
+}
+
+func nothingLost(c record.Conditions) bool {
+	return c.Lost == "" && c.Overridden == "" && c.Wiped == ""
 }
 
 // mayBeLost reports whether a publication may have been only on disks that were then destroyed.

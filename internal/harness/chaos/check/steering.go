@@ -2,12 +2,12 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"reflect"
 	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
-	"github.com/twinsurge/twinsurge/internal/harness/excuses"
 )
 
 // capDelay is how soon a change binds the zones of the region that took it, whatever their watermarks.
@@ -101,12 +101,10 @@ type steering struct {
 	requests map[uint64]*policyState
 	steered  map[string]bool    // the cells that any cap or rule has held
 	listings [2][2]*record.Call // by region: the last of caps, and of policies
-	excuses  excuses.Tally
 }
 
-func newSteering(tally excuses.Tally) steering {
-	return steering{caps: map[string]*capState{}, capsOver: map[string][]*capState{}, requests: map[uint64]*policyState{}, steered: map[string]bool{},
-		excuses: tally}
+func newSteering() steering {
+	return steering{caps: map[string]*capState{}, capsOver: map[string][]*capState{}, requests: map[uint64]*policyState{}, steered: map[string]bool{}}
 }
 
 func (s *steering) note(call *record.Call) {
@@ -164,13 +162,33 @@ func (s *steering) notePolicy(steer *record.Steer) *policyState {
 	return p
 }
 
-// moved is how much of a change of price the limit on steps applies to. Where
-// there are caps and rules, any fall may be a drop to one of them.
-func (s *steering) moved(cell string, from, to int64) int64 {
-	if to < from && s.excuses.Grant("fall_under_caps", s.steered[cell]) {
-		return 0
+// moved is how much of a change of price the limit on steps applies to: all but a drop
+// to a cap or a max that may have held between two dates.
+func (c *Checker) moved(cell string, from, to, afterMS, byMS int64) int64 {
+	if to >= from {
+		return to - from
 	}
-	return distance(from, to)
+	by, heard := record.FromMS(byMS).Add(c.setup.ClockSlack), c.timeline.heardBy(record.FromMS(afterMS))
+	binding := func(h *change) bool { return h.ack != nil && h.ack.End < heard }
+	if c.timeline.mostClocksOff(heard, by.Add(time.Minute)) {
+		by = math.MaxInt64
+	}
+	start := from
+	drop := func(ceiling int64) {
+		if ceiling >= to {
+			start = min(start, ceiling)
+		}
+	}
+	for _, k := range c.steering.capsOver[cell] {
+		if k.set.sentBefore(by) && !binding(&k.lift) && (k.UntilMS == 0 || record.FromMS(k.UntilMS) >= heard) {
+			drop(tenths(k.Max))
+		}
+	}
+	for _, p := range c.steering.allowed(by, binding) {
+		drop(p.termsOf(cell).max)
+	}
+	c.excuses.Grant("fall_under_caps", start < from)
+	return start - to
 }
 
 // termsNamed returns the terms that a publication may mean by its policy_version.

@@ -62,6 +62,19 @@ func (s *steeredStory) smoothed(neighbours float64) {
 	s.restAtClimbing()
 }
 
+func TestOnlyADropToACeilingOfItsTimeIsFreeOfTheLimitOnSteps(t *testing.T) {
+	c := New(func(Violation) {})
+	c.timeline = timeline{{At: record.FromMS(t0), Mode: record.Calm}}
+	s := newSteeredStory()
+	c.steering.note(s.set)
+	c.steering.note(s.lift)
+	for _, fall := range []struct{ to, atMS, want int64 }{{15, 12_000, 35}, {15, 14_000, 0}, {10, 14_000, 5}, {30, 14_000, 20}, {15, 30_000, 35}} {
+		if got := c.moved(park, 50, fall.to, t0+fall.atMS, t0+fall.atMS); got != fall.want {
+			t.Errorf("%+v counts as %d tenths", fall, got)
+		}
+	}
+}
+
 func TestEachCheckOfCapsAndPolicyCanFail(t *testing.T) {
 	for _, test := range []struct {
 		name   string

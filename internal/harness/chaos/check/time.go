@@ -38,6 +38,13 @@ func (t timeline) throughout(from, to record.Time, holds func(record.Conditions)
 // clockOff reports whether a clock may have been wrong at some moment from from to to.
 func (t timeline) clockOff(from, to record.Time) bool { return !t.throughout(from, to, clocksRight) }
 
+// mostClocksOff reports whether a region may have lacked a majority of right clocks at some moment from from to to.
+func (t timeline) mostClocksOff(from, to record.Time) bool {
+	return !t.throughout(from, to, mostClocksRight)
+}
+
+func mostClocksRight(c record.Conditions) bool { return !c.ClockOff || c.MostClocksRight }
+
 // servingSince returns when the stretch without real faults around at began.
 func (t timeline) servingSince(at record.Time) (since record.Time, ok bool) {
 	for i := t.index(at); i >= 0 && t[i].Mode != record.Faulty; i-- {
@@ -52,6 +59,18 @@ func (t timeline) faultySince(at record.Time) record.Time {
 		at = t[i].At
 	}
 	return at
+}
+
+// heardBy returns a time such that every owner had, at the given one, all changes that were acknowledged before it.
+func (t timeline) heardBy(at record.Time) record.Time {
+	for at > 0 && !t.throughout(at.Add(-MaxPause), at, connected) {
+		i := t.index(at)
+		if i < 0 {
+			return 0
+		}
+		at = t[i].At - 1
+	}
+	return at.Add(-MaxPause)
 }
 
 func whole(region string) func(record.Conditions) bool {

@@ -86,6 +86,8 @@ type Conditions struct {
 	Cut bool `json:"cut,omitempty"`
 	// ClockOff is true from before a clock jumps until the cluster has recovered.
 	ClockOff bool `json:"clock_off,omitempty"`
+	// MostClocksRight goes with ClockOff if only one is wrong, and every other node is up.
+	MostClocksRight bool `json:"most_clocks_right,omitempty"`
 	// Muted names a region that was wholly down and can't have heard from its twin.
 	Muted string `json:"muted,omitempty"`
 	// Dormant names a region that has lost power, and has neither heard from its twin nor been resumed.
@@ -98,7 +100,7 @@ type Conditions struct {
 	Lost string `json:"lost,omitempty"`
 	// Wiped names a region whose disks are all destroyed, and its last publications with them.
 	Wiped string `json:"wiped,omitempty"`
-	// Impaired names a lost failure domain's nodes, or a slow node, while nothing else is wrong and the 5 s that this may cost are over.
+	// Impaired names a lost failure domain's nodes, or one dead, frozen or slow node, while nothing else is wrong and the 5 s that this may cost are over.
 	Impaired []string `json:"impaired,omitempty"`
 	// Staying names the nodes that neither join nor leave in the latest rescale.
 	Staying []string `json:"staying,omitempty"`

@@ -20,6 +20,8 @@ type Prices struct {
 	EpochChanges, CarriedOn int
 	// Excuses counts the uses of each excuse.
 	Excuses excuses.Tally
+	// Steering is set if operators set caps and put policies.
+	Steering *Steering
 
 	step      rule.Tenths
 	overrides []span
@@ -81,7 +83,7 @@ func NewPrices(step rule.Tenths) *Prices {
 // Restored returns the judge of a cluster that has been put back on a backup, so that prices go on from old ones.
 func (p *Prices) Restored() *Prices {
 	next := NewPrices(p.step)
-	next.Excuses = p.Excuses
+	next.Excuses, next.Steering = p.Excuses, p.Steering
 	next.last = p.last
 	p.Excuses.Grant("price_after_restore", len(p.chains) > 0)
 	next.disorders, next.overrides, next.moves, next.homings = p.disorders, p.overrides, p.moves, p.homings
@@ -163,6 +165,11 @@ func (p *Prices) Logged(region event.Region, node string, got board.Publication,
 // extend holds a sighting against the last of its zone term. If there is none and the
 // source sees both regions, it is held against the last of the term before.
 func (p *Prices) extend(source string, got sighted, bothRegions bool) error {
+	if p.Steering != nil {
+		if err := p.Steering.Saw(&got.Publication); err != nil {
+			return err
+		}
+	}
 	version := cellVersion{cellEpoch{got.Cell, got.Epoch}, got.Version}
 	if known, ok := p.values[version]; ok && known != got.Value {
 		return fmt.Errorf("two values: %s published %v and %+v under epoch %#x", got.owner, known, got.Quote, got.Epoch)
@@ -235,18 +242,28 @@ func (p *Prices) follows(c *chain, last, got *board.Quote) error {
 		return errReset
 	case last.Published != 0 && elapsed < steps*250:
 		return errTooFast
-	case last.Published != 0 && int64(distance(got.Value, last.Value)) > int64(p.step)*((elapsed+999)/1000):
+	case last.Published != 0 && int64(p.moved(got.Cell, last.Value, got.Value)) > int64(p.step)*((elapsed+999)/1000):
 		return errTooFast
 	}
 	c.recent = append(slices.DeleteFunc(c.recent, func(q board.Quote) bool { return got.Published-q.Published >= 1000 }), *got)
 	var moved rule.Tenths
 	for _, q := range c.recent {
-		moved += distance(q.Value, q.Previous)
+		moved += p.moved(q.Cell, q.Previous, q.Value)
 	}
 	if moved > p.step {
 		return errTooFast
 	}
 	return nil
+}
+
+// moved is how much of a change the limit on steps applies to: all but a drop to a cap or a max.
+func (p *Prices) moved(cell event.Cell, from, to rule.Tenths) rule.Tenths {
+	if p.Steering != nil && to < from {
+		if ceiling := p.Steering.lowestCeiling(cell, to); p.Excuses.Grant("fall_under_caps", ceiling < from) {
+			return ceiling - to
+		}
+	}
+	return distance(from, to)
 }
 
 func distance(a, b rule.Tenths) rule.Tenths { return max(a, b) - min(a, b) }

@@ -22,13 +22,20 @@ type Disk struct {
 	// Label goes with the disk's contents, into an Image and back.
 	Label uint64
 
-	machine *Machine
-	root    *inode
-	fuse    int
-	die     func()
+	machine   *Machine
+	root      *inode
+	fuse      int
+	die       func()
+	hungUntil time.Duration
 }
 
-func (d *Disk) wait() time.Duration { return d.machine.world.Between(0, d.Latency) }
+// Hang holds up all background work for that long.
+func (d *Disk) Hang(length time.Duration) { d.hungUntil = d.machine.world.now + length }
+
+func (d *Disk) wait() time.Duration {
+	w := d.machine.world
+	return max(d.hungUntil-w.now, 0) + w.Between(0, d.Latency)
+}
 
 // Used returns the size of the files whose paths start with prefix.
 func (d *Disk) Used(prefix string) (bytes int64) {

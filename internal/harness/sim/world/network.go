@@ -20,8 +20,9 @@ type Network struct {
 	// Count, if it is set, is shown every message that Machine.Messages counts.
 	Count func(from, to *Machine, kind string)
 
-	cuts []*Cut
-	last map[route]time.Duration // when the latest message arrives
+	cuts    []*Cut
+	narrows []*narrow
+	last    map[route]time.Duration // when the latest message arrives
 }
 
 // Weather is the share of messages to which each mishap befalls.
@@ -42,6 +43,34 @@ type route struct{ from, to *Machine }
 func (n *Network) Sever(cut Cut) (heal func()) {
 	n.cuts = append(n.cuts, &cut)
 	return func() { n.cuts = slices.DeleteFunc(n.cuts, func(c *Cut) bool { return c == &cut }) }
+}
+
+type narrow struct {
+	covers         Cut
+	bytesPerSecond int
+}
+
+// Narrow limits each route that it covers to a rate, until widen is called.
+func (n *Network) Narrow(covers Cut, bytesPerSecond int) (widen func()) {
+	added := &narrow{covers, bytesPerSecond}
+	n.narrows = append(n.narrows, added)
+	return func() { n.narrows = slices.DeleteFunc(n.narrows, func(other *narrow) bool { return other == added }) }
+}
+
+// squeeze queues a message on a narrow route. It reports false if the queue is full.
+func (w *World) squeeze(r route, bytes int) bool {
+	const longestQueue, framing = 5 * time.Second, 32
+	n := &w.Network
+	for _, limit := range n.narrows {
+		if !limit.covers(r.from, r.to) {
+			continue
+		}
+		if n.last[r] > w.now+longestQueue {
+			return false
+		}
+		n.last[r] = max(n.last[r], w.now) + time.Duration(bytes+framing)*time.Second/time.Duration(limit.bytesPerSecond)
+	}
+	return true
 }
 
 // Reaches reports whether no cut lies in the way from one machine to another.
@@ -69,6 +98,10 @@ func (w *World) send(source *Machine, from, to actor.Addr, msg any) {
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(msg.(proto.Message))
 	if err != nil {
 		panic(err)
+	}
+	if !w.squeeze(route{source, target}, len(data)) {
+		w.Reached["message dropped by a full queue"]++
+		return
 	}
 	w.record(data)
 	source.meter(len(data))
@@ -118,9 +151,6 @@ func (w *World) delay(r route) time.Duration {
 	if w.Chance(n.Overtake) {
 		w.Reached["message overtaken"]++
 		return least + w.Between(0, 200*time.Millisecond)
-	}
-	if n.last == nil {
-		n.last = map[route]time.Duration{}
 	}
 	at := max(n.last[r], w.now+least+w.Between(0, n.Local))
 	n.last[r] = at

@@ -39,7 +39,7 @@ type World struct {
 
 // New returns an empty world.
 func New(seed uint64) *World {
-	return &World{Rand: rand.New(rand.NewPCG(seed, 0x7477696e)), Reached: map[string]int{},
+	return &World{Rand: rand.New(rand.NewPCG(seed, 0x7477696e)), Reached: map[string]int{}, Network: Network{last: map[route]time.Duration{}},
 		machines: map[string]*Machine{}, trace: xxhash.New()}
 }
 

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
+)
+
+// steerSomething sets a cap and later lifts it, or puts a policy whose rules differ within one range.
+func (r *run) steerSomething() {
+	if g := world.Pick(r.World, r.regions[:]...); r.Chance(0.5) {
+		g.setSomeCap()
+	} else {
+		g.putSomePolicy()
+	}
+}
+
+// someScope is a cell, its zone or everywhere, for one product or all.
+func (r *run) someScope() (areas []string, product string, scope audit.Scope) {
+	cell := world.Pick(r.World, r.clients.cells...)
+	if r.Chance(0.8) {
+		scope.Area = world.Pick(r.World, cell.For(0), cell.Zone())
+		areas = []string{scope.Area.String()}
+	}
+	if r.Chance(0.4) {
+		scope.Products = []event.Product{cell.Product()}
+		product = append([]string{"default"}, r.shape.cluster.Products...)[cell.Product()]
+	}
+	return areas, product, scope
+}
+
+func (g *region) setSomeCap() {
+	r := g.run
+	areas, product, scope := r.someScope()
+	k := &audit.Cap{ID: r.Rand.Uint64() | 1, Max: world.Pick[rule.Tenths](r.World, 10, 11, 13, 20), Scope: scope}
+	r.steering.AddCap(k)
+	id := fmt.Sprintf("%016x", k.ID)
+	set := &registerpb.Request_SetCap{SetCap: &apiv1.SetCapRequest{Id: id, Max: k.Max.Float(), Areas: areas, Product: product}}
+	lift := &registerpb.Request_LiftCap{LiftCap: &apiv1.LiftCapRequest{Id: id}}
+	g.askWithCopies(&registerpb.Request{Call: set}, func(reply *registerpb.Reply) {
+		if k.Set != 0 {
+			return
+		}
+		k.Set = event.Millis(reply.Cap.GetCommitMs())
+		r.After(r.Between(0, 8*time.Second), func() {
+			k.LiftSent = true
+			g.askWithCopies(&registerpb.Request{Call: lift}, func(reply *registerpb.Reply) {
+				if k.Lifted == 0 {
+					k.Lifted = event.Millis(reply.Cap.GetLiftedMs())
+				}
+			})
+		})
+	})
+}
+
+func (g *region) putSomePolicy() {
+	r := g.run
+	p, put := new(audit.Policy), &apiv1.PutPolicyRequest{RequestId: r.Rand.Uint64() | 1}
+	for range r.Rand.IntN(5) {
+		areas, product, scope := r.someScope()
+		t := audit.Rule{Scope: scope, Max: world.Pick[rule.Tenths](r.World, 10, 12, 50, 10_000), Step: world.Pick[rule.Tenths](r.World, 1, 3, 5),
+			Cushion: world.Pick[uint32](r.World, 1, 30, 1<<20), Smoothing: world.Pick(r.World, 0, 0, 0, 0.5, 1)}
+		p.Rules = append(p.Rules, t)
+		put.Rules = append(put.Rules, &apiv1.Rule{Areas: areas, Product: product, Max: new(t.Max.Float()), Step: new(t.Step.Float()),
+			Cushion: &t.Cushion, Smoothing: &t.Smoothing, Deadband: new(world.Pick(r.World, 0, 0.3)),
+			Weights: world.Pick(r.World, nil, []uint32{0, 0, 1}, []uint32{1 << 20, 1 << 20, 1 << 20})})
+	}
+	r.steering.AddPolicy(p)
+	g.askWithCopies(&registerpb.Request{Call: &registerpb.Request_PutPolicy{PutPolicy: put}}, func(reply *registerpb.Reply) {
+		r.fail(r.steering.Stored(p, reply.Policy.GetVersion()))
+	})
+}
+
+// askWithCopies sends a request at once, and twice more as a slow network or a client's retry would deliver it.
+func (g *region) askWithCopies(request *registerpb.Request, acknowledged func(*registerpb.Reply)) {
+	r := g.run
+	for _, late := range []time.Duration{0, r.Between(0, 2*time.Second), r.Between(0, 20*time.Second)} {
+		r.After(late, func() {
+			command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_Register{Register: proto.CloneOf(request)}}, Timeout: orderTimeout}
+			command.Done = func(err error) {
+				if err == nil && command.Reply.Reason == "" {
+					r.Reached["cap, lifting or policy acknowledged"]++
+					acknowledged(command.Reply)
+				}
+			}
+			if n := g.anyNode(); n.Running() && !n.apart() && !r.clients.closing {
+				r.Note("%s is asked: %v", n.Name, request)
+				n.Post(n.addr(actor.Orders, 0), command)
+			}
+		})
+	}
+}
+
+// mayHaveLostOrders reports whether either region has lost or given up entries, at any time.
+func (r *run) mayHaveLostOrders() bool {
+	return slices.ContainsFunc(r.regions[:], func(g *region) bool { return g.mayHaveLost() || g.incarnation > 0 || g.putBack })
+}
