@@ -193,10 +193,37 @@ var Bugs = []Bug{
 		"take nothing over.\n\to.byOperator = true", "take nothing over.", "not priced:"},
 	{"zones go home with no hold-down", "log/control/support.go",
 		" && o.support.HeldDown(now)", "", "not priced:"},
+
+	{"a late copy of a policy is stored again", "policy/register/amend.go",
+		"return p.RequestId == in.RequestId })", "return false })", "obeyed twice:"},
+	{"a product goes by the rules and caps of all", "policy/rule/book.go",
+		"if len(b.byProduct) > 0 {", "if false {", "(wrong terms|cap broken):"},
 }
 
-// LogBugs are too fine for chaos to catch every time, and the simulator has no caps. The log's own seeded tests must catch them.
-var LogBugs = []Bug{
-	{"the twin's watermark passes its caps for a moment", "log/shard/twin.go",
-		"l.registrar.Merge(msg.Register)", "if msg.Through/100%2 == 0 { l.registrar.Merge(msg.Register) }", "is at .* without id:"},
+// A PackageBug is out of the simulator's reach, and too fine for chaos to catch every time. Some of a package's tests must catch it.
+type PackageBug struct {
+	Bug
+	Package, Tests string
+}
+
+// PackageBugs has them.
+var PackageBugs = []PackageBug{
+	{Bug{"the twin's watermark passes its caps for a moment", "log/shard/twin.go",
+		"l.registrar.Merge(msg.Register)", "if msg.Through/100%2 == 0 { l.registrar.Merge(msg.Register) }", "is at .* without id:"}, "log/shard", "Cap[A-Zs]"},
+	{Bug{"a call for another cluster acts", "gateway/transport/addressee.go",
+		"r.Header[apiv1.ClusterHeader], p.Cluster)", "nil, p.Cluster)", "of theirs acted: true"}, "gateway/transport", "ACallActsOnlyInTheCluster"},
+	{Bug{"an order outlives the life that it was given against", "log/shard/guards.go",
+		"seen.Life != l.group.Life().ID", "false", "the later life was resumed"}, "harness/sim", "AResumeOpensNoLaterLife"},
+	{Bug{"a stream gives an epoch that has been passed", "gateway/watch/warrants.go",
+		"return len(zones) > 0 && zones.Term(", "return false && zones.Term(", "the plain stream: .prices:.0x"}, "gateway", "AStreamGivesOnlyWhatTheOwnerConfirms"},
+	{Bug{"a step's quotes are left out of order", "pricing/board/quotes.go",
+		"\tif qs.ordered() {", "\tif true {", "the survey of .* has"}, "pricing/publisher", "ASurveyFindsEachCellOfAStepOfTwoGroups"},
+	{Bug{"a step that can't be read is passed over", "pricing/publisher/priced.go",
+		"cmp.Or(r.unreadableAt, event.Millis(step.CommitMs))", "cmp.Or(r.unreadableAt)", "was passed over"}, "pricing/publisher", "AStepThatCannotBeRead"},
+	{Bug{"a running log is never scrubbed", "log/quorum/scrub.go",
+		"s.checks, s.began = g.log.Checks(), now", "s.began = now", `a has .*, not \["first"`}, "log/quorum", "DamageIsMendedBeforeTheNextDiskIsLost"},
+	{Bug{"a listing has batches that aren't committed", "log/shard/listing.go",
+		"l.listings = append(l.listings, answer)", "q.Done(answer.Batches, nil)", "a leader with no followers lists"}, "log/shard", "AListingHasOnlyCommittedBatches"},
+	{Bug{"no event has a digest of its own", "log/dedupe/table.go",
+		"!s.DigestEach || s.Count == 1", "true", "another event .* got .*Duplicates:10"}, "log/shard", "DigestsOutlastRestarts"},
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -12,7 +11,10 @@ import (
 // Catching the bugs takes minutes, so this says at once when a change has moved the place of one.
 func TestEveryBugHasItsPlace(t *testing.T) {
 	var bugs []Bug
-	for _, bug := range slices.Concat(Bugs, LogBugs) {
+	for _, bug := range Bugs {
+		bugs = append(bugs, bug.edits()...)
+	}
+	for _, bug := range PackageBugs {
 		bugs = append(bugs, bug.edits()...)
 	}
 	for _, bug := range ChaosBugs {

@@ -14,6 +14,14 @@ import (
 
 const maxSeeds = "1000"
 
+const varied = "250000000"
+
+// firstSeeds has where to begin for a bug that takes caps, policies or products.
+var firstSeeds = map[string]string{
+	"a late copy of a policy is stored again":     varied,
+	"a product goes by the rules and caps of all": varied,
+}
+
 // scenarios has the script that must catch a bug which random seeds seldom reach.
 var scenarios = map[string]string{
 	"voting on an old disk":                                       "AnOldDiskElectsNoVoterThatWasCutOff",
@@ -91,7 +99,7 @@ func TestSimulatorCatches(t *testing.T) {
 			words := `\b` + bug.Symptom // or "checkpoint_lost:" in a status would pass for a loss
 			symptom := `seed \d+: .*?` + words + `.*`
 			cmd := exec.CommandContext(t.Context(), "nice", "-n", "19", "go", "test", "-overlay", overlay(t, bug.edits()...), "-vet=off", "-count=1", "-timeout=20m",
-				"../sim", "-run", "^Test"+cmp.Or(scenarios[bug.Name], "Seeds")+"$", "-seeds", maxSeeds, "-until", `^.*`+words) // in the first line, as symptom has it
+				"../sim", "-run", "^Test"+cmp.Or(scenarios[bug.Name], "Seeds")+"$", "-first", cmp.Or(firstSeeds[bug.Name], "1"), "-seeds", maxSeeds, "-until", `^.*`+words) // in the first line, as symptom has it
 			cmd.Env = append(os.Environ(), "GOGC=800")
 			out, _ := cmd.CombinedOutput()
 			caught := regexp.MustCompile(symptom).Find(out)
@@ -105,10 +113,10 @@ func TestSimulatorCatches(t *testing.T) {
 	}
 }
 
-func TestTheLogsTestsCatch(t *testing.T) {
-	for _, bug := range LogBugs {
+func TestPackagesCatch(t *testing.T) {
+	for _, bug := range PackageBugs {
 		t.Run(bug.Name, func(t *testing.T) {
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay(t, bug.edits()...), "-vet=off", "-count=1", "../../log/shard", "-run", "Cap[A-Zs]").CombinedOutput()
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay(t, bug.edits()...), "-vet=off", "-count=1", "../../"+bug.Package, "-run", bug.Tests).CombinedOutput()
 			caught := regexp.MustCompile(bug.Symptom).Find(out)
 			if caught == nil {
 				t.Fatalf("not caught:\n%.4000s", out)
