@@ -55,7 +55,7 @@ func TestSendsAdviceFinishesAFileAndCountsNothingTwice(t *testing.T) {
 		"a row is too new": mistimed(cells[1], time.Hour),
 		"the first row is mended, and there are no headings": func(t *testing.T) {
 			const cell = "892a1072893ffff"
-			text := fmt.Sprintf("%d,%s,1\n%[1]d,%[2]s,2\n%[1]d,%[2]s,3\n", time.Now().UnixMilli(), cell)
+			text := fmt.Sprintf("%d,%s,1001\n%[1]d,%[2]s,1002\n%[1]d,%[2]s,1003\n", time.Now().UnixMilli(), cell)
 			file := fileWith(t, "rides.csv", strings.Replace(text, cell, "", 1))
 			first := execute("", "send", file, "--dead-letters", os.DevNull, "--dir", c.dir, "--mapping", fileWith(t, "m.yaml", copiedMapping+"columns: [at, cell, id]"))
 			counts(t, cell, 2)
