@@ -19,15 +19,16 @@ type progress struct {
 	behind  event.Millis // the most that it trails any of them
 
 	leaseHead event.Millis // that of the range's lease shard
+	clock     event.Millis // the node's, at the same moment
 }
 
-func (r *running) measure(heads []event.Millis, uptime time.Duration) {
+func (r *running) measure(heads []event.Millis, now event.Millis, uptime time.Duration) {
 	var behind event.Millis
 	for s, at := range r.at {
 		behind = max(behind, heads[s]-at.Closed)
 		r.progress.head = max(r.progress.head, heads[s])
 	}
-	r.progress.behind = behind
+	r.progress.behind, r.progress.clock = behind, now
 	r.progress.leaseHead = heads[r.leaseShard()]
 	switch p := &r.progress; {
 	case r.unheard != nil || r.paused || behind > timing.Backlog:

@@ -150,14 +150,18 @@ func count(events [][]event.Event) (n int) {
 	return n
 }
 
-// advance moves the present, which can't come back. So no clock has a say in it: it is the time of the log that dates
+// advance moves the present, which can't come back. So no clock alone moves it: it is the time of the log that dates
 // the range's prices, unless that has stalled. A range that lags goes by the logs' heads, as reading far from the present is slow.
 // The events of that shard up to arriving are about to be counted.
 func (r *running) advance(shard event.Shard, arriving event.Millis) {
 	closed, leases := max(r.newest(), arriving), r.leaseShard()
-	present := max(r.at[leases].Closed, r.progress.leaseHead, max(closed, r.progress.head)-maxTrail)
+	present := max(r.at[leases].Closed, r.progress.leaseHead)
 	if shard == leases {
 		present = max(present, arriving)
+	}
+	if foremost := max(closed, r.progress.head); foremost-present > maxTrail {
+		// Memory doesn't reach as far as maxTrail, so the present comes closer where the clock agrees with the foremost log.
+		present = max(present, foremost-maxTrail, min(foremost, r.progress.clock)-timing.Late)
 	}
 	current := r.cluster.Current()
 	if r.windows.SetSignals(current.Signals); r.unheard == nil {

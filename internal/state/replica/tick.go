@@ -38,7 +38,7 @@ func (h *Host) tick() {
 		h.paces[s].measure(head, now, uptime)
 	}
 	for _, r := range h.running {
-		r.measure(h.heads, uptime)
+		r.measure(h.heads, now, uptime)
 		if r.serving.Load() && uptime-r.ratedAt >= timing.Report || !r.serving.Load() && r.mayStart(now, uptime) {
 			r.keepUp(uptime)
 			h.waking[r.id].Store(false)
