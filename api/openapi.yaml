@@ -1412,6 +1412,9 @@ components:
                     type: string
                 disk_free_bytes:
                     type: string
+                low_on_inodes:
+                    type: boolean
+                    description: Its disk has room for too few more files. disk_free_bytes is then cut to the amount at which events are refused.
                 wan_sent_bytes:
                     type: string
                     description: Totals since it started.
@@ -2100,6 +2103,9 @@ components:
                 no_room_to_merge:
                     type: boolean
                     description: The leader's disk has no room for the other region's events, which wait there.
+                twin_given_up:
+                    type: boolean
+                    description: The log keeps nothing for the other region, after `region give-up`.
                 lost_entries:
                     type: boolean
                     description: Every replica has answered, and none holds some entries that are known to have been committed.
@@ -2474,6 +2480,9 @@ components:
                 now_ms:
                     type: string
                     description: The caller's own clock, read after the guard. Unless it is zero, a dormant log opens only once its time has reached this, and refuses if it is over 2 s behind.
+                give_up:
+                    type: boolean
+                    description: Also stop keeping the logs for the other region, which frees their disk. It must then be rebuilt. Refused while it is heard.
         TakeOverResponse:
             type: object
             properties:

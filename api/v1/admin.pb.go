@@ -597,6 +597,8 @@ type NodeStatus struct {
 	RssBytes      uint64  `protobuf:"varint,8,opt,name=rss_bytes,json=rssBytes,proto3" json:"rss_bytes,omitempty"`
 	DiskUsedBytes uint64  `protobuf:"varint,9,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
 	DiskFreeBytes uint64  `protobuf:"varint,10,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	// Its disk has room for too few more files. disk_free_bytes is then cut to the amount at which events are refused.
+	LowOnInodes bool `protobuf:"varint,330,opt,name=low_on_inodes,json=lowOnInodes,proto3" json:"low_on_inodes,omitempty"`
 	// Totals since it started.
 	WanSentBytes uint64 `protobuf:"varint,11,opt,name=wan_sent_bytes,json=wanSentBytes,proto3" json:"wan_sent_bytes,omitempty"`
 	Messages     uint64 `protobuf:"varint,12,opt,name=messages,proto3" json:"messages,omitempty"`
@@ -727,6 +729,13 @@ func (x *NodeStatus) GetDiskFreeBytes() uint64 {
 		return x.DiskFreeBytes
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetLowOnInodes() bool {
+	if x != nil {
+		return x.LowOnInodes
+	}
+	return false
 }
 
 func (x *NodeStatus) GetWanSentBytes() uint64 {
@@ -942,6 +951,8 @@ type ShardStatus struct {
 	EventsMerged   uint64 `protobuf:"varint,20,opt,name=events_merged,json=eventsMerged,proto3" json:"events_merged,omitempty"`
 	// The leader's disk has no room for the other region's events, which wait there.
 	NoRoomToMerge bool `protobuf:"varint,21,opt,name=no_room_to_merge,json=noRoomToMerge,proto3" json:"no_room_to_merge,omitempty"`
+	// The log keeps nothing for the other region, after `region give-up`.
+	TwinGivenUp bool `protobuf:"varint,430,opt,name=twin_given_up,json=twinGivenUp,proto3" json:"twin_given_up,omitempty"`
 	// Every replica has answered, and none holds some entries that are known to have been committed.
 	LostEntries bool `protobuf:"varint,22,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	// A node with the best log, which is trimmed past every known checkpoint of some range. The log waits.
@@ -1260,6 +1271,13 @@ func (x *ShardStatus) GetEventsMerged() uint64 {
 func (x *ShardStatus) GetNoRoomToMerge() bool {
 	if x != nil {
 		return x.NoRoomToMerge
+	}
+	return false
+}
+
+func (x *ShardStatus) GetTwinGivenUp() bool {
+	if x != nil {
+		return x.TwinGivenUp
 	}
 	return false
 }
@@ -2154,7 +2172,9 @@ type TakeOverRequest struct {
 	// Also the word that the cluster's witness is stopped or dead. Without it, a region that has a witness only keeps the zones that the witness has given it.
 	WitnessStopped bool `protobuf:"varint,3,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
 	// The caller's own clock, read after the guard. Unless it is zero, a dormant log opens only once its time has reached this, and refuses if it is over 2 s behind.
-	NowMs         int64 `protobuf:"varint,4,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	NowMs int64 `protobuf:"varint,4,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	// Also stop keeping the logs for the other region, which frees their disk. It must then be rebuilt. Refused while it is heard.
+	GiveUp        bool `protobuf:"varint,5,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2215,6 +2235,13 @@ func (x *TakeOverRequest) GetNowMs() int64 {
 		return x.NowMs
 	}
 	return 0
+}
+
+func (x *TakeOverRequest) GetGiveUp() bool {
+	if x != nil {
+		return x.GiveUp
+	}
+	return false
 }
 
 type TakeOverResponse struct {
@@ -2907,7 +2934,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
-	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\x94\x06\n" +
+	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xb9\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -2921,7 +2948,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\trss_bytes\x18\b \x01(\x04R\brssBytes\x12&\n" +
 	"\x0fdisk_used_bytes\x18\t \x01(\x04R\rdiskUsedBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\n" +
-	" \x01(\x04R\rdiskFreeBytes\x12$\n" +
+	" \x01(\x04R\rdiskFreeBytes\x12#\n" +
+	"\rlow_on_inodes\x18\xca\x02 \x01(\bR\vlowOnInodes\x12$\n" +
 	"\x0ewan_sent_bytes\x18\v \x01(\x04R\fwanSentBytes\x12\x1a\n" +
 	"\bmessages\x18\f \x01(\x04R\bmessages\x12\x14\n" +
 	"\x05cores\x18\r \x01(\rR\x05cores\x12\x1d\n" +
@@ -2944,7 +2972,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\x94\x15\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xb9\x15\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -2978,7 +3006,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\brefusing\x18\x12 \x01(\tR\brefusing\x12'\n" +
 	"\x0fevents_accepted\x18\x13 \x01(\x04R\x0eeventsAccepted\x12#\n" +
 	"\revents_merged\x18\x14 \x01(\x04R\feventsMerged\x12'\n" +
-	"\x10no_room_to_merge\x18\x15 \x01(\bR\rnoRoomToMerge\x12!\n" +
+	"\x10no_room_to_merge\x18\x15 \x01(\bR\rnoRoomToMerge\x12#\n" +
+	"\rtwin_given_up\x18\xae\x03 \x01(\bR\vtwinGivenUp\x12!\n" +
 	"\flost_entries\x18\x16 \x01(\bR\vlostEntries\x12 \n" +
 	"\vahead_alone\x18\xda\x01 \x01(\tR\n" +
 	"aheadAlone\x12\x1d\n" +
@@ -3080,13 +3109,14 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\x04 \x01(\x03R\texpiresMs\"&\n" +
 	"\x10MoveZoneResponse\x12\x12\n" +
-	"\x04done\x18\x01 \x01(\bR\x04done\"\x9a\x01\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\"\xb3\x01\n" +
 	"\x0fTakeOverRequest\x12\"\n" +
 	"\n" +
 	"after_term\x18\x01 \x01(\rH\x00R\tafterTerm\x88\x01\x01\x12\x14\n" +
 	"\x05guard\x18\x02 \x01(\tR\x05guard\x12'\n" +
 	"\x0fwitness_stopped\x18\x03 \x01(\bR\x0ewitnessStopped\x12\x15\n" +
-	"\x06now_ms\x18\x04 \x01(\x03R\x05nowMsB\r\n" +
+	"\x06now_ms\x18\x04 \x01(\x03R\x05nowMs\x12\x17\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUpB\r\n" +
 	"\v_after_term\"&\n" +
 	"\x10TakeOverResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\rR\x04term\"\x8f\x01\n" +

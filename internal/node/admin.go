@@ -92,7 +92,7 @@ func (a admin) TakeOver(_ context.Context, r *connect.Request[apiv1.TakeOverRequ
 	if zone.Term(r.Msg.GetAfterTerm()) > zone.MaxCarried {
 		return nil, refusal.New(refusal.Invalid, "after_term must be the term that a takeover returned")
 	}
-	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_TakeOver{TakeOver: true}, AfterTerm: r.Msg.AfterTerm, WitnessStopped: r.Msg.WitnessStopped}}
+	command := &shard.Command{Order: &shardpb.Order{What: &shardpb.Order_TakeOver{TakeOver: true}, AfterTerm: r.Msg.AfterTerm, WitnessStopped: r.Msg.WitnessStopped, GiveUp: r.Msg.GiveUp}}
 	if err := a.guarded(r.Msg, command); err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.Range
 		}
 	}
 	if disk, err := n.FS.GetDiskUsage(n.Dir); err == nil {
-		status.DiskFreeBytes = disk.AvailBytes
+		status.DiskFreeBytes, status.LowOnInodes = disk.AvailBytes, n.inodes.Low()
 	}
 	return status, n.actors.ShardStatus(), n.actors.RangeStatus()
 }

@@ -53,7 +53,7 @@ func (c Cluster) MoveZone(ctx context.Context, zone string, to event.Region, pro
 // As in the next two, the request's Guard is that of the status which the operator has seen, and may be left out.
 func (r Region) TakeOver(ctx context.Context, what *apiv1.TakeOverRequest, progress Progress) (term uint32, err error) {
 	response, err := insist(ctx, r.newOrder(what.Guard), progress, node.TakeOver, func(guard string) *apiv1.TakeOverRequest {
-		return &apiv1.TakeOverRequest{AfterTerm: what.AfterTerm, WitnessStopped: what.WitnessStopped, Guard: guard, NowMs: clockBeside(guard)}
+		return &apiv1.TakeOverRequest{AfterTerm: what.AfterTerm, GiveUp: what.GiveUp, WitnessStopped: what.WitnessStopped, Guard: guard, NowMs: clockBeside(guard)}
 	})
 	return response.GetTerm(), err
 }

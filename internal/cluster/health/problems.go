@@ -290,10 +290,12 @@ func (a *assessment) staleCheckpoint(c *apiv1.RangeCopy) bool {
 }
 
 func (a *assessment) checkNodes() {
-	var down, full []string
+	var down, full, noInodes []string
 	for _, n := range a.status.Nodes {
 		if !n.Up {
 			down = append(down, n.Name)
+		} else if n.LowOnInodes {
+			noInodes = append(noInodes, n.Name)
 		} else if n.DiskUsedBytes > 0 && n.DiskFreeBytes < max(lowDiskBytes, n.DiskUsedBytes/10, lowDiskBytes/2+a.kept(n.Name)) {
 			full = append(full, fmt.Sprintf("%s (%s free)", n.Name, humanize.IBytes(n.DiskFreeBytes)))
 		}
@@ -303,8 +305,24 @@ func (a *assessment) checkNodes() {
 			fmt.Sprintf("start again, or remove for good; after %v a silent node's share goes to the others, unless too few are left", a.ReplaceAfter))
 	}
 	if full != nil {
-		a.add(degraded, "low on disk: "+list(full), "free some space, as by moving any log/*/*.astray elsewhere, or add nodes: a full disk refuses new events, and copies wait for room")
+		a.add(degraded, "low on disk: "+list(full), "free some space, as by moving any log/*/*.astray elsewhere, or add nodes: a full disk refuses new events, and copies wait for room"+a.adviseGivingUp())
 	}
+	if noInodes != nil {
+		a.add(degraded, "the disk is low on inodes: "+list(noInodes), "delete other programs' files from it, and see `df -i`; until then it counts as full, and refuses new events")
+	}
+	if givenUp, named := a.shardsWhere((*apiv1.ShardStatus).GetTwinGivenUp); givenUp != nil {
+		a.add(notice, fmt.Sprintf("%s: %s has been given up, so no log is kept for it", named, a.Region.Twin()), "start its nodes on their disks, and rebuild it when status asks for that")
+	}
+}
+
+func (a *assessment) adviseGivingUp() string {
+	keeps := func(s *apiv1.ShardStatus) bool {
+		return s.KeepsTwinZones && !s.TwinGivenUp && s.DrainLeftMs == 0 && a.age(s.Node, s.TwinClosedMs) >= partialAfterMs
+	}
+	if !slices.ContainsFunc(a.status.Shards, keeps) {
+		return ""
+	}
+	return fmt.Sprintf("; if %s is dead and no room can be found, `twinsurge region give-up %[1]s` frees the logs that are kept for it", a.Region.Twin())
 }
 
 // kept returns the size of the checkpoints that a node copies from others. If those die, it needs as much again for a while.

@@ -66,7 +66,7 @@ func (all Orders) Committed(e *shardpb.Entry) {
 // keyOf is the same for every try of a guarded order, as those keep the time of their first status.
 func keyOf(order *shardpb.Order) uint64 {
 	return xxhash.Sum64String(fmt.Sprint(order.Guard.GetReadMs(), order.GetTakeOver(), order.GetResumePricing(), order.GetRebuildTwin() || order.GetCheckGuard(),
-		order.GetAfterTerm(), order.LatestDisks, order.WitnessStopped))
+		order.GetAfterTerm(), order.LatestDisks, order.WitnessStopped, order.GiveUp))
 }
 
 // Remember notes in the next entry that it carries an order out.

@@ -36,6 +36,19 @@ func (f *frontier) TwinClosed() event.Millis { return f.twinClosed }
 // TwinSaw returns how far the twin had merged this log, as of TwinClosed.
 func (f *frontier) TwinSaw() event.Millis { return f.twinSaw }
 
+// TwinGivenUp reports whether an operator has given the twin up, and it has neither caught up nor been rebuilt since.
+func (f *frontier) TwinGivenUp() bool {
+	return f.pairing.GetTwinGivenUpAt() > max(int64(f.twinSaw), f.pairing.GetTwinRebuiltAt())
+}
+
+// KeptAfter returns the commit time after which the entries are kept for the twin.
+func (f *frontier) KeptAfter() event.Millis {
+	if f.TwinGivenUp() {
+		return f.closed
+	}
+	return f.twinSaw
+}
+
 // Checkpointed returns the commit time that every range's checkpoints have reached.
 func (f *frontier) Checkpointed() event.Millis { return f.checkpointed }
 

@@ -34,6 +34,7 @@ var ErrUnfinished = errors.New("not every log shard has finished")
 
 // finalRefusals are those that waiting doesn't end.
 var finalRefusals = map[string]refusal.Reason{
+	recovery.TwinRuns:            refusal.Invalid,
 	control.NeedsAfter:           refusal.Invalid,
 	control.NeedsWitnessStopped:  refusal.Invalid,
 	recovery.ErrRefused.Error():  refusal.Invalid,
@@ -118,7 +119,7 @@ func (h *Dispatcher) repeat(id uint64) {
 			continue
 		}
 		order := &shardpb.Order{Id: id, What: e.Order.What, AfterTerm: e.Order.AfterTerm, LatestDisks: e.Order.LatestDisks, WitnessStopped: e.Order.WitnessStopped,
-			MovedMs: e.Order.MovedMs, Guard: e.Order.Guard, Planned: h.view.Local.LogNodes(event.Shard(s))}
+			GiveUp: e.Order.GiveUp, MovedMs: e.Order.MovedMs, Guard: e.Order.Guard, Planned: h.view.Local.LogNodes(event.Shard(s))}
 		order.Tentative = slices.Contains(e.answered, false)
 		order.Unready = slices.Contains(e.ready[:s], false) || slices.Contains(e.ready[s+1:], false)
 		order.AgeMs = age.Milliseconds()

@@ -76,6 +76,9 @@ func (l *leader) objection(order *shardpb.Order) string {
 	if objection := l.lifeObjection(order); objection != "" {
 		return objection
 	}
+	if order.GiveUp && l.linked() {
+		return recovery.TwinRuns
+	}
 	if _, rebuilds := order.What.(*shardpb.Order_RebuildTwin); rebuilds && l.aheadBy() > 0 {
 		return "this region's time is ahead of the clocks, and the other would inherit that; see 'twinsurge status'"
 	}
@@ -158,6 +161,9 @@ func (l *leader) carryOutOrders(e *shardpb.Entry) {
 		case *shardpb.Order_TakeOver:
 			l.ownership.TakeOver(e, o.Order, l.standing())
 			l.recovery.Resume(l.recoveryInputs(), false)
+			if o.GiveUp {
+				l.recovery.GiveUpTwin(e)
+			}
 		case *shardpb.Order_ResumePricing:
 			l.ownership.Resume(e, o.Order, l.standing())
 			l.recovery.Resume(l.recoveryInputs(), o.LatestDisks)

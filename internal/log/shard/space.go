@@ -7,6 +7,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/control"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
@@ -35,7 +37,7 @@ func (s *Shard) checkDisk() {
 		}
 	}
 	logBytes, _, _ := s.log.Bytes(0)
-	backlog := s.history.VolumeAfter(s.ledger.TwinSaw())
+	backlog := s.history.VolumeAfter(s.ledger.KeptAfter())
 	s.disk.KeptForTwin = int64(s.disk.Replicas) * max(backlog.Bytes-backlog.Merged+backlog.Digests, 0)
 	s.disk.ForEvents = budget.Room{Used: logBytes, Free: s.disk.Free - s.DiskReserve - s.disk.KeptForTwin}
 	s.group.SetDiskLow(s.disk.ForEvents.Free < 0 || s.trimmedEarly())
@@ -44,7 +46,7 @@ func (s *Shard) checkDisk() {
 
 // leftForCopies keeps a log that waits for checkpoints from taking the room that they wait for.
 func (s *Shard) leftForCopies() int64 {
-	if s.Awaited == nil || s.ledger.Checkpointed() > s.ledger.TwinSaw() {
+	if s.Awaited == nil || s.ledger.Checkpointed() > s.ledger.KeptAfter() {
 		return 0
 	}
 	return s.Awaited()
@@ -71,7 +73,7 @@ func (s *Shard) trim() {
 		}
 		s.marks = append(s.marks, mark{s.group.TrimPoint(), s.ledger.Snapshot()})
 	}
-	limit := min(s.ledger.Checkpointed()-millis(s.TrimSlack), s.ledger.TwinSaw())
+	limit := min(s.ledger.Checkpointed()-millis(s.TrimSlack), s.ledger.KeptAfter())
 	for len(s.marks) > 1 && event.Millis(s.marks[1].ledger.Closed) <= limit {
 		s.marks = s.marks[1:]
 	}
@@ -142,15 +144,28 @@ func (l *leader) commitOrRest() {
 	l.resting = l.mustRest()
 }
 
+// endsRest reports whether a message may bring a trim nearer.
+func endsRest(msg any) bool {
+	order, _ := msg.(*shardpb.Order)
+	_, progress := msg.(*feedpb.Progress)
+	return progress || order.GetGiveUp()
+}
+
 // mustRest reports whether the log has no more room than it will need to be trimmed, and nothing brings a trim nearer. It then commits
 // nothing, as it soon couldn't anyway. A short log goes on: something else has filled the disks, and a trim would not help.
 func (l *leader) mustRest() bool {
-	now, free := l.env.Uptime(), l.group.Free()
-	if relief := (relief{min(l.trimmable, l.shipper.TwinReleased()), l.tip.TwinClosed(), l.twinNonces}); relief != l.relief {
+	if slices.ContainsFunc(l.orders, func(o *control.Order) bool { return o.GiveUp && o.Waiting() }) {
+		return false
+	}
+	now, free, releasable := l.env.Uptime(), l.group.Free(), l.trimmable
+	if !l.tip.TwinGivenUp() {
+		releasable = min(releasable, l.shipper.TwinReleased())
+	}
+	if relief := (relief{releasable, l.tip.TwinClosed(), l.twinNonces}); relief != l.relief {
 		l.relief = relief
 		l.relievedAt = now
 	}
-	cutOff := free < l.DiskReserve/2 && now-max(l.recovery.HeardAt(), l.ledAt) > timing.Stuck
+	cutOff := !l.tip.TwinGivenUp() && free < l.DiskReserve/2 && now-max(l.recovery.HeardAt(), l.ledAt) > timing.Stuck
 	floor := l.DiskReserve / 4
 	if l.awaitsBacklog() { // the twin may release nothing until some of that has been merged
 		floor = l.DiskReserve / 2

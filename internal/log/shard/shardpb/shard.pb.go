@@ -1043,7 +1043,9 @@ type Pairing struct {
 	// In an added log: the last of its lives to have heard that both regions count it. No other may accept events.
 	CountedLife uint64 `protobuf:"fixed64,182,opt,name=counted_life,json=countedLife,proto3" json:"counted_life,omitempty"`
 	// In an added log: the commit time of the last rebuild of log 0 before this log was founded. From cluster version 5.
-	AddedAfter    int64 `protobuf:"varint,189,opt,name=added_after,json=addedAfter,proto3" json:"added_after,omitempty"`
+	AddedAfter int64 `protobuf:"varint,189,opt,name=added_after,json=addedAfter,proto3" json:"added_after,omitempty"`
+	// When an operator last gave the twin up. Nothing is kept for it until it has merged that far, or been rebuilt since.
+	TwinGivenUpAt int64 `protobuf:"varint,195,opt,name=twin_given_up_at,json=twinGivenUpAt,proto3" json:"twin_given_up_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1256,6 +1258,13 @@ func (x *Pairing) GetCountedLife() uint64 {
 func (x *Pairing) GetAddedAfter() int64 {
 	if x != nil {
 		return x.AddedAfter
+	}
+	return 0
+}
+
+func (x *Pairing) GetTwinGivenUpAt() int64 {
+	if x != nil {
+		return x.TwinGivenUpAt
 	}
 	return 0
 }
@@ -2501,7 +2510,9 @@ type Order struct {
 	// With hand_over: when the catalog recorded the move. The logs would finish it unasked, so the order only hastens and awaits it.
 	MovedMs int64 `protobuf:"varint,16,opt,name=moved_ms,json=movedMs,proto3" json:"moved_ms,omitempty"`
 	// Some other log has yet to say that it is ready. Until then, this one takes nothing over.
-	Unready       bool `protobuf:"varint,17,opt,name=unready,proto3" json:"unready,omitempty"`
+	Unready bool `protobuf:"varint,17,opt,name=unready,proto3" json:"unready,omitempty"`
+	// With take_over: see TakeOverRequest.give_up.
+	GiveUp        bool `protobuf:"varint,45,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2708,6 +2719,13 @@ func (x *Order) GetMovedMs() int64 {
 func (x *Order) GetUnready() bool {
 	if x != nil {
 		return x.Unready
+	}
+	return false
+}
+
+func (x *Order) GetGiveUp() bool {
+	if x != nil {
+		return x.GiveUp
 	}
 	return false
 }
@@ -3255,7 +3273,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\x80\t\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xaa\t\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -3289,7 +3307,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"twinShards\x12\"\n" +
 	"\fcounted_life\x18\xb6\x01 \x01(\x06R\vcountedLife\x12 \n" +
 	"\vadded_after\x18\xbd\x01 \x01(\x03R\n" +
-	"addedAfterJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
+	"addedAfter\x12(\n" +
+	"\x10twin_given_up_at\x18\xc3\x01 \x01(\x03R\rtwinGivenUpAtJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\"\xda\x05\n" +
@@ -3410,7 +3429,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12/\n" +
 	"\x06makers\x18> \x01(\v2\x17.twinsurge.shard.MakersR\x06makers\x126\n" +
-	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\x94\x06\n" +
+	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\xad\x06\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -3436,7 +3455,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05guard\x18\x0e \x01(\v2\x16.twinsurge.guard.GuardR\x05guard\x12'\n" +
 	"\x0fwitness_stopped\x18\x0f \x01(\bR\x0ewitnessStopped\x12\x19\n" +
 	"\bmoved_ms\x18\x10 \x01(\x03R\amovedMs\x12\x18\n" +
-	"\aunready\x18\x11 \x01(\bR\aunreadyB\x06\n" +
+	"\aunready\x18\x11 \x01(\bR\aunready\x12\x17\n" +
+	"\agive_up\x18- \x01(\bR\x06giveUpB\x06\n" +
 	"\x04whatB\r\n" +
 	"\v_after_term\"<\n" +
 	"\n" +
