@@ -38,7 +38,8 @@ func newGiveUpCommand() *cobra.Command {
 			return err
 		}
 		survivor := dead.Twin()
-		seen, err := cluster[survivor].Status(ctx)
+		taker := cluster[survivor]
+		seen, err := taker.Status(ctx)
 		if err != nil {
 			return err
 		}
@@ -52,7 +53,7 @@ func newGiveUpCommand() *cobra.Command {
 		if cmd.Flags().Changed("after") {
 			request.AfterTerm = after
 		}
-		term, err := cluster[survivor].TakeOver(ctx, request, progressTo(cmd))
+		term, err := taker.TakeOver(ctx, request, progressTo(cmd))
 		return confirmed(cmd, err, "%s prices every zone under term %d, and keeps no log for %s. When that is back: twinsurge region rebuild %[3]s", survivor, term, dead)
 	})
 }
