@@ -39,6 +39,7 @@ A standby now counts for its publisher's prices and unsaved events too, as an ac
 
 **What is left.** As the twin's earlier events age out, their room is granted here, since its senders may have moved. If they have not, and a flood takes that room in both regions, the merge waits up to 15 minutes for events to age.
 Reads are partial meanwhile, and large clients are refused; small ones go on. The same holds after a takeover from a twin that lives.
+`TestTheMergeFitsAfterAFloodTakesTheRoomOfAgedEvents` is marked with that: the merge needs 5.1 MB of 4.2. No fix has been tried. Keeping the twin's room until a takeover has the fault of the second row above.
 
 **Tests.** `TestAFloodInACutLeavesRoomForTheMergeAndForOthers` and `TestASmallClientGoesOnThoughTheMergeHasFilledTheWindows` in internal/log/shard, and `TestAnEscrowKeepsRoomOnlyForGrowthThatIsYetToBeMerged` in internal/admission/budget.
 For standbys, `TestAPassiveStandbyTakesItsPublishersRoomUntilItServes` and `TestAPublisherTellsItsStandbyHowLargeItsRangesAre` in internal/state/replica.

@@ -27,5 +27,6 @@ The twin is told of the largest by either measure.
 
 **Cost.** About 25 KB of each log in that time. A keeper can hold an honest maker's cells against it, which nothing can tell from the two working together. The maker is then refused new cells once those that it has made are two thirds of the room.
 Before, it was refused when they were all of it, along with everyone else.
+`TestAMakerIsNotRefusedForCellsThatOnlyAnotherKeeps` is marked with that. No further fix has been tried: moving the charge to the keeper is what let the two hoard.
 
 **Tests.** `TestOneClientKeepsNoMoreThanItsShareOfAnothersCellsAlive` and `TestCellsStayWithTheirMakerThroughChangesOfLeader` in internal/log/shard.
