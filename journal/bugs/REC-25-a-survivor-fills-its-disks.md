@@ -16,3 +16,4 @@ A twin that returns needs trimmed entries, which is the known case of old disks:
 **Cost.** A field in the pairing, and a rebuild. Prices still stop until the order is given. Identities and digests aren't freed, so events can still be refused for those. Giving up both regions is forbidden, but nothing can check that in a cut.
 
 **Test.** `TestASurvivorWithFullDisksGoesOnOnceItsTwinIsGivenUp` in the simulator first requires the stop, and ends with the twin's rebuild.
+On real nodes the script holds. When the west then came back with 33 events that had never crossed, both regions counted 33 after the rebuild, and `compare` agreed.
