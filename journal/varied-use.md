@@ -28,5 +28,5 @@ Quotes out of order were planted for these seeds, which had not caught them afte
 | That cluster, then with lone `kill`, `freeze` and `hung_disk` | Five rounds of six held. As a killed node caught up, others' answers were partial, at a load of 215. **That was not traced** |
 | A first `hung_disk` | `spread`, about when a sync ended that had outslept the fault. A hang can now be taken back |
 | `chaos` with a witness, twice | Passed |
-| test/outside | No breach of safety. One run had two late answers in calm |
-| test/promises: `dead_region`, `false_takeover`, `abandon_under_load` | Held |
+| test/outside, three times | No breach of safety. One passed, and two had late answers |
+| test/promises: `dead_region`, `false_takeover`, `abandon_under_load`, `backup` | Held |
