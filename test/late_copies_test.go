@@ -219,6 +219,12 @@ func TestALateCopyOfASettingShortensNoHistory(t *testing.T) {
 		eventually(t, "the history is set", func() error { return post(url+"/twinsurge.v1.Catalog/UpdateSettings", request, new(any)) })
 	}
 	c.run("settings", "set", "--price-history", "72h")
+	c.hail(east, cells[0], "", 40)
+	var before []publication
+	eventually(t, "the west has a publication", func() error {
+		before = c.priceHistory(west, cells[0], "").Publications
+		return unless(len(before) > 0, "it has none")
+	})
 	for _, late := range copies {
 		eventually(t, "the copy is answered", func() error {
 			answer := late.letGo(t, url)
@@ -226,6 +232,10 @@ func TestALateCopyOfASettingShortensNoHistory(t *testing.T) {
 		})
 		read()
 		contains(t, seen.Settings["price-history"], "72h")
+	}
+	time.Sleep(15 * time.Second)
+	if after := c.priceHistory(west, cells[0], "").Publications; !slices.Contains(after, before[0]) {
+		t.Errorf("the history had %v, and has %v", before, after)
 	}
 }
 

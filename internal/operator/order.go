@@ -71,7 +71,7 @@ func (o *order) poll(ctx context.Context, progress Progress, check func() (waiti
 	case left > 0:
 		return fmt.Errorf("%w. Logs may have carried the order out, or may for %.0f s more; 'twinsurge status' then shows what holds", err, left.Seconds()+1)
 	}
-	return fmt.Errorf("%w. The order has expired, so no log will begin it. Some may have carried it out already: see 'twinsurge status'", err)
+	return fmt.Errorf("%w. The order has expired, so it won't be begun now. Some logs may have carried it out already, and those have the rest finish a takeover: see 'twinsurge status'", err)
 }
 
 // clockBeside returns this machine's time, for a region that takes guards.
