@@ -51,6 +51,14 @@ type Steady struct {
 type reading struct {
 	offset, at time.Duration
 	remote     bool
+	kept       bool
+}
+
+// Word is what a node tells its peers of the time.
+type Word struct {
+	Wall    time.Time // its machine's time of day
+	Vouched bool      // the other region is known to have stepped to it lately
+	Kept    bool      // the node goes by it, and doesn't take it for a jump
 }
 
 // New returns a clock that starts at the machine's time of day.
@@ -85,15 +93,18 @@ func (c *Steady) noteLatest() {
 	c.latest.Store(int64(slices.Max(append(c.regionsApart(), 0))))
 }
 
-// Wall returns the machine's own time of day, to tell peers, and whether the
-// other region is known to have stepped to it lately.
-func (c *Steady) Wall() (now time.Time, vouched bool) { return c.wall(), c.vouches.Load() }
+// Word returns what to tell peers.
+func (c *Steady) Word() Word {
+	wall := c.wall()
+	return Word{Wall: wall, Vouched: c.vouches.Load(), Kept: agree(c.offsetOf(wall), time.Duration(c.offset.Load()))}
+}
 
 // Observe notes what a peer's machine says the time is. A message that was
 // held up makes its sender look slow, so the latest time lately seen counts.
 // A peer is remote if it is in the other region, or vouches for the time there.
-func (c *Steady) Observe(peer string, wall time.Time, remote bool) {
-	now := reading{c.offsetOf(wall), c.uptime(), remote}
+func (c *Steady) Observe(peer string, word Word, otherRegion bool) {
+	remote := otherRegion || word.Vouched
+	now := reading{c.offsetOf(word.Wall), c.uptime(), remote, word.Kept}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	last, known := c.peers[peer]
@@ -143,6 +154,8 @@ func (c *Steady) Adjust() {
 	case step > 0 && c.unopposed(median, wall) && c.mayReturn(now) && agree(median, c.left.offset):
 		c.inStep, steady, c.leapt, c.left = now, median, c.leapt+step, reading{}
 	case step > 0 && c.refutes(steady, median, now):
+	case step > 0 && c.leftBehind(wall):
+		c.inStep, steady = now, wall
 	// A time that was never seconded may be one that the region's machines started with, and have since put right.
 	case (!c.seconded || step > 0 && stood > max(remembered, step/confirmedShare)) && c.confirmed(median, wall):
 		c.inStep, steady, c.vouchUntil = now, median, now+vouchFor
@@ -158,6 +171,16 @@ func (c *Steady) Adjust() {
 	}
 	c.back.Store(back.Milliseconds())
 	c.vouches.Store(now < c.vouchUntil && steady == wall)
+}
+
+// leftBehind reports whether every peer goes by the time of this node's machine, as when that alone has been suspended.
+func (c *Steady) leftBehind(wall time.Duration) bool {
+	for _, r := range c.peers {
+		if !r.kept || !agree(r.offset, wall) {
+			return false
+		}
+	}
+	return len(c.offsets(false)) >= 2
 }
 
 // confirmed reports whether both regions tell that time.

@@ -15,6 +15,7 @@ type bench struct {
 	uptime  time.Duration
 	wrong   [6]time.Duration // its own first
 	remotes int              // the last so many
+	keepers int              // the first so many peers go by their machines
 }
 
 func newBench(wrong [6]time.Duration) *bench {
@@ -31,7 +32,7 @@ func (b *bench) run(d time.Duration) {
 	for end := b.uptime + d; b.uptime < end; b.Adjust() {
 		b.uptime += timing.Heartbeat
 		for i := 1; i < len(b.wrong); i++ {
-			b.Observe(fmt.Sprint(i), b.machine(i), i >= len(b.wrong)-b.remotes)
+			b.Observe(fmt.Sprint(i), Word{Wall: b.machine(i), Kept: i <= b.keepers}, i >= len(b.wrong)-b.remotes)
 		}
 	}
 }
@@ -90,12 +91,12 @@ func TestAStepForwardInBothRegionsIsFollowedSoon(t *testing.T) {
 		}
 		b.expect(t, c.after-time.Second, 0)
 		b.expect(t, 5*time.Second, c.step)
-		if _, vouched := b.Wall(); vouched != (c.after < patience) {
+		if vouched := b.Word().Vouched; vouched != (c.after < patience) {
 			t.Errorf("%+v: vouched is %t", c, vouched)
 		}
 		b.wrong[0] += time.Hour
 		b.expect(t, timing.Heartbeat, c.step)
-		if _, vouched := b.Wall(); vouched {
+		if vouched := b.Word().Vouched; vouched {
 			t.Errorf("%+v: it vouches for a second jump", c)
 		}
 	}
@@ -133,7 +134,7 @@ func TestARegionKeepsOneTimeWhomeverItsNodesHearFirst(t *testing.T) {
 		b.remotes = 3
 		b.uptime = time.Second
 		for i := 3; i < 6; i++ {
-			b.Observe(fmt.Sprint(i), b.machine(i), true)
+			b.Observe(fmt.Sprint(i), Word{Wall: b.machine(i)}, true)
 		}
 		b.Adjust()
 		b.expect(t, time.Minute, 0)
@@ -155,7 +156,7 @@ func TestAPausedNodeDoesNotStepBackByWhatWaitedForIt(t *testing.T) {
 		sent := b.machine(1)
 		b.uptime += pause
 		for i := 1; i < 6; i++ {
-			b.Observe(fmt.Sprint(i), sent, i >= 3)
+			b.Observe(fmt.Sprint(i), Word{Wall: sent}, i >= 3)
 		}
 		b.Stamped(event.Millis(sent.UnixMilli()))
 		for range 100 {
@@ -164,6 +165,36 @@ func TestAPausedNodeDoesNotStepBackByWhatWaitedForIt(t *testing.T) {
 				t.Fatalf("after a pause of %v the clock is off by %v", pause, b.offBy())
 			}
 		}
+	}
+}
+
+// LOG-11. A suspension stops Uptime, so every machine seems to have stepped. Only the peers' word tells the two apart.
+func TestANodeThatAloneWasSuspendedInACutTakesItsPeersTimeAtOnce(t *testing.T) {
+	const step = time.Minute
+	for name, c := range map[string]struct {
+		keepers   int
+		own, want time.Duration
+	}{
+		"all go by its machine's time": {5, step, step},
+		"one takes it for a jump":      {4, step, 0},
+		"its machine has not stepped":  {5, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench([6]time.Duration{})
+			b.expect(t, time.Second, 0)
+			b.wrong, b.keepers = [6]time.Duration{c.own, step, step, step, step, step}, c.keepers
+			b.expect(t, time.Second, c.want)
+		})
+	}
+}
+
+func TestANodeDoesNotSayThatItKeepsATimeWhichItTakesForAJump(t *testing.T) {
+	b := newBench([6]time.Duration{})
+	if b.run(time.Second); !b.Word().Kept {
+		t.Error("it doubts a right clock")
+	}
+	if b.wrong[0] = time.Minute; b.Word().Kept {
+		t.Error("it speaks for a jump")
 	}
 }
 

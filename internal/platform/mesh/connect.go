@@ -169,7 +169,7 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		f.from.Region, f.from.Node, f.to.Region, f.to.Node = region, peer, m.Region, m.Node
 		m.messages.Add(1)
 		m.Received.Add(string(proto.MessageName(f.msg)))
-		m.Clock.Observe(peer, f.wall, f.vouched || region != m.Region)
+		m.Clock.Observe(peer, f.time, region != m.Region)
 		m.Deliver(f.from, f.to, f.msg, size)
 	}
 }

@@ -13,17 +13,19 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/clock"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A frame is: length (4), checksum (4), the sender's clock (7) and whether it
-// vouches for that (1), the sending and receiving service (1 each) and shard (1 each),
+// vouches for that and keeps it (1), the sending and receiving service (1 each) and shard (1 each),
 // the length of the message's type name (1), that name, and the message. TCP's own
 // checksum is too weak for data that is copied from replica to replica for ever.
 const (
 	prefixBytes   = 8
 	headBytes     = 13
 	vouchedBit    = 1 << 56
+	keptBit       = 1 << 57
 	frameOverhead = 128 // what a queued frame is reckoned to hold besides its message
 )
 
@@ -38,18 +40,20 @@ var (
 
 type frame struct {
 	from, to actor.Addr
-	wall     time.Time
-	vouched  bool // see clock.Steady.Wall
+	time     clock.Word
 	msg      proto.Message
 }
 
 func (f frame) appendTo(buf []byte) ([]byte, error) {
 	start, name := len(buf), proto.MessageName(f.msg)
-	clock := uint64(f.wall.UnixMilli()) & (vouchedBit - 1)
-	if f.vouched {
-		clock |= vouchedBit
+	word := uint64(f.time.Wall.UnixMilli()) & (vouchedBit - 1)
+	if f.time.Vouched {
+		word |= vouchedBit
 	}
-	buf = le.AppendUint64(le.AppendUint64(buf, 0), clock)
+	if f.time.Kept {
+		word |= keptBit
+	}
+	buf = le.AppendUint64(le.AppendUint64(buf, 0), word)
 	buf = append(buf, byte(f.from.Service), byte(f.from.Shard), byte(f.to.Service), byte(f.to.Shard), byte(len(name)))
 	buf, err := proto.MarshalOptions{}.MarshalAppend(append(buf, name...), f.msg)
 	if err != nil {
@@ -135,7 +139,8 @@ func (r *frameReader) next() (f frame, size int, err error) {
 	if len(body) < headBytes || crc32.Checksum(body, castagnoli) != checksum || len(body) < headBytes+int(body[12]) {
 		return f, 0, errBadFrame
 	}
-	f.wall, f.vouched = time.UnixMilli(int64(le.Uint64(body)&(vouchedBit-1))), le.Uint64(body)&vouchedBit != 0
+	word := le.Uint64(body)
+	f.time = clock.Word{Wall: time.UnixMilli(int64(word & (vouchedBit - 1))), Vouched: word&vouchedBit != 0, Kept: word&keptBit != 0}
 	f.from.Service, f.from.Shard = actor.Service(body[8]), event.Shard(body[9])
 	f.to = addressee(body)
 	name, data := body[headBytes:][:body[12]], body[headBytes+int(body[12]):]

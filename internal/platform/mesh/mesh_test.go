@@ -141,7 +141,7 @@ func TestASilentPeerCostsBoundedMemory(t *testing.T) {
 }
 
 func FuzzFrames(f *testing.F) {
-	good, _ := frame{sender, receiver, time.Now(), true, wrapperspb.Int64(7)}.appendTo(nil)
+	good, _ := frame{sender, receiver, clock.Word{Wall: time.Now(), Vouched: true}, wrapperspb.Int64(7)}.appendTo(nil)
 	f.Add(good)
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		for r := newFrameReader(bytes.NewReader(data)); ; {
@@ -175,6 +175,16 @@ func TestFramesOfAnySizeAreReadWholeHoweverTheyArrive(t *testing.T) {
 			if !bytes.Equal(f.msg.(*wrapperspb.BytesValue).Value, bodies[i]) {
 				t.Errorf("frame %d has changed", i)
 			}
+		}
+	}
+}
+
+func TestAFrameCarriesItsSendersWordOfTheTime(t *testing.T) {
+	for _, want := range []clock.Word{{Vouched: true}, {Kept: true}} {
+		want.Wall = time.UnixMilli(1_800_000_000_000)
+		data, _ := frame{sender, receiver, want, wrapperspb.Int64(7)}.appendTo(nil)
+		if got, _, err := newFrameReader(bytes.NewReader(data)).next(); err != nil || got.time != want {
+			t.Errorf("%+v arrived as %+v (%v)", want, got.time, err)
 		}
 	}
 }
