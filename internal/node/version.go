@@ -29,3 +29,16 @@ func checkVersions(disk vfs.FS, dir string) error {
 	}
 	return nil
 }
+
+// otherVersions also goes by the twin's plan, since a peer that was refused may not call this node again after its upgrade.
+func (n *node) otherVersions() []string {
+	var upgraded []string
+	if view := n.view.Load(); view != nil && view.Twin != nil {
+		for _, m := range view.Twin.Members {
+			if !m.Down && m.Reads >= format.Base {
+				upgraded = append(upgraded, m.Name)
+			}
+		}
+	}
+	return n.versions.Refusals(upgraded...)
+}

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/platform/format"
@@ -42,7 +43,7 @@ func (e MismatchError) Error() string {
 	if e.Theirs != 0 {
 		theirs = fmt.Sprint(e.Theirs)
 	}
-	return fmt.Sprintf("%.128s runs cluster version %s, but %s runs version %d", e.Peer, theirs, e.Self, e.Ours)
+	return fmt.Sprintf("%s runs cluster version %s, but %s runs version %d", e.Peer, theirs, e.Self, e.Ours)
 }
 
 // Gate lets through only the calls and answers of one version, and remembers whom it has refused.
@@ -54,8 +55,9 @@ type Gate struct {
 
 	ours, forEarlier string // the values of header and earlierHeader
 
-	mu      sync.Mutex
-	refused map[string]time.Time // by the refusal's words
+	mu         sync.Mutex
+	refused    map[MismatchError]time.Time
+	anyRefused atomic.Bool // spares other calls the lock
 }
 
 // NewGate takes the name by which peers are to speak of this process.
@@ -67,7 +69,7 @@ func NewGate(self string, version format.Version, log *slog.Logger) *Gate {
 		log:        log,
 		ours:       fmt.Sprint(version, " ", self),
 		forEarlier: fmt.Sprintf("%x 0 0 0 %s(upgraded-to-cluster-version-%[1]d)", version, strings.ReplaceAll(self, " ", "-")),
-		refused:    map[string]time.Time{},
+		refused:    map[MismatchError]time.Time{},
 	}
 }
 
@@ -80,15 +82,28 @@ func (g *Gate) Mark(r *http.Request) {
 
 // Check returns a MismatchError for an answer from a peer of another version.
 func (g *Gate) Check(answer *http.Response) error {
+	name, version := sender(answer.Header)
+	if version == g.version {
+		if g.anyRefused.Load() {
+			g.pardon(name, nameless(answer))
+		}
+		return nil
+	}
 	// An earlier program has no such path, or takes the caller for a stranger. Other errors may come from a proxy, or from net/http.
 	if answer.StatusCode != http.StatusNotFound && answer.StatusCode != http.StatusConflict {
 		return nil
 	}
-	name, version := sender(answer.Header)
-	if version == g.version {
-		return nil
-	}
-	return g.refuse(cmp.Or(name, "the peer at "+answer.Request.URL.Host), version)
+	return g.refuse(cmp.Or(name, nameless(answer)), version)
+}
+
+func nameless(answer *http.Response) string { return "the peer at " + answer.Request.URL.Host }
+
+// pardon forgets the refusals of a peer that now has this version.
+func (g *Gate) pardon(names ...string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	maps.DeleteFunc(g.refused, func(e MismatchError, _ time.Time) bool { return slices.Contains(names, e.Peer) })
+	g.forget()
 }
 
 func sender(h http.Header) (name string, _ format.Version) {
@@ -101,31 +116,40 @@ func sender(h http.Header) (name string, _ format.Version) {
 }
 
 func (g *Gate) refuse(peer string, theirs format.Version) error {
-	err := MismatchError{Peer: peer, Self: g.self, Theirs: theirs, Ours: g.version}
+	err := MismatchError{Peer: fmt.Sprintf("%.128s", peer), Self: g.self, Theirs: theirs, Ours: g.version}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.forget()
-	_, known := g.refused[err.Error()]
+	_, known := g.refused[err]
 	if !known && len(g.refused) == maxRefusals {
 		return err
 	}
 	if !known {
 		g.log.Warn("refusing another version: " + err.Error())
 	}
-	g.refused[err.Error()] = time.Now()
+	g.refused[err] = time.Now()
+	g.anyRefused.Store(true)
 	return err
 }
 
 func (g *Gate) forget() {
-	maps.DeleteFunc(g.refused, func(_ string, at time.Time) bool { return time.Since(at) > timing.Gone })
+	maps.DeleteFunc(g.refused, func(_ MismatchError, at time.Time) bool { return time.Since(at) > timing.Gone })
+	g.anyRefused.Store(len(g.refused) > 0)
 }
 
-// Refusals describes the peers that were lately refused.
-func (g *Gate) Refusals() []string {
+// Refusals describes the peers that were lately refused, but for those that are known to have this version now.
+func (g *Gate) Refusals(upgraded ...string) []string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.forget()
-	return slices.Sorted(maps.Keys(g.refused))
+	var words []string
+	for e := range g.refused {
+		if e.Theirs > g.version || !slices.Contains(upgraded, e.Peer) {
+			words = append(words, e.Error())
+		}
+	}
+	slices.Sort(words)
+	return words
 }
 
 // Transport returns one that calls Mark and Check.
@@ -164,6 +188,10 @@ func (g *Gate) Handler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(header, g.ours)
 		if strings.HasPrefix(r.URL.Path, g.prefix+"/") {
+			if g.anyRefused.Load() {
+				name, _ := sender(r.Header)
+				g.pardon(name)
+			}
 			next.ServeHTTP(w, r)
 			return
 		}

@@ -107,3 +107,22 @@ func TestAnEarlierProgramGetsNoAnswer(t *testing.T) {
 	}
 	wantRefusals(t, west, "east-1 runs cluster version 3 or earlier, but west-1 runs version 4")
 }
+
+func TestARefusalEndsWithThePeersUpgrade(t *testing.T) {
+	for _, eastCalls := range []bool{true, false} {
+		east, west := NewGate("east-1", 5, quiet), NewGate("west-1", 5, quiet)
+		for _, old := range []*Gate{NewGate("west-1", 4, quiet), NewGate("west-2", 4, quiet), NewGate("west-3", 6, quiet)} {
+			call(east, serve(t, false, old.Handler))
+		}
+		if eastCalls {
+			call(east, serve(t, true, west.Handler))
+		} else {
+			call(west, serve(t, true, east.Handler))
+		}
+		const later = "west-3 runs cluster version 6, but east-1 runs version 5"
+		wantRefusals(t, east, "west-2 runs cluster version 4, but east-1 runs version 5", later)
+		if got := east.Refusals("west-2", "west-3"); !slices.Equal(got, []string{later}) {
+			t.Errorf("of those that a plan has at this version, it names %q", got)
+		}
+	}
+}
