@@ -20,6 +20,7 @@ type stallWatch struct {
 	next     uint64
 	begun    map[uint64]time.Duration // the calls under way
 	lastSlow struct{ took, ended time.Duration }
+	syncedAt time.Duration // when the last sync ended
 	streak   slowStreak
 }
 
@@ -45,6 +46,7 @@ func (w *stallWatch) endSync(call uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	began, now := w.begun[call], w.now()
+	w.syncedAt = now
 	switch s := &w.streak; {
 	case now-began < planner.SlowSync:
 		*s = slowStreak{}
@@ -61,6 +63,7 @@ func watchStalls(disk vfs.FS, now func() time.Duration) *stallWatch {
 }
 
 // stalled returns how long a call has taken, if that is over timing.SlowCall, and otherwise zero.
+// While no other sync ends, it is the disk that hangs and not a large file, so timing.Stuck is enough.
 // One that has ended counts for as long again, by when the next would show if it hangs too.
 func (w *stallWatch) stalled() (longest time.Duration) {
 	w.mu.Lock()
@@ -70,7 +73,7 @@ func (w *stallWatch) stalled() (longest time.Duration) {
 		longest = w.lastSlow.took
 	}
 	for _, begun := range w.begun {
-		if now-begun > timing.SlowCall {
+		if now-begun > timing.SlowCall || now-max(begun, w.syncedAt) > timing.Stuck {
 			longest = max(longest, now-begun)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 func TestADiskThatHangsShowsUntilItHasKeptUpForAWhile(t *testing.T) {
@@ -58,5 +60,27 @@ func TestADiskIsSlowOnlyWhileNoSyncIsQuick(t *testing.T) {
 	}
 	if now += time.Minute; watch.slowSyncs() != 0 {
 		t.Error("a disk that has long been idle is still slow")
+	}
+}
+
+func TestADiskOnWhichNoSyncEndsShowsSooner(t *testing.T) {
+	var now time.Duration
+	watch := watchStalls(nil, func() time.Duration { return now })
+	watch.begin()
+	if now += 6 * time.Second; watch.stalled() != now {
+		t.Errorf("it has hung for %v, not %v", now, watch.stalled())
+	}
+	if watch.endSync(watch.begin()); watch.stalled() != 0 {
+		t.Error("one slow file was taken for the disk")
+	}
+}
+
+func TestADiskThatHangsShowsWithinAFailover(t *testing.T) {
+	bug := known.Bug(t, "PROM-13")
+	var now time.Duration
+	watch := watchStalls(nil, func() time.Duration { return now })
+	watch.begin()
+	if now += 4 * time.Second; watch.stalled() == 0 {
+		bug.Errorf("a hang of %v doesn't show", now)
 	}
 }
