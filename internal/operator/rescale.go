@@ -44,14 +44,20 @@ var ErrNoSuchNode = errors.New("nothing was removed")
 
 // RemoveNode drains a node, and returns once the region no longer needs it.
 func (r Region) RemoveNode(ctx context.Context, name string, progress Progress) error {
-	ordered := false // until then, a node that is not listed may be unknown, or only unknown to the one that answers
+	ordered := false    // until then, a node that is not listed may be unknown, or only unknown to the one that answers
+	var listedAt uint64 // the last plan that had it
 	return Poll(ctx, progress, func() (string, error) {
 		status, err := r.Status(ctx)
 		if err != nil {
 			return setback(err)
 		}
 		leaving := FindNode(status, name)
+		if leaving != nil {
+			listedAt = max(listedAt, status.PlanVersion)
+		}
 		switch {
+		case leaving == nil && ordered && status.Node == name && listedAt != 0 && status.PlanVersion > listedAt:
+			return "", nil
 		case leaving == nil && (status.PlanVersion == 0 || FindNode(status, status.Node) == nil):
 			// Such as the node that left, or one that has just started: ask another first.
 			ways := r.ways()

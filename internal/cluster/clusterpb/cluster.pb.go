@@ -956,7 +956,8 @@ type SyncResponse struct {
 	// Every member's URL by name, if the node is yet to start it.
 	EtcdPeers map[string]string `protobuf:"bytes,6,rep,name=etcd_peers,json=etcdPeers,proto3" json:"etcd_peers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In words, a log of the region that takes no events.
-	Dormant       string `protobuf:"bytes,7,opt,name=dormant,proto3" json:"dormant,omitempty"`
+	// It is unset until the planner has heard a leader of every log.
+	Dormant       *string `protobuf:"bytes,7,opt,name=dormant,proto3,oneof" json:"dormant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,8 +1035,8 @@ func (x *SyncResponse) GetEtcdPeers() map[string]string {
 }
 
 func (x *SyncResponse) GetDormant() string {
-	if x != nil {
-		return x.Dormant
+	if x != nil && x.Dormant != nil {
+		return *x.Dormant
 	}
 	return ""
 }
@@ -2103,7 +2104,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\ttwin_addr\x18\t \x01(\tR\btwinAddr\x12\x19\n" +
 	"\bhas_data\x18\n" +
 	" \x01(\bR\ahasData\x12#\n" +
-	"\rfounding_note\x18\x14 \x01(\tR\ffoundingNote\"\xfc\x02\n" +
+	"\rfounding_note\x18\x14 \x01(\tR\ffoundingNote\"\x8d\x03\n" +
 	"\fSyncResponse\x124\n" +
 	"\aplanner\x18\x01 \x01(\v2\x1a.twinsurge.cluster.PlannerR\aplanner\x12.\n" +
 	"\x05local\x18\x02 \x01(\v2\x18.twinsurge.cluster.DeltaR\x05local\x12,\n" +
@@ -2111,11 +2112,13 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x17\n" +
 	"\aetcd_id\x18\x05 \x01(\x06R\x06etcdId\x12M\n" +
 	"\n" +
-	"etcd_peers\x18\x06 \x03(\v2..twinsurge.cluster.SyncResponse.EtcdPeersEntryR\tetcdPeers\x12\x18\n" +
-	"\adormant\x18\a \x01(\tR\adormant\x1a<\n" +
+	"etcd_peers\x18\x06 \x03(\v2..twinsurge.cluster.SyncResponse.EtcdPeersEntryR\tetcdPeers\x12\x1d\n" +
+	"\adormant\x18\a \x01(\tH\x00R\adormant\x88\x01\x01\x1a<\n" +
 	"\x0eEtcdPeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x7f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
+	"\n" +
+	"\b_dormant\"\x7f\n" +
 	"\fFetchRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12,\n" +
 	"\x04have\x18\x02 \x01(\v2\x18.twinsurge.cluster.StampR\x04have\x12\x12\n" +
@@ -2340,6 +2343,7 @@ func file_twinsurge_cluster_cluster_proto_init() {
 	if File_twinsurge_cluster_cluster_proto != nil {
 		return
 	}
+	file_twinsurge_cluster_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -22,13 +22,14 @@ type census struct {
 	start       time.Time
 	diskReserve uint64
 
-	mu        sync.Mutex
-	planner   *planner.Planner
-	lastRound time.Duration
-	entries   map[string]censusEntry
-	namesakes map[string]namesake // by address
-	dormant   string              // see noteDormancy
-	twinAddr  string              // the last that any node passed on
+	mu          sync.Mutex
+	planner     *planner.Planner
+	lastRound   time.Duration
+	entries     map[string]censusEntry
+	namesakes   map[string]namesake // by address
+	dormant     *string             // see noteDormancy
+	leadersWord map[uint32]error    // whether each log was dormant, when it last had a leader
+	twinAddr    string              // the last that any node passed on
 }
 
 type censusEntry struct {

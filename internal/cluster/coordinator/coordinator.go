@@ -60,13 +60,15 @@ type Coordinator struct {
 	hasReported atomic.Bool // to any planner, since the start
 	ending      chan error
 
-	statuses sharing.Queue[struct{}, *apiv1.Status]
+	statuses    sharing.Queue[struct{}, *apiv1.Status]
+	statusAsked atomic.Pointer[time.Time]
 
 	syncNow  signal
 	stopping atomic.Bool
 	etcdRole atomic.Pointer[etcdRole] // nil unless this node has a part in etcd
 	term     atomic.Pointer[term]     // nil unless it is the planner
 
+	started  time.Time
 	dormancy atomic.Pointer[dormancy]
 
 	mu         sync.Mutex
@@ -85,7 +87,7 @@ func New(cfg Config) (*Coordinator, error) {
 		return nil, err
 	}
 	c := &Coordinator{cfg: cfg, log: cfg.Logger, boot: rand.Uint64(), viewChanged: newSignal(), syncNow: newSignal(), callers: map[string]caller{},
-		disputes: map[string]dispute{}, ending: make(chan error, 1),
+		disputes: map[string]dispute{}, ending: make(chan error, 1), started: time.Now(),
 		self: &pb.Sender{Name: cfg.Self.Name, Region: uint32(cfg.Region), Fingerprint: cfg.Cluster.Fingerprint(), Addr: cfg.Self.PeerAddr}}
 	c.guard, c.peers = cfg.Guard, &http.Client{Transport: cfg.Guard.Transport(cmp.Or(cfg.PeerClient.Transport, http.DefaultTransport))}
 	c.statuses = sharing.Queue[struct{}, *apiv1.Status]{Gap: timing.Beat, LongestGap: timing.Heartbeat, Max: math.MaxInt, Call: c.shareStatus}
@@ -115,6 +117,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		}
 	default:
 	}
+	life := ctx
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.keepDelivering(ctx) })
 	group.Go(func() error { return c.keepSyncing(ctx) })
@@ -126,7 +129,11 @@ func (c *Coordinator) Run(ctx context.Context) error {
 			return nil
 		}
 	})
-	return group.Wait()
+	err := group.Wait()
+	if asked := c.statusAsked.Load(); errors.Is(err, ErrRemoved) && asked != nil && time.Since(*asked) < timing.Stuck {
+		pause(life, timing.Fresh, nil) // whoever waits for the removal may have no other node to ask
+	}
+	return err
 }
 
 // keepDelivering has a goroutine to itself so that a slow disk delays no report.

@@ -23,6 +23,7 @@ const askEveryone = 32
 // Status describes the region. It needs neither etcd nor a planner. Callers that come
 // together share one inspection, which begins after their calls, and must not change the result.
 func (c *Coordinator) Status(ctx context.Context) (*apiv1.Status, error) {
+	c.statusAsked.Store(new(time.Now()))
 	found := make(chan *apiv1.Status, 1)
 	c.statuses.Ask([]struct{}{{}}, func(s []*apiv1.Status, _ error) { found <- s[0] })
 	select {

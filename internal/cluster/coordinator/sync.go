@@ -78,7 +78,9 @@ func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled boo
 	if err := errors.Join(c.local.apply(reply.Local), c.twin.apply(reply.Twin)); err != nil {
 		return false, err
 	}
-	c.dormancy.Store(&dormancy{reply.Dormant, time.Now()})
+	if reply.Dormant != nil {
+		c.dormancy.Store(&dormancy{*reply.Dormant, time.Now()})
+	}
 	if c.confirmPlanner(target, reply.Planner); !c.fixed.Load() {
 		c.viewChanged.raise() // the view has been waiting for this
 	}
@@ -86,7 +88,7 @@ func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled boo
 		c.followEtcdRole(ctx, reply)
 	}
 	suspect := time.Duration(request.Report.Node.RunDelayMs)*time.Millisecond > planner.Stalling/5 // its next report may show it slow
-	return reply.Settled && !suspect && reply.Dormant == "", nil
+	return reply.Settled && !suspect && reply.GetDormant() == "", nil
 }
 
 func (c *Coordinator) report() *pb.Report {
