@@ -28,6 +28,5 @@ None was timed: they differ in what they get right.
 
 ## What is left
 
-- `node remove` can't see its end through a port forward to the node that leaves.
 - `region abandon` can't ask the abandoned nodes themselves whether they are up, and goes by status and the node's own check.
 - The console still asks the other region at its advertised addresses.

@@ -18,7 +18,10 @@ Two relatives were found by reading, and mended with it:
 From 8 s into a cut only the nodes' own filter keeps a log from following clocks that jump, for 10 minutes, and nothing from clocks that creep. The simulator has no such filter.
 
 **Left as it is.** In 3 of 400 seeds with right clocks, a replica that woke from a long freeze said for under 2.5 s that a log was ahead, which also fails its `/readyz` if that log is its own.
-By the code, a single machine that is suspended in a cut is not ready until it follows its clock, which takes up to 10 minutes. It serves its ranges after 5 s: see [STATE-12](STATE-12-a-clock-behind-stops-prices.md).
-Neither breaks a promise: each keeps traffic from one node that has just had a fault, ends by itself, and gives no wrong answer.
+That keeps traffic from one node that has just had a fault, ends by itself, and gives no wrong answer.
+
+**A single machine that was suspended in a cut** was not ready for 10 minutes: to it, every clock had stepped. Each frame now has a bit for whether its sender goes by its machine's clock.
+A node follows a step forward at once if its own machine has made it, every peer that it hears goes by that time, and no sender refutes it. If all machines step, none says so.
+Two that are suspended together still wait, as a majority's word would let nodes that restart on wrong clocks carry the rest along. See `TestANodeThatAloneWasSuspendedInACutTakesItsPeersTimeAtOnce`.
 
 **Tests.** `TestWhatASilentTwinOnceAgreedWithHoldsNoLogBack`, `TestANodeThatWasPausedTellsItsMachinesTime` and `TestAReplicaAsksSeldomOverALinkThatAnswersSlowly`.

@@ -21,3 +21,6 @@ What is left needs a cluster that has had no event since an outage which some lo
 With no sender, every disk, clock and message is the same in both. The first must go on by the old time. In the second that prices a crowd of a minute ago at 1.0, and calls the answer whole.
 
 **Shown by** `TestAWrongStepBackThatLooksLikeACorrectionIsFollowedUntilItIsUndone` in internal/platform/clock, and `TestOnlyAnOutageThatNoMachineSawPassExcusesAStepBack` in internal/log/shard.
+
+**Looked at again, and not built.** To serve as partial after a reboot, in place of refusing. That is the attempt under "What failed": in the run that looks the same, windows end in the future and prices are dated there for good.
+`TestAWrongStepBackAfterARebootIsNotFollowed` is marked.

@@ -11,3 +11,7 @@
 **Cost.** A load balancer also takes a dormant region's partial reads away. A node learns of a change within two reports.
 
 **Test.** `TestEveryNodeKnowsWhileALogIsDormant`.
+
+**After a restart** a node still passed for about a second, as a check of the fix found. It took no word for a good one, and so did a planner that had heard no leader.
+A node now waits for the word, for up to 10 s from its start, since it must be able to serve without a planner. The planner gives none until it has heard a leader of each log, and keeps each one's through an election.
+See `TestANodeThatHasJustStartedWaitsAWhileForThePlannersWord` and `TestALogWithoutALeaderIsNotTakenForAwake`.

@@ -6,6 +6,9 @@
 
 **Fix.** A node times every write and sync of its files. From 10 s, and until 11 s after such a call has ended, it reports `disk_stalled_ms`, its `/readyz` fails, and its region is degraded.
 
-**Cost.** Two short locks for each write or sync. A hang goes unseen for its first 10 s.
+**Cost.** Two short locks for each write or sync.
+
+**What is left.** A hang goes unseen for its first 5 s, or 10 s while other syncs end, as beside a large file: `TestADiskOnWhichNoSyncEndsShowsSooner`.
+A shorter limit was not tried. A shared disk can stall every node for seconds, and a load balancer would then drop them all. `TestADiskThatHangsShowsWithinAFailover` is marked.
 
 **Tests.** `TestARegionIsNotHealthyWhileANodesFsyncHangs`, `TestADiskThatHangsShowsUntilItHasKeptUpForAWhile` and `TestANodeThatAnswersAndIsOfNoUseIsNotHealthy`.

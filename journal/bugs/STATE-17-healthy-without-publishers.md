@@ -9,3 +9,6 @@
 **Cost.** A field in a copy's report. After a restart the verdict can come up to a lease later. A range that loses its publisher for no other reason that status knows shows only after 5 s.
 
 **Tests.** `TestARegionThatRestartsIsHealthyOnlyOnceItsRangesHavePublishers` in test, a case of `TestProblems` in internal/cluster/health, and `status_test.go` in internal/cli.
+
+**Those 5 s stay.** Reports are taken at different times, so a shorter limit would call a region degraded when a lease changes hands. It was not tried.
+A whole fix has each log's leader report for how long a lease has been free. `TestARegionIsNotHealthyOnceItsLeasesHaveRunOut` is marked.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -73,6 +74,14 @@ func TestAWrongStepBackThatLooksLikeACorrectionIsFollowedUntilItIsUndone(t *test
 	b.expect(t, remembered, b.wrong[0])
 	b.wrong = [6]time.Duration{}
 	b.expect(t, remembered, 0)
+}
+
+func TestAWrongStepBackAfterARebootIsNotFollowed(t *testing.T) {
+	bug := known.Bug(t, "LOG-30")
+	b := stepsBack(t, 2)
+	if b.run(remembered); b.offBy() != 0 {
+		bug.Errorf("the node's time is off by %v, and so behind its logs", b.offBy())
+	}
 }
 
 // The senders have since fallen silent.
