@@ -11,6 +11,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 // shortNames is the last release whose sources were named for the topic and the partition alone.
@@ -209,6 +211,14 @@ func TestAnUpgradedKafkaSourceCountsEachRecordOnce(t *testing.T) {
 		earlier.stop()
 		r.produce(0, 20)
 		r.readBy(120, later)
+	}
+	scenarios["an earlier release that has left no trace reads on"] = func(t *testing.T) {
+		b, _ := fakeBroker(t)
+		bug, r := known.Bug(t, "REC-9"), newRides(t, p.cluster, b, 1)
+		r.produce(0, 10)
+		r.readBy(10, r.source())
+		r.sourceOf(old).caughtUp()
+		r.shouldCount(10, bug)
 	}
 	together(t, scenarios)
 }

@@ -13,6 +13,16 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
+// startUpgradable runs an earlier release. A node that is started again runs this one.
+func startUpgradable(t *testing.T, old string) *cluster {
+	c := &cluster{t: t, dir: clusterDir(t), binary: filepath.Join(t.TempDir(), "twinsurge")}
+	must(t, os.Symlink(old, c.binary))
+	c.launch("--ranges", "8")
+	c.waitUntilHealthy()
+	must(t, cmp.Or(os.Remove(c.binary), os.Symlink(binary, c.binary)))
+	return c
+}
+
 // Version 4 kept the zeros of a time in an identity, and gave a fare to every kind.
 func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 	long(t)
@@ -71,11 +81,7 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 			r.counted(9)
 		},
 		"files are repeated half way through the upgrade": func(t *testing.T) {
-			c := &cluster{t: t, dir: clusterDir(t), binary: filepath.Join(t.TempDir(), "twinsurge")}
-			must(t, os.Symlink(old, c.binary))
-			c.launch("--ranges", "8")
-			c.waitUntilHealthy()
-			must(t, cmp.Or(os.Remove(c.binary), os.Symlink(binary, c.binary)))
+			c := startUpgradable(t, old)
 			byPlaces, byFields := begin(t), begin(t)
 			sendBoth := func(program, region string) {
 				for r, mapping := range map[*rides]string{byPlaces: fileWith(t, "m.yaml", plain), byFields: named("upgraded")} {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 func TestASendersTokenMustSayWhichSourcesItMayUse(t *testing.T) {
@@ -21,10 +23,13 @@ func TestASendersTokenMustSayWhichSourcesItMayUse(t *testing.T) {
 	}
 	for flags, made := range map[string]bool{
 		"write": false, "read,write": false, "write --source-prefix=": false, "write --source-prefix=a/ --source-prefix=": false,
-		"write --source-prefix=a/": true, "write --any-source": true, "read": true, "admin,write": true,
+		"write --source-prefix=a/": true, "write --any-source": true, "read": true,
 	} {
 		if err := run(newTokenCommand(), append([]string{"holder", "--certs", dir, "--scope"}, strings.Fields(flags)...)...); (err == nil) != made {
 			t.Errorf("--scope %s: %v", flags, err)
 		}
+	}
+	if bug := known.Bug(t, "REC-31"); run(newTokenCommand(), "holder", "--certs", dir, "--scope", "admin,write") == nil {
+		bug.Errorf("--scope admin,write makes a token for every source")
 	}
 }

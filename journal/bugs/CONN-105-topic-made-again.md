@@ -11,3 +11,5 @@
 **Cost.** Two reserved pages for each topic.
 
 **Test.** `TestMissingOffsetsAreNoFirstStart`.
+
+**What is left has a marked test.** `TestFromDoesNotApplyAgainAfterAWeeksStop` counts 0 of 7.

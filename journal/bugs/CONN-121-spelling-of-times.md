@@ -11,3 +11,5 @@
 **Cost.** What version 4 began [keeps its reading](../readings.md).
 
 **Test.** `TestAValueHasOneSpellingInAnIdentity`, `TestWhatVersion4BeganIsFinishedUnderItsReading`.
+
+**What is left has a marked test.** `TestVersion4WorksBesideThisOne` has version 4 send another file of five records that this version has stored, and counts 10. Its Kafka source is not run.

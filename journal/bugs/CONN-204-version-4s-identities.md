@@ -11,3 +11,5 @@
 **Cost.** Up to 24 questions at a first start.
 
 **Test.** `TestWhatVersion4BeganIsFinishedUnderItsReading`.
+
+**What is left has a marked test.** `TestVersion4WorksBesideThisOne` counts 40 of 20.

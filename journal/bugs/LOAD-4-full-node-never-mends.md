@@ -46,3 +46,5 @@ There were two ways to get there.
 - Another program goes on taking whatever is freed.
 
 **Test.** `TestANodeThatItsOwnDataHasFilledMendsByItself`, `TestTwoNodesThatTheirOwnDataHasFilledMendByThemselves`, `TestARegionMendsAfterAOneWayCutThatOutlastsItsDisks`, `TestALogThatOutgrowsOneDiskIsTakenUpAgain` and `TestRegionsMendAfterACutThatOutlastsTheirDisks` in `internal/harness/sim`, `release_test.go` in `internal/log/shard`, and `room_test.go` in `internal/log/wal`.
+
+**What is left has a marked test.** `TestADrainOnFullDisksPassesAReusedIdentity` and `TestPricesGoOnInACutThatOutlastsTheDisks`. The large snapshot has none.

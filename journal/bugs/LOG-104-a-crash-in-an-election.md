@@ -20,3 +20,5 @@ With the new rules the model holds over 17 million states with a mark left behin
 **Cost.** 76 more bytes of the mark are used, and a canvass and a pledge have new fields.
 
 **Tests.** `TestTwoOfThreeOutliveACrashAtAnyMomentOfTheirElection` and `TestTwoOfThreeGoOnIfTheThirdDiesAfterAllHavePledged`. `TestAReplicaThatHasPledgedRevivesNoRosterWithOneThatHasNot` guards the other side. The first script passed five times of five.
+
+**What is left has a marked test.** `TestTwoOfThreeGoOnIfTheirCandidateDiesWhenOneHasPledged`.

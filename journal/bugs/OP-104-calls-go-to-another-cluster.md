@@ -11,3 +11,5 @@
 **Cost.** Two headers in each HTTP request and answer; an express connection is checked once. A caller that is given several addresses asks each for `/healthz` first, and waits up to 1 s for a frozen one. A program no longer follows a cluster that is founded anew at the same addresses. A node of version 4 can't refuse.
 
 **Tests.** `TestADeadNodesAddressGoesToAnotherClusterAndThenToTheOtherRegion` and `TestAPlainCallNamesItsClusterAndRegionAlsoThroughTheTwin` in test; those of internal/caller.
+
+**What is left has a marked test.** `TestAStrangerIsNotAdoptedWhileMostAddressesAreSilent`. A caller with no name waits only so long for the other addresses, and then takes the one answer that it has.

@@ -11,3 +11,5 @@
 **Cost.** Up to 2 s at the start in a cut. A cut that comes after the upgraded regions have met, and before the backlog has crossed, is not covered.
 
 **Test.** `TestWhatVersion4BeganIsFinishedUnderItsReading`.
+
+**What is left has a marked test.** `TestVersion4WorksBesideThisOne` has each version send the file to one side of a cut, and counts 10 of 5.

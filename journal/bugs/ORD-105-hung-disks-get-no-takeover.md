@@ -7,3 +7,5 @@
 - **Cost.** A region whose disks stall for about two leases is taken over, and gets its zones back later.
 - **Not covered.** A region that can send and hears nothing asks to be exempt. The witness can't know that its answer was lost, so that takes an operator.
 - **Test.** `TestARegionWhoseDisksAllHangIsTakenOver`.
+
+**What is left has a marked test.** `TestARegionThatSendsAndHearsNothingIsTakenOver` finds no price in either region after 30 s.

@@ -18,3 +18,5 @@ That means the same in both regions, and nothing new is stored. A reader that ha
 **What is left.** A cursor keeps 32 holders of each region, and an earlier release's has none. Behind those, a reader has only the gap. The Kafka sink is given the late prices, but writes none below a cell's last, since versions only rise in its topic.
 
 **Test.** `TestAReaderGetsThePricesThatReturnBehindItsCursor` in internal/pricing/history. As a marked test it gave the lost step and a later one the same term, which no log does. It now uses two, and also asks that each publication comes once.
+
+**What is left has a marked test.** `TestAReaderGetsThePricesThatReturnBehindManyHolders`, and `TestASinkWritesALostPriceThatReturnsAfterALaterOne` in internal/connector/kafka.

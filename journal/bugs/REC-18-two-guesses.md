@@ -11,3 +11,5 @@
 **Cost.** What version 4 began [keeps its reading](../readings.md).
 
 **Test.** `TestWhatIsAmbiguousIsRefusedWithTheSettingThatSettlesIt`. The case "the hour that repeats" in test/kafka_edges_test.go.
+
+**What is left has a marked test.** `TestAStrayCommaInTextThatIsReadShiftsNoColumn` reads two riders as one.

@@ -12,3 +12,5 @@ A token that is also an `admin`'s needs neither: it is an operator's, who can al
 **Test.** `TestASendersTokenMustSayWhichSourcesItMayUse`.
 
 **Why `admin,write` stays as it is.** Requiring a prefix there would break the operators' scripts of 263c8dce that make such a token. Since [REC-2](REC-2-another-event-is-a-duplicate.md), the owner of a source that such a token has used is refused with `identity_reused`, unless the token's holder vouched for that source.
+
+**What is left has a marked test.** The last case of the same test.

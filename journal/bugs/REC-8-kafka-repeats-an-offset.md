@@ -4,4 +4,8 @@
 
 **Cause and fix.** Those of [REC-2](REC-2-another-event-is-a-duplicate.md): the Kafka source vouches only under a mapping's `unchecked`. Such a record is now always refused, and becomes a dead letter.
 
-**Not done.** It still doesn't count by itself, since nothing in Kafka gives it another identity. The case was not run on a restored Kafka; REC-2's tests cover the refusal.
+**Not done.** It still doesn't count by itself, since nothing in Kafka gives it another identity.
+
+**Cost.** That of REC-2.
+
+**Tests.** REC-2's cover the refusal. The marked `TestRecordsCountAfterKafkaIsRestoredFromACopyOfItsDisk` restores a real broker, and counts 6 of 11.

@@ -1,0 +1,9 @@
+# REC-28: A sender that has used up its share of cells loses all its intake
+
+**Open.** Found by [a run on separate machines](../runs/separate-machines.md), in which such a sender's intake fell to nothing.
+
+**Cause.** Probably its refused batches filled the Go client's windows. Since bbe7a792 the client sets aside only the events for refused cells. But those still count toward `MaxBufferedEvents`, so once they fill it, no other event is taken.
+
+**Test.** `TestABufferOfEventsForARefusedCellHoldsUpNoOthers` in client.
+
+**Also seen.** In that run, and at 49e901c7, the east refused new cells a second after a domain was lost. That was not traced, and has no test.
