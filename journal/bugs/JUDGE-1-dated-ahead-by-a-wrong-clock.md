@@ -36,6 +36,10 @@ A holder that is paused with its clocks is one whose step is slow to arrive. The
 Its log then trails right clocks, and no price moves until the slow one is put right or the third node is back. It is a cost of [LOG-5](LOG-5-clocks-ahead-at-start.md)'s fix.
 To take the agreement of one of two would mend this case, and let one fast clock in the twin lead a log into the future, which doesn't heal. That has not been tried. The prices are partial meanwhile: `TestPricesArePartialWhileOneOfTheTwinsTwoClocksHoldsAPausedLogBack`.
 
+**A paused or restarted leader now takes that time back** from its log's other replicas, if one of the twin's clocks agrees with its own (`log/shard/agreed.go`). It needs all of them, so it goes by no time that its successor would not.
+That costs a field in `Knock`, and two knocks a second while the log is held back: `TestOneOfTheTwinsTwoClocksDoesNotHoldAPausedLeaderBack`.
+The stop remains if one of its own replicas is down or was paused too. So does that of two voters which differ in a cut: to count other nodes' clocks, or the witness's, was not tried.
+
 **The simulator** holds every read to its `as_of_ms`, whatever the clocks read. It holds a read to its true time within the seed's skew, or within 750 ms once any clock has been wrong; that was 3.5 s.
 It leaves out the true time only while two or more of that region's clocks are wrong, and for 3 s after, and for dates that a log which then ran ahead has left in the future.
 

@@ -124,6 +124,7 @@ func (s *Shard) hearKnock(from actor.Addr, answer *shardpb.Knock) {
 		s.leader.unseen.hearReplica(event.Millis(answer.SeenMs), s.env.Uptime())
 	}
 	if s.show(event.Millis(answer.ClosedMs)); from.Region == s.env.Self().Region {
+		s.hearAgreedTime(from, answer)
 		return
 	}
 	if s.hearTime(from, answer); s.leader != nil {

@@ -35,6 +35,7 @@ type twinClock struct {
 	lastFreeAt          time.Duration // when the log was last not heldFarBack
 	congestedUntil      time.Duration // set by a slow answer, and cleared by a quick one
 	agreed              event.Millis  // our own time when the twin last agreed with it; zero if it never has
+	fellows             fellowTimes
 }
 
 type clockReading struct {
@@ -173,6 +174,8 @@ func (s *Shard) watchTwinTime() {
 	}
 	if !s.heldFarBack() {
 		c.lastFreeAt = now
+	} else {
+		s.askAgreedTime()
 	}
 	every := timing.Heartbeat
 	dissent := s.leader != nil && s.leader.dissent.since != 0

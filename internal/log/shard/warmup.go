@@ -68,6 +68,7 @@ func (s *Shard) knockBack(to actor.Addr, knock *shardpb.Knock) {
 	if s.replica != nil {
 		answer.ClosedMs = int64(s.ledger.Closed())
 		answer.SeenMs = int64(s.seenTime())
+		s.tellAgreedTime(to, answer)
 	}
 	if len(knock.Warmup) > 0 && s.replica != nil {
 		answer.Warmup = s.warmupFor(to.Node, 0)

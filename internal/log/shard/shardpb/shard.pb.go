@@ -2177,7 +2177,9 @@ type Knock struct {
 	// In an answer: the log's commit time, which shows that this time has come.
 	ClosedMs int64 `protobuf:"varint,6,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
 	// In an answer: a time that the replica has seen come by its uptime, or seen confirmed.
-	SeenMs        int64 `protobuf:"varint,7,opt,name=seen_ms,json=seenMs,proto3" json:"seen_ms,omitempty"`
+	SeenMs int64 `protobuf:"varint,7,opt,name=seen_ms,json=seenMs,proto3" json:"seen_ms,omitempty"`
+	// In an answer within a region: the time that the twin last agreed with, carried on by the replica's uptime.
+	AgreedMs      int64 `protobuf:"varint,8,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2257,6 +2259,13 @@ func (x *Knock) GetClosedMs() int64 {
 func (x *Knock) GetSeenMs() int64 {
 	if x != nil {
 		return x.SeenMs
+	}
+	return 0
+}
+
+func (x *Knock) GetAgreedMs() int64 {
+	if x != nil {
+		return x.AgreedMs
 	}
 	return 0
 }
@@ -3394,7 +3403,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vpatience_ms\x18\v \x01(\x03R\n" +
 	"patienceMs\x12\x14\n" +
 	"\x05found\x18\f \x01(\bR\x05found\x12\x0e\n" +
-	"\x02to\x18\r \x01(\tR\x02to\"\xba\x01\n" +
+	"\x02to\x18\r \x01(\tR\x02to\"\xd7\x01\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x16\n" +
 	"\x06warmup\x18\x02 \x01(\fR\x06warmup\x12\x19\n" +
@@ -3402,7 +3411,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12\x19\n" +
 	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\x12\x1b\n" +
 	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs\x12\x17\n" +
-	"\aseen_ms\x18\a \x01(\x03R\x06seenMs\"\xbf\a\n" +
+	"\aseen_ms\x18\a \x01(\x03R\x06seenMs\x12\x1b\n" +
+	"\tagreed_ms\x18\b \x01(\x03R\bagreedMs\"\xbf\a\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
