@@ -15,7 +15,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
-	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -48,39 +47,6 @@ func TestACellBesideARangeThatIsDownInBothRegionsStaysFreshAsSmoothingBegins(t *
 		if oldest := east.oldestPrice(cell, time.Second); oldest >= timing.Partial {
 			r.fail(fmt.Errorf("a price was %d ms old, or refused for as long", oldest))
 		}
-	})
-}
-
-// As TestRangesKeepTheirWatermarksInACutBeforeAnAddedLogsFirstShipment, but both regions lose power, so the added twins can't exchange.
-func TestRangesKeepTheirWatermarksInAPowerCutBeforeAnAddedLogsFirstShipment(t *testing.T) {
-	showBug(t, "LOG-50", "has the watermarks", growable, func(r *run, east, _ *region) {
-		r.Network.Lose = func(msg any) bool {
-			_, detour := msg.(*shardpb.Detour)
-			return detour || isFirstShipment(msg)
-		}
-		r.beginGrowth()
-		r.pass(4 * time.Second)
-		for _, n := range r.nodes() {
-			n.Reboot()
-			r.After(time.Second, n.hold())
-		}
-		r.pass(4 * time.Second)
-		heal := cutRegions(east, 0)
-		r.pass(6 * time.Second)
-		crashed := east.find(east.plan.Ranges[0].Replicas[0])
-		crashed.Kill()
-		r.After(time.Second, crashed.hold())
-		r.pass(8 * time.Second)
-		for _, n := range r.nodes() {
-			for _, c := range n.ranges() {
-				if c.State == "serving" && min(c.Watermarks.East, c.Watermarks.West) <= 1 {
-					r.fail(fmt.Errorf("range %d on %s has the watermarks %v", c.Range, n.Name, c.Watermarks))
-				}
-			}
-		}
-		heal()
-		r.Network.Lose = nil
-		r.useAddedLogs()
 	})
 }
 

@@ -39,6 +39,8 @@ type Integrity struct {
 	Gaps gaps.List
 	// Shards, unless zero, is how many logs a range must read for a position in this one to be a watermark. Only log 0 has it.
 	Shards int
+	// Floors says where added logs begin. Only log 0 has them, and they are never changed in place.
+	Floors []*feedpb.Floor
 }
 
 // unknownIntegrity is for a range that is past the replica which answers. The log may have had a hole anywhere, for all that one knows.
@@ -69,7 +71,7 @@ func (i Integrity) proto() *feedpb.Integrity {
 	return &feedpb.Integrity{IntactThrough: int64(i.IntactThrough), TwinIntactThrough: int64(i.TwinIntactThrough), Unconfirmed: i.Unconfirmed,
 		Unheard: i.Unheard, Outlived: i.Outlived, Attested: i.Attested,
 		LacksEvents: i.LacksEvents, LacksPrices: i.LacksPrices, Abstains: i.Abstains, Agreed: int64(i.Agreed), Vouched: int64(i.Vouched),
-		Life: i.Life, TwinLife: i.TwinLife, Gaps: i.Gaps, Shards: uint32(i.Shards)}
+		Life: i.Life, TwinLife: i.TwinLife, Gaps: i.Gaps, Shards: uint32(i.Shards), Floors: i.Floors}
 }
 
 func integrityOf(pb *feedpb.Integrity) Integrity {
@@ -77,7 +79,7 @@ func integrityOf(pb *feedpb.Integrity) Integrity {
 		Unheard: pb.GetUnheard(), Outlived: pb.GetOutlived(), Attested: pb.GetAttested(),
 		LacksEvents: pb.GetLacksEvents(), LacksPrices: pb.GetLacksPrices(), Abstains: pb.GetAbstains(), Agreed: event.Millis(pb.GetAgreed()),
 		Vouched: event.Millis(pb.GetVouched()), Life: pb.GetLife(), TwinLife: pb.GetTwinLife(), Gaps: pb.GetGaps(),
-		Shards: int(min(pb.GetShards(), event.MaxShards))}
+		Shards: int(min(pb.GetShards(), event.MaxShards)), Floors: pb.GetFloors()}
 }
 
 // Disowns reports whether a position is in another incarnation, or at an entry that the log has gone on without.

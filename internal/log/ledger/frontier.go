@@ -154,6 +154,7 @@ func (f *frontier) Integrity() feed.Integrity {
 	i.Life = uint32(f.recovery.GetLife())
 	i.TwinLife = uint32(f.recovery.GetRecord().GetLife())
 	i.Shards = int(p.GetShards())
+	i.Floors = p.GetFloors()
 	i.MendedAt = event.Millis(p.GetMendedAt())
 	if life := f.recovery; life != nil && p.GetPhase() == shardpb.Phase_PHASE_OPEN { // a refill has only the twin's entries
 		i.Unconfirmed = life.Stage != recoverypb.Stage_STAGE_RESUMED && life.Stage != recoverypb.Stage_STAGE_ADMITTED

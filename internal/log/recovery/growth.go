@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -133,6 +134,7 @@ func (s *Stage) hearTwinCount(theirs *shardpb.Pairing) {
 func (s *Stage) recordGrowth(e *shardpb.Entry) {
 	is := cmp.Or(e.Pairing, s.Tip.Pairing())
 	if s.growth.shards > is.GetShards() {
+		s.recordFloors(e, max(is.GetShards(), uint32(s.Cluster.Shards)))
 		s.editPairing(e).Shards = s.growth.shards
 	}
 	if s.growth.twinShards > is.GetTwinShards() {
@@ -146,5 +148,20 @@ func (s *Stage) recordGrowth(e *shardpb.Entry) {
 	}
 	if len(e.Accepted) > 0 && s.Adding() {
 		panic("recovery: a log accepts events that some range may not read")
+	}
+}
+
+// recordFloors notes the watermarks of log 0's last entry for the logs that the next one counts. A refilled log 0 can't say when they began.
+func (s *Stage) recordFloors(e *shardpb.Entry, first uint32) {
+	if !s.Tip.Open() || s.Tip.StartsOver(e) {
+		return
+	}
+	own, twin := s.Tip.WatermarkBound(), s.Tip.TwinClosed()
+	if log := s.Tip.Integrity(); log.MayLackEvents() { // it may have lost an earlier count
+		own, twin = min(own, log.IntactThrough), min(twin, log.TwinIntactThrough)
+	}
+	p := s.editPairing(e)
+	for shard := first; shard < s.growth.shards; shard++ {
+		p.Floors = append(p.Floors, &feedpb.Floor{Shard: shard, Closed: int64(own), TwinClosed: int64(twin)})
 	}
 }

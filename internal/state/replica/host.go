@@ -251,6 +251,7 @@ func (s *sink) Apply(frame feed.Frame) {
 	for _, part := range frame.Parts {
 		events += count(part.Events)
 		h.extend(h.slots[part.Range].Load(), frame.Integrity.Shards)
+		h.slots[part.Range].Load().takeFloors(frame.Integrity.Floors)
 	}
 	if now-frame.Through.Closed < keepingUp {
 		events = min(events, parallelEvents)

@@ -69,8 +69,9 @@ func (r *running) vouch(here event.Region, mayLack func(feed.Integrity) bool) Wa
 	}
 	w := r.reached(here)
 	w[here] = min(w[here], r.vouched())
-	for _, log := range r.integrity {
+	for s, log := range r.integrity {
 		if mayLack(log) {
+			log.IntactThrough, log.TwinIntactThrough = r.floored(s, log.IntactThrough, log.TwinIntactThrough)
 			w[here] = min(w[here], max(log.IntactThrough, 1)) // zero is for a log that has yet to begin
 			w[here.Twin()] = min(w[here.Twin()], max(log.TwinIntactThrough, 1))
 		}

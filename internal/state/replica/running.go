@@ -44,7 +44,7 @@ type running struct {
 	// Written only by the actor, which may therefore read them without the lock.
 	mu        sync.Mutex
 	at        checkpoint.Positions
-	floors    []feed.Position  // for each log that was added since the load: the times up to which it has no event
+	floors    []feed.Position  // by shard, as far as any is known: the times up to which an added log has no event
 	integrity []feed.Integrity // by shard
 	tentative []bool           // by shard: where it stands rests on Dated frames alone
 	pricesAt  feed.Position    // see notePrices
@@ -71,10 +71,7 @@ type waiter struct {
 func (r *running) marks() (own, twin event.Millis) {
 	own, twin = r.at[0].Closed, r.at[0].TwinClosed
 	for s, at := range r.at {
-		if i := s - (len(r.at) - len(r.floors)); i >= 0 {
-			at.Closed = max(at.Closed, r.floors[i].Closed)
-			at.TwinClosed = max(at.TwinClosed, r.floors[i].TwinClosed)
-		}
+		at.Closed, at.TwinClosed = r.floored(s, at.Closed, at.TwinClosed)
 		own, twin = min(own, at.Closed), min(twin, at.TwinClosed)
 	}
 	return own, twin

@@ -438,6 +438,7 @@ type Integrity struct {
 	TwinLife          uint32                 `protobuf:"fixed32,9,opt,name=twin_life,json=twinLife,proto3" json:"twin_life,omitempty"`
 	Gaps              []*v1.Gap              `protobuf:"bytes,10,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	Shards            uint32                 `protobuf:"varint,11,opt,name=shards,proto3" json:"shards,omitempty"`
+	Floors            []*Floor               `protobuf:"bytes,12,rep,name=floors,proto3" json:"floors,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -577,6 +578,74 @@ func (x *Integrity) GetShards() uint32 {
 	return 0
 }
 
+func (x *Integrity) GetFloors() []*Floor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+// The commit times up to which an added log has no event of this region's, and none of the twin's.
+type Floor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Closed        int64                  `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	TwinClosed    int64                  `protobuf:"varint,3,opt,name=twin_closed,json=twinClosed,proto3" json:"twin_closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Floor) Reset() {
+	*x = Floor{}
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Floor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Floor) ProtoMessage() {}
+
+func (x *Floor) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Floor.ProtoReflect.Descriptor instead.
+func (*Floor) Descriptor() ([]byte, []int) {
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Floor) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Floor) GetClosed() int64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
+func (x *Floor) GetTwinClosed() int64 {
+	if x != nil {
+		return x.TwinClosed
+	}
+	return 0
+}
+
 // How many more there were like some of a range's events: see event.Repeat.
 type Repeats struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -591,7 +660,7 @@ type Repeats struct {
 
 func (x *Repeats) Reset() {
 	*x = Repeats{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +672,7 @@ func (x *Repeats) String() string {
 func (*Repeats) ProtoMessage() {}
 
 func (x *Repeats) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[5]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +685,7 @@ func (x *Repeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repeats.ProtoReflect.Descriptor instead.
 func (*Repeats) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Repeats) GetPart() uint32 {
@@ -667,7 +736,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +748,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[6]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +761,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetSession() uint64 {
@@ -793,7 +862,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +874,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[7]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +887,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Room) GetCells() int64 {
@@ -860,7 +929,7 @@ type DiskRoom struct {
 
 func (x *DiskRoom) Reset() {
 	*x = DiskRoom{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +941,7 @@ func (x *DiskRoom) String() string {
 func (*DiskRoom) ProtoMessage() {}
 
 func (x *DiskRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[8]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +954,7 @@ func (x *DiskRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRoom.ProtoReflect.Descriptor instead.
 func (*DiskRoom) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiskRoom) GetBytes() int64 {
@@ -915,7 +984,7 @@ type ListCells struct {
 
 func (x *ListCells) Reset() {
 	*x = ListCells{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[9]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +996,7 @@ func (x *ListCells) String() string {
 func (*ListCells) ProtoMessage() {}
 
 func (x *ListCells) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[9]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1009,7 @@ func (x *ListCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
 func (*ListCells) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListCells) GetRange() uint32 {
@@ -977,7 +1046,7 @@ type KnownCells struct {
 
 func (x *KnownCells) Reset() {
 	*x = KnownCells{}
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[10]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1058,7 @@ func (x *KnownCells) String() string {
 func (*KnownCells) ProtoMessage() {}
 
 func (x *KnownCells) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_feed_feed_proto_msgTypes[10]
+	mi := &file_twinsurge_feed_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1071,7 @@ func (x *KnownCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownCells.ProtoReflect.Descriptor instead.
 func (*KnownCells) Descriptor() ([]byte, []int) {
-	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_feed_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KnownCells) GetRange() uint32 {
@@ -1074,7 +1143,7 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\tintegrity\x18\x15 \x01(\v2\x19.twinsurge.feed.IntegrityR\tintegrity\x12\x16\n" +
 	"\x06astray\x18\x16 \x03(\rR\x06astray\x12\x18\n" +
 	"\askipped\x18\x18 \x03(\rR\askipped\x12\x14\n" +
-	"\x05dated\x18\x17 \x01(\bR\x05dated\"\xe8\x03\n" +
+	"\x05dated\x18\x17 \x01(\bR\x05dated\"\x97\x04\n" +
 	"\tIntegrity\x12%\n" +
 	"\x0eintact_through\x18\x01 \x01(\x03R\rintactThrough\x12 \n" +
 	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\x12!\n" +
@@ -1091,7 +1160,13 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\ttwin_life\x18\t \x01(\aR\btwinLife\x12%\n" +
 	"\x04gaps\x18\n" +
 	" \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12\x16\n" +
-	"\x06shards\x18\v \x01(\rR\x06shardsJ\x04\b(\x10)J\x04\b)\x10*\"K\n" +
+	"\x06shards\x18\v \x01(\rR\x06shards\x12-\n" +
+	"\x06floors\x18\f \x03(\v2\x15.twinsurge.feed.FloorR\x06floorsJ\x04\b(\x10)J\x04\b)\x10*\"V\n" +
+	"\x05Floor\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06closed\x18\x02 \x01(\x03R\x06closed\x12\x1f\n" +
+	"\vtwin_closed\x18\x03 \x01(\x03R\n" +
+	"twinClosed\"K\n" +
 	"\aRepeats\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\rR\x06events\x12\x14\n" +
@@ -1144,46 +1219,48 @@ func file_twinsurge_feed_feed_proto_rawDescGZIP() []byte {
 	return file_twinsurge_feed_feed_proto_rawDescData
 }
 
-var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_twinsurge_feed_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_twinsurge_feed_feed_proto_goTypes = []any{
 	(*Position)(nil),           // 0: twinsurge.feed.Position
 	(*Cursor)(nil),             // 1: twinsurge.feed.Cursor
 	(*Pull)(nil),               // 2: twinsurge.feed.Pull
 	(*PullResponse)(nil),       // 3: twinsurge.feed.PullResponse
 	(*Integrity)(nil),          // 4: twinsurge.feed.Integrity
-	(*Repeats)(nil),            // 5: twinsurge.feed.Repeats
-	(*Progress)(nil),           // 6: twinsurge.feed.Progress
-	(*Room)(nil),               // 7: twinsurge.feed.Room
-	(*DiskRoom)(nil),           // 8: twinsurge.feed.DiskRoom
-	(*ListCells)(nil),          // 9: twinsurge.feed.ListCells
-	(*KnownCells)(nil),         // 10: twinsurge.feed.KnownCells
-	(*registerpb.Have)(nil),    // 11: twinsurge.register.Have
-	(*leasepb.Step)(nil),       // 12: twinsurge.lease.Step
-	(*registerpb.Update)(nil),  // 13: twinsurge.register.Update
-	(*v1.Gap)(nil),             // 14: twinsurge.v1.Gap
-	(*registerpb.Numbers)(nil), // 15: twinsurge.register.Numbers
+	(*Floor)(nil),              // 5: twinsurge.feed.Floor
+	(*Repeats)(nil),            // 6: twinsurge.feed.Repeats
+	(*Progress)(nil),           // 7: twinsurge.feed.Progress
+	(*Room)(nil),               // 8: twinsurge.feed.Room
+	(*DiskRoom)(nil),           // 9: twinsurge.feed.DiskRoom
+	(*ListCells)(nil),          // 10: twinsurge.feed.ListCells
+	(*KnownCells)(nil),         // 11: twinsurge.feed.KnownCells
+	(*registerpb.Have)(nil),    // 12: twinsurge.register.Have
+	(*leasepb.Step)(nil),       // 13: twinsurge.lease.Step
+	(*registerpb.Update)(nil),  // 14: twinsurge.register.Update
+	(*v1.Gap)(nil),             // 15: twinsurge.v1.Gap
+	(*registerpb.Numbers)(nil), // 16: twinsurge.register.Numbers
 }
 var file_twinsurge_feed_feed_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.feed.Cursor.at:type_name -> twinsurge.feed.Position
 	1,  // 1: twinsurge.feed.Pull.cursors:type_name -> twinsurge.feed.Cursor
-	11, // 2: twinsurge.feed.Pull.register:type_name -> twinsurge.register.Have
+	12, // 2: twinsurge.feed.Pull.register:type_name -> twinsurge.register.Have
 	0,  // 3: twinsurge.feed.PullResponse.through:type_name -> twinsurge.feed.Position
-	12, // 4: twinsurge.feed.PullResponse.steps:type_name -> twinsurge.lease.Step
-	13, // 5: twinsurge.feed.PullResponse.register:type_name -> twinsurge.register.Update
-	5,  // 6: twinsurge.feed.PullResponse.repeats:type_name -> twinsurge.feed.Repeats
+	13, // 4: twinsurge.feed.PullResponse.steps:type_name -> twinsurge.lease.Step
+	14, // 5: twinsurge.feed.PullResponse.register:type_name -> twinsurge.register.Update
+	6,  // 6: twinsurge.feed.PullResponse.repeats:type_name -> twinsurge.feed.Repeats
 	4,  // 7: twinsurge.feed.PullResponse.integrity:type_name -> twinsurge.feed.Integrity
-	14, // 8: twinsurge.feed.Integrity.gaps:type_name -> twinsurge.v1.Gap
-	1,  // 9: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
-	1,  // 10: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
-	1,  // 11: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
-	7,  // 12: twinsurge.feed.Progress.room:type_name -> twinsurge.feed.Room
-	8,  // 13: twinsurge.feed.Progress.disk:type_name -> twinsurge.feed.DiskRoom
-	15, // 14: twinsurge.feed.Progress.numbers:type_name -> twinsurge.register.Numbers
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 8: twinsurge.feed.Integrity.gaps:type_name -> twinsurge.v1.Gap
+	5,  // 9: twinsurge.feed.Integrity.floors:type_name -> twinsurge.feed.Floor
+	1,  // 10: twinsurge.feed.Progress.applied:type_name -> twinsurge.feed.Cursor
+	1,  // 11: twinsurge.feed.Progress.saved:type_name -> twinsurge.feed.Cursor
+	1,  // 12: twinsurge.feed.Progress.loading:type_name -> twinsurge.feed.Cursor
+	8,  // 13: twinsurge.feed.Progress.room:type_name -> twinsurge.feed.Room
+	9,  // 14: twinsurge.feed.Progress.disk:type_name -> twinsurge.feed.DiskRoom
+	16, // 15: twinsurge.feed.Progress.numbers:type_name -> twinsurge.register.Numbers
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_feed_feed_proto_init() }
@@ -1197,7 +1274,7 @@ func file_twinsurge_feed_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_feed_feed_proto_rawDesc), len(file_twinsurge_feed_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

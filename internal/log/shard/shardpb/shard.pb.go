@@ -9,6 +9,7 @@ package shardpb
 import (
 	guardpb "github.com/twinsurge/twinsurge/internal/guard/guardpb"
 	digestpb "github.com/twinsurge/twinsurge/internal/log/digest/digestpb"
+	feedpb "github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	recoverypb "github.com/twinsurge/twinsurge/internal/log/recovery/recoverypb"
 	leasepb "github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	witnesspb "github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
@@ -1044,6 +1045,8 @@ type Pairing struct {
 	CountedLife uint64 `protobuf:"fixed64,182,opt,name=counted_life,json=countedLife,proto3" json:"counted_life,omitempty"`
 	// In an added log: the commit time of the last rebuild of log 0 before this log was founded. From cluster version 5.
 	AddedAfter int64 `protobuf:"varint,189,opt,name=added_after,json=addedAfter,proto3" json:"added_after,omitempty"`
+	// In log 0: where it stood before it counted each added log, if it was open then. From cluster version 5.
+	Floors []*feedpb.Floor `protobuf:"bytes,190,rep,name=floors,proto3" json:"floors,omitempty"`
 	// When an operator last gave the twin up. Nothing is kept for it until it has merged that far, or been rebuilt since.
 	TwinGivenUpAt int64 `protobuf:"varint,195,opt,name=twin_given_up_at,json=twinGivenUpAt,proto3" json:"twin_given_up_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1260,6 +1263,13 @@ func (x *Pairing) GetAddedAfter() int64 {
 		return x.AddedAfter
 	}
 	return 0
+}
+
+func (x *Pairing) GetFloors() []*feedpb.Floor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
 }
 
 func (x *Pairing) GetTwinGivenUpAt() int64 {
@@ -3205,7 +3215,7 @@ var File_twinsurge_shard_shard_proto protoreflect.FileDescriptor
 
 const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x1btwinsurge/guard/guard.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\x9f\t\n" +
+	"\x1btwinsurge/shard/shard.proto\x12\x0ftwinsurge.shard\x1a\x1dtwinsurge/digest/digest.proto\x1a\x19twinsurge/feed/feed.proto\x1a\x1btwinsurge/guard/guard.proto\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/recovery/recovery.proto\x1a!twinsurge/register/register.proto\x1a\x1ftwinsurge/witness/witness.proto\"\x9f\t\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12/\n" +
@@ -3282,7 +3292,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xaa\t\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xda\t\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -3316,7 +3326,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"twinShards\x12\"\n" +
 	"\fcounted_life\x18\xb6\x01 \x01(\x06R\vcountedLife\x12 \n" +
 	"\vadded_after\x18\xbd\x01 \x01(\x03R\n" +
-	"addedAfter\x12(\n" +
+	"addedAfter\x12.\n" +
+	"\x06floors\x18\xbe\x01 \x03(\v2\x15.twinsurge.feed.FloorR\x06floors\x12(\n" +
 	"\x10twin_given_up_at\x18\xc3\x01 \x01(\x03R\rtwinGivenUpAtJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
@@ -3558,19 +3569,20 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*registerpb.Records)(nil),       // 34: twinsurge.register.Records
 	(*registerpb.ArchiveChange)(nil), // 35: twinsurge.register.ArchiveChange
 	(*leasepb.Leap)(nil),             // 36: twinsurge.lease.Leap
-	(*recoverypb.Greeting)(nil),      // 37: twinsurge.recovery.Greeting
-	(*leasepb.Zones)(nil),            // 38: twinsurge.lease.Zones
-	(*registerpb.Numbers)(nil),       // 39: twinsurge.register.Numbers
-	(*witnesspb.Ask)(nil),            // 40: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),         // 41: twinsurge.witness.Answer
-	(*leasepb.Terms)(nil),            // 42: twinsurge.lease.Terms
-	(*registerpb.Archived)(nil),      // 43: twinsurge.register.Archived
-	(*registerpb.Names)(nil),         // 44: twinsurge.register.Names
-	(*digestpb.Samples)(nil),         // 45: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),            // 46: twinsurge.lease.Table
-	(*registerpb.Request)(nil),       // 47: twinsurge.register.Request
-	(*guardpb.Guard)(nil),            // 48: twinsurge.guard.Guard
-	(*registerpb.Reply)(nil),         // 49: twinsurge.register.Reply
+	(*feedpb.Floor)(nil),             // 37: twinsurge.feed.Floor
+	(*recoverypb.Greeting)(nil),      // 38: twinsurge.recovery.Greeting
+	(*leasepb.Zones)(nil),            // 39: twinsurge.lease.Zones
+	(*registerpb.Numbers)(nil),       // 40: twinsurge.register.Numbers
+	(*witnesspb.Ask)(nil),            // 41: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),         // 42: twinsurge.witness.Answer
+	(*leasepb.Terms)(nil),            // 43: twinsurge.lease.Terms
+	(*registerpb.Archived)(nil),      // 44: twinsurge.register.Archived
+	(*registerpb.Names)(nil),         // 45: twinsurge.register.Names
+	(*digestpb.Samples)(nil),         // 46: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),            // 47: twinsurge.lease.Table
+	(*registerpb.Request)(nil),       // 48: twinsurge.register.Request
+	(*guardpb.Guard)(nil),            // 49: twinsurge.guard.Guard
+	(*registerpb.Reply)(nil),         // 50: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	11, // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
@@ -3595,52 +3607,53 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	1,  // 19: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
 	13, // 20: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
 	13, // 21: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
-	12, // 22: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	37, // 23: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
-	38, // 24: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	39, // 25: twinsurge.shard.Greeting.numbers:type_name -> twinsurge.register.Numbers
-	40, // 26: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	41, // 27: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	9,  // 28: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	42, // 29: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
-	14, // 30: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	16, // 31: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	17, // 32: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	34, // 33: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	43, // 34: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
-	39, // 35: twinsurge.shard.Shipment.numbers:type_name -> twinsurge.register.Numbers
-	33, // 36: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	43, // 37: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
-	14, // 38: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	44, // 39: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
-	14, // 40: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	45, // 41: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	15, // 42: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	18, // 43: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	19, // 44: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	40, // 45: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	41, // 46: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	12, // 47: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	30, // 48: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
-	46, // 49: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	32, // 50: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	34, // 51: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	43, // 52: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
-	10, // 53: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 54: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	36, // 55: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
-	5,  // 56: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
-	6,  // 57: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
-	25, // 58: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	25, // 59: twinsurge.shard.Order.destroyed:type_name -> twinsurge.shard.Abandonment
-	47, // 60: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	48, // 61: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
-	49, // 62: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	37, // 22: twinsurge.shard.Pairing.floors:type_name -> twinsurge.feed.Floor
+	12, // 23: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	38, // 24: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
+	39, // 25: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	40, // 26: twinsurge.shard.Greeting.numbers:type_name -> twinsurge.register.Numbers
+	41, // 27: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	42, // 28: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	9,  // 29: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	43, // 30: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
+	14, // 31: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	16, // 32: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	17, // 33: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	34, // 34: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	44, // 35: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
+	40, // 36: twinsurge.shard.Shipment.numbers:type_name -> twinsurge.register.Numbers
+	33, // 37: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	44, // 38: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
+	14, // 39: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	45, // 40: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
+	14, // 41: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	46, // 42: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	15, // 43: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	18, // 44: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	19, // 45: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	41, // 46: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	42, // 47: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	12, // 48: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	30, // 49: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	47, // 50: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	32, // 51: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	34, // 52: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	44, // 53: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
+	10, // 54: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 55: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	36, // 56: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	5,  // 57: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
+	6,  // 58: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
+	25, // 59: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	25, // 60: twinsurge.shard.Order.destroyed:type_name -> twinsurge.shard.Abandonment
+	48, // 61: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	49, // 62: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
+	50, // 63: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
