@@ -201,6 +201,9 @@ func (c Cluster) Rebuild(ctx context.Context, lost event.Region, after uint32, p
 		paired := pairing["paired"]
 		twinLacks := !status.NeedsRebuild && (differ && paired == len(status.Shards) || pairing["twin_lost"] > 0)
 		switch {
+		case connect.CodeOf(err) == connect.CodeAborted: // the order met another life than the status did, as on an abandoned node
+			region = region.rotated()
+			return "a log is not as the last status had it; asking again", nil
 		case err != nil:
 			return setback(err)
 		case twinLacks && begun:

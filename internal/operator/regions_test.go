@@ -15,6 +15,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/guard"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -101,6 +102,30 @@ func TestARebuildGoesPastAnAbandonedNodeThatIsCutOff(t *testing.T) {
 		defer cancel()
 		if err := cluster.Rebuild(ctx, event.East, 0, nil); err != nil {
 			t.Fatal(err)
+		}
+	})
+}
+
+// reelected is obedient, but its log begins a new life between the first status and the order.
+type reelected struct {
+	*obedient
+	refused bool
+}
+
+func (r *reelected) StartOver(ctx context.Context, request *connect.Request[apiv1.StartOverRequest]) (*connect.Response[apiv1.StartOverResponse], error) {
+	if !r.refused {
+		r.refused = true
+		return nil, connect.NewError(connect.CodeAborted, errors.New(guard.MovedOn))
+	}
+	return r.obedient.StartOver(ctx, request)
+}
+
+func TestARebuildDecidesAnewOnceALogHasMovedOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &reelected{obedient: dormantNode(apiv1.DormantRefused)}
+		cluster := Cluster{{URLs: []string{"http://node"}, HTTP: &http.Client{Transport: nodesByHost{"node": node}}}}
+		if err := cluster.Rebuild(t.Context(), event.East, 0, nil); err != nil || node.status.NeedsRebuild {
+			t.Fatalf("got %v, and the status %v", err, node.status)
 		}
 	})
 }
