@@ -34,7 +34,7 @@ func (a *assessment) explainDormancy(shards []*apiv1.ShardStatus) (why, nextStep
 	case apiv1.DormantTwinRefused:
 		return fmt.Sprintf("the log has restarted, and %s can't admit it, having lost entries of its own", twin), a.adviseRebuild(twin)
 	case apiv1.DormantClock:
-		return fmt.Sprintf("the log has restarted, and waits for its clocks to pass the time of %s", twin), "wait; if this lasts, put the clocks of both regions right"
+		return fmt.Sprintf("the log has restarted, and waits for its clocks to pass the time and the epochs of %s", twin), "wait; if this lasts over a minute, put the clocks of both regions right"
 	case apiv1.DormantAdmission:
 		return fmt.Sprintf("the log has restarted, and waits for %s to admit it", twin), "wait; if this lasts, stop any nodes that still run an earlier life of the log, such as abandoned ones"
 	case apiv1.DormantSettling:

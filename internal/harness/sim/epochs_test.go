@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -74,7 +75,11 @@ func TestASecondRestorePassesTheEpochsOfQuickRestarts(t *testing.T) {
 			west.reboot()
 			r.pass(4500 * ms)
 		}
-		r.pass(time.Duration(east.status().GetShards()[0].EpochWaitMs) * ms)
+		wait := time.Duration(east.status().GetShards()[0].EpochWaitMs) * ms
+		if owed := 20 * (time.Duration(lease.LifeStride)*zone.TermEvery - 4500*ms); wait > owed+time.Minute {
+			r.fail(fmt.Errorf("prices wait %v, and the restarts account for %v", wait, owed))
+		}
+		r.pass(wait)
 		before := r.awaitEpoch()
 		r.prices = r.prices.Restored()
 		east.restoreFrom(backup)
@@ -152,4 +157,31 @@ func TestARestoreByVersionFourWouldPassThisVersions(t *testing.T) {
 // Only a restored cluster holds its prices to the clock's pace.
 func TestBothRegionsPassTheEpochsOfQuickRestartsWhenPutBack(t *testing.T) {
 	showBug(t, "ROW-6", "the zone's term went", fourRanges, putBothBackAfterRestarts)
+}
+
+func TestRestartsOfOneRegionOfARestoredClusterStopNoPriceOfTheOther(t *testing.T) {
+	scenario(t, 1, func(s *shape) { fourRanges(s); s.witness = true }, func(r *run, east, west *region) {
+		east.restoreFrom(east.copyEveryDisk())
+		for range 5 {
+			for _, n := range west.nodes {
+				n.Reboot()
+				r.After(8*time.Second, n.hold())
+			}
+			back := r.Elapsed() + 10*time.Second
+			r.await(func() error {
+				for _, s := range east.shards() {
+					if s.EpochWaitMs > 0 {
+						r.fail(fmt.Errorf("the east's prices wait %d ms for the clock", s.EpochWaitMs))
+					}
+				}
+				if r.Elapsed() < back {
+					return errors.New("the west has yet to start")
+				}
+				return cmp.Or(r.unhealthy(), r.away())
+			})
+			if took := r.Elapsed() - back; took > time.Minute {
+				r.fail(fmt.Errorf("the west took %v to return", took))
+			}
+		}
+	})
 }

@@ -39,6 +39,17 @@ func EpochWait(log *ledger.State) time.Duration {
 	return lead(table.TopZoneTerm(), commit)
 }
 
+// LifeIsEarly reports whether a new life's terms would stop the prices of a twin that has run throughout, now or as it next takes over.
+// The life then waits for the clock, but not for more than two strides: a longer lead comes of wrong clocks, and has stopped the prices already.
+func (o *Ownership) LifeIsEarly(unclean bool) bool {
+	zonesFollow := o.config.HasWitness || unclean || o.mustRenew() || o.leases.MustRenew()
+	if !zonesFollow || o.twin.outage || o.leases.Unpaced() || o.twin.last.GetUnpaced() {
+		return false
+	}
+	ahead := lead(o.nextFloor(0)+lease.BorrowRoom, o.Tip.Closed())
+	return ahead > 0 && ahead <= time.Duration(2*lease.LifeStride)*zone.TermEvery
+}
+
 // clockTerm returns the least term from which a stride is counted, where no log has run throughout and the disks may be old.
 func (o *Ownership) clockTerm(e *shardpb.Entry, stride zone.Term) zone.Term {
 	if now := event.Millis(e.Closed); o.leases.Top().Restored() {

@@ -128,7 +128,11 @@ func (o *Ownership) NewLifeFloor(e *shardpb.Entry) uint32 {
 // ProposeFloor puts the NewLifeFloor in the entry. The twin may be asked to record the floor once that entry is committed.
 func (o *Ownership) ProposeFloor(floor uint32) {
 	o.change().Proposed = floor
-	o.change().MustRenew = o.twin.unguarded || o.twin.last.GetNewLife() || o.leases.AfterOutage()
+	o.change().MustRenew = o.mustRenew()
+}
+
+func (o *Ownership) mustRenew() bool {
+	return o.twin.unguarded || o.twin.last.GetNewLife() || o.leases.AfterOutage()
 }
 
 // RecordFloor notes the floor of the twin's new life. No zone rises to that floor until the twin has opened.

@@ -30,6 +30,8 @@ type Facts struct {
 	Confirmed event.Millis
 	// Received is how far the twin's log has been taken in, merged or not.
 	Received event.Millis
+	// Early says that the clock has yet to reach the zone terms that this life would ask for.
+	Early bool
 }
 
 // Terms is what one Step asks of the zone terms, so that those of each life lie above those of the lives before it.
@@ -147,7 +149,8 @@ func (l *Life) Awaits(f Facts) string {
 		return apiv1.DormantTwin
 	case l.twin.Stage == Refused && !l.recordedByTwin():
 		return apiv1.DormantTwinRefused
-	case f.OwnsTime && int64(f.Closed) < l.notBefore():
+	case f.OwnsTime && int64(f.Closed) < l.notBefore(),
+		f.OwnsTime && f.Early && l.state.Stage == Dormant && l.state.Request == nil:
 		return apiv1.DormantClock
 	}
 	return apiv1.DormantAdmission

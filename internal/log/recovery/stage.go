@@ -53,6 +53,7 @@ type Inputs struct {
 	Received   event.Millis  // how far the twin's log has come in, merged or not
 
 	SilentVoters []string // see Facts
+	Early        bool     // likewise
 }
 
 // Origin is what Raft knows of how the log's life began. The numbers are those of an Election.
@@ -91,7 +92,7 @@ func (s *Stage) stranded() bool {
 
 func (s *Stage) facts(in Inputs) Facts {
 	f := Facts{Uptime: s.Uptime(), Voters: in.Voters, SilentVoters: in.SilentVoters, Closed: s.Applied.Closed(), OwnsTime: s.Tip.Open(),
-		Refilling: !s.Tip.Open() && s.peer.recorded.GetTwinRebuiltAt() != 0, Now: in.Now, Confirmed: s.Applied.TwinSaw(), Received: in.Received}
+		Refilling: !s.Tip.Open() && s.peer.recorded.GetTwinRebuiltAt() != 0, Now: in.Now, Confirmed: s.Applied.TwinSaw(), Received: in.Received, Early: in.Early}
 	if s.Applied.Recovery().GetLife() == s.life.State().Life {
 		f.Age = f.Uptime - in.LifeSeenAt
 	}
@@ -172,7 +173,7 @@ var dormancyReasons = map[string]string{
 	apiv1.DormantTwin:        "this region's log has restarted, and can't reach the other region to prove its history",
 	apiv1.DormantTwinRefused: "this region's log has restarted, and the other region must be rebuilt before it can confirm this one's history",
 	apiv1.DormantAdmission:   "this region's log has restarted, and waits for the other region to admit it",
-	apiv1.DormantClock:       "this region's log has restarted, and waits for its clocks to pass the other region's time",
+	apiv1.DormantClock:       "this region's log has restarted, and waits for its clocks to pass the other region's time and epochs",
 }
 
 // WhyDormant explains to a user why the log is Dormant.

@@ -38,7 +38,7 @@ func (l *leader) elections() ledger.Elections {
 
 func (l *leader) recoveryInputs() recovery.Inputs {
 	return recovery.Inputs{Voters: l.group.VoterNodes(), LifeSeenAt: max(l.lifeSeenAt, l.since), Now: l.timeForTwin(), Received: l.merger.Received(),
-		SilentVoters: l.group.SilentVoters()}
+		SilentVoters: l.group.SilentVoters(), Early: l.recovery.Dormant() && l.ownership.LifeIsEarly(l.tip.Recovery().GetOverridden())}
 }
 
 func (l *leader) backlog() recovery.Backlog {

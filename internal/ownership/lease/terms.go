@@ -21,6 +21,8 @@ import (
 // No stride clears itself, so two takeovers in turn are ordered by a number that the operator carries.
 const (
 	borrowStride zone.Term = 8
+	// BorrowRoom is how far above a floor a renewal and then a takeover by the witness's leave can come.
+	BorrowRoom = 3 + borrowStride
 	// TakeoverStride is how far an operator's takeover lies above the table.
 	TakeoverStride zone.Term = 16
 	// LifeStride is how far a floor lies above the terms and proposals of both logs.
