@@ -77,7 +77,7 @@ A sweep of 60 cuts, 25 ms apart and each followed by a crash, showed it in 9, an
 Saving the floor was the other way. In the position itself it would be taken for how far the twin's log is merged, by which the feed drops events. Beside it, a range that loads an earlier checkpoint would still have none.
 
 Afterwards 240 such cuts left every node ready, with and without a witness; 60 had passive standbys, and 60 crashed a whole region.
-Twins that can't exchange, as when both have lost power, are still counted with nothing merged. If a cut follows at once, their ranges are ready, with a twin's watermark of zero.
+Twins that can't exchange, as when both have lost power, are still counted with nothing merged. If a cut follows at once, their ranges were ready, with a twin's watermark of zero, until [log 0 came to record the floor](bugs/LOG-50-a-watermark-of-zero-in-a-cut.md).
 
 ## Measured
 

@@ -207,7 +207,7 @@ Two that were untraced are stuck in an added log. In 1513015790 one replica repo
 | [JUDGE-19](bugs/JUDGE-19-a-duplicate-acknowledged-in-a-gap.md) | A read lacks a duplicate that was acknowledged in its gap | Open: its seed failed, and nothing was changed |
 | [LOG-44](bugs/LOG-44-accepted-copies-count-twice-in-silence.md) | Accepted copies could count twice, and no read said so | Fixed |
 | [LOG-45](bugs/LOG-45-a-cursor-of-a-wrong-time-skips.md) | A cursor of a wrong time can skip publications | Fixed |
-| [LOG-50](bugs/LOG-50-a-watermark-of-zero-in-a-cut.md) | A log that is counted with nothing merged leaves a watermark of zero | Open |
+| [LOG-50](bugs/LOG-50-a-watermark-of-zero-in-a-cut.md) | A log that is counted with nothing merged leaves a watermark of zero | Fixed |
 | [LOG-51](bugs/LOG-51-a-forgotten-copy-behind-another-history.md) | a range stayed down behind checkpoints of another history | Fixed |
 | [LOG-52](bugs/LOG-52-a-checkpoint-of-logs-that-a-restore-took-back.md) | A rebuild waits for a checkpoint of logs that a restore took back | Fixed |
 | [LOG-55](bugs/LOG-55-an-added-logs-founder-stays-astray.md) | A founder of an added log stays astray | Fixed |

@@ -28,7 +28,17 @@ Its admissions and takeovers went by counters alone, since the clock's terms lie
 
 That alone would let one restart under clocks that are ahead [spoil the next restore](terms.md#a-band-for-restores). So a leap that no sender has confirmed pays for no term. The restore's own leap does, or an idle cluster would never be healthy after one.
 
-The cost is in prices after a restart of both regions. If one log proposes after hearing the other, it strides over that, which the clock pays for in about half a minute. An idle cluster waits for its first event, or for as long as it was down.
+The cost is in prices after a restart of both regions. At first a log that proposed after hearing the other strode over that floor: on loopback, an idle cluster that had been down for 90 s priced 36 s after its start.
+Now it asks for what it could have asked for at the same moment as its twin, which was always a possible run.
+
+Two waits were left on purpose.
+
+| wait | the way out, and why not |
+|---|---|
+| Across machines, an idle cluster waits for its first event, or for as long as it was down | Trusting a kernel that calls its clock synchronised. A time service that is ahead would then spoil the next restore, which it could not at 263c8dce. |
+| Restarts of both regions less than 32 s apart add up: 20 in 90 s cost 9 minutes | Smaller strides over terms that are ahead of the clock, as those were never priced. Under slow clocks they may have been. |
+
+A region that restarts alone [waits for the clock itself](bugs/ORD-603-one-regions-restart-stops-the-others-prices.md).
 
 ## The operator's clock
 

@@ -1,6 +1,6 @@
 # LOG-50: A log that is counted with nothing merged leaves a watermark of zero
 
-**Open.** The answers are partial, as any in a cut are, and the nodes are ready.
+**Found by** a sweep of cuts in the simulator. The answers were partial, as any in a cut are, and the nodes were ready.
 
 **How it shows.** Both regions lose power while a log is being added, before its twins have exchanged an entry. A cut follows at once. A range that then loads gives zero as the other region's watermark, until the heal.
 
@@ -10,4 +10,7 @@
 
 **Shown by** `TestRangesKeepTheirWatermarksInAPowerCutBeforeAnAddedLogsFirstShipment` in internal/harness/sim.
 
-**A design, not built.** Log 0 could record in its pairing how far it had merged the twin when it raised the count, and feed that to the ranges as the floor. It needs one new field.
+**Fix.** The entry of log 0 that counts a log records the watermarks of the entry before it, and every frame of log 0 carries them.
+A range takes them as its floor only while its position in the added log gives no watermark, since a log 0 that has lost its count records them anew, and too late. They also bound what a dormant added log may have lost.
+
+**Cost.** About 20 bytes for each added log, in log 0's pairing, greetings and frames. A log 0 that is refilled from its twin has no floors for the earlier logs.

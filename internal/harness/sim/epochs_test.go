@@ -185,3 +185,24 @@ func TestRestartsOfOneRegionOfARestoredClusterStopNoPriceOfTheOther(t *testing.T
 		}
 	})
 }
+
+// The later log hears the floor that its twin asks for before it asks for its own.
+func TestARestoredClusterPricesSoonAfterItsRegionsStartInTurn(t *testing.T) {
+	scenario(t, 2, fourRanges, func(r *run, east, _ *region) {
+		east.restoreFrom(east.copyEveryDisk())
+		before := r.awaitEpoch()
+		for _, n := range r.nodes() {
+			n.Reboot()
+			r.After(time.Duration(20+5*n.region.id)*time.Second, n.hold())
+		}
+		r.pass(25 * time.Second)
+		started := r.Elapsed()
+		r.await(func() error { // a sender confirms the outage
+			return east.nodes[r.Rand.IntN(len(east.nodes))].offer(0)
+		})
+		r.wantLater(before, r.awaitEpoch())
+		if took := r.Elapsed() - started; took > 12*time.Second {
+			r.fail(fmt.Errorf("prices took %v to return", took))
+		}
+	})
+}

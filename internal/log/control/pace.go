@@ -50,6 +50,23 @@ func (o *Ownership) LifeIsEarly(unclean bool) bool {
 	return ahead > 0 && ahead <= time.Duration(2*lease.LifeStride)*zone.TermEvery
 }
 
+// hearRequest notes the floor that the twin asks for while both logs are dormant, and this log's top term before it records that.
+func (o *Ownership) hearRequest(g *shardpb.Greeting, s Standing) {
+	asked := zone.Term(g.Recovery.GetRequest().GetTermFloor())
+	if s.Dormant && g.Terms.GetDormant() && asked == o.twin.ceiling && asked > max(o.leases.Top(), o.twin.floor) {
+		o.twin.asked, o.twin.topThen = asked, o.leases.Top()
+	}
+}
+
+// sharedFloor returns a floor that would do if both logs had asked at once, or zero if terms have risen by more than the twin's admission.
+// A stride over the twin's floor would hold a restored cluster's prices up for half a minute.
+func (o *Ownership) sharedFloor() zone.Term {
+	if !o.twin.asked.Restored() || max(o.leases.Top(), o.twin.ceiling) > o.twin.asked+lease.RenewalSpread {
+		return 0
+	}
+	return max(o.twin.asked, max(o.twin.topThen, o.leases.Proposed())+lease.LifeStride)
+}
+
 // clockTerm returns the least term from which a stride is counted, where no log has run throughout and the disks may be old.
 func (o *Ownership) clockTerm(e *shardpb.Entry, stride zone.Term) zone.Term {
 	if now := event.Millis(e.Closed); o.leases.Top().Restored() {

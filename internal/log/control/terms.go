@@ -30,6 +30,8 @@ type twinOwnership struct {
 	// Greetings overtake each other, so these only rise.
 	ceiling, floor    zone.Term
 	outage, unguarded bool
+
+	asked, topThen zone.Term // see hearRequest
 }
 
 // afterOutage reports whether the log has been down since it was last level with its twin, which may then have taken over.
@@ -75,6 +77,7 @@ func (o *Ownership) Hear(g *shardpb.Greeting, s Standing) {
 	heard.floor = max(heard.floor, zone.Term(g.Terms.GetFloor()))
 	heard.outage = heard.outage || g.Terms.GetOutage()
 	heard.unguarded = heard.unguarded || heard.outage || g.Terms.GetBound()
+	o.hearRequest(g, s)
 
 	sameZones := g.ZonesDigest == o.Applied.Ownership().ZonesDigest()
 	if g.Zones != nil && !sameZones {
@@ -120,7 +123,7 @@ func (o *Ownership) nextFloor(after zone.Term) zone.Term {
 func (o *Ownership) NewLifeFloor(e *shardpb.Entry) uint32 {
 	floor := o.nextFloor(0)
 	if o.twin.outage {
-		floor = max(floor, o.clockTerm(e, 0))
+		floor = max(cmp.Or(o.sharedFloor(), floor), o.clockTerm(e, 0))
 	}
 	return uint32(floor)
 }

@@ -20,9 +20,11 @@ import (
 //
 // No stride clears itself, so two takeovers in turn are ordered by a number that the operator carries.
 const (
-	borrowStride zone.Term = 8
+	// RenewalSpread is how far above a floor a renewal puts zones.
+	RenewalSpread zone.Term = 3
+	borrowStride  zone.Term = 8
 	// BorrowRoom is how far above a floor a renewal and then a takeover by the witness's leave can come.
-	BorrowRoom = 3 + borrowStride
+	BorrowRoom = RenewalSpread + borrowStride
 	// TakeoverStride is how far an operator's takeover lies above the table.
 	TakeoverStride zone.Term = 16
 	// LifeStride is how far a floor lies above the terms and proposals of both logs.
