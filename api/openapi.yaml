@@ -1169,7 +1169,9 @@ components:
                     description: The other region had merged this region's batches and reservations up to this commit time, before it took any batch that is not listed.
                 twin_awaits_upgrade:
                     type: boolean
-                    description: The other region was last heard at cluster version 4 or earlier, whose connectors read some records otherwise.
+                    description: |-
+                        The other region was last heard at cluster version 4 or earlier, whose connectors read some records otherwise.
+                         A region of version 4 leaves it out.
         ListBatchesResponse_Stored:
             type: object
             properties:

@@ -208,3 +208,28 @@ func TestSendStoresNoLineThatIsStillBeingWritten(t *testing.T) {
 	got := c.totalsSoFar(cells[0]).RideRequest
 	must(t, unless(got == 1, "1 request counts as %d", got))
 }
+
+func TestAGrowingFileCountsOnceThoughItsFirstRowFitsTwoWaysOfSendingIt(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	one := fileWith(t, "m.yaml", copiedMapping+"events: {a: {}}")
+	two := fileWith(t, "m.yaml", copiedMapping+"events: {a: {}, b: {where: [{from: id, min: 9}]}}")
+	timed := fileWith(t, "m.yaml", strings.Replace(copiedMapping, "unix_ms", "rfc3339", 1)+"identity: {name: rides, id: [id, at]}")
+	placed := fmt.Sprintf("at,cell,id\n%d,%s,1\n", time.Now().UnixMilli(), cells[0])
+	second := time.Now().UTC().Format("2006-01-02T15:04:05")
+	named := fmt.Sprintf("at,cell,id\n%s.121Z,%s,1\n", second, cells[1])
+	c.run("send", fileWith(t, "r.csv", placed), "--source", "placed", "--mapping", one)
+	c.run("send", fileWith(t, "r.csv", placed), "--source", "placed", "--region", west, "--mapping", one)
+	c.Cut()
+	c.waitUntilCutShows()
+	fails(t, "twice", "send", fileWith(t, "r.csv", placed), "--source", "placed", "--dir", c.dir, "--region", west, "--mapping", two)
+	c.run("send", fileWith(t, "r.csv", named), "--source", "named", "--region", east, "--mapping", timed)
+	named += fmt.Sprintf("%s.120Z,%s,2\n", second, cells[1])
+	for _, region := range []string{east, west} {
+		c.run("send", fileWith(t, "r.csv", named), "--source", "named", "--region", region, "--mapping", timed)
+	}
+	c.Heal()
+	c.waitUntilHealthy()
+	got := c.totalsSoFar(cells[1]).RideRequest
+	must(t, unless(got == 2, "2 requests count as %d", got))
+}

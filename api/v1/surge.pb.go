@@ -538,7 +538,8 @@ type ListBatchesResponse struct {
 	// The other region had merged this region's batches and reservations up to this commit time, before it took any batch that is not listed.
 	TwinMergedMs int64 `protobuf:"varint,4,opt,name=twin_merged_ms,json=twinMergedMs,proto3" json:"twin_merged_ms,omitempty"`
 	// The other region was last heard at cluster version 4 or earlier, whose connectors read some records otherwise.
-	TwinAwaitsUpgrade bool `protobuf:"varint,5,opt,name=twin_awaits_upgrade,json=twinAwaitsUpgrade,proto3" json:"twin_awaits_upgrade,omitempty"`
+	// A region of version 4 leaves it out.
+	TwinAwaitsUpgrade *bool `protobuf:"varint,5,opt,name=twin_awaits_upgrade,json=twinAwaitsUpgrade,proto3,oneof" json:"twin_awaits_upgrade,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -602,8 +603,8 @@ func (x *ListBatchesResponse) GetTwinMergedMs() int64 {
 }
 
 func (x *ListBatchesResponse) GetTwinAwaitsUpgrade() bool {
-	if x != nil {
-		return x.TwinAwaitsUpgrade
+	if x != nil && x.TwinAwaitsUpgrade != nil {
+		return *x.TwinAwaitsUpgrade
 	}
 	return false
 }
@@ -3862,19 +3863,20 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\x04R\x04page\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\rR\x04skip\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\xda\x02\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\xf7\x02\n" +
 	"\x13ListBatchesResponse\x12B\n" +
 	"\abatches\x18\x01 \x03(\v2(.twinsurge.v1.ListBatchesResponse.StoredR\abatches\x128\n" +
 	"\n" +
 	"watermarks\x18\x02 \x01(\v2\x18.twinsurge.v1.WatermarksR\n" +
 	"watermarks\x12\x1a\n" +
 	"\breserved\x18\x03 \x01(\bR\breserved\x12$\n" +
-	"\x0etwin_merged_ms\x18\x04 \x01(\x03R\ftwinMergedMs\x12.\n" +
-	"\x13twin_awaits_upgrade\x18\x05 \x01(\bR\x11twinAwaitsUpgrade\x1aS\n" +
+	"\x0etwin_merged_ms\x18\x04 \x01(\x03R\ftwinMergedMs\x123\n" +
+	"\x13twin_awaits_upgrade\x18\x05 \x01(\bH\x00R\x11twinAwaitsUpgrade\x88\x01\x01\x1aS\n" +
 	"\x06Stored\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\aR\x06digest\"\x8c\x01\n" +
+	"\x06digest\x18\x03 \x01(\aR\x06digestB\x16\n" +
+	"\x14_twin_awaits_upgrade\"\x8c\x01\n" +
 	"\x0eGetCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\"\n" +
 	"\rwindow_end_ms\x18\x02 \x01(\x03R\vwindowEndMs\x12(\n" +
@@ -4348,6 +4350,7 @@ func file_twinsurge_v1_surge_proto_init() {
 	file_twinsurge_v1_surge_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[1].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[3].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[6].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[12].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[18].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[26].OneofWrappers = []any{}

@@ -69,7 +69,7 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 	if run(ctx, g, &s); found == nil {
 		return nil, cmp.Or(refused, refusal.New(refusal.Unavailable, "no leader of the log answered in time: try again"))
 	}
-	found.TwinAwaitsUpgrade = g.twinLastRanBelow(5)
+	found.TwinAwaitsUpgrade = new(g.twinLastRanBelow(5))
 	return found, v.Hold(len(found.Batches) * bytesPerStoredBatch)
 }
 

@@ -23,6 +23,9 @@ type bookmark struct {
 	ThroughMs int64   `json:"through_ms"` // all that was committed by then has been written; zero if there is no bookmark
 	BeforeMs  byOwner `json:"before_ms"`  // nothing that was published from then on has been written
 	Records   int64   `json:"records"`    // the sum of ends, which shows a commit that only some partitions took
+	// What the sink took retention to have removed, and the sum of the start offsets then.
+	ExpiredBeforeMs byOwner `json:"expired_before_ms"`
+	Removed         int64   `json:"removed"`
 
 	ends map[int32]int64
 }

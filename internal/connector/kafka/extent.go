@@ -22,6 +22,7 @@ type extent struct {
 	firstMs         map[int32]int64 // the timestamp of each partition's first record
 	newestMs        int64
 	expiredBeforeMs byOwner  // retention has removed no later publication
+	removed         int64    // records
 	found           bookmark // at the start
 	whole           bool     // the topic has been given all that found says, and lost no end
 
@@ -52,6 +53,7 @@ func (e *extent) findExpiry(ctx context.Context, kafka *kgo.Client, topic string
 		if e.ends[partition] = max(e.ends[partition], start.Offset); start.Offset <= 0 {
 			continue
 		}
+		e.removed += start.Offset
 		writtenMs := e.firstMs[partition]
 		if writtenMs == 0 {
 			writtenMs = cmp.Or(lastWriteMs(ctx, kafka, topic, partition), e.newestMs, e.found.ThroughMs)
@@ -62,6 +64,9 @@ func (e *extent) findExpiry(ctx context.Context, kafka *kgo.Client, topic string
 	for owner := range e.expiredBeforeMs {
 		if e.expiredBeforeMs[owner] = beforeMs; covered {
 			e.expiredBeforeMs[owner] = min(beforeMs, e.found.BeforeMs[owner])
+		}
+		if e.removed == e.found.Removed {
+			e.expiredBeforeMs[owner] = min(e.expiredBeforeMs[owner], e.found.ExpiredBeforeMs[owner])
 		}
 		e.beforeMs[owner] = max(e.beforeMs[owner], e.expiredBeforeMs[owner])
 	}
@@ -96,7 +101,7 @@ func (e *extent) reached(r int, watermarkMs int64) {
 func (e *extent) bookmark() bookmark {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return bookmark{ThroughMs: slices.Min(e.throughMs), BeforeMs: e.beforeMs, ends: maps.Clone(e.ends)}
+	return bookmark{ThroughMs: slices.Min(e.throughMs), BeforeMs: e.beforeMs, ExpiredBeforeMs: e.expiredBeforeMs, Removed: e.removed, ends: maps.Clone(e.ends)}
 }
 
 // include notes a publication that the topic has, or is about to be given.

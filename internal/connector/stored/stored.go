@@ -64,12 +64,17 @@ func NameRefused(source string, err error) bool {
 }
 
 // TwinAwaitsUpgrade reports whether the other region may have events from version 4's connectors that this one has yet to get.
+// A region of version 4 says so too, so that a file is read alike in both.
 // It waits while a backlog is crossing, as one does just after that region's upgrade.
 func TwinAwaitsUpgrade(ctx context.Context, c *client.Client, source string) (bool, error) {
+	return awaitsUpgrade(func() (*apiv1.ListBatchesResponse, error) { return c.ListBatchesAt(ctx, source, 0, 1) })
+}
+
+func awaitsUpgrade(list func() (*apiv1.ListBatchesResponse, error)) (bool, error) {
 	var reached int64
 	for moved := time.Now(); ; time.Sleep(timing.Beat) {
-		res, err := c.ListBatchesAt(ctx, source, 0, 1)
-		if err != nil || res.TwinAwaitsUpgrade {
+		res, err := list()
+		if err != nil || res.TwinAwaitsUpgrade == nil || *res.TwinAwaitsUpgrade {
 			return err == nil, err
 		}
 		east, west := res.Watermarks.GetEast(), res.Watermarks.GetWest()

@@ -72,7 +72,9 @@ func (l Load) claim(ctx context.Context, c *client.Client, source string, survey
 	if l.respells { // so that version 4 refuses the file
 		claims[0].Schemes = claims[0].Schemes[1:]
 	}
-	if l.mended {
+	if begun, err := claims[0].Made(ctx, c); err != nil {
+		return err
+	} else if !begun && !l.kept {
 		claims = slices.Insert(claims, 0, mendedClaim(source))
 	}
 	return stored.Store(ctx, c, claims...)

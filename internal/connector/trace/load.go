@@ -167,7 +167,7 @@ type Load struct {
 	Progress     func(stored int)
 
 	// KeepNames sets these, if version 4 may read the file otherwise.
-	mended   bool // it doesn't keep that reading
+	kept     bool // it keeps that reading
 	respells bool // some of its records have other names
 }
 

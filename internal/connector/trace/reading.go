@@ -28,7 +28,7 @@ func (l *Load) KeepNames(ctx context.Context, c *client.Client, file *io.Section
 	for r := range respelt {
 		l.respells = l.respells || !former[r.Former]
 	}
-	if l.mended = !kept; kept {
+	if l.kept = kept; kept {
 		l.Mapping = l.Mapping.AsVersion4()
 	}
 	l.Mapping = l.Mapping.Keeping(func(source []byte, seq uint64) bool { return former[stored.PageOf(string(source), seq)] })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
 )
 
@@ -24,10 +25,13 @@ func (l Load) claimSpacing(ctx context.Context, c *client.Client, source string,
 	claim := stored.Claim{Source: source, Content: "seqs of a record", Schemes: []string{fmt.Sprint(len(l.Mapping.Shapes))}}
 	if state, err := claim.State(ctx, c); state == stored.Contested {
 		return errOtherSpacing
-	} else if err != nil || len(l.Mapping.Shapes) == 1 || survey.begun {
+	} else if err != nil || state == stored.Ours && survey.begun {
 		return err
 	}
 	hearTwin := func() error {
+		if len(l.Mapping.Shapes) == 1 {
+			return nil
+		}
 		lister := stored.Lister{Client: c, Reserved: true}
 		if _, err := lister.Page(ctx, source, 0); err != nil || !lister.CutOff || l.WithoutTwin {
 			return err
@@ -38,6 +42,18 @@ func (l Load) claimSpacing(ctx context.Context, c *client.Client, source string,
 		return err
 	} else if err := stored.Store(ctx, c, claim); err != nil {
 		return err
+	} else if err := hearTwin(); err != nil {
+		return err
 	}
-	return hearTwin()
+	claim.Schemes = nil // another run may have claimed at the same time
+	for shapes := 1; shapes <= mapping.MaxShapes; shapes++ {
+		if shapes != len(l.Mapping.Shapes) {
+			claim.Schemes = append(claim.Schemes, fmt.Sprint(shapes))
+		}
+	}
+	rivals, err := claim.State(ctx, c)
+	if err == nil && rivals == stored.Ours {
+		return errOtherSpacing
+	}
+	return err
 }
