@@ -1,4 +1,4 @@
-# One bad record stopped the source
+# CONN-101: One bad record stopped the source
 
 **Found** by the check of the connectors on a real broker.
 

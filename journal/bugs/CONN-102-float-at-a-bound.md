@@ -1,4 +1,4 @@
-# A float that equalled a bound was skipped
+# CONN-102: A float that equalled a bound was skipped
 
 **Found** by the check of the connectors on a real broker.
 

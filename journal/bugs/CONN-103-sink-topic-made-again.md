@@ -1,4 +1,4 @@
-# A sink didn't fill a topic that was made again
+# CONN-103: A sink didn't fill a topic that was made again
 
 **Found** by the check of the connectors on a real broker.
 

@@ -1,4 +1,4 @@
-# A restart in the other region applied --from again
+# CONN-104: A restart in the other region applied --from again
 
 **Found** by the check of the connectors on a real broker.
 

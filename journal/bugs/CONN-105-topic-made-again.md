@@ -1,4 +1,4 @@
-# A topic that was made again wasn't read from its start
+# CONN-105: A topic that was made again wasn't read from its start
 
 **Found** by the check of the connectors on a real broker.
 

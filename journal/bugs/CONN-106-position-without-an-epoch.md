@@ -1,4 +1,4 @@
-# A truncation went unseen where the position had no epoch
+# CONN-106: A truncation went unseen where the position had no epoch
 
 **Found** by the check of the connectors on a real broker.
 

@@ -1,4 +1,4 @@
-# A sink didn't notice that its topic had lost its end
+# CONN-107: A sink didn't notice that its topic had lost its end
 
 **Found** by the check of the connectors on a real broker.
 

@@ -1,4 +1,4 @@
-# A proto2 enum's default was lost
+# CONN-108: A proto2 enum's default was lost
 
 **Found** by the check of the connectors on a real broker.
 

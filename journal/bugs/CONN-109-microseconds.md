@@ -1,4 +1,4 @@
-# A timestamp in an identity was cut to milliseconds
+# CONN-109: A timestamp in an identity was cut to milliseconds
 
 **Found** by the check of the connectors on a real broker.
 

@@ -1,4 +1,4 @@
-# A sink took one zone's cursor for all
+# CONN-110: A sink took one zone's cursor for all
 
 **Found** by the check of the connectors on a real broker.
 

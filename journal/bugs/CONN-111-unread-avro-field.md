@@ -1,4 +1,4 @@
-# An unread Avro field spoiled its schema
+# CONN-111: An unread Avro field spoiled its schema
 
 **Found** by the check of the connectors on a real broker.
 

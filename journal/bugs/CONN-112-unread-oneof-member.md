@@ -1,4 +1,4 @@
-# An unread member of a oneof spoiled its record
+# CONN-112: An unread member of a oneof spoiled its record
 
 **Found** by the check of the connectors on a real broker.
 

@@ -1,4 +1,4 @@
-# One bad record ended the wait for new schemas
+# CONN-113: One bad record ended the wait for new schemas
 
 **Found** by the check of the connectors on a real broker.
 

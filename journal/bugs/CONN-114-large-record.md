@@ -1,4 +1,4 @@
-# A record over 64 KiB was a dead letter
+# CONN-114: A record over 64 KiB was a dead letter
 
 **Found** by the check of the connectors on a real broker.
 

@@ -1,4 +1,4 @@
-# A stop didn't commit what was sent
+# CONN-115: A stop didn't commit what was sent
 
 **Found** by the check of the connectors on a real broker.
 

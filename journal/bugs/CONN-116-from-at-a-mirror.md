@@ -1,4 +1,4 @@
-# The guide's --from for a mirror was ignored
+# CONN-116: The guide's --from for a mirror was ignored
 
 **Found** by the check of the connectors on a real broker.
 

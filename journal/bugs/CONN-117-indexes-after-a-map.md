@@ -1,4 +1,4 @@
-# A map shifted the indexes of nested messages
+# CONN-117: A map shifted the indexes of nested messages
 
 **Found** by the check of the connectors on a real broker.
 

@@ -1,4 +1,4 @@
-# After retention a sink wrote old prices again
+# CONN-118: After retention a sink wrote old prices again
 
 **Found** by the check of the connectors on a real broker.
 

@@ -1,4 +1,4 @@
-# Offsets that were set by hand were taken for an earlier release's
+# CONN-119: Offsets that were set by hand were taken for an earlier release's
 
 **Found** by the check of the connectors on a real broker.
 

@@ -1,4 +1,4 @@
-# key_format was no part of the scheme of identities
+# CONN-120: key_format was no part of the scheme of identities
 
 **Found** by the check of the connectors on a real broker.
 

@@ -1,4 +1,4 @@
-# A time in an identity had one spelling for each format
+# CONN-121: A time in an identity had one spelling for each format
 
 **Found** by the check of the connectors on a real broker.
 

@@ -1,4 +1,4 @@
-# The aliases of an Avro record weren't followed
+# CONN-122: The aliases of an Avro record weren't followed
 
 **Found** by the check of the connectors on a real broker.
 

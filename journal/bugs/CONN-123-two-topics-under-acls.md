@@ -1,4 +1,4 @@
-# Under ACLs a second topic's source got no partition
+# CONN-123: Under ACLs a second topic's source got no partition
 
 **Found** by the check of the connectors on a real broker.
 

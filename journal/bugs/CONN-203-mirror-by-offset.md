@@ -1,4 +1,4 @@
-# A mirror by offset stayed admitted after its topic got an identity
+# CONN-203: A mirror by offset stayed admitted after its topic got an identity
 
 **Found** by a later check of the connectors.
 

@@ -1,4 +1,4 @@
-# A running connector of version 4 was invisible to the registry
+# CONN-204: A running connector of version 4 was invisible to the registry
 
 **Found** by a later check of the connectors.
 

@@ -1,4 +1,4 @@
-# A sink dropped a product that it couldn't look up
+# CONN-205: A sink dropped a product that it couldn't look up
 
 **Found** by a later check of the connectors.
 

@@ -1,4 +1,4 @@
-# send missed a renamed event under a mended mapping
+# CONN-208: send missed a renamed event under a mended mapping
 
 **Found** by a later check of the connectors.
 

@@ -1,4 +1,4 @@
-# Two replays in one second counted as one
+# CONN-209: Two replays in one second counted as one
 
 **Found** by a later check of the connectors.
 

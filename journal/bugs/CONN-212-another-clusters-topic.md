@@ -1,4 +1,4 @@
-# A sink on another cluster's topic dropped its prices
+# CONN-212: A sink on another cluster's topic dropped its prices
 
 **Found** by a later check of the connectors.
 

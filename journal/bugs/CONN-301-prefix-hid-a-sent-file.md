@@ -1,4 +1,4 @@
-# A token's prefix hid that a file was sent
+# CONN-301: A token's prefix hid that a file was sent
 
 **Found** by the check of this version's fixes.
 

@@ -1,4 +1,4 @@
-# send's advice failed for a mended file without a last newline
+# CONN-302: send's advice failed for a mended file without a last newline
 
 **Found** by the check of this version's fixes.
 

@@ -1,4 +1,4 @@
-# Identities changed while an old standby ran
+# CONN-303: Identities changed while an old standby ran
 
 **Found** by the check of this version's fixes.
 

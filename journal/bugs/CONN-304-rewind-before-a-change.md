@@ -1,4 +1,4 @@
-# A rewind before a change of identities counted everything twice
+# CONN-304: A rewind before a change of identities counted everything twice
 
 **Found** by the check of this version's fixes.
 

@@ -1,4 +1,4 @@
-# A mirror that version 4 refused ran after the upgrade
+# CONN-306: A mirror that version 4 refused ran after the upgrade
 
 **Found** by the check of this version's fixes.
 

@@ -1,4 +1,4 @@
-# A change of identities missed a group that ACLs hid
+# CONN-307: A change of identities missed a group that ACLs hid
 
 **Found** by the check of this version's fixes.
 

@@ -1,4 +1,4 @@
-# A restart after a wait moved --from
+# CONN-308: A restart after a wait moved --from
 
 **Found** by the check of this version's fixes.
 

@@ -1,4 +1,4 @@
-# A second topic's mirror was told to leave --from out
+# CONN-309: A second topic's mirror was told to leave --from out
 
 **Found** by the check of this version's fixes.
 

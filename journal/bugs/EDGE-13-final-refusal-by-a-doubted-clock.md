@@ -1,4 +1,4 @@
-# EDGE-13. A step of the clocks turned sound records into dead letters
+# EDGE-13: A step of the clocks turned sound records into dead letters
 
 **How it showed.** Every clock stepped five minutes forward. Until the nodes followed, events with the right time were refused as `too_new`, which is final: 19 of 60 Kafka records became dead letters.
 

@@ -1,4 +1,4 @@
-# An old and a new send could number one file in two ways
+# EDGE-14: An old and a new send could number one file in two ways
 
 **Found** by a review of the assumptions.
 

@@ -1,4 +1,4 @@
-# EDGE-9. `node remove` said that a live node was drained
+# EDGE-9: `node remove` said that a live node was drained
 
 **How it showed.** `node remove west-2 --region east` exited with 0, and said that west-2's data could be deleted. It still served. A misspelt name did the same.
 

@@ -1,4 +1,4 @@
-# GATE-102, GATE-103: A slow watcher gets surges after a cap, and two mirrors go back from each other
+# GATE-102: A slow watcher gets surges after a cap, and two mirrors go back from each other (also GATE-103)
 
 **Fixed** in both libraries. Found at 263c8dce, by a test of the gateway on real processes.
 

@@ -9,4 +9,6 @@ The judge has that rule, but a pause didn't tell it of the change, as the other 
 
 **Rejected:** counting a clock as wrong from the start of its pause. That would have excused seeds 309499 and 323989, which were real bugs.
 
+**Cost.** None to the product: only its tests changed.
+
 **Test.** `TestASpellBeginsAsTheSecondPausedMachineWakes`.

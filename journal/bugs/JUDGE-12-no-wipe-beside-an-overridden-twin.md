@@ -5,4 +5,6 @@ Seed 511005502 ended at c499f8b3 with the west's log an hour ahead, and refusing
 
 The operator's wipe no longer has that guard, and the storm's keeps it. The seed then recovers, with no new excuse.
 
+**Cost.** None to the product: only its tests changed.
+
 The test is `TestARegionThatRanAheadIsRebuiltFromATwinThatWasOverridden`.

@@ -5,4 +5,6 @@ It held the east for empty until that was healthy again. But a log was being add
 
 The operator now goes on in that state, if the order can no longer arrive and the twin's status shows every log paired and none refilled. The seed then recovers, with no new excuse and no longer limit.
 
+**Cost.** None to the product: only its tests changed.
+
 The test is `TestARegionIsRebuiltFromATwinWhoseOrderToStartOverWasLost`.

@@ -5,4 +5,6 @@ The batches were of sources that are spread over those logs. [The guide](../../d
 
 The operator now does so once the storm has settled, and only if a restored backup had fewer logs than the senders use. Every batch must still be answered and counted once.
 
+**Cost.** None to the product: only its tests changed.
+
 The test is `TestSendersOfLogsThatARestoreTookBackAreAnsweredOnceTheTotalIsSetAgain`.

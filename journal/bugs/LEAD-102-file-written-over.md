@@ -1,4 +1,4 @@
-# send stored parts of two files
+# LEAD-102: send stored parts of two files
 
 **Found** by a reading of the code, and then shown on a cluster.
 

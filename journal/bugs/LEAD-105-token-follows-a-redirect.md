@@ -1,4 +1,4 @@
-# LEAD-105, REV-103, USER-111: A token follows a redirect, or gets into a message
+# LEAD-105: A token follows a redirect, or gets into a message (also REV-103, USER-111)
 
 **Fixed.** Found at 263c8dce, by a review against `net/http` and by a test of plain use.
 

@@ -1,4 +1,4 @@
-# LOG-1 (and SEC-1): one rebatched resend stops a region's logs
+# LOG-1: one rebatched resend stops a region's logs (also SEC-1)
 
 **Fixed.**
 

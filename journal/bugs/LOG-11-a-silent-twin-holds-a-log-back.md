@@ -1,4 +1,4 @@
-# LOG-11. What a silent twin had once said held back a log whose clocks were right
+# LOG-11: What a silent twin had once said held back a log whose clocks were right
 
 The fix of [LOG-5](LOG-5-clocks-ahead-at-start.md) caused it, and no release had it.
 

@@ -1,4 +1,4 @@
-# LOG-2 (and SEC-2): one resend of many small batches stops a shard for minutes
+# LOG-2: one resend of many small batches stops a shard for minutes (also SEC-2)
 
 **Fixed.**
 

@@ -6,4 +6,6 @@
 
 **Fix.** That gets `unavailable` too, until they have been fetched.
 
+**Cost.** Such a resend waits for the fetch.
+
 **Test.** `TestDigestsThatARegionLacksComeFromItsTwinAndNothingIsGuessedMeanwhile`.

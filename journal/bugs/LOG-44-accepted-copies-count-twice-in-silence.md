@@ -16,4 +16,6 @@ That log doesn't know the other logs' gaps, so its own is 1 ms long, and `gaps.U
 | Mark the reads `partial` | That means stale, and clients ask the other region. It would never end |
 | One gap from the start of time | Senders would resend everything, and the judges would excuse any loss |
 
+**Cost.** A field in a gap, and one gap that reads list for good.
+
 **Tests.** `TestAcceptedCopiesGiveNoCountWithoutSayingThatResendsMayCountTwice` in internal/harness/sim, `TestAGapWhoseResendsMayCountTwiceIsListedForGood` in internal/state/replica, and one in internal/event/gaps.

@@ -1,4 +1,4 @@
-# LOG-5. Seconds of wrong clocks at a start gave wrong prices for hours
+# LOG-5: Seconds of wrong clocks at a start gave wrong prices for hours
 
 **Declared.** Logs that follow clocks which are ahead give partial multipliers while the clocks are wrong, and refuse once they are right. If the senders share the error, only dates are wrong.
 

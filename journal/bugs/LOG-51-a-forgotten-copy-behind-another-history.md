@@ -18,4 +18,6 @@ The planner listed such copies again only if no listed node had a checkpoint. A 
 
 **What is left.** A good copy that the plan makes a keeper can still fetch the later checkpoint over its own. Status is then right that no node has one, and the restore must be done again: [LOG-57](LOG-57-keepers-copy-another-historys-checkpoint.md).
 
+**Cost.** None was recorded.
+
 **Test.** `TestAForgottenCopyOfARangeReplacesThoseOfAnotherHistory` in internal/harness/sim failed before, with active and with passive standbys.

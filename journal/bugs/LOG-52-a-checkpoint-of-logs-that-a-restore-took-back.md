@@ -12,4 +12,6 @@ The twin is then `being refilled` for ever, and status says to wait. The restore
 
 **Fix.** A checkpoint that is later in log 0 covers one with more logs. Log 0 counts the logs, so the other is of a history that was given up. Both seeds and the script pass. The rule also decides when a checkpoint may be dropped.
 
+**Cost.** None was recorded.
+
 **Shown by** `TestARebuildEndsThoughALaterDiskHasCheckpointsOfAddedLogs` in internal/harness/sim.

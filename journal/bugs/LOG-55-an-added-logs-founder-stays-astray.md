@@ -10,4 +10,6 @@ Only entries with a commit time acknowledge anything, and `neverOpened` finds no
 
 **What is left.** An unopened stray whose history is the later one still waits. The earlier one's leader may have been replaced without knowing it, and would then recruit a lagging replica of the right log. That is [LOG-58](LOG-58-a-later-unopened-stray-waits.md).
 
+**Cost.** None was recorded.
+
 The test is `TestAStrayGivesWayUnaskedOnlyIfItNeverOpenedAndTheOtherLogIsAdmitted` in internal/log/quorum.

@@ -9,6 +9,8 @@ Such a replica doesn't join the admitted log, and status names two histories unt
 
 **Fix.** Once it has had the time to elect a leader and has none, it also gives way to an earlier history's admitted leader. That leader may have been replaced without knowing it, but can then commit no roster. The stray had no entry with a commit time, so nothing is lost either way.
 
+**Cost.** None was recorded.
+
 **Test.** `TestALaterStrayThatNeverOpenedJoinsTheAdmittedLog` in internal/log/quorum.
 
 **Another wait of an added log, with no test.** Seed 513009214 fails as stuck at 6dc3156d. One founder died before it had an entry, and the leader then lost its disk, so the third replica reports lost entries.

@@ -8,4 +8,6 @@
 
 Only ignoring the stored plan is not enough, since the next planner would find it.
 
+**Cost.** A plan that only etcd had is lost.
+
 **Test.** `TestTheUsersOwnEtcdBringsNoPlanFromAfterABackup` in internal/cluster/coordinator.

@@ -8,4 +8,6 @@
 
 Taking any plan that differs was the other option. A node that lags, or a new planner with an old cache in a cut, would then take the twin's routes back.
 
+**Cost.** None was recorded.
+
 **Test.** `TestTheTwinFollowsAPlanThatWentBack` in internal/cluster/coordinator.

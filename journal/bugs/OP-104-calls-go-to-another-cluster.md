@@ -1,4 +1,4 @@
-# OP-104, OP-105, OP-110: Clients and commands act on another cluster, or the other region
+# OP-104: Clients and commands act on another cluster, or the other region (also OP-105, OP-110)
 
 **Fixed.** Found at 263c8dce, by a test of the operator's tools on real processes.
 

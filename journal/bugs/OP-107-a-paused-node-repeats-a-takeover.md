@@ -1,4 +1,4 @@
-# OP-107, PRICE-111: A paused node repeats a takeover when it wakes
+# OP-107: A paused node repeats a takeover when it wakes (also PRICE-111)
 
 - **Found by** the checks of operators' tools and of prices, each by itself.
 - **Showed as** both regions pricing a zone in a cut, and an epoch that went back, with no new order.

@@ -1,4 +1,4 @@
-# OP-109, PRICE-112: A late copy of a change of settings undoes a later one
+# OP-109: A late copy of a change of settings undoes a later one (also PRICE-112)
 
 - **Found by** the checks of operators' tools and of prices, each by itself.
 - **Showed as** a price history that went back from 1 h to 5 s as a paused node woke, and dropped every publication.

@@ -4,4 +4,5 @@
 - **Showed as** a returning region that got the survivor's zones unasked.
 - **Cause.** A takeover called off only the moves that its own region had recorded, and the dead twin had recorded one more.
 - **Fix.** It calls off every move from before its commit time. Status still can't name a move that only the twin has recorded.
+- **Cost.** None was recorded.
 - **Test.** `TestATakeoverCallsOffAMoveThatItHasNotHeardOf`.

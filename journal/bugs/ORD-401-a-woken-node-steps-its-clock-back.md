@@ -6,4 +6,6 @@
 
 **Fix.** For 10 s after a pause, by when those readings have expired, a node takes no step back that its own machine's clock has not taken.
 
+**Cost.** A true correction of the others' clocks is followed up to 10 s later after a pause.
+
 **Test.** `TestAPausedNodeDoesNotStepBackByWhatWaitedForIt` in internal/platform/clock.

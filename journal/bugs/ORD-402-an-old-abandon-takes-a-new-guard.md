@@ -6,4 +6,6 @@
 
 **Fix.** It keeps its first guard, and ends at a refusal.
 
+**Cost.** After a refusal the operator must give the order again.
+
 **Test.** `TestAnAbandonThatHasBegunEndsAtARestartAndSaysSo` in internal/operator.

@@ -1,4 +1,4 @@
-# send's advice stored a half-written line
+# ORD-403: send's advice stored a half-written line
 
 **Found** by the second check of this version's fixes.
 

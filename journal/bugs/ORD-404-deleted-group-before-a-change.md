@@ -1,4 +1,4 @@
-# A deleted group before a change of identities counted everything twice
+# ORD-404: A deleted group before a change of identities counted everything twice
 
 **Found** by the second check of this version's fixes.
 

@@ -1,4 +1,4 @@
-# OVER-1. A region that knew it had lost events answered as if it had them all
+# OVER-1: A region that knew it had lost events answered as if it had them all
 
 **How it showed.** After `region abandon` the east gave 0 of 200 requests under a fresh watermark, and both regions gave 1.0 for a cell that should have been at 5.0. Status was already asking for a rebuild.
 

@@ -1,4 +1,4 @@
-# OVER-3. A range that had read lost entries was trusted again too soon
+# OVER-3: A range that had read lost entries was trusted again too soon
 
 **How it showed.** Simulator seeds thick with overrides and resends, with four to seven nodes and a late rebuild, failed about 3 times in 1,400. Reads counted an event twice under fresh watermarks,
 or a history lacked publications before its watermark. Scripts then showed four ways, all in the fix of [OVER-1](OVER-1-known-loss-served-whole.md).

@@ -1,4 +1,4 @@
-# PRICE-1. A cap's `reason` that is not UTF-8 killed a log's leader
+# PRICE-1: A cap's `reason` that is not UTF-8 killed a log's leader
 
 **How it showed.** `POST /v1/caps?reason=Gl%E4tte`, from a Latin-1 shell, made the leader of log shard 0 panic. At any other node it was answered 503, and closed the connection that carries Raft's messages at each repeat.
 

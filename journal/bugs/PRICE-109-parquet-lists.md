@@ -1,4 +1,4 @@
-# A backtest passed over a place in a Parquet list
+# PRICE-109: A backtest passed over a place in a Parquet list
 
 **Found** by the check of the prices.
 

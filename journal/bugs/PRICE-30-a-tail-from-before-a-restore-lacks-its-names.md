@@ -16,4 +16,6 @@ A lost product's prices joined the history as the new product's. If the old cloc
 
 The twin leaves out, in a declared gap, the events that it names otherwise. If a product's name differs it leaves out all the tail's prices, since a page mixes the products.
 
+**Cost.** Up to 2 KB in an entry, for each declaration and each change of life.
+
 **Test.** `TestATailsEventsCountOnlyUnderTheirOwnName` in internal/log/recovery.

@@ -1,4 +1,4 @@
-# The sink dropped what an emptied topic had never held
+# PRICE-301: The sink dropped what an emptied topic had never held
 
 **Found** by the check of the streams' fixes on real processes.
 

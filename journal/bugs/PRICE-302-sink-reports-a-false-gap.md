@@ -1,4 +1,4 @@
-# A restarted sink reported a gap that wasn't one
+# PRICE-302: A restarted sink reported a gap that wasn't one
 
 **Found** by the check of the streams' fixes on real processes.
 

@@ -1,4 +1,4 @@
-# A topic counted again what version 4 had sent from a file
+# PRICE-303: A topic counted again what version 4 had sent from a file
 
 **Found** by the check of the streams' fixes on real processes.
 

@@ -1,4 +1,4 @@
-# A mirror of a topic that version 4 was reading counted twice
+# PRICE-304: A mirror of a topic that version 4 was reading counted twice
 
 **Found** by the check of the streams' fixes on real processes.
 

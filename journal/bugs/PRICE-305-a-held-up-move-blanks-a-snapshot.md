@@ -6,4 +6,6 @@
 
 **Fix.** That time counts. Once the zone's new owner is given up, only that zone's rows are withheld, as the twin's are. The stream says so, and ends at the heal.
 
+**Cost.** None was recorded.
+
 **Test.** `TestAMoveThatACutHoldsUpHidesNoOtherZoneFromASnapshot` in internal/gateway.

@@ -1,4 +1,4 @@
-# A restarted sink wrote nothing until it had read the whole history
+# PRICE-306: A restarted sink wrote nothing until it had read the whole history
 
 **Found** by the check of the streams' fixes on real processes.
 

@@ -1,4 +1,4 @@
-# PROM-13. A node whose fsync had hung for 25 s was `healthy` and ready
+# PROM-13: A node whose fsync had hung for 25 s was `healthy` and ready
 
 **How it showed.** Status gave leave to restart another node, which would have left the logs without a majority.
 

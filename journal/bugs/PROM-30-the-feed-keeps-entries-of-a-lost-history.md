@@ -14,6 +14,8 @@ A wrong guess: that copies which had followed the override went on in the admitt
 **Reproducing it.** Real processes never showed it again, even with commit times rounded so that they would collide. A range must also replay through the very replica that gave way.
 Once a script saw to that, 4 of 12 seeds gave the same short reads and differing regions, and 8 with times rounded. With the fix none does.
 
+**Cost.** None was recorded.
+
 The tests are that script, `TestRangesThatFollowedARefusedOverrideCountAllOfTheLogThatPrevails`, and those in internal/log/ledger/history_test.go.
 
 ## The rest of its kind

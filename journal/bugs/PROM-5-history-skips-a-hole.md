@@ -1,4 +1,4 @@
-# PROM-5. After `region abandon`, the history, `export` and the Kafka sink missed publications in silence
+# PROM-5: After `region abandon`, the history, `export` and the Kafka sink missed publications in silence
 
 **How it showed.** Exports of one span gave 242 rows in the east and 522 in the west, and both succeeded. The sink's cursor passed the hole, so the topic lacked 257 publications even after the rebuild.
 

@@ -1,4 +1,4 @@
-# A stray comma, and the hour that repeats
+# REC-18: A stray comma, and the hour that repeats
 
 **Found** by a review of the assumptions, and then shown on a cluster.
 

@@ -1,4 +1,4 @@
-# A mirror that was first read in a cut counted twice
+# REC-5: A mirror that was first read in a cut counted twice
 
 **Found** by a review of the assumptions, and then shown on a real broker.
 

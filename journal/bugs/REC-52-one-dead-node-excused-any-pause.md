@@ -7,4 +7,6 @@ A review of the judges' excuses found it. `pause_in_fault` and `stale_in_fault` 
 **What is left.** That holds only in runs of 10 minutes or more. CI's are shorter: each such round takes 10 s longer, and the rule has not had enough runs on quiet cores to be trusted there. In CI, test/outside holds a killed node to 5 s.
 `inputs_in_fault` is as wide as it was, and streams are not timed in these rounds. [The runs](../varied-use.md#the-runs) have the results.
 
+**Cost.** None to the product: only its tests changed.
+
 **Test.** The cases of `spread` in `TestEachCheckCanFail`.

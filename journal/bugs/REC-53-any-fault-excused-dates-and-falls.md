@@ -11,4 +11,6 @@ A review of the judges' excuses found it.
 
 **What is left.** `clocks_partial`, `clocks_window_end` and `clocks_age` cover every node while one clock is wrong. That is what the assumption of 250 ms leaves out. `refusal_put_off` has no end.
 
+**Cost.** None to the product: only its tests changed.
+
 **Test.** `TestOnlyADropToACeilingOfItsTimeIsFreeOfTheLimitOnSteps`.

@@ -6,4 +6,6 @@ A review of the judges' excuses found it.
 
 **What is left.** `neighbours_in_fault` and `drop_lacks_neighbours` are as wide as they were, in both judges. Neither judge sees when an owner heard its neighbours.
 
+**Cost.** None to the product: only its tests changed.
+
 **Test.** CI's run of test/outside applies the rules. No doctored record was added for them.

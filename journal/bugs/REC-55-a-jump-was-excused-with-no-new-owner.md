@@ -6,4 +6,6 @@ A review of the judges' excuses found it. `price_jump` set four rules aside for 
 
 **What is left.** While it is granted, any change of epoch will do, and not only that of the takeover. `clocks_partial` still lasts for most of a scenario.
 
+**Cost.** None to the product: only its tests changed.
+
 **Test.** The scenarios themselves. [Few were run again](../varied-use.md#the-runs).

@@ -6,4 +6,6 @@
 
 **Fix.** The bug is planted in both guards, through the table `unguarded`, which chaos's bugs had already. Seed 0 catches it again, and no seed was added.
 
+**Cost.** None to the product: only its tests changed.
+
 **Test.** `TestSimulatorCatches/a_region_that_was_down_publishes_at_once` in internal/harness/planted.

@@ -6,4 +6,6 @@
 
 **Fix.** The campaign requires a leader, so such a member ends the watch.
 
+**Cost.** None was recorded.
+
 **Test.** `TestACandidateThatWatchesACutOffMemberGivesUp` in internal/cluster/registry.

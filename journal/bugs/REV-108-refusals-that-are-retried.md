@@ -1,4 +1,4 @@
-# REV-108, GATE-106, GATE-108, CONN-211: The libraries retry a definite refusal, or give the wrong one
+# REV-108: The libraries retry a definite refusal, or give the wrong one (also GATE-106, GATE-108, CONN-211)
 
 **Fixed.** Found at 263c8dce, by a review against Connect's source and by tests of the gateway and the clients on real processes.
 

@@ -6,4 +6,6 @@
 
 **Fix.** The lower of the two is the limit.
 
+**Cost.** A node under `memory.high` has less room.
+
 **Test.** `TestTheTightestOfMachineAndControlGroupsCounts` in internal/platform/memory.

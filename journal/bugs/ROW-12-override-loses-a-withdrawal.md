@@ -1,4 +1,4 @@
-# Row 12: An override lost a withdrawal, and a neighbour's old target stood
+# ROW-12: An override lost a withdrawal, and a neighbour's old target stood
 
 **How it showed.** A cell's own target fell to 1.0 while its neighbour's replicas were down, and an override then lost that step. The neighbour stayed at 1.3, under a fresh watermark, for about three minutes.
 If smoothing was off by then, those were the first three of the next policy that smoothed, however much later that came.

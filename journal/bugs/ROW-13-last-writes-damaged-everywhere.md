@@ -1,4 +1,4 @@
-# Row 13: damage to the last writes of every replica looks like a crash
+# ROW-13: damage to the last writes of every replica looks like a crash
 
 This has no fix, and breaks no promise, as it is outside what they assume: that a disk keeps what it has synced, and that a region loses one at a time.
 

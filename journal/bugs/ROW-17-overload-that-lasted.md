@@ -1,4 +1,4 @@
-# Row 17: a steady load was overloaded for 20 minutes
+# ROW-17: a steady load was overloaded for 20 minutes
 
 **Tried again at a small scale, and not reproduced.** Nothing was changed for it.
 

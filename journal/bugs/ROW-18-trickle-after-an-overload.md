@@ -1,4 +1,4 @@
-# Row 18: after an overload, some logs took only a trickle for 90 s
+# ROW-18: after an overload, some logs took only a trickle for 90 s
 
 **Tried again at a small scale, and not reproduced.** Nothing was changed for it.
 

@@ -1,4 +1,4 @@
-# Row 19: a ten-minute cut shed events for want of disk
+# ROW-19: a ten-minute cut shed events for want of disk
 
 **Tried again with enough disk, at a hundredth of the load.** Nothing was shed, and nothing was changed for it.
 

@@ -1,4 +1,4 @@
-# Row 20: Cells that ever existed were charged to nobody
+# ROW-20: Cells that ever existed were charged to nobody
 
 **How it showed.** By reading, and then in a script. A cell's totals stay for good, on disk and with 2 bytes in memory. A client that kept changing cells could add a budget's worth every 25 minutes, until everyone was refused.
 

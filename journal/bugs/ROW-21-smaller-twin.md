@@ -1,4 +1,4 @@
-# Row 21: A region with smaller machines than its twin had no defence for its identities
+# ROW-21: A region with smaller machines than its twin had no defence for its identities
 
 **How it showed.** In a script, a client took its share of the identities in a region with eight times the memory. The twin had to merge them all, went over its limit, and refused every client of its own.
 

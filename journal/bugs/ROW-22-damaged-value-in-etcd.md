@@ -1,4 +1,4 @@
-# Row 22: damage within a value of etcd's database kept new nodes out of etcd
+# ROW-22: damage within a value of etcd's database kept new nodes out of etcd
 
 **How it showed.** One byte was changed in a leader's database, after enough plans that a newcomer is sent that and not the log. With the byte in a key's record, or in the cluster's version, the leader went on, and the newcomer's process ended on loading it.
 The leader would have stayed alone until something else replaced it. A changed address was passed on unnoticed.

@@ -1,4 +1,4 @@
-# Row 23: in a start that overlapped the last cluster, 178 of 180 nodes joined
+# ROW-23: in a start that overlapped the last cluster, 178 of 180 nodes joined
 
 **Tried again with five nodes, and not reproduced.** Nothing was changed for it.
 

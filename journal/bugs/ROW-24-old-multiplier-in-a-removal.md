@@ -1,4 +1,4 @@
-# Row 24: a multiplier was 2,154 ms old in a removal
+# ROW-24: a multiplier was 2,154 ms old in a removal
 
 Gone, as far as can be shown. It was one answer of [the outside check](../outside-check.md), 1.3 s after a policy and 0.7 s after a change of leader.
 

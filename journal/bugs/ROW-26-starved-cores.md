@@ -1,4 +1,4 @@
-# Row 26: `stale`, `paused` and `stuck` on starved cores
+# ROW-26: `stale`, `paused` and `stuck` on starved cores
 
 No bug was found beyond the starving. The runs were at 4be95cd, on cores that were starved on purpose, and [only the names of the rules](../runs/second-round.md) are on record.
 

@@ -1,4 +1,4 @@
-# Row 29: The start of a flood makes other clients' reads partial
+# ROW-29: The start of a flood makes other clients' reads partial
 
 **Fixed only in the throttle's model** by [a gentler gain, and no first step in a flood](../shedding.md). What real processes still show is open as [FLOOD-5](FLOOD-5-no-room-for-checkpoints.md). First recorded in [admission](../admission.md). The refused write is [FLOOD-2](FLOOD-2-small-sender-refused.md), and late multipliers beside a greedy client were [FLOOD-1](FLOOD-1-prices-age-in-one-request.md). Both are fixed.
 

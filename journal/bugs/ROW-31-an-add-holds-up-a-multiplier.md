@@ -1,4 +1,4 @@
-# Row 31: an add held a multiplier for 2.6 s, and one waited 2.45 s with no fault
+# ROW-31: an add held a multiplier for 2.6 s, and one waited 2.45 s with no fault
 
 Not found in the present code. Neither [was traced](../runs/faults.md#open-faults). The suspects were d1aeeb9 and 16a0b70, which had a new holder give its lease back, and the needless handovers that 8e850c3 ended.
 Prices have since moved into the log, and a new holder goes on from there.

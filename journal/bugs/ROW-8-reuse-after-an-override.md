@@ -21,3 +21,5 @@ Only a hash of every event, kept for `--max-age`, would tell, and the identities
 
 **Since version 5** that hash is [kept by default](../event-digests.md), so the twin counts exactly the changed events: `TestAChangedEventThatOldDisksAcknowledgeCountsInTheTwin`.
 The gap remains for a sender that vouched for its source and reused it, and while the twin's leader is still fetching those digests.
+
+**Cost.** None was recorded.

@@ -6,4 +6,6 @@
 
 **Fix.** The survey samples by driver and cell. Pings in checkpoints are still charged once in 15 s, which is STATE-105's kind.
 
+**Cost.** A driver is charged for each cell that it pings in.
+
 **Test.** `TestADriverIsChargedForEachCellThatItPingsIn` in internal/admission/budget, which charged 19 kB for 16 MB without the fix. The script on real nodes holds.

@@ -9,6 +9,8 @@ A shorter trail alone would let one log with a fast clock carry the present ahea
 
 **Not covered.** Reads can be recounted in the third second of a stall, and when no log moves for two minutes.
 
+**Cost.** None was recorded.
+
 **Test.** `TestThePresentIsReadFromMemoryWhileTheLeasesLogStalls` in internal/state/replica. The script on real nodes holds.
 
 **What is left has a marked test.** `TestThePresentIsReadFromMemoryWhileEveryLogStalls`.

@@ -1,4 +1,4 @@
-# STATE-2. Two clusters that touched at one address merged
+# STATE-2: Two clusters that touched at one address merged
 
 **Fixed.** Found at 03d6772. [Every node needs its cluster's name](../founding.md), and refuses every other. The rest of this file describes the earlier, partial fixes.
 

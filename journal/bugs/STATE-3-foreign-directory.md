@@ -1,4 +1,4 @@
-# STATE-3. One node on another cluster's directory replaced its region's data
+# STATE-3: One node on another cluster's directory replaced its region's data
 
 **Fixed.** Found at 03d6772. [Every node needs its cluster's name](../founding.md), and exits on a directory that has another. The rest of this file describes the earlier, partial fixes.
 

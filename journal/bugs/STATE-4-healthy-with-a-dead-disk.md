@@ -1,4 +1,4 @@
-# STATE-4. Status said `healthy` while a node could store nothing
+# STATE-4: Status said `healthy` while a node could store nothing
 
 **How it showed.** A disk died under a running node. Status stayed healthy, so the runbook allowed the restart of another node, and sends were then refused.
 

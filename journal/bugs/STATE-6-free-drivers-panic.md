@@ -1,4 +1,4 @@
-# STATE-6. A node panicked when free drivers were watched again within a second
+# STATE-6: A node panicked when free drivers were watched again within a second
 
 **How it showed.** `makeslice: len out of range`, on a holder whose rule reads `free_drivers`. Its watch had stopped and started again, for a new term or policy, and in between someone had read the next second's window.
 

@@ -1,4 +1,4 @@
-# STATE-8. A second process with a running node's name took it at that node's first stall
+# STATE-8: A second process with a running node's name took it at that node's first stall
 
 **How it showed.** A copied configuration. The second process was refused, unseen by status, and tried for ever. After 2.5 s of silence from the first it had the name, while the first went on leading a log that was now looked for at the second.
 

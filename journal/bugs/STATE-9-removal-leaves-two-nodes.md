@@ -1,4 +1,4 @@
-# STATE-9. A removal that left two running nodes was accepted, and never ended
+# STATE-9: A removal that left two running nodes was accepted, and never ended
 
 **How it showed.** Of four nodes one was dead, and another was removed within a minute of that death or of any change of planner. It drained for ever, and the dead one's removal was refused.
 

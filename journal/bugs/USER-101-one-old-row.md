@@ -1,4 +1,4 @@
-# One old row made send store part of a file
+# USER-101: One old row made send store part of a file
 
 **Found** by the check that followed the guides as a user.
 

@@ -1,4 +1,4 @@
-# A replay older than the age limit couldn't be finished
+# USER-102: A replay older than the age limit couldn't be finished
 
 **Found** by the check that followed the guides as a user.
 

@@ -1,4 +1,4 @@
-# USER-103, USER-110, USER-113, PRICE-106: A command acts on other cells than it was given, or on one region in silence
+# USER-103: A command acts on other cells than it was given, or on one region in silence (also USER-110, USER-113, PRICE-106)
 
 **Fixed.** Found at 263c8dce, by tests of plain use and of prices on real processes.
 

@@ -1,4 +1,4 @@
-# 130 under %H%M was 13:00
+# USER-104: 130 under %H%M was 13:00
 
 **Found** by the check that followed the guides as a user.
 

@@ -1,4 +1,4 @@
-# Quotes in plain text swallowed rows
+# USER-105: Quotes in plain text swallowed rows
 
 **Found** by the check that followed the guides as a user.
 

@@ -1,4 +1,4 @@
-# A condition skipped 2.000 for 2
+# USER-106: A condition skipped 2.000 for 2
 
 **Found** by the check that followed the guides as a user.
 

@@ -1,4 +1,4 @@
-# An event dropped some of the top's settings
+# USER-107: An event dropped some of the top's settings
 
 **Found** by the check that followed the guides as a user.
 

@@ -1,4 +1,4 @@
-# USER-108, REV-106: A mistake in `revoked` revokes nothing, in silence
+# USER-108: A mistake in `revoked` revokes nothing, in silence (also REV-106)
 
 **Fixed.** Found at 263c8dce, by a test of plain use and by a review.
 

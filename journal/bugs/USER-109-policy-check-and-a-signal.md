@@ -1,4 +1,4 @@
-# policy check crashed if the target read a signal
+# USER-109: policy check crashed if the target read a signal
 
 **Found** by the check that followed the guides as a user.
 

@@ -1,4 +1,4 @@
-# An output replaced a pipe or a link
+# USER-112: An output replaced a pipe or a link
 
 **Found** by the check that followed the guides as a user.
 

@@ -1,4 +1,4 @@
-# A mark for null was a rider's name
+# USER-114: A mark for null was a rider's name
 
 **Found** by the check that followed the guides as a user.
 

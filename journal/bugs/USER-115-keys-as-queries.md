@@ -1,4 +1,4 @@
-# Some JSON keys were read as queries
+# USER-115: Some JSON keys were read as queries
 
 **Found** by the check that followed the guides as a user.
 

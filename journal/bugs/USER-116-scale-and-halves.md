@@ -1,4 +1,4 @@
-# value.scale rounded a half either way
+# USER-116: value.scale rounded a half either way
 
 **Found** by the check that followed the guides as a user.
 

@@ -1,4 +1,4 @@
-# A token's prefix refused a file whose identity has that prefix
+# USER-117: A token's prefix refused a file whose identity has that prefix
 
 **Found** by the check that followed the guides as a user.
 

@@ -1,4 +1,4 @@
-# One corrected record stopped send part way
+# USER-118: One corrected record stopped send part way
 
 **Found** by the check that followed the guides as a user.
 

@@ -1,4 +1,4 @@
-# A ride's fare counted for each of its records
+# USER-119: A ride's fare counted for each of its records
 
 **Found** by the check that followed the guides as a user.
 

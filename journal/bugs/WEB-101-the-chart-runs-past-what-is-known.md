@@ -6,4 +6,6 @@
 
 **Fix.** A partial history's lines end at its last publication, with a note. The other three mark a partial price.
 
+**Cost.** None was recorded.
+
 **Test.** `TestConsoleShowsNothingAsWhatItIsNot` in test/, in Chromium.

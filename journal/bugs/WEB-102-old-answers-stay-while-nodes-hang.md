@@ -6,4 +6,6 @@
 
 **Fix.** Every poll goes through one function, which takes down what it showed once the next answer is 2.5 s overdue, or the tab is hidden.
 
+**Cost.** An answer that is only slow is taken down too.
+
 **Test.** `TestConsoleShowsNothingAsWhatItIsNot` in test/, in Chromium.

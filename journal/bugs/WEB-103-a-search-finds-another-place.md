@@ -6,4 +6,6 @@
 
 **Fix.** Each half must be nothing but a number of degrees, with a sign or a hemisphere. Anything else gets a reason.
 
+**Cost.** A search takes fewer forms.
+
 **Test.** `TestConsoleShowsNothingAsWhatItIsNot` in test/, in Chromium.

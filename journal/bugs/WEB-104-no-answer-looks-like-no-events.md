@@ -6,4 +6,6 @@
 
 **Fix.** Only a reading that shows no events says so. Any other cell says "no answer".
 
+**Cost.** None was recorded.
+
 **Test.** `TestConsoleShowsNothingAsWhatItIsNot` in test/, in Chromium.

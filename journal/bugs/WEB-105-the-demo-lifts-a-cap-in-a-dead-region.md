@@ -6,4 +6,6 @@
 
 **Fix.** It asks only the west, which set the cap. Both calls have a deadline.
 
+**Cost.** None was recorded.
+
 **Test.** `TestConsoleOfTheDemo` in test/ caps and lifts while the east is dead.

@@ -6,4 +6,6 @@
 
 **Fix.** The reason is shown, and a 400 is final.
 
+**Cost.** None was recorded.
+
 **Test.** `TestConsoleShowsNothingAsWhatItIsNot` in test/, in Chromium. It also sees both silent regions named, which is half of WEB-107.
